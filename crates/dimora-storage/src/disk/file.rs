@@ -1,0 +1,117 @@
+//! [`Disk`] on a directory of the local file system.
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::{Disk, DiskFile, DiskSpace};
+
+/// A directory of the local file system.
+pub struct FileDisk {
+    directory: PathBuf,
+    is_writable: bool,
+}
+
+impl FileDisk {
+    /// Opens `directory`, durably creating it and its ancestors if they do not exist.
+    pub fn open(directory: &Path) -> io::Result<Self> {
+        let directory = std::path::absolute(directory)?;
+        create_directory(&directory)?;
+        Ok(Self {
+            directory,
+            is_writable: true,
+        })
+    }
+
+    /// Opens an existing `directory`. Writes to its files fail.
+    pub fn open_read_only(directory: &Path) -> io::Result<Self> {
+        fs::read_dir(directory)?;
+        Ok(Self {
+            directory: directory.to_owned(),
+            is_writable: false,
+        })
+    }
+
+    fn open_with(&self, name: &str, is_new: bool) -> io::Result<Arc<dyn DiskFile>> {
+        let mut options = OpenOptions::new();
+        options
+            .read(true)
+            .write(self.is_writable)
+            .create_new(is_new);
+        Ok(Arc::new(options.open(self.directory.join(name))?))
+    }
+}
+
+fn create_directory(directory: &Path) -> io::Result<()> {
+    let Some(parent) = directory.parent().filter(|_| !directory.is_dir()) else {
+        return Ok(());
+    };
+    create_directory(parent)?;
+    fs::create_dir_all(directory)?;
+    File::open(parent)?.sync_all()
+}
+
+impl Disk for FileDisk {
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_with(name, true)
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_with(name, false)
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.directory)? {
+            let entry = entry?;
+            if !entry.file_type()?.is_dir() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        Ok(names)
+    }
+
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
+        fs::rename(self.directory.join(source), self.directory.join(target))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.directory.join(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        File::open(&self.directory)?.sync_all()
+    }
+
+    fn get_space(&self) -> io::Result<Option<DiskSpace>> {
+        let statistics = fs4::statvfs(&self.directory)?;
+        Ok(Some(DiskSpace {
+            available_bytes: statistics.available_space(),
+            total_bytes: statistics.total_space(),
+        }))
+    }
+}
+
+impl DiskFile for File {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}
