@@ -1,0 +1,136 @@
+//! A batch: the element of a lane.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::encoding::decode_list;
+use crate::hash::{Digest, Hasher, Link, Tip};
+use crate::ids::{Height, NodeId, Timestamp};
+use crate::keys::BatchVerifier;
+use crate::request::SignedRequest;
+use crate::signed::{Signable, Signed};
+
+pub const MAX_BATCH_REQUEST_COUNT: usize = 1024;
+
+/// The limit on the encoded requests of one batch. The largest request fits.
+pub const MAX_BATCH_BYTES: usize = 2 << 20;
+
+/// A batch, signed by its lane's owner.
+pub type SignedBatch = Signed<Batch>;
+
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct Batch {
+    lane: NodeId,
+    parent: Tip,
+    timestamp: Timestamp,
+    requests: Vec<Arc<SignedRequest>>,
+    #[borsh(skip)]
+    link: OnceLock<Link>,
+}
+
+impl Batch {
+    pub fn new(
+        lane: NodeId,
+        parent: Tip,
+        timestamp: Timestamp,
+        requests: Vec<Arc<SignedRequest>>,
+    ) -> Self {
+        Self {
+            lane,
+            parent,
+            timestamp,
+            requests,
+            link: OnceLock::new(),
+        }
+    }
+
+    pub fn lane(&self) -> NodeId {
+        self.lane
+    }
+
+    pub fn parent(&self) -> Tip {
+        self.parent
+    }
+
+    pub fn height(&self) -> Height {
+        self.parent.height.saturating_add(1)
+    }
+
+    /// The median of the clocks that the owner knew. A node does not ack a batch from its future.
+    pub fn timestamp(&self) -> Timestamp {
+        self.timestamp
+    }
+
+    pub fn requests(&self) -> &[Arc<SignedRequest>] {
+        &self.requests
+    }
+
+    /// The encoded size of the requests.
+    pub fn payload_bytes(&self) -> usize {
+        self.requests
+            .iter()
+            .map(|request| request.encoded_len())
+            .sum()
+    }
+
+    pub fn link(&self) -> Link {
+        *self.link.get_or_init(|| {
+            let mut hasher = Hasher::new(Self::DOMAIN);
+            hasher.add(&self.lane).add(&self.timestamp);
+            // A request's digest does not cover its signature, but the validity of a batch must
+            // be a function of the batch's digest.
+            for request in &self.requests {
+                hasher
+                    .add(&request.digest())
+                    .add(&request.public_key())
+                    .add(&request.signature());
+            }
+            Link {
+                parent: self.parent,
+                content: hasher.finish(),
+            }
+        })
+    }
+
+    /// Adds the signature of every request to `verifier`.
+    pub fn add_signatures(&self, cluster_id: &Digest, verifier: &mut BatchVerifier) {
+        for request in &self.requests {
+            let message = request.signing_digest(cluster_id);
+            verifier.add(&request.public_key(), &message, &request.signature());
+        }
+    }
+
+    /// Returns true if every request is signed by the key that it carries.
+    pub fn verify_requests(&self, cluster_id: &Digest) -> bool {
+        let mut verifier = BatchVerifier::default();
+        self.add_signatures(cluster_id, &mut verifier);
+        self.requests.is_empty() || verifier.verify()
+    }
+}
+
+impl Signable for Batch {
+    const DOMAIN: &'static str = "dimora/batch/1";
+
+    fn compute_digest(&self) -> Digest {
+        self.link().compute_digest()
+    }
+}
+
+impl SignedBatch {
+    pub fn tip(&self) -> Tip {
+        Tip {
+            height: self.height(),
+            digest: self.digest(),
+        }
+    }
+}
+
+impl BorshDeserialize for Batch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (lane, parent, timestamp) = BorshDeserialize::deserialize_reader(reader)?;
+        let requests = decode_list::<MAX_BATCH_REQUEST_COUNT, _>(reader)?;
+        Ok(Self::new(lane, parent, timestamp, requests))
+    }
+}

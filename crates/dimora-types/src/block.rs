@@ -1,0 +1,141 @@
+//! Blocks: committed master proposals, their results, and the replies that attest the results.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::batch::SignedBatch;
+use crate::committee::{Committee, MAX_NODE_COUNT};
+use crate::encoding::decode_list;
+use crate::hash::Digest;
+use crate::ids::{Height, NodeId, Timestamp};
+use crate::keys::{Signature, compute_signing_digest};
+use crate::proposal::SignedProposal;
+use crate::request::SignedRequest;
+use crate::signed::{Signable, Signed, has_distinct_signers};
+
+/// A committed master proposal with the batches that its cut adds, in execution order.
+#[derive(Clone, Debug)]
+pub struct Block {
+    pub proposal: Arc<SignedProposal>,
+    pub batches: Vec<Arc<SignedBatch>>,
+}
+
+impl Block {
+    /// Orders the batches that each lane adds, given in lane order and by ascending height.
+    ///
+    /// Lanes take turns, one batch each, and the first lane advances with the block's height. The
+    /// rule favours no lane and leaves the primary no choice.
+    pub fn assemble(proposal: Arc<SignedProposal>, mut lanes: Vec<Vec<Arc<SignedBatch>>>) -> Self {
+        let first_lane = proposal
+            .height()
+            .checked_rem(lanes.len() as u64)
+            .unwrap_or(0);
+        lanes.rotate_left(first_lane as usize);
+        let round_count = lanes.iter().map(Vec::len).max().unwrap_or(0);
+        let batches = (0..round_count)
+            .flat_map(|round| {
+                lanes
+                    .iter()
+                    .filter_map(move |lane| lane.get(round).cloned())
+            })
+            .collect();
+        Self { proposal, batches }
+    }
+
+    pub fn height(&self) -> Height {
+        self.proposal.height()
+    }
+
+    pub fn requests(&self) -> impl Iterator<Item = &Arc<SignedRequest>> {
+        self.batches.iter().flat_map(|batch| batch.requests())
+    }
+
+    /// Returns the block's ledger time, given that of the previous block.
+    pub fn compute_time(&self, previous_time: Timestamp) -> Timestamp {
+        self.batches
+            .iter()
+            .map(|batch| batch.timestamp())
+            .fold(previous_time, Timestamp::max)
+    }
+}
+
+/// The result of executing a block.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct BlockHeader {
+    pub height: Height,
+    pub time: Timestamp,
+    /// The digest of the block's proposal, which covers every earlier block and batch.
+    pub chain_hash: Digest,
+    pub state_hash: Digest,
+    /// The Merkle root of the outcomes, one leaf per request.
+    pub outcome_root: Digest,
+}
+
+impl Signable for BlockHeader {
+    const DOMAIN: &'static str = "dimora/reply/1";
+}
+
+/// One node's attestation that a block is committed, durable and executed with this result.
+pub type Reply = Signed<BlockHeader>;
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct ReplySignature {
+    pub node: NodeId,
+    pub signature: Signature,
+}
+
+/// f+1 matching replies, of which at least one is from a correct node.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BlockCertificate {
+    pub header: BlockHeader,
+    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
+    pub replies: Vec<ReplySignature>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BlockCertificateError {
+    #[error("block {height} needs replies from {required} different nodes")]
+    TooFewReplies { height: Height, required: usize },
+    #[error("the reply of node {node} for block {height} has an invalid signature")]
+    InvalidSignature { height: Height, node: NodeId },
+}
+
+impl BlockCertificate {
+    pub fn verify(&self, committee: &Committee) -> Result<(), BlockCertificateError> {
+        let (height, required) = (self.header.height, committee.weak_quorum());
+        if !has_distinct_signers(self.replies.iter().map(|reply| reply.node), required) {
+            return Err(BlockCertificateError::TooFewReplies { height, required });
+        }
+        let message = compute_signing_digest(committee.cluster_id(), &self.header.compute_digest());
+        for ReplySignature { node, signature } in &self.replies {
+            if !committee
+                .get_key(*node)
+                .is_some_and(|key| key.verify(&message, signature))
+            {
+                return Err(BlockCertificateError::InvalidSignature {
+                    height,
+                    node: *node,
+                });
+            }
+        }
+        Ok(())
+    }
+}

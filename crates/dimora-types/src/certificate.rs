@@ -1,0 +1,132 @@
+//! Certificates: statements from a quorum, with the links that tie their tips to one element.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::committee::{Committee, MAX_NODE_COUNT};
+use crate::encoding::decode_list;
+use crate::hash::{Link, Tip};
+use crate::ids::{InstanceId, InstanceView, NodeId};
+use crate::proposal::SignedProposal;
+use crate::signed::has_distinct_signers;
+use crate::statement::{Phase, SignedStatement};
+
+pub const MAX_LINK_COUNT: usize = 4096;
+const MAX_CUT_STATEMENT_COUNT: usize = MAX_NODE_COUNT * MAX_NODE_COUNT;
+
+/// Returns `tip` and the descendants of it that `links` prove, given in ascending order.
+fn collect_descendants(tip: Tip, links: &[Link]) -> HashSet<Tip> {
+    let mut descendants = HashSet::from([tip]);
+    for link in links {
+        if descendants.contains(&link.parent) {
+            descendants.insert(link.compute_tip());
+        }
+    }
+    descendants
+}
+
+fn is_quorum<'a>(
+    mut statements: impl Iterator<Item = &'a Arc<SignedStatement>> + Clone,
+    committee: &Committee,
+) -> bool {
+    let signers = statements.clone().map(|statement| statement.signer());
+    has_distinct_signers(signers, committee.quorum())
+        && statements.all(|statement| statement.is_authentic(committee))
+}
+
+/// Proves that a quorum has voted for `proposal` or a descendant, in the proposal's own view.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ProposalCertificate {
+    pub proposal: Arc<SignedProposal>,
+    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
+    pub statements: Vec<Arc<SignedStatement>>,
+    #[borsh(deserialize_with = "decode_list::<MAX_LINK_COUNT, _>")]
+    pub links: Vec<Link>,
+}
+
+impl ProposalCertificate {
+    pub fn verify(&self, phase: Phase, committee: &Committee) -> bool {
+        let descendants = collect_descendants(self.proposal.tip(), &self.links);
+        let is_support = |statement: &Arc<SignedStatement>| {
+            statement
+                .votes
+                .get(self.proposal.instance.index())
+                .is_some_and(|votes| {
+                    votes.view == self.proposal.view && descendants.contains(&votes.get_tip(phase))
+                })
+        };
+        self.statements.iter().all(is_support)
+            && self.proposal.is_authentic(committee)
+            && is_quorum(self.statements.iter(), committee)
+    }
+}
+
+/// Proves that a quorum has voted to enter `view` or a later one.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ViewCertificate {
+    pub instance: InstanceId,
+    pub view: InstanceView,
+    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
+    pub statements: Vec<Arc<SignedStatement>>,
+}
+
+impl ViewCertificate {
+    pub fn verify(&self, committee: &Committee) -> bool {
+        let is_support = |statement: &Arc<SignedStatement>| {
+            let votes = statement.votes.get(self.instance.index());
+            votes.is_some_and(|votes| votes.voted_view >= self.view)
+        };
+        self.statements.iter().all(is_support) && is_quorum(self.statements.iter(), committee)
+    }
+}
+
+/// Proves tips of several lanes certified. The lanes share their statements.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct CutCertificate {
+    #[borsh(deserialize_with = "decode_list::<MAX_CUT_STATEMENT_COUNT, _>")]
+    pub statements: Vec<Arc<SignedStatement>>,
+    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
+    pub lanes: Vec<LaneProof>,
+}
+
+/// Proves that 2f+1 nodes have stored the batch at `tip` and that f+1 of them have verified it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LaneProof {
+    pub lane: NodeId,
+    pub tip: Tip,
+    /// Indices into [`CutCertificate::statements`].
+    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
+    pub statement_indices: Vec<u16>,
+    /// In ascending order. Those up to `tip` name its ancestors, which are certified with it.
+    #[borsh(deserialize_with = "decode_list::<MAX_LINK_COUNT, _>")]
+    pub links: Vec<Link>,
+}
+
+impl CutCertificate {
+    /// Returns the statements that `proof` names, or `None` if an index is out of range.
+    pub fn get_statements(&self, proof: &LaneProof) -> Option<Vec<Arc<SignedStatement>>> {
+        let indices = proof.statement_indices.iter();
+        indices
+            .map(|index| self.statements.get(usize::from(*index)).cloned())
+            .collect()
+    }
+
+    pub fn verify_lane(&self, proof: &LaneProof, committee: &Committee) -> bool {
+        let Some(statements) = self.get_statements(proof) else {
+            return false;
+        };
+        let descendants = collect_descendants(proof.tip, &proof.links);
+        let mut verifier_count = 0;
+        for statement in &statements {
+            match statement.acks.get(proof.lane.index()) {
+                Some(ack) if descendants.contains(&ack.stored) => {
+                    verifier_count += usize::from(ack.verified_height >= proof.tip.height);
+                }
+                _ => return false,
+            }
+        }
+        verifier_count >= committee.weak_quorum() && is_quorum(statements.iter(), committee)
+    }
+}

@@ -1,0 +1,79 @@
+//! The canonical binary encoding (Borsh) of everything that is hashed, signed, stored or sent.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Bytes that are not the canonical encoding of the expected type.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed encoding: {0}")]
+pub struct DecodeError(#[from] io::Error);
+
+pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to a Vec cannot fail")
+}
+
+/// Decodes one value that spans all of `bytes`.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    Ok(borsh::from_slice(bytes)?)
+}
+
+/// Decodes a list, and refuses one that is longer than `LIMIT` before it reads any element.
+/// For use with `#[borsh(deserialize_with = ...)]`.
+pub fn decode_list<const LIMIT: usize, T: BorshDeserialize>(
+    reader: &mut impl io::Read,
+) -> io::Result<Vec<T>> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    if length > LIMIT {
+        let message = format!("a list has {length} elements, and the limit is {LIMIT}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    let mut elements = Vec::with_capacity(length.min(64));
+    for _ in 0..length {
+        elements.push(T::deserialize_reader(reader)?);
+    }
+    Ok(elements)
+}
+
+/// Implements hexadecimal `Display`, `Debug`, `FromStr` and serde for a newtype of a byte array.
+macro_rules! implement_hex_text {
+    ($name:ident) => {
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.write_str(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(
+                    formatter,
+                    "{}({}..)",
+                    stringify!($name),
+                    hex::encode(&self.0[..4])
+                )
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                hex::FromHex::from_hex(text).map(Self)
+            }
+        }
+
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                hex::deserialize(deserializer).map(Self)
+            }
+        }
+    };
+}
+pub(crate) use implement_hex_text;

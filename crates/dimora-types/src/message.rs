@@ -1,0 +1,158 @@
+//! The messages that nodes exchange.
+//!
+//! The transport authenticates the sender, and may drop, delay or reorder any message. Nodes
+//! announce their [`Progress`] periodically and fetch what they lack, so nothing is retransmitted.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::batch::SignedBatch;
+use crate::block::{BlockCertificate, Reply};
+use crate::certificate::{CutCertificate, ProposalCertificate, ViewCertificate};
+use crate::committee::{MAX_INSTANCE_COUNT, MAX_NODE_COUNT};
+use crate::complaint::Complaint;
+use crate::encoding::decode_list;
+use crate::evidence::Evidence;
+use crate::hash::Tip;
+use crate::ids::{Height, InstanceId, InstanceView, NodeId, Timestamp};
+use crate::proposal::SignedProposal;
+use crate::signed::Signed;
+use crate::statement::SignedStatement;
+use crate::view_change::{NewView, ViewChange};
+
+/// The limit on one encoded [`PeerMessage`].
+pub const MAX_PEER_MESSAGE_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerMessage {
+    Batch(Arc<SignedBatch>),
+    Statement(Arc<SignedStatement>),
+    Proposal(Arc<SignedProposal>),
+    Reply(Arc<Reply>),
+    Progress(Arc<Progress>),
+    CutCertificate(Arc<CutCertificate>),
+    PrepareCertificate(Arc<ProposalCertificate>),
+    CommitCertificate(Arc<ProposalCertificate>),
+    ViewCertificate(Arc<ViewCertificate>),
+    /// Sent to the new primary, with the certificates that prove the claims of `view_change`.
+    ViewChange {
+        view_change: Arc<Signed<ViewChange>>,
+        lock: Option<Arc<ProposalCertificate>>,
+        certified: Arc<CutCertificate>,
+    },
+    NewView(Arc<Signed<NewView>>),
+    /// `receiver_uptime_ms` repeats [`Progress::uptime_ms`] from the receiver, which dates the
+    /// complaint on the receiver's own clock, however long the message was in transit (R1).
+    Complaint {
+        complaint: Arc<Signed<Complaint>>,
+        receiver_uptime_ms: u64,
+    },
+    /// A proof of misbehaviour or a resignation.
+    Evidence(Arc<Evidence>),
+    /// A committed master proposal. Without a certificate, only its child can vouch for it.
+    Block {
+        proposal: Arc<SignedProposal>,
+        certificate: Option<Arc<BlockCertificate>>,
+    },
+    Fetch(Fetch),
+    /// Asks, at start-up, for the newest messages that the sender has signed.
+    Probe {
+        nonce: u128,
+    },
+    ProbeResponse(Arc<ProbeResponse>),
+}
+
+impl PeerMessage {
+    /// Returns true for data that must not delay votes, and so needs a connection of its own.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Batch(_) | Self::Block { .. })
+    }
+}
+
+/// What the sender claims to hold. A claim only ever prompts a fetch, so it needs no proof.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    pub uptime_ms: u64,
+    pub clock: Timestamp,
+    pub role: Role,
+    /// Asks for frequent empty batches, so that a recovery ends quickly on an idle cluster.
+    pub requests_heartbeats: bool,
+    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
+    pub certified_heights: Vec<Height>,
+    #[borsh(deserialize_with = "decode_list::<MAX_INSTANCE_COUNT, _>")]
+    pub instances: Vec<InstanceProgress>,
+    /// The height of the last block on the sender's disk.
+    pub block_height: Height,
+}
+
+/// Whether a node takes part in agreement.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// It is asking its peers whether its disk is current.
+    Starting,
+    /// Its disk was old, empty or damaged, and it waits until its forgotten votes are obsolete.
+    Recovering,
+    /// It is too far behind in blocks to vote, or its disk does not complete writes.
+    CatchingUp,
+    Voting,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct InstanceProgress {
+    pub view: InstanceView,
+    /// The last proposal of the chain in `view`, or `None` while the new-view message is missing.
+    pub proposed_height: Option<Height>,
+    /// The height of the highest prepare certificate of `view`, or 0.
+    pub prepared_height: Height,
+    /// The height of the highest commit certificate, or 0.
+    pub committed_height: Height,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Fetch {
+    /// The batch at `tip` and its ancestors above `above_height`, from memory.
+    Batches {
+        lane: NodeId,
+        tip: Tip,
+        above_height: Height,
+    },
+    /// Certificates for the lanes that are certified above `above_heights`.
+    Certified {
+        #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
+        above_heights: Vec<Height>,
+    },
+    /// Whatever the receiver holds of `instance` beyond `progress`.
+    Instance {
+        instance: InstanceId,
+        progress: InstanceProgress,
+    },
+    /// The master proposal at `tip` and its ancestors above `above_height`, from memory.
+    Ancestors { tip: Tip, above_height: Height },
+    /// Blocks with their batches, from disk.
+    Blocks { first_height: Height, count: u16 },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ProbeResponse {
+    pub nonce: u128,
+    /// The newest statement of the asking node that the responder holds.
+    pub newest_statement: Option<Arc<SignedStatement>>,
+    /// The responder's own newest statement, unless it is recovering too.
+    pub own_statement: Option<Arc<SignedStatement>>,
+    pub certified: Arc<CutCertificate>,
+    /// The responder's highest prepare certificate of each instance that has one.
+    #[borsh(deserialize_with = "decode_list::<MAX_INSTANCE_COUNT, _>")]
+    pub locks: Vec<Arc<ProposalCertificate>>,
+}

@@ -1,0 +1,95 @@
+//! Cuts, and the proposals that order them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::committee::{Committee, MAX_NODE_COUNT};
+use crate::encoding::decode_list;
+use crate::hash::{Digest, Link, Tip, hash_value};
+use crate::ids::{Height, InstanceId, InstanceView};
+use crate::signed::{Signable, Signed};
+
+/// One tip per lane, in lane order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Cut(#[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")] pub Vec<Tip>);
+
+impl Cut {
+    pub fn genesis(lane_count: usize) -> Self {
+        Self(vec![Tip::GENESIS; lane_count])
+    }
+
+    pub fn heights(&self) -> Vec<Height> {
+        self.0.iter().map(|tip| tip.height).collect()
+    }
+
+    /// Returns true if every lane has the tip that it has in `parent`, or a higher one.
+    pub fn extends(&self, parent: &Self) -> bool {
+        self.0.len() == parent.0.len()
+            && self
+                .0
+                .iter()
+                .zip(&parent.0)
+                .all(|(new, old)| new.height > old.height || new == old)
+    }
+
+    /// Returns true if no lane is lower than in `heights`.
+    pub fn covers(&self, heights: &[Height]) -> bool {
+        self.0
+            .iter()
+            .zip(heights)
+            .all(|(tip, height)| tip.height >= *height)
+    }
+}
+
+/// A proposal, signed by the primary of its instance and view.
+pub type SignedProposal = Signed<Proposal>;
+
+/// The element of an instance's chain. Its height is its slot.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    pub instance: InstanceId,
+    pub view: InstanceView,
+    pub parent: Tip,
+    pub cut: Cut,
+}
+
+impl Proposal {
+    pub fn height(&self) -> Height {
+        self.parent.height.saturating_add(1)
+    }
+
+    pub fn compute_link(&self) -> Link {
+        Link {
+            parent: self.parent,
+            content: hash_value(Self::DOMAIN, self),
+        }
+    }
+}
+
+impl Signable for Proposal {
+    const DOMAIN: &'static str = "dimora/proposal/1";
+
+    fn compute_digest(&self) -> Digest {
+        self.compute_link().compute_digest()
+    }
+}
+
+impl SignedProposal {
+    pub fn tip(&self) -> Tip {
+        Tip {
+            height: self.height(),
+            digest: self.digest(),
+        }
+    }
+
+    /// Returns true if the proposal has the shape that `committee` requires and is signed by the
+    /// primary of its instance and view.
+    pub fn is_authentic(&self, committee: &Committee) -> bool {
+        self.instance.index() < committee.instance_count()
+            && self.cut.0.len() == committee.node_count()
+            && self.signer() == committee.get_primary(self.instance, self.view)
+            && self.verify(committee)
+    }
+}

@@ -1,0 +1,149 @@
+//! A message with the signature of the node that wrote it.
+
+use std::io;
+use std::ops::Deref;
+use std::sync::OnceLock;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::committee::Committee;
+use crate::hash::{Digest, hash_value};
+use crate::ids::NodeId;
+use crate::keys::{PublicKey, SecretKey, Signature, compute_signing_digest};
+
+/// A message that nodes sign.
+pub trait Signable: BorshSerialize {
+    /// The domain tag, unique to the type and its format version.
+    const DOMAIN: &'static str;
+
+    fn compute_digest(&self) -> Digest {
+        hash_value(Self::DOMAIN, self)
+    }
+}
+
+/// An immutable message, its claimed signer and the signature. Decoding does not check the
+/// signature: [`Signed::verify`] does.
+#[derive(Clone, Debug, BorshSerialize, Serialize)]
+pub struct Signed<T> {
+    signer: NodeId,
+    content: T,
+    signature: Signature,
+    #[borsh(skip)]
+    #[serde(skip)]
+    digest: Digest,
+    /// The key and the cluster id under which the signature is known to be valid.
+    #[borsh(skip)]
+    #[serde(skip)]
+    verified_under: OnceLock<(PublicKey, Digest)>,
+}
+
+impl<T: Signable> Signed<T> {
+    pub fn sign(content: T, signer: NodeId, key: &SecretKey, cluster_id: &Digest) -> Self {
+        let digest = content.compute_digest();
+        let signature = key.sign(&compute_signing_digest(cluster_id, &digest));
+        let verified_under = OnceLock::from((key.public_key(), *cluster_id));
+        Self {
+            signer,
+            content,
+            signature,
+            digest,
+            verified_under,
+        }
+    }
+
+    pub fn from_parts(signer: NodeId, content: T, signature: Signature) -> Self {
+        let digest = content.compute_digest();
+        Self {
+            signer,
+            content,
+            signature,
+            digest,
+            verified_under: OnceLock::new(),
+        }
+    }
+}
+
+impl<T> Signed<T> {
+    /// Returns true if the signer is in `committee` and the signature is valid. Success is cached,
+    /// so a network thread can do the work before the core asks.
+    pub fn verify(&self, committee: &Committee) -> bool {
+        let Some(key) = committee.get_key(self.signer) else {
+            return false;
+        };
+        let context = (*key, *committee.cluster_id());
+        if self.verified_under.get() == Some(&context) {
+            return true;
+        }
+        let message = compute_signing_digest(committee.cluster_id(), &self.digest);
+        let is_valid = key.verify(&message, &self.signature);
+        if is_valid {
+            self.verified_under.get_or_init(|| context);
+        }
+        is_valid
+    }
+
+    pub fn signer(&self) -> NodeId {
+        self.signer
+    }
+
+    pub fn content(&self) -> &T {
+        &self.content
+    }
+
+    pub fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    /// The digest of the content, which does not depend on the signer.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+}
+
+impl<T> Deref for Signed<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.content
+    }
+}
+
+impl<T> PartialEq for Signed<T> {
+    fn eq(&self, other: &Self) -> bool {
+        (self.signer, self.digest, self.signature) == (other.signer, other.digest, other.signature)
+    }
+}
+
+impl<T> Eq for Signed<T> {}
+
+impl<T: Signable + BorshDeserialize> BorshDeserialize for Signed<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (signer, content, signature) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self::from_parts(signer, content, signature))
+    }
+}
+
+impl<'de, T: Signable + Deserialize<'de>> Deserialize<'de> for Signed<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Parts<T> {
+            signer: NodeId,
+            content: T,
+            signature: Signature,
+        }
+        let Parts {
+            signer,
+            content,
+            signature,
+        } = Parts::deserialize(deserializer)?;
+        Ok(Self::from_parts(signer, content, signature))
+    }
+}
+
+/// Returns true if `signers` names at least `minimum_count` nodes and none of them twice.
+pub fn has_distinct_signers(signers: impl Iterator<Item = NodeId>, minimum_count: usize) -> bool {
+    let mut seen = std::collections::BTreeSet::new();
+    signers.into_iter().all(|signer| seen.insert(signer)) && seen.len() >= minimum_count
+}

@@ -1,0 +1,64 @@
+//! A node's view of the cluster, for operators and metrics.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{BankId, Height, InstanceView, NodeId, Timestamp, View};
+use crate::message::Role;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub node: NodeId,
+    pub role: Role,
+    pub view: View,
+    pub master_primary: NodeId,
+    /// The height of the last executed block.
+    pub block_height: Height,
+    pub ledger_time: Timestamp,
+    /// The number of nodes, this one included, that are responsive and voting.
+    pub voting_node_count: u32,
+    pub quorum: u32,
+    pub instances: Vec<InstanceStatus>,
+    /// Every node, this one included.
+    pub nodes: Vec<NodeStatus>,
+    pub watchdog: WatchdogStatus,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct InstanceStatus {
+    pub view: InstanceView,
+    pub primary: NodeId,
+    pub committed_height: Height,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// `None` if the node is not responsive.
+    pub role: Option<Role>,
+    /// The block height that the node last claimed.
+    pub block_height: Height,
+    /// The bytes of the node's lane that are in memory and not yet in a block.
+    pub lane_bytes: u64,
+    /// The number of invalid messages received from the node.
+    pub invalid_message_count: u64,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct WatchdogStatus {
+    /// One entry per instance.
+    pub instances: Vec<InstanceMeasurement>,
+    pub worst_banks: Vec<BankDelay>,
+    pub cooldown_remaining_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct InstanceMeasurement {
+    pub transfers_per_s: u64,
+    pub lag_ms: u64,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct BankDelay {
+    pub bank: BankId,
+    pub delay_ms: u64,
+}
