@@ -1,0 +1,176 @@
+//! Administration commands, which m of the k operators sign offline.
+//!
+//! A signature covers the cluster id, the sequence number and the action. The ledger executes each
+//! sequence number once, in order.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::bank::{Bank, Label};
+use crate::encoding::decode_list;
+use crate::hash::{Digest, hash_value};
+use crate::ids::BankId;
+use crate::keys::{PublicKey, SecretKey, Signature, compute_signing_digest};
+use crate::money::Money;
+use crate::outcome::MAX_CURRENCY_COUNT;
+
+pub const MAX_OPERATOR_COUNT: usize = 32;
+
+/// The k operators, and the number m of them that a command needs.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorSet {
+    pub threshold: u8,
+    #[borsh(deserialize_with = "decode_list::<MAX_OPERATOR_COUNT, _>")]
+    pub keys: Vec<PublicKey>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum AdminAction {
+    RegisterBank(Box<Bank>),
+    SuspendBank {
+        bank: BankId,
+    },
+    ResumeBank {
+        bank: BankId,
+    },
+    SetBankKey {
+        bank: BankId,
+        public_key: PublicKey,
+    },
+    /// Credits an account with money that entered the system.
+    Fund {
+        bank: BankId,
+        amount: Money,
+    },
+    /// Debits an account. It cannot use the credit limit or reserved money.
+    Withdraw {
+        bank: BankId,
+        amount: Money,
+    },
+    /// A limit below the credit in use only stops further payments.
+    SetCreditLimit {
+        bank: BankId,
+        limit: Money,
+    },
+    SetOperators(OperatorSet),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorSignature {
+    pub public_key: PublicKey,
+    pub signature: Signature,
+}
+
+/// A command with the signatures that have been collected so far.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedCommand {
+    /// The first command has sequence number 1.
+    pub sequence: u64,
+    pub action: AdminAction,
+    #[borsh(deserialize_with = "decode_list::<MAX_OPERATOR_COUNT, _>")]
+    #[serde(default)]
+    pub signatures: Vec<OperatorSignature>,
+}
+
+/// Why a command has no effect. New variants go last, because the index is the encoding.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum AdminError {
+    #[error("the command has {valid} valid operator signatures, and needs {required}")]
+    TooFewSignatures { valid: u8, required: u8 },
+    #[error("the command has sequence number {actual}, and the next one is {expected}")]
+    WrongSequence { actual: u64, expected: u64 },
+    #[error("bank {0} is not registered")]
+    UnknownBank(BankId),
+    #[error("the new bank has id {actual}, and the next id is {expected}")]
+    WrongBankId { actual: BankId, expected: BankId },
+    #[error("the ledger has reached its limit on banks")]
+    TooManyBanks,
+    #[error("{alias} already identifies bank {bank}")]
+    AliasInUse { alias: Label, bank: BankId },
+    #[error("{0} is not a BIC of 8 or 11 capital letters and digits")]
+    InvalidBic(Label),
+    #[error("member id {0} has more than 35 characters")]
+    InvalidMemberId(Label),
+    #[error("public key {0} is not a curve point, or has small order")]
+    InvalidKey(PublicKey),
+    #[error("public key {0} already belongs to a bank, an operator or a node")]
+    KeyInUse(PublicKey),
+    #[error("a threshold of {threshold} needs 1 <= threshold <= operators <= {MAX_OPERATOR_COUNT}")]
+    InvalidThreshold { threshold: u8 },
+    #[error("amount {0} is zero, or it or the resulting balance has more than 18 digits")]
+    InvalidAmount(Money),
+    #[error("the account has only {available} that is neither credit nor reserved")]
+    InsufficientFunds { available: Money },
+    #[error("the ledger has reached its limit of {MAX_CURRENCY_COUNT} currencies")]
+    TooManyCurrencies,
+}
+
+impl AdminAction {
+    /// Returns true if the action changes who is a member, or under which key.
+    pub fn changes_directory(&self) -> bool {
+        !matches!(
+            self,
+            Self::Fund { .. } | Self::Withdraw { .. } | Self::SetCreditLimit { .. }
+        )
+    }
+}
+
+impl SignedCommand {
+    pub fn new(sequence: u64, action: AdminAction) -> Self {
+        Self {
+            sequence,
+            action,
+            signatures: Vec::new(),
+        }
+    }
+
+    /// Identifies the command, whichever operators have signed it.
+    pub fn compute_digest(&self) -> Digest {
+        hash_value("dimora/admin/1", &(self.sequence, &self.action))
+    }
+
+    /// Adds the signature of `key`, and replaces an earlier one of the same key.
+    pub fn add_signature(&mut self, cluster_id: &Digest, key: &SecretKey) {
+        let public_key = key.public_key();
+        let signature = key.sign(&compute_signing_digest(cluster_id, &self.compute_digest()));
+        self.signatures
+            .retain(|existing| existing.public_key != public_key);
+        self.signatures.push(OperatorSignature {
+            public_key,
+            signature,
+        });
+    }
+
+    /// Returns the members of `operators` that have a valid signature on the command.
+    pub fn find_signers(
+        &self,
+        cluster_id: &Digest,
+        operators: &OperatorSet,
+    ) -> BTreeSet<PublicKey> {
+        let message = compute_signing_digest(cluster_id, &self.compute_digest());
+        self.signatures
+            .iter()
+            .filter(|entry| operators.keys.contains(&entry.public_key))
+            .filter(|entry| entry.public_key.verify(&message, &entry.signature))
+            .map(|entry| entry.public_key)
+            .collect()
+    }
+
+    /// Checks that at least the threshold of `operators` have signed.
+    pub fn verify(&self, cluster_id: &Digest, operators: &OperatorSet) -> Result<(), AdminError> {
+        let valid = self.find_signers(cluster_id, operators).len() as u8;
+        if valid < operators.threshold {
+            return Err(AdminError::TooFewSignatures {
+                valid,
+                required: operators.threshold,
+            });
+        }
+        Ok(())
+    }
+}

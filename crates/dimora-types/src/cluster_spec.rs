@@ -1,0 +1,100 @@
+//! The content of `cluster.toml`, before validation.
+
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use serde::{Deserialize, Serialize};
+
+use crate::admin::{OperatorSet, SignedCommand};
+use crate::bank::Label;
+use crate::hash::{Digest, hash_value};
+use crate::keys::PublicKey;
+use crate::money::Money;
+
+pub const CLUSTER_FORMAT_VERSION: u32 = 1;
+pub const DEFAULT_ID_WINDOW: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+
+/// The encoding is the genesis content: everything but the addresses and the updates.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterSpec {
+    pub format_version: u32,
+    /// Distinguishes clusters that have the same members, such as test and production.
+    pub name: String,
+    /// How long a transfer's id is remembered.
+    pub id_window_s: u64,
+    pub operators: OperatorSet,
+    /// A node's id is its index.
+    #[serde(rename = "node")]
+    pub nodes: Vec<NodeSpec>,
+    /// A bank's id is its index plus 1.
+    #[serde(rename = "bank", default, skip_serializing_if = "Vec::is_empty")]
+    pub banks: Vec<BankSpec>,
+    /// The commands that have changed the directory since genesis, in order. They carry the
+    /// operators' signatures, so the file certifies itself under an unchanged cluster id.
+    #[borsh(skip)]
+    #[serde(rename = "update", default, skip_serializing_if = "Vec::is_empty")]
+    pub updates: Vec<SignedCommand>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeSpec {
+    pub public_key: PublicKey,
+    /// `host:port`.
+    #[borsh(skip)]
+    pub address: String,
+    pub region: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BankSpec {
+    pub name: Label,
+    pub bic: Option<Label>,
+    pub member_id: Option<Label>,
+    pub public_key: PublicKey,
+    /// The opening balances, at most one per currency.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub balances: Vec<Money>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub credit_limits: Vec<Money>,
+}
+
+impl ClusterSpec {
+    /// Returns a specification with the default id window.
+    pub fn new(
+        name: &str,
+        nodes: Vec<NodeSpec>,
+        banks: Vec<BankSpec>,
+        operators: OperatorSet,
+    ) -> Self {
+        Self {
+            format_version: CLUSTER_FORMAT_VERSION,
+            name: name.to_owned(),
+            id_window_s: DEFAULT_ID_WINDOW.as_secs(),
+            operators,
+            nodes,
+            banks,
+            updates: Vec::new(),
+        }
+    }
+
+    pub(crate) fn compute_cluster_id(&self) -> Digest {
+        hash_value("dimora/cluster/1", self)
+    }
+}
+
+impl BankSpec {
+    /// Returns a bank without BIC, member id or credit limits.
+    pub fn new(name: Label, public_key: PublicKey, balances: Vec<Money>) -> Self {
+        Self {
+            name,
+            bic: None,
+            member_id: None,
+            public_key,
+            balances,
+            credit_limits: Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! ISO 4217 currencies.
+//!
+//! The encoding accepts any three capital letters, so a new currency needs no format change and
+//! replicated state never depends on the tables below. Text input must name a listed currency.
+
+use std::fmt;
+use std::io;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::text::implement_text_serde;
+use crate::varint::build_decode_error;
+
+/// The currency codes, grouped by the number of decimals of their minor unit. The table is pinned
+/// here because a changed exponent would rescale every stored amount.
+const CODES_BY_DECIMAL_COUNT: [(u32, &str); 4] = [
+    (
+        0,
+        "BIF CLP DJF GNF ISK JPY KMF KRW PYG RWF UGX UYI VND VUV XAF XOF XPF",
+    ),
+    (3, "BHD IQD JOD KWD LYD OMR TND"),
+    (4, "CLF UYW"),
+    (
+        2,
+        "EUR USD AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BMD BND BOB BOV BRL BSD \
+         BTN BWP BYN BZD CAD CDF CHE CHF CHW CNY COP COU CRC CUP CVE CZK DKK DOP DZD EGP ERN ETB \
+         FJD FKP GBP GEL GHS GIP GMD GTQ GYD HKD HNL HTG HUF IDR ILS INR IRR JMD KES KGS KHR KPW \
+         KYD KZT LAK LBP LKR LRD LSL MAD MDL MGA MKD MMK MNT MOP MRU MUR MVR MWK MXN MXV MYR MZN \
+         NAD NGN NIO NOK NPR NZD PAB PEN PGK PHP PKR PLN QAR RON RSD RUB SAR SBD SCR SDG SEK SGD \
+         SHP SLE SOS SRD SSP STN SVC SYP SZL THB TJS TMT TOP TRY TTD TWD TZS UAH USN UYU UZS VED \
+         VES WST XCD XCG YER ZAR ZMW ZWG",
+    ),
+];
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
+pub struct Currency([u8; 3]);
+implement_text_serde!(Currency);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0:?} is not an ISO 4217 currency code, such as EUR")]
+pub struct UnknownCurrency(pub String);
+
+impl Currency {
+    pub const EUR: Self = Self(*b"EUR");
+    pub const USD: Self = Self(*b"USD");
+    pub const JPY: Self = Self(*b"JPY");
+
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("a currency code is ASCII")
+    }
+
+    /// The number of decimals of the minor unit: 2 for EUR, 0 for JPY, and 2 for an unlisted code.
+    pub fn decimal_count(self) -> u32 {
+        self.find_decimal_count().unwrap_or(2)
+    }
+
+    fn find_decimal_count(self) -> Option<u32> {
+        let is_listed = |codes: &str| codes.as_bytes().chunks(4).any(|code| code[..3] == self.0);
+        CODES_BY_DECIMAL_COUNT
+            .iter()
+            .find(|(_, codes)| is_listed(codes))
+            .map(|(count, _)| *count)
+    }
+}
+
+impl FromStr for Currency {
+    type Err = UnknownCurrency;
+
+    fn from_str(text: &str) -> Result<Self, UnknownCurrency> {
+        <[u8; 3]>::try_from(text.as_bytes())
+            .ok()
+            .map(|code| Self(code.map(|letter| letter.to_ascii_uppercase())))
+            .filter(|currency| currency.find_decimal_count().is_some())
+            .ok_or_else(|| UnknownCurrency(text.to_owned()))
+    }
+}
+
+impl BorshDeserialize for Currency {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let code = <[u8; 3]>::deserialize_reader(reader)?;
+        if !code.iter().all(u8::is_ascii_uppercase) {
+            return Err(build_decode_error(format!(
+                "currency {code:?} is not 3 capital letters"
+            )));
+        }
+        Ok(Self(code))
+    }
+}
+
+impl fmt::Display for Currency {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+impl fmt::Debug for Currency {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}

@@ -1,0 +1,220 @@
+//! The members of a ledger: its banks, operators and nodes.
+//!
+//! Invariants: bank ids are consecutive from 1, every key is valid and has one owner, and every
+//! alias (name, BIC or member id) identifies one bank. A change that fails has no effect.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::admin::{AdminAction, AdminError, MAX_OPERATOR_COUNT, OperatorSet};
+use crate::bank::{Bank, is_bic, normalize_alias};
+use crate::committee::MAX_NODE_COUNT;
+use crate::encoding::decode_list;
+use crate::ids::{BankId, NodeId};
+use crate::keys::PublicKey;
+use crate::operation::Submitter;
+use crate::result_code::RequestFailure;
+use crate::varint::build_decode_error;
+
+pub const MAX_BANK_COUNT: usize = 100_000;
+
+/// The length of an ISO 20022 clearing system member id.
+const MAX_MEMBER_ID_CHARACTERS: usize = 35;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Directory {
+    node_keys: Vec<PublicKey>,
+    operators: OperatorSet,
+    banks: Vec<Bank>,
+    #[borsh(skip)]
+    owners: BTreeMap<PublicKey, Submitter>,
+    #[borsh(skip)]
+    aliases: BTreeMap<String, BankId>,
+}
+
+impl Directory {
+    /// Returns a directory without banks.
+    pub fn new(node_keys: Vec<PublicKey>, operators: &OperatorSet) -> Result<Self, AdminError> {
+        let mut directory = Self {
+            node_keys: Vec::new(),
+            operators: OperatorSet {
+                threshold: 0,
+                keys: Vec::new(),
+            },
+            banks: Vec::new(),
+            owners: BTreeMap::new(),
+            aliases: BTreeMap::new(),
+        };
+        for (index, key) in node_keys.iter().enumerate() {
+            directory.check_new_key(key)?;
+            directory
+                .owners
+                .insert(*key, Submitter::Node(NodeId(index as u8)));
+        }
+        directory.node_keys = node_keys;
+        directory.set_operators(operators)?;
+        Ok(directory)
+    }
+
+    pub fn banks(&self) -> &[Bank] {
+        &self.banks
+    }
+
+    pub fn operators(&self) -> &OperatorSet {
+        &self.operators
+    }
+
+    /// The id that the next bank to be registered must have.
+    pub fn next_bank_id(&self) -> BankId {
+        BankId(self.banks.len() as u32 + 1)
+    }
+
+    pub fn get_bank(&self, bank: BankId) -> Option<&Bank> {
+        self.banks.get((bank.0 as usize).checked_sub(1)?)
+    }
+
+    /// Finds a bank by name, BIC or member id, ignoring ASCII case. A branch's BIC that is not
+    /// registered finds the bank of its first 8 characters.
+    pub fn find_bank(&self, alias: &str) -> Option<&Bank> {
+        let alias = normalize_alias(alias);
+        if let Some(bank) = self.aliases.get(&alias) {
+            return self.get_bank(*bank);
+        }
+        let party = is_bic(&alias).then(|| &alias[..8])?;
+        let bank = self.get_bank(*self.aliases.get(party)?)?;
+        (normalize_alias(bank.bic.as_ref()?.as_str()) == party).then_some(bank)
+    }
+
+    /// Returns the owner of a key.
+    pub fn identify(&self, key: &PublicKey) -> Option<Submitter> {
+        self.owners.get(key).copied()
+    }
+
+    /// Checks that `key` is the current key of `submitter`.
+    pub fn authenticate(
+        &self,
+        submitter: Submitter,
+        key: &PublicKey,
+    ) -> Result<(), RequestFailure> {
+        let current_key = match submitter {
+            Submitter::Bank(bank) => self.get_bank(bank).map(|bank| &bank.public_key),
+            Submitter::Operator(index) => self.operators.keys.get(usize::from(index)),
+            Submitter::Node(node) => self.node_keys.get(node.index()),
+        };
+        match current_key {
+            None => Err(RequestFailure::UnknownSubmitter),
+            Some(current_key) if current_key != key => Err(RequestFailure::WrongKey),
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// Applies an action's effect on membership. An action on an account has none.
+    pub fn apply_action(&mut self, action: &AdminAction) -> Result<(), AdminError> {
+        match action {
+            AdminAction::RegisterBank(bank) => self.register_bank(Bank::clone(bank))?,
+            AdminAction::SuspendBank { bank } => self.get_bank_mut(*bank)?.is_suspended = true,
+            AdminAction::ResumeBank { bank } => self.get_bank_mut(*bank)?.is_suspended = false,
+            AdminAction::SetBankKey { bank, public_key } => {
+                self.check_new_key(public_key)?;
+                let key = &mut self.get_bank_mut(*bank)?.public_key;
+                let old_key = std::mem::replace(key, *public_key);
+                self.owners.remove(&old_key);
+                self.owners.insert(*public_key, Submitter::Bank(*bank));
+            }
+            AdminAction::SetOperators(operators) => self.set_operators(operators)?,
+            AdminAction::Fund { .. }
+            | AdminAction::Withdraw { .. }
+            | AdminAction::SetCreditLimit { .. } => {}
+        }
+        Ok(())
+    }
+
+    pub fn register_bank(&mut self, bank: Bank) -> Result<(), AdminError> {
+        if self.banks.len() >= MAX_BANK_COUNT {
+            return Err(AdminError::TooManyBanks);
+        }
+        if bank.id != self.next_bank_id() {
+            return Err(AdminError::WrongBankId {
+                actual: bank.id,
+                expected: self.next_bank_id(),
+            });
+        }
+        if let Some(bic) = bank.bic.as_ref().filter(|bic| !is_bic(bic.as_str())) {
+            return Err(AdminError::InvalidBic(bic.clone()));
+        }
+        if let Some(member_id) = &bank.member_id
+            && member_id.as_str().chars().count() > MAX_MEMBER_ID_CHARACTERS
+        {
+            return Err(AdminError::InvalidMemberId(member_id.clone()));
+        }
+        for alias in bank.aliases() {
+            if let Some(owner) = self.aliases.get(&normalize_alias(alias.as_str())) {
+                return Err(AdminError::AliasInUse {
+                    alias: alias.clone(),
+                    bank: *owner,
+                });
+            }
+        }
+        self.check_new_key(&bank.public_key)?;
+        self.aliases.extend(
+            bank.aliases()
+                .map(|alias| (normalize_alias(alias.as_str()), bank.id)),
+        );
+        self.owners
+            .insert(bank.public_key, Submitter::Bank(bank.id));
+        self.banks.push(bank);
+        Ok(())
+    }
+
+    fn set_operators(&mut self, operators: &OperatorSet) -> Result<(), AdminError> {
+        let OperatorSet { threshold, keys } = operators;
+        if keys.len() > MAX_OPERATOR_COUNT || !(1..=keys.len()).contains(&usize::from(*threshold)) {
+            return Err(AdminError::InvalidThreshold {
+                threshold: *threshold,
+            });
+        }
+        let mut distinct_keys = BTreeSet::new();
+        for key in keys {
+            if !distinct_keys.insert(key) {
+                return Err(AdminError::KeyInUse(*key));
+            }
+            if !self.operators.keys.contains(key) {
+                self.check_new_key(key)?;
+            }
+        }
+        self.owners
+            .retain(|_, owner| !matches!(owner, Submitter::Operator(_)));
+        self.owners
+            .extend(keys.iter().copied().zip((0..).map(Submitter::Operator)));
+        self.operators = operators.clone();
+        Ok(())
+    }
+
+    fn check_new_key(&self, key: &PublicKey) -> Result<(), AdminError> {
+        if self.owners.contains_key(key) {
+            return Err(AdminError::KeyInUse(*key));
+        }
+        key.validate().map_err(|_| AdminError::InvalidKey(*key))
+    }
+
+    fn get_bank_mut(&mut self, bank: BankId) -> Result<&mut Bank, AdminError> {
+        let index = (bank.0 as usize).checked_sub(1);
+        index
+            .and_then(|index| self.banks.get_mut(index))
+            .ok_or(AdminError::UnknownBank(bank))
+    }
+}
+
+impl BorshDeserialize for Directory {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let node_keys = decode_list::<MAX_NODE_COUNT, _>(reader)?;
+        let operators = OperatorSet::deserialize_reader(reader)?;
+        let mut directory = Self::new(node_keys, &operators).map_err(build_decode_error)?;
+        for bank in decode_list::<MAX_BANK_COUNT, _>(reader)? {
+            directory.register_bank(bank).map_err(build_decode_error)?;
+        }
+        Ok(directory)
+    }
+}

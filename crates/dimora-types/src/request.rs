@@ -1,0 +1,244 @@
+//! A signed request: the unit that lanes carry and that an outcome answers.
+//!
+//! Encoding: body length (varint), body, signature (64 bytes). The body is the public key (32
+//! bytes), the [`Submitter`] and the [`Operation`].
+//!
+//! A request keeps its body in encoded form, so it costs one allocation, is hashed once, and is
+//! written to a socket or a disk by a copy. Construction validates the whole body, so the accessors
+//! cannot fail. Construction does not check the signature.
+
+use std::fmt;
+use std::io::{self, Read as _};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::encoding::{decode, encode};
+use crate::hash::{Digest, Hasher};
+use crate::ids::BankId;
+use crate::keys::{PublicKey, SecretKey, Signature, compute_signing_digest};
+use crate::operation::{Operation, Submitter, TAG_TRANSFERS, read_item_count};
+use crate::transfer::Transfer;
+use crate::varint::{build_decode_error, get_varint_len, read_varint, write_varint};
+
+/// The limit on an encoded request. The most transfers with the longest fields fit.
+pub const MAX_REQUEST_BYTES: usize = 1_640_000;
+
+const SIGNATURE_BYTES: usize = 64;
+const MAX_BODY_BYTES: usize = MAX_REQUEST_BYTES - SIGNATURE_BYTES - 3;
+
+/// The most memory that a length prefix can claim before the bytes have arrived.
+const MAX_PREALLOCATED_BYTES: usize = 64 << 10;
+
+const VALIDATED: &str = "the body is validated on construction";
+
+/// An operation that exceeds a limit or is malformed.
+#[derive(Debug, thiserror::Error)]
+#[error("invalid request: {0}")]
+pub struct RequestError(#[from] io::Error);
+
+/// A valid request that waits for its signature, for a key that is held in a hardware module.
+#[derive(Clone, PartialEq, Eq)]
+pub struct UnsignedRequest {
+    body: Box<[u8]>,
+    digest: Digest,
+    submitter: Submitter,
+    /// The offset of the operation in `body`.
+    operation_offset: u8,
+    transfer_count: u16,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct SignedRequest {
+    content: UnsignedRequest,
+    signature: Signature,
+}
+
+impl UnsignedRequest {
+    pub fn new(
+        submitter: Submitter,
+        public_key: PublicKey,
+        operation: &Operation,
+    ) -> Result<Self, RequestError> {
+        let body = encode(&(public_key, submitter, operation));
+        check_body_length(body.len())?;
+        Ok(Self::parse(body.into())?)
+    }
+
+    /// Returns the 32 bytes to sign with Ed25519.
+    pub fn signing_digest(&self, cluster_id: &Digest) -> Digest {
+        compute_signing_digest(cluster_id, &self.digest)
+    }
+
+    pub fn with_signature(self, signature: Signature) -> SignedRequest {
+        SignedRequest {
+            content: self,
+            signature,
+        }
+    }
+
+    fn parse(body: Box<[u8]>) -> io::Result<Self> {
+        let mut reader = &body[..];
+        let (_, submitter) = <(PublicKey, Submitter)>::deserialize_reader(&mut reader)?;
+        let operation_offset = (body.len() - reader.len()) as u8;
+        let transfer_count = match reader {
+            [TAG_TRANSFERS, transfers @ ..] => validate_transfers(transfers)?,
+            operation => Operation::try_from_slice(operation).map(|_| 0)?,
+        };
+        let digest = Hasher::new("dimora/request/1").add_bytes(&body).finish();
+        Ok(Self {
+            body,
+            digest,
+            submitter,
+            operation_offset,
+            transfer_count,
+        })
+    }
+}
+
+fn check_body_length(length: usize) -> io::Result<()> {
+    if length > MAX_BODY_BYTES {
+        let message = format!("the body has {length} bytes, and the limit is {MAX_BODY_BYTES}");
+        return Err(build_decode_error(message));
+    }
+    Ok(())
+}
+
+/// Checks a list of transfers without allocating, and returns its length.
+fn validate_transfers(mut reader: &[u8]) -> io::Result<u16> {
+    let count = read_item_count(&mut reader)?;
+    let mut is_chain_open = false;
+    for _ in 0..count {
+        is_chain_open = Transfer::deserialize_reader(&mut reader)?.is_linked;
+    }
+    if is_chain_open {
+        return Err(build_decode_error(
+            "the last transfer is linked, but no transfer follows it",
+        ));
+    }
+    if !reader.is_empty() {
+        return Err(build_decode_error(format!(
+            "{} bytes follow the last transfer",
+            reader.len()
+        )));
+    }
+    Ok(count as u16)
+}
+
+impl SignedRequest {
+    pub fn sign(
+        cluster_id: &Digest,
+        submitter: Submitter,
+        key: &SecretKey,
+        operation: &Operation,
+    ) -> Result<Self, RequestError> {
+        let request = UnsignedRequest::new(submitter, key.public_key(), operation)?;
+        let signature = key.sign(&request.signing_digest(cluster_id));
+        Ok(request.with_signature(signature))
+    }
+
+    /// Identifies the request. It covers the public key, the submitter and the operation, but not
+    /// the signature.
+    pub fn digest(&self) -> Digest {
+        self.content.digest
+    }
+
+    pub fn submitter(&self) -> Submitter {
+        self.content.submitter
+    }
+
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(*self.content.body.first_chunk().expect(VALIDATED))
+    }
+
+    pub fn signature(&self) -> Signature {
+        self.signature
+    }
+
+    pub fn signing_digest(&self, cluster_id: &Digest) -> Digest {
+        self.content.signing_digest(cluster_id)
+    }
+
+    /// Returns true if the key that the request carries has signed it for this cluster.
+    pub fn verify_signature(&self, cluster_id: &Digest) -> bool {
+        self.public_key()
+            .verify(&self.signing_digest(cluster_id), &self.signature)
+    }
+
+    pub fn encoded_len(&self) -> usize {
+        let body_length = self.content.body.len();
+        get_varint_len(body_length as u64) + body_length + SIGNATURE_BYTES
+    }
+
+    /// The number of transfers: 0 unless the operation is [`Operation::Transfers`].
+    pub fn transfer_count(&self) -> usize {
+        self.content.transfer_count.into()
+    }
+
+    /// Decodes the transfers one by one, without allocating.
+    pub fn transfers(&self) -> impl ExactSizeIterator<Item = Transfer> + Clone {
+        let count = self.transfer_count();
+        let mut reader = &self.get_operation_bytes()[1 + get_varint_len(count as u64)..];
+        (0..count).map(move |_| Transfer::deserialize_reader(&mut reader).expect(VALIDATED))
+    }
+
+    /// The submitting bank, then the payee of each transfer. A bank may appear more than once.
+    pub fn banks(&self) -> impl Iterator<Item = BankId> + Clone {
+        let payees = self.transfers().map(|transfer| transfer.payee);
+        self.submitter().as_bank().into_iter().chain(payees)
+    }
+
+    pub fn decode_operation(&self) -> Operation {
+        decode(self.get_operation_bytes()).expect(VALIDATED)
+    }
+
+    fn get_operation_bytes(&self) -> &[u8] {
+        &self.content.body[self.content.operation_offset.into()..]
+    }
+}
+
+impl BorshSerialize for SignedRequest {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_varint(&(self.content.body.len() as u64), writer)?;
+        writer.write_all(&self.content.body)?;
+        writer.write_all(&self.signature.0)
+    }
+}
+
+impl BorshDeserialize for SignedRequest {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let length: usize = read_varint(reader)?;
+        check_body_length(length)?;
+        let mut body = Vec::with_capacity(length.min(MAX_PREALLOCATED_BYTES));
+        reader.by_ref().take(length as u64).read_to_end(&mut body)?;
+        // A short body leaves the reader at its end, so this read reports it.
+        let signature = Signature::deserialize_reader(reader)?;
+        Ok(UnsignedRequest::parse(body.into())?.with_signature(signature))
+    }
+}
+
+/// In JSON a request is its encoding in hexadecimal, so that the signed bytes are preserved.
+impl Serialize for SignedRequest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(encode(self), serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for SignedRequest {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes: Vec<u8> = hex::deserialize(deserializer)?;
+        decode(&bytes).map_err(serde::de::Error::custom)
+    }
+}
+
+/// Omits the operation, so that a log never holds a payment reference.
+impl fmt::Debug for SignedRequest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "SignedRequest({:?} by {})",
+            self.digest(),
+            self.submitter()
+        )
+    }
+}
