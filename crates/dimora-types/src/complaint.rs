@@ -1,8 +1,11 @@
 //! A complaint: one node's signed measurement that the master's primary falls short.
 
+use std::fmt;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::committee::MAX_INSTANCE_COUNT;
 use crate::encoding::decode_list;
 use crate::ids::{BankId, Height, NodeId, Timestamp, View};
 use crate::signed::Signable;
@@ -37,6 +40,22 @@ pub enum Rule {
     Handover,
 }
 
+impl fmt::Display for Rule {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Lag => "lag",
+            Self::BankLatency => "bank_latency",
+            Self::Overtake => "overtake",
+            Self::Throughput => "throughput",
+            Self::RequestAge => "request_age",
+            Self::Unreachable => "unreachable",
+            Self::NoProgress => "no_progress",
+            Self::Misbehavior => "misbehavior",
+            Self::Handover => "handover",
+        })
+    }
+}
+
 /// A batch that the master's primary has left out.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -53,6 +72,9 @@ pub struct Finding {
     pub rule: Rule,
     /// The quantity that `rule` compares with its limit.
     pub measured_ms: u64,
+    /// Each instance's recent rate of commits, the master's first.
+    #[borsh(deserialize_with = "decode_list::<MAX_INSTANCE_COUNT, _>")]
+    pub transfers_per_s: Vec<u64>,
     #[borsh(deserialize_with = "decode_list::<MAX_HELD_BATCH_COUNT, _>")]
     pub held_batches: Vec<HeldBatch>,
     /// The banks that were delayed, worst first.

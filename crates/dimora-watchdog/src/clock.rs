@@ -1,0 +1,45 @@
+//! The clock on which the watchdog measures delays.
+//!
+//! Invariant: it advances only while this node runs and a quorum is responsive. A primary is thus
+//! never charged for the observer's own pause, or for a period in which it could not have ordered.
+
+use std::time::Duration;
+
+/// The watchdog is polled every 25 ms, so a longer gap between calls is a pause of this node. A
+/// gap counts up to this limit, so that an overloaded node still complains (W5).
+const MAX_STEP: Duration = Duration::from_millis(150);
+
+pub struct ObservationClock {
+    last_call_at: Duration,
+    time: Duration,
+    is_running: bool,
+}
+
+impl ObservationClock {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            last_call_at: now,
+            time: Duration::ZERO,
+            is_running: true,
+        }
+    }
+
+    /// Returns the observation time at the monotonic time `now`.
+    pub fn get_time(&self, now: Duration) -> Duration {
+        if self.is_running {
+            self.time + now.saturating_sub(self.last_call_at).min(MAX_STEP)
+        } else {
+            self.time
+        }
+    }
+
+    pub fn advance_to(&mut self, now: Duration) -> Duration {
+        self.time = self.get_time(now);
+        self.last_call_at = self.last_call_at.max(now);
+        self.time
+    }
+
+    pub fn set_running(&mut self, is_running: bool) {
+        self.is_running = is_running;
+    }
+}

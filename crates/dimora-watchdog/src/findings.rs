@@ -1,0 +1,90 @@
+//! Keeps a complaint live for a while after its rule has fired, and tracks the cooldown.
+//!
+//! Nodes fire at slightly different moments and a replacement needs 2f+1 at once (R1), so each
+//! rule has a lifetime. Invariant: if a complaint under a fallible rule may have contributed to the
+//! end of a view, this node tolerates more for the next `COOLDOWN` (P4). All times here are
+//! monotonic time, not observation time, so that a complaint does not outlive a pause.
+
+use std::time::Duration;
+
+use dimora_types::Rule;
+
+use crate::limits::COOLDOWN;
+
+/// The rules whose findings outlast their cause, with their lifetimes. The first live one is
+/// reported.
+const LIFETIMES: [(Rule, Duration); 5] = [
+    (Rule::Overtake, Duration::from_secs(5)),
+    (Rule::RequestAge, Duration::from_secs(30)),
+    (Rule::Throughput, Duration::from_secs(30)),
+    (Rule::BankLatency, Duration::from_secs(5)),
+    (Rule::Lag, Duration::from_secs(2)),
+];
+
+/// Peers count a complaint until it expires, and the view ends some round trips after that.
+const COMPLAINT_EFFECT_TIME: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Violation {
+    pub rule: Rule,
+    pub measured: Duration,
+}
+
+#[derive(Default)]
+pub struct Findings {
+    /// For each entry of `LIFETIMES`, the last violation and its expiry.
+    violations: [Option<(Violation, Duration)>; LIFETIMES.len()],
+    /// When the reported rule was last a fallible one, unless another rule has superseded it.
+    fallible_report_at: Option<Duration>,
+    cooldown_end: Duration,
+}
+
+impl Findings {
+    pub fn record_violation(&mut self, rule: Rule, measured: Duration, now: Duration) {
+        for (entry, (_, lifetime)) in self
+            .violations
+            .iter_mut()
+            .zip(LIFETIMES)
+            .filter(|(_, lifetime)| lifetime.0 == rule)
+        {
+            *entry = Some((Violation { rule, measured }, now + lifetime));
+        }
+    }
+
+    /// Selects the violation to report. `current` is one that lasts only as long as its cause, and
+    /// it takes precedence.
+    pub fn select_violation(
+        &mut self,
+        current: Option<Violation>,
+        now: Duration,
+    ) -> Option<Violation> {
+        let mut live = self
+            .violations
+            .iter()
+            .flatten()
+            .filter(|(_, expiry)| now < *expiry);
+        let violation = current.or_else(|| live.next().map(|entry| entry.0))?;
+        let is_fallible = matches!(violation.rule, Rule::Lag | Rule::BankLatency);
+        self.fallible_report_at = is_fallible.then_some(now);
+        Some(violation)
+    }
+
+    pub fn end_view(&mut self, now: Duration) {
+        if self
+            .fallible_report_at
+            .take()
+            .is_some_and(|at| now < at + COMPLAINT_EFFECT_TIME)
+        {
+            self.cooldown_end = now + COOLDOWN;
+        }
+        self.violations = Default::default();
+    }
+
+    pub fn get_cooldown_remaining(&self, now: Duration) -> Duration {
+        self.cooldown_end.saturating_sub(now)
+    }
+
+    pub fn restore_cooldown(&mut self, remaining: Duration, now: Duration) {
+        self.cooldown_end = now + remaining.min(COOLDOWN);
+    }
+}

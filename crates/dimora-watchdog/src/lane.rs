@@ -1,0 +1,182 @@
+//! What the watchdog knows about one lane: each batch's size, banks and clock.
+//!
+//! A batch's clock starts when the first backup commits it, or `CERTIFICATE_ALLOWANCE` after its
+//! certificate (W4), whichever is earlier, and never before the current view's primary took over.
+//! Each lane has its own share of the memory, so a hostile lane evicts only its own batches (L3).
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included};
+use std::time::Duration;
+
+use dimora_types::{BankId, Height};
+
+use crate::config::WatchdogConfig;
+use crate::limits::CERTIFICATE_ALLOWANCE;
+use crate::timeline::Timeline;
+
+pub struct Lane {
+    /// The height that the master has proposed in this view.
+    pub proposed_height: Height,
+    /// The height through which batches have been charged to their banks as overtaken.
+    pub overtaken_height: Height,
+    /// The first batch that the master omits, and when a proposal first overtook it.
+    pub first_overtake: Option<(Height, Duration)>,
+    certified: Timeline,
+    ordered_by_backup: Timeline,
+    earliest_clock_start: Duration,
+    transfer_counts: BTreeMap<Height, u64>,
+    max_batch_count: usize,
+    banks: BTreeMap<Height, Box<[BankId]>>,
+    bank_reference_count: usize,
+    max_bank_reference_count: usize,
+}
+
+impl Lane {
+    pub fn new(config: &WatchdogConfig, lane_count: usize, height: Height) -> Self {
+        Self {
+            proposed_height: height,
+            overtaken_height: height,
+            first_overtake: None,
+            certified: Timeline::new(height, config.max_timestamp_count),
+            ordered_by_backup: Timeline::new(height, config.max_timestamp_count),
+            earliest_clock_start: Duration::ZERO,
+            transfer_counts: BTreeMap::new(),
+            max_batch_count: config.max_batch_count / lane_count,
+            banks: BTreeMap::new(),
+            bank_reference_count: 0,
+            max_bank_reference_count: config.max_bank_reference_count / lane_count,
+        }
+    }
+
+    /// `banks` must be sorted and free of duplicates.
+    pub fn record_batch(&mut self, height: Height, transfer_count: u64, banks: &[BankId]) {
+        self.transfer_counts.insert(height, transfer_count);
+        if self.transfer_counts.len() > self.max_batch_count {
+            self.transfer_counts.pop_first();
+        }
+        let replaced_count = self
+            .banks
+            .insert(height, banks.into())
+            .map_or(0, |old| old.len());
+        self.bank_reference_count = self.bank_reference_count + banks.len() - replaced_count;
+        while self.bank_reference_count > self.max_bank_reference_count
+            || self.banks.len() > self.max_batch_count
+        {
+            self.evict_oldest_banks();
+        }
+    }
+
+    pub fn record_certificate(&mut self, height: Height, time: Duration) {
+        self.certified.record_height(height, time);
+    }
+
+    pub fn record_backup_commit(&mut self, height: Height, time: Duration) {
+        self.ordered_by_backup.record_height(height, time);
+    }
+
+    pub fn certified_height(&self) -> Height {
+        self.certified.height()
+    }
+
+    pub fn backup_height(&self) -> Height {
+        self.ordered_by_backup.height()
+    }
+
+    /// Forgets the old primary's uncommitted proposals and omissions.
+    pub fn reset_view(&mut self, committed_height: Height) {
+        self.proposed_height = committed_height;
+        self.overtaken_height = committed_height;
+        self.first_overtake = None;
+    }
+
+    pub fn restart_clocks(&mut self, time: Duration) {
+        self.earliest_clock_start = time;
+    }
+
+    /// Releases what the master's commit at `master_height` makes unnecessary. Transfer counts
+    /// stay until the slowest instance, which is at `lowest_height`, has counted them.
+    pub fn prune_batches(&mut self, master_height: Height, lowest_height: Height) {
+        self.certified.prune_through(master_height);
+        self.ordered_by_backup.prune_through(master_height);
+        while self
+            .banks
+            .first_key_value()
+            .is_some_and(|(height, _)| *height <= master_height)
+        {
+            self.evict_oldest_banks();
+        }
+        while let Some(entry) = self.transfer_counts.first_entry()
+            && *entry.key() < lowest_height
+        {
+            entry.remove();
+        }
+    }
+
+    pub fn get_certification_time(&self, height: Height) -> Option<Duration> {
+        self.certified.get_time(height)
+    }
+
+    /// Returns the time from the start of the clock of the batch at `height` until `time`.
+    pub fn get_age(&self, height: Height, time: Duration) -> Duration {
+        let allowance_end = self
+            .certified
+            .get_time(height)
+            .map(|at| at + CERTIFICATE_ALLOWANCE);
+        let start = self
+            .ordered_by_backup
+            .get_time(height)
+            .into_iter()
+            .chain(allowance_end)
+            .min();
+        self.get_time_since(start, time)
+    }
+
+    /// Like [`Self::get_age`], but only a backup's commit starts the clock, as in P3.
+    pub fn get_age_since_backup(&self, height: Height, time: Duration) -> Duration {
+        self.get_time_since(self.ordered_by_backup.get_time(height), time)
+    }
+
+    pub fn get_banks(&self, height: Height) -> Option<&[BankId]> {
+        self.banks.get(&height).map(AsRef::as_ref)
+    }
+
+    /// Returns the known batches above height `after` and up to height `through`.
+    pub fn list_batches(
+        &self,
+        after: Height,
+        through: Height,
+    ) -> impl Iterator<Item = (Height, &[BankId])> {
+        let batches = self
+            .banks
+            .range((Excluded(after), Included(through.max(after))));
+        batches.map(|(height, banks)| (*height, banks.as_ref()))
+    }
+
+    /// Counts the transfers above height `after` and up to height `through`. A batch whose payload
+    /// is missing counts like the lane's newest, so that lagging in data silences no rule (W5).
+    pub fn count_transfers(&self, after: Height, through: Height) -> u64 {
+        let mut missing_count = through.saturating_sub(after);
+        let mut total: u64 = 0;
+        for (_, count) in self
+            .transfer_counts
+            .range((Excluded(after), Included(through.max(after))))
+        {
+            total = total.saturating_add(*count);
+            missing_count -= 1;
+        }
+        let estimate = self
+            .transfer_counts
+            .last_key_value()
+            .map_or(1, |(_, count)| *count);
+        total.saturating_add(missing_count.saturating_mul(estimate))
+    }
+
+    fn get_time_since(&self, start: Option<Duration>, time: Duration) -> Duration {
+        let start = start.map_or(time, |start| start.max(self.earliest_clock_start));
+        time.saturating_sub(start)
+    }
+
+    fn evict_oldest_banks(&mut self) {
+        self.bank_reference_count -= self.banks.pop_first().map_or(0, |(_, banks)| banks.len());
+    }
+}

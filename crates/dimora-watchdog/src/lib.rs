@@ -1,0 +1,22 @@
+//! The watchdog compares the master instance with its backups and decides when a node complains
+//! about the master's primary. It is a state machine without I/O: ordering events and monotonic
+//! time go in, a [`Finding`](dimora_types::Finding) comes out, and [`WatchdogConfig`] fixes its
+//! memory. [`verify_evidence`] checks offline why a primary was replaced.
+
+mod banks;
+mod clock;
+mod config;
+mod explain;
+mod findings;
+mod lane;
+pub mod limits;
+mod rules;
+mod suspects;
+mod timeline;
+mod verdict;
+mod watchdog;
+
+pub use config::WatchdogConfig;
+pub use explain::explain_verdict;
+pub use verdict::{EvidenceError, Verdict, Witness, verify_evidence};
+pub use watchdog::{Conditions, Watchdog};

@@ -1,0 +1,85 @@
+//! The thresholds of the rules. They are protocol constants and not settings, because evidence is
+//! verified against them and because nodes with different thresholds would veto each other.
+
+use std::time::Duration;
+
+use dimora_types::Rule;
+
+/// Limits of the `lag` rule: time spent with a lag above `margin` accumulates up to `budget`, and
+/// leaks at 1/`leak_divisor` of the time spent below it.
+#[derive(Clone, Copy, Debug)]
+pub struct LagLimits {
+    pub margin: Duration,
+    pub budget: Duration,
+    pub leak_divisor: u32,
+}
+
+/// Tolerates a pause of 1 s once a minute.
+pub const LAG: LagLimits = LagLimits {
+    margin: Duration::from_millis(250),
+    budget: Duration::from_millis(1000),
+    leak_divisor: 50,
+};
+
+/// Tolerates a pause of 3 s every 30 s.
+pub const LAG_IN_COOLDOWN: LagLimits = LagLimits {
+    margin: Duration::from_millis(1000),
+    budget: Duration::from_millis(2300),
+    leak_divisor: 10,
+};
+
+/// The time between two replacements that may be mistaken (P4).
+pub const COOLDOWN: Duration = Duration::from_secs(600);
+
+/// The time from a certificate to the start of its batch's clock if no backup orders the batch
+/// (W4): 100 ms to forward the certificate to the master's primary and an allowance of 1 s.
+pub const CERTIFICATE_ALLOWANCE: Duration = Duration::from_millis(1100);
+
+/// `bank_latency`: an episode of a bank is late if one of its batches is overtaken by this much.
+pub const BANK_OVERTAKE: Duration = Duration::from_millis(200);
+pub const EPISODE_LENGTH: Duration = Duration::from_secs(1);
+pub const EPISODE_COUNT: u32 = 5;
+pub const LATE_EPISODE_COUNT: u32 = 3;
+
+/// `overtake`: any batch is overtaken by this much.
+pub const OVERTAKE: Duration = Duration::from_secs(1);
+/// `overtake` also requires the primary to go on omitting the batch for this long. A correct
+/// primary that resumes from a pause reads its peers' backlogs at different speeds, so its first
+/// proposals can be fresh on one lane and stale on another.
+pub const OVERTAKE_PERSISTENCE: Duration = Duration::from_millis(500);
+
+/// `throughput` (P3): in this window the master commits less than this share of the backups' mean.
+pub const THROUGHPUT_WINDOW: Duration = Duration::from_secs(10);
+pub const THROUGHPUT_PERCENT: u64 = 80;
+/// `throughput` also requires commits to lag by `LAG.margin` for this much of the window.
+pub const THROUGHPUT_LATE_TIME: Duration = Duration::from_secs(7);
+/// `throughput` also requires commits to lag by this much at the end of the window.
+pub const THROUGHPUT_LAG: Duration = Duration::from_secs(1);
+
+/// `request_age` (P3): a batch that a backup has committed stays uncommitted for this long.
+pub const REQUEST_AGE: Duration = Duration::from_secs(5);
+
+/// `unreachable`: the connection to the primary stays closed for this long.
+pub const DISCONNECTION: Duration = Duration::from_millis(300);
+/// `unreachable` is suspended for this long after a quorum returns, while nodes redial each other.
+pub const RECONNECTION_GRACE: Duration = Duration::from_secs(2);
+
+/// `no_progress`: the master commits nothing for this long although it has work.
+pub const NO_PROGRESS: Duration = Duration::from_secs(5);
+/// `no_progress`: a new primary has not proposed the backlog after this long (R3).
+pub const NEW_VIEW_TIMEOUT: Duration = Duration::from_millis(600);
+
+/// Returns the least `measured_ms` with which a correct node complains under `rule`, or `None` if
+/// `rule` rests on a proof and not on complaints.
+pub fn get_threshold(rule: Rule) -> Option<Duration> {
+    match rule {
+        Rule::Lag => Some(LAG.budget),
+        Rule::BankLatency => Some(BANK_OVERTAKE),
+        Rule::Overtake => Some(OVERTAKE),
+        Rule::Throughput => Some(THROUGHPUT_LAG),
+        Rule::RequestAge => Some(REQUEST_AGE),
+        Rule::Unreachable => Some(Duration::ZERO),
+        Rule::NoProgress => Some(NEW_VIEW_TIMEOUT),
+        Rule::Misbehavior | Rule::Handover => None,
+    }
+}

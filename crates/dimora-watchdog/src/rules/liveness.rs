@@ -1,0 +1,117 @@
+//! The `unreachable` and `no_progress` rules, which last only as long as their cause.
+//!
+//! A new primary has taken over once it has proposed the backlog: everything that the backups had
+//! committed when its view began. Until then it gets `NEW_VIEW_TIMEOUT` and no lag budget, so
+//! hostile successors cannot each hold the same requests for a whole budget (R3).
+
+use std::time::Duration;
+
+use dimora_types::{Height, Rule};
+
+use crate::findings::Violation;
+use crate::limits::{DISCONNECTION, NEW_VIEW_TIMEOUT, NO_PROGRESS, RECONNECTION_GRACE};
+use crate::watchdog::Conditions;
+
+const MAX_TIMEOUT_DOUBLING_COUNT: usize = 6;
+
+struct Takeover {
+    started_at: Duration,
+    backlog: Vec<Height>,
+}
+
+pub struct LivenessRules {
+    takeover: Option<Takeover>,
+    /// The views entered since the master last committed under a primary that had taken over.
+    failed_view_count: usize,
+    /// f+1: so many failures in a row include a correct primary, whose timeout was too short.
+    failures_per_doubling: usize,
+    quorum_lost_at: Duration,
+    primary_connected_at: Duration,
+    progress_at: Duration,
+}
+
+impl LivenessRules {
+    pub fn new(failures_per_doubling: usize) -> Self {
+        Self {
+            takeover: None,
+            failed_view_count: 0,
+            failures_per_doubling,
+            quorum_lost_at: Duration::ZERO,
+            primary_connected_at: Duration::ZERO,
+            progress_at: Duration::ZERO,
+        }
+    }
+
+    pub fn is_takeover_pending(&self) -> bool {
+        self.takeover.is_some()
+    }
+
+    pub fn record_view(&mut self, backlog: Vec<Height>, time: Duration) {
+        self.takeover = Some(Takeover {
+            started_at: time,
+            backlog,
+        });
+        self.failed_view_count += 1;
+        self.primary_connected_at = time;
+        self.progress_at = time;
+    }
+
+    pub fn record_proposal(&mut self, heights: &[Height]) {
+        let is_covered = |takeover: &mut Takeover| {
+            heights
+                .iter()
+                .zip(&takeover.backlog)
+                .all(|(height, required)| height >= required)
+        };
+        self.takeover.take_if(is_covered);
+    }
+
+    pub fn record_master_commit(&mut self, time: Duration) {
+        self.progress_at = time;
+        if self.takeover.is_none() {
+            self.failed_view_count = 0;
+        }
+    }
+
+    /// `has_work` is true if a certified batch awaits the master's commit.
+    pub fn record_sample(
+        &mut self,
+        conditions: Conditions,
+        has_work: bool,
+        time: Duration,
+    ) -> Option<Violation> {
+        if conditions.is_primary_connected {
+            self.primary_connected_at = time;
+        }
+        if !has_work && !conditions.is_master_stalled {
+            self.progress_at = time;
+        }
+        if !conditions.is_quorum_responsive {
+            self.quorum_lost_at = time;
+            return None;
+        }
+        let is_reconnecting = time < self.quorum_lost_at + RECONNECTION_GRACE;
+        let disconnected_time = time - self.primary_connected_at;
+        let is_unreachable = match self.takeover {
+            Some(_) => !conditions.is_primary_connected || !conditions.is_primary_responsive,
+            None => disconnected_time >= DISCONNECTION,
+        };
+        if is_unreachable && !is_reconnecting {
+            return Some(Violation {
+                rule: Rule::Unreachable,
+                measured: disconnected_time,
+            });
+        }
+        let doubling_count = self.failed_view_count.saturating_sub(1) / self.failures_per_doubling;
+        let backoff = 1 << doubling_count.min(MAX_TIMEOUT_DOUBLING_COUNT);
+        let (since, timeout) = match &self.takeover {
+            Some(takeover) => (takeover.started_at, NEW_VIEW_TIMEOUT * backoff),
+            None => (self.progress_at, NO_PROGRESS * backoff),
+        };
+        let measured = time - since;
+        (measured >= timeout).then_some(Violation {
+            rule: Rule::NoProgress,
+            measured,
+        })
+    }
+}

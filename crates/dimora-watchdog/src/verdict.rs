@@ -1,0 +1,223 @@
+//! Verifies evidence and recomputes the verdict from the signed measurements alone (R5).
+//!
+//! Up to f complaints are lies. So a complaint counts only if its measurement reaches its rule's
+//! threshold, and every figure and bank in the verdict is backed by f+1 complaints, of which at
+//! least one is correct. The verdict shows a shortfall, not intent.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use dimora_types::{
+    BankId, Committee, Complaint, Evidence, InstanceId, NodeId, Proof, Rule, Signed, Timestamp,
+    View, are_contradictory, convert_to_ms,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::get_threshold;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EvidenceError {
+    #[error("the signature of node {0} is not valid in this cluster")]
+    InvalidSignature(NodeId),
+    #[error("node {signer} signed for view {found}, but the evidence is for view {expected}")]
+    WrongView {
+        signer: NodeId,
+        found: View,
+        expected: View,
+    },
+    #[error("node {0} complains more than once")]
+    DuplicateSigner(NodeId),
+    #[error("a replacement needs {required} complaints, and the evidence has {found}")]
+    TooFewComplaints { found: usize, required: usize },
+    #[error("{found} measurements reach the threshold of their rule, and {required} are required")]
+    TooFewViolations { found: usize, required: usize },
+    #[error("the signer is node {signer}, but the master's primary was node {primary}")]
+    NotPrimary { signer: NodeId, primary: NodeId },
+    #[error("the proposals are not contradictory proposals of the master instance")]
+    NoContradiction,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Verdict {
+    pub view: View,
+    pub old_primary: NodeId,
+    pub new_primary: NodeId,
+    /// The rule under which most nodes complained.
+    pub rule: Rule,
+    /// The median of the complaints' wall clocks. A proof has none.
+    pub time: Option<Timestamp>,
+    /// Ordered by node.
+    pub witnesses: Vec<Witness>,
+    /// The lanes on which f+1 nodes saw a batch held.
+    pub lanes: Vec<NodeId>,
+    /// The banks that f+1 nodes name, worst first.
+    pub banks: Vec<BankId>,
+}
+
+/// The summary of one complaint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Witness {
+    pub node: NodeId,
+    pub rule: Rule,
+    pub measured_ms: u64,
+    pub max_batch_delay_ms: u64,
+    pub master_transfers_per_s: u64,
+    pub best_backup_transfers_per_s: u64,
+}
+
+pub fn verify_evidence(
+    evidence: &Evidence,
+    committee: &Committee,
+) -> Result<Verdict, EvidenceError> {
+    let view = evidence.view;
+    let primary = committee.get_master_primary(view);
+    let mut verdict = Verdict {
+        view,
+        old_primary: primary,
+        new_primary: committee.get_master_primary(view.next()),
+        rule: Rule::Misbehavior,
+        time: None,
+        witnesses: Vec::new(),
+        lanes: Vec::new(),
+        banks: Vec::new(),
+    };
+    let check_primary = |signer| {
+        (signer == primary)
+            .then_some(())
+            .ok_or(EvidenceError::NotPrimary { signer, primary })
+    };
+    match &evidence.proof {
+        Proof::Complaints(complaints) => judge_complaints(complaints, committee, &mut verdict)?,
+        Proof::Misbehavior { first, second } => {
+            for proposal in [first, second] {
+                check_message(proposal, proposal.view.master, view, committee)?;
+                check_primary(proposal.signer())?;
+            }
+            if first.instance != InstanceId::MASTER || !are_contradictory(first, second) {
+                return Err(EvidenceError::NoContradiction);
+            }
+        }
+        Proof::Handover(resignation) => {
+            check_message(resignation, resignation.view, view, committee)?;
+            check_primary(resignation.signer())?;
+            verdict.rule = Rule::Handover;
+        }
+    }
+    Ok(verdict)
+}
+
+fn check_message<T>(
+    message: &Signed<T>,
+    found: View,
+    expected: View,
+    committee: &Committee,
+) -> Result<(), EvidenceError> {
+    let signer = message.signer();
+    if !message.verify(committee) {
+        return Err(EvidenceError::InvalidSignature(signer));
+    }
+    (found == expected)
+        .then_some(())
+        .ok_or(EvidenceError::WrongView {
+            signer,
+            found,
+            expected,
+        })
+}
+
+fn judge_complaints(
+    complaints: &[Arc<Signed<Complaint>>],
+    committee: &Committee,
+    verdict: &mut Verdict,
+) -> Result<(), EvidenceError> {
+    let mut by_signer = BTreeMap::new();
+    for complaint in complaints {
+        check_message(complaint, complaint.view, verdict.view, committee)?;
+        if by_signer
+            .insert(complaint.signer(), complaint.content())
+            .is_some()
+        {
+            return Err(EvidenceError::DuplicateSigner(complaint.signer()));
+        }
+    }
+    let (found, required) = (by_signer.len(), committee.quorum());
+    if found < required {
+        return Err(EvidenceError::TooFewComplaints { found, required });
+    }
+    by_signer.retain(|_, Complaint { finding, .. }| {
+        get_threshold(finding.rule).is_some_and(|limit| finding.measured_ms >= convert_to_ms(limit))
+    });
+    let (found, required) = (by_signer.len(), committee.weak_quorum());
+    if found < required {
+        return Err(EvidenceError::TooFewViolations { found, required });
+    }
+
+    let findings = || by_signer.values().map(|complaint| &complaint.finding);
+    let count_rule = |rule: &Rule| findings().filter(|finding| finding.rule == *rule).count();
+    let rules = findings().map(|finding| finding.rule);
+    verdict.rule = rules
+        .max_by_key(|rule| (count_rule(rule), *rule))
+        .unwrap_or(verdict.rule);
+    let mut times: Vec<_> = complaints
+        .iter()
+        .map(|complaint| complaint.issued_at)
+        .collect();
+    times.sort();
+    verdict.time = Some(times[times.len() / 2]);
+    verdict.banks = merge_rankings(
+        findings().map(|finding| finding.banks.iter().copied()),
+        required,
+    );
+    let lanes = findings().map(|finding| finding.held_batches.iter().map(|batch| batch.lane));
+    verdict.lanes = merge_rankings(lanes, required);
+    verdict.lanes.sort();
+    verdict.witnesses = by_signer
+        .iter()
+        .map(|(node, complaint)| summarize_complaint(*node, complaint))
+        .collect();
+    Ok(())
+}
+
+/// Returns the items that `required` rankings contain, ordered by their `required`-th best index.
+/// The other rankings can neither add an item nor push one back.
+fn merge_rankings<T: Copy + Ord>(
+    rankings: impl Iterator<Item = impl Iterator<Item = T>>,
+    required: usize,
+) -> Vec<T> {
+    let mut indices: BTreeMap<T, Vec<usize>> = BTreeMap::new();
+    for ranking in rankings {
+        let mut seen = BTreeSet::new();
+        for (index, item) in ranking.filter(|item| seen.insert(*item)).enumerate() {
+            indices.entry(item).or_default().push(index);
+        }
+    }
+    let mut ranked: Vec<_> = indices
+        .into_iter()
+        .filter_map(|(item, mut indices)| {
+            indices.sort_unstable();
+            Some((*indices.get(required - 1)?, Reverse(indices.len()), item))
+        })
+        .collect();
+    ranked.sort();
+    ranked.into_iter().map(|(_, _, item)| item).collect()
+}
+
+fn summarize_complaint(node: NodeId, Complaint { finding, .. }: &Complaint) -> Witness {
+    let mut rates = finding.transfers_per_s.iter().copied();
+    Witness {
+        node,
+        rule: finding.rule,
+        measured_ms: finding.measured_ms,
+        max_batch_delay_ms: finding
+            .held_batches
+            .iter()
+            .map(|batch| batch.delay_ms)
+            .max()
+            .unwrap_or(0),
+        master_transfers_per_s: rates.next().unwrap_or(0),
+        best_backup_transfers_per_s: rates.max().unwrap_or(0),
+    }
+}

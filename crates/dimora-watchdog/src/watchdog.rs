@@ -1,0 +1,316 @@
+//! Feeds ordering events to the rules and assembles their verdicts into a [`Finding`].
+//!
+//! `now` is monotonic time since the node started, and `time` is observation time (see
+//! [`crate::clock`]). Every `heights` argument has one entry per lane.
+
+use std::time::Duration;
+
+use dimora_types::{
+    BankId, Committee, Finding, Height, InstanceId, InstanceMeasurement, NodeId, Rule, View,
+    WatchdogStatus, convert_to_ms,
+};
+
+use crate::banks::BankTable;
+use crate::clock::ObservationClock;
+use crate::config::WatchdogConfig;
+use crate::findings::{Findings, Violation};
+use crate::lane::Lane;
+use crate::limits::{LAG, LAG_IN_COOLDOWN, REQUEST_AGE, THROUGHPUT_LAG, THROUGHPUT_WINDOW};
+use crate::rules::lag::LagRule;
+use crate::rules::liveness::LivenessRules;
+use crate::rules::overtake::judge_proposal;
+use crate::rules::throughput::ThroughputRule;
+use crate::suspects::{Hold, Suspects};
+
+const RATE_WINDOW: Duration = Duration::from_secs(1);
+const WORST_BANK_COUNT: usize = 10;
+
+/// What the node knows about its peers at the moment of a poll.
+#[derive(Clone, Copy, Debug)]
+pub struct Conditions {
+    pub is_primary_connected: bool,
+    pub is_primary_responsive: bool,
+    pub is_quorum_responsive: bool,
+    /// A master proposal that this node voted for has been uncommitted for 1 s.
+    pub is_master_stalled: bool,
+}
+
+pub struct Watchdog {
+    clock: ObservationClock,
+    polled_at: Duration,
+    lanes: Vec<Lane>,
+    /// Indexed by instance, then by lane.
+    committed_heights: Vec<Vec<Height>>,
+    banks: BankTable,
+    suspects: Suspects,
+    lag_rule: LagRule,
+    throughput_rule: ThroughputRule,
+    liveness_rules: LivenessRules,
+    findings: Findings,
+    was_in_cooldown: bool,
+}
+
+impl Watchdog {
+    /// `master_heights` is the master's last committed cut.
+    pub fn new(
+        config: WatchdogConfig,
+        committee: &Committee,
+        master_heights: &[Height],
+        now: Duration,
+    ) -> Self {
+        let mut heights = master_heights.to_vec();
+        heights.resize(committee.node_count(), 0);
+        Self {
+            clock: ObservationClock::new(now),
+            polled_at: Duration::ZERO,
+            lanes: heights
+                .iter()
+                .map(|height| Lane::new(&config, heights.len(), *height))
+                .collect(),
+            committed_heights: vec![heights.clone(); committee.instance_count()],
+            banks: BankTable::new(config.max_bank_id),
+            suspects: Suspects::default(),
+            lag_rule: LagRule::default(),
+            throughput_rule: ThroughputRule::new(committee.instance_count(), heights),
+            liveness_rules: LivenessRules::new(committee.weak_quorum()),
+            findings: Findings::default(),
+            was_in_cooldown: false,
+        }
+    }
+
+    /// Records a batch's payload, which may arrive late or never. `banks` may repeat.
+    pub fn record_batch(
+        &mut self,
+        lane: NodeId,
+        height: Height,
+        transfer_count: u64,
+        banks: impl Iterator<Item = BankId>,
+    ) {
+        let mut banks: Vec<_> = banks.collect();
+        banks.sort_unstable();
+        banks.dedup();
+        if let Some(lane) = self.lanes.get_mut(lane.index()) {
+            lane.record_batch(height, transfer_count, &banks);
+        }
+    }
+
+    /// Records the certified heights. The caller forwards the certificates to the master's primary.
+    pub fn record_certified(&mut self, heights: &[Height], now: Duration) {
+        let time = self.clock.advance_to(now);
+        for (lane, height) in self.lanes.iter_mut().zip(heights) {
+            lane.record_certificate(*height, time);
+        }
+    }
+
+    /// Records a master proposal once this node can vote for it and for every earlier one (W1).
+    pub fn record_proposal(&mut self, heights: &[Height], now: Duration) {
+        self.record_certified(heights, now);
+        let time = self.clock.get_time(now);
+        if self.liveness_rules.is_takeover_pending() {
+            self.lanes
+                .iter_mut()
+                .for_each(|lane| lane.restart_clocks(time));
+            self.liveness_rules.record_proposal(heights);
+        }
+        let overtakes = judge_proposal(
+            &mut self.lanes,
+            heights,
+            &mut self.banks,
+            &mut self.suspects,
+            time,
+        );
+        if let Some(overtake) = overtakes.any_batch {
+            self.findings
+                .record_violation(Rule::Overtake, overtake, now);
+        }
+        if let Some(overtake) = overtakes.one_bank.filter(|_| !self.is_in_cooldown(now)) {
+            self.findings
+                .record_violation(Rule::BankLatency, overtake, now);
+        }
+    }
+
+    pub fn record_commit(&mut self, instance: InstanceId, heights: &[Height], now: Duration) {
+        self.record_certified(heights, now);
+        let time = self.clock.get_time(now);
+        let Some(committed_heights) = self.committed_heights.get_mut(instance.index()) else {
+            return;
+        };
+        let mut transfer_count: u64 = 0;
+        for ((lane, committed), &height) in
+            self.lanes.iter_mut().zip(committed_heights).zip(heights)
+        {
+            transfer_count =
+                transfer_count.saturating_add(lane.count_transfers(*committed, height));
+            *committed = height.max(*committed);
+            if instance.is_master() {
+                lane.proposed_height = lane.proposed_height.max(height);
+            } else {
+                lane.record_backup_commit(height, time);
+            }
+        }
+        self.throughput_rule
+            .record_commit(instance, heights, transfer_count);
+        if instance.is_master() {
+            self.record_master_commit(heights, now);
+        }
+    }
+
+    /// Records that this node has entered a master view, whose primary has yet to take over.
+    pub fn record_view(&mut self, _view: View, now: Duration) {
+        let time = self.clock.advance_to(now);
+        self.findings.end_view(now);
+        for (lane, height) in self.lanes.iter_mut().zip(&self.committed_heights[0]) {
+            lane.reset_view(*height);
+        }
+        self.liveness_rules
+            .record_view(self.lanes.iter().map(Lane::backup_height).collect(), time);
+        self.lag_rule.reset();
+        self.throughput_rule.reset();
+        self.banks.reset_view();
+        self.suspects = Suspects::default();
+    }
+
+    /// Evaluates the rules. Call it every 25 ms. It returns a finding for as long as this node's
+    /// complaint should be live.
+    pub fn poll_finding(&mut self, conditions: Conditions, now: Duration) -> Option<Finding> {
+        let time = self.clock.advance_to(now);
+        self.clock.set_running(conditions.is_quorum_responsive);
+        let elapsed = time - std::mem::replace(&mut self.polled_at, time);
+        if self.liveness_rules.is_takeover_pending() {
+            self.throughput_rule.record_sample(Duration::ZERO, time);
+        } else {
+            self.judge_lag(elapsed, time, now);
+        }
+        let mut lanes = self.lanes.iter().zip(&self.committed_heights[0]);
+        let has_work = lanes.any(|(lane, committed)| lane.certified_height() > *committed);
+        let current = self
+            .liveness_rules
+            .record_sample(conditions, has_work, time);
+        if !conditions.is_quorum_responsive {
+            return None;
+        }
+        self.findings
+            .select_violation(current, now)
+            .map(|violation| self.build_finding(violation))
+    }
+
+    pub fn get_cooldown_remaining(&self, now: Duration) -> Duration {
+        self.findings.get_cooldown_remaining(now)
+    }
+
+    /// Resumes a cooldown that was in effect before a restart.
+    pub fn restore_cooldown(&mut self, remaining: Duration, now: Duration) {
+        self.findings.restore_cooldown(remaining, now);
+    }
+
+    pub fn get_status(&self, now: Duration) -> WatchdogStatus {
+        let rates = self.throughput_rule.compute_rates(RATE_WINDOW);
+        let instances = rates
+            .into_iter()
+            .zip(&self.committed_heights)
+            .map(|(rate, heights)| {
+                let lag_ms = convert_to_ms(self.throughput_rule.estimate_lag(heights));
+                InstanceMeasurement {
+                    transfers_per_s: rate,
+                    lag_ms,
+                }
+            });
+        WatchdogStatus {
+            instances: instances.collect(),
+            worst_banks: self
+                .banks
+                .list_worst_banks(WORST_BANK_COUNT, self.clock.get_time(now)),
+            cooldown_remaining_ms: convert_to_ms(self.get_cooldown_remaining(now)),
+        }
+    }
+
+    fn is_in_cooldown(&self, now: Duration) -> bool {
+        !self.get_cooldown_remaining(now).is_zero()
+    }
+
+    fn record_master_commit(&mut self, heights: &[Height], now: Duration) {
+        // A node that catches up learns of commits whose proposals it never saw.
+        if self.liveness_rules.is_takeover_pending() {
+            self.record_proposal(heights, now);
+        }
+        self.liveness_rules
+            .record_master_commit(self.clock.get_time(now));
+        for (index, lane) in self.lanes.iter_mut().enumerate() {
+            let lowest_height = self
+                .committed_heights
+                .iter()
+                .map(|heights| heights[index])
+                .min();
+            lane.prune_batches(
+                self.committed_heights[0][index],
+                lowest_height.unwrap_or_default(),
+            );
+        }
+    }
+
+    /// Evaluates `lag` on proposals (W1), and `throughput` and `request_age` on commits (W2).
+    fn judge_lag(&mut self, elapsed: Duration, time: Duration, now: Duration) {
+        let (mut proposal_lag, mut commit_lag) = (Duration::ZERO, Duration::ZERO);
+        for ((index, lane), committed) in (0..).zip(&self.lanes).zip(&self.committed_heights[0]) {
+            let unproposed = lane.proposed_height.saturating_add(1);
+            let uncommitted = committed.saturating_add(1);
+            let proposal_delay = lane.get_age(unproposed, time);
+            let commit_delay = lane.get_age_since_backup(uncommitted, time);
+            proposal_lag = proposal_lag.max(proposal_delay);
+            commit_lag = commit_lag.max(commit_delay);
+            let (height, delay) = match (proposal_delay > LAG.margin, commit_delay > THROUGHPUT_LAG)
+            {
+                (true, _) => (unproposed, proposal_delay),
+                (false, true) => (uncommitted, commit_delay),
+                (false, false) => continue,
+            };
+            let banks = lane.get_banks(height);
+            let hold = Hold {
+                lane: NodeId(index),
+                height,
+                delay,
+                is_overtaken: false,
+                banks,
+            };
+            self.suspects.record_hold(hold, time);
+        }
+
+        let is_in_cooldown = self.is_in_cooldown(now);
+        if std::mem::replace(&mut self.was_in_cooldown, is_in_cooldown) != is_in_cooldown {
+            self.lag_rule.reset();
+        }
+        let limits = if is_in_cooldown {
+            &LAG_IN_COOLDOWN
+        } else {
+            &LAG
+        };
+        if let Some(late_time) = self.lag_rule.record_sample(limits, proposal_lag, elapsed) {
+            self.findings.record_violation(Rule::Lag, late_time, now);
+        }
+        if self.throughput_rule.record_sample(commit_lag, time) {
+            self.findings
+                .record_violation(Rule::Throughput, commit_lag, now);
+        }
+        if commit_lag >= REQUEST_AGE {
+            self.findings
+                .record_violation(Rule::RequestAge, commit_lag, now);
+        }
+    }
+
+    fn build_finding(&self, Violation { rule, measured }: Violation) -> Finding {
+        let (held_batches, banks) = self.suspects.rank_banks(&self.banks);
+        let window = if rule == Rule::Throughput {
+            THROUGHPUT_WINDOW
+        } else {
+            RATE_WINDOW
+        };
+        let transfers_per_s = self.throughput_rule.compute_rates(window);
+        Finding {
+            rule,
+            measured_ms: convert_to_ms(measured),
+            transfers_per_s,
+            held_batches,
+            banks,
+        }
+    }
+}

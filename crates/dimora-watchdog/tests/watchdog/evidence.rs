@@ -1,0 +1,157 @@
+use std::sync::Arc;
+
+use dimora_types::*;
+use dimora_watchdog::{EvidenceError, explain_verdict, verify_evidence};
+
+use crate::observer::{create_committee, create_key};
+
+const VIEW: View = View(2);
+
+fn sign_as<T: Signable>(node: u8, content: T) -> Arc<Signed<T>> {
+    let cluster_id = *create_committee().cluster_id();
+    Arc::new(Signed::sign(
+        content,
+        NodeId(node),
+        &create_key(NodeId(node)),
+        &cluster_id,
+    ))
+}
+
+fn create_complaint(
+    node: u8,
+    rule: Rule,
+    measured_ms: u64,
+    banks: &[u32],
+) -> Arc<Signed<Complaint>> {
+    let finding = Finding {
+        rule,
+        measured_ms,
+        transfers_per_s: vec![900, 1000, 1010],
+        held_batches: vec![HeldBatch {
+            lane: NodeId(4),
+            height: 9,
+            delay_ms: 1100,
+        }],
+        banks: banks.iter().copied().map(BankId).collect(),
+    };
+    sign_as(
+        node,
+        Complaint {
+            view: VIEW,
+            issued_at: Timestamp(u64::from(node)),
+            finding,
+        },
+    )
+}
+
+/// Five correct complaints, and four that name another rule and another bank.
+fn create_complaints() -> Vec<Arc<Signed<Complaint>>> {
+    let correct = (0..5).map(|node| create_complaint(node, Rule::Overtake, 1020, &[1900, 3]));
+    correct
+        .chain((5..9).map(|node| create_complaint(node, Rule::Lag, 9000, &[7, 7, 3])))
+        .collect()
+}
+
+fn wrap_complaints(complaints: Vec<Arc<Signed<Complaint>>>) -> Evidence {
+    Evidence {
+        view: VIEW,
+        proof: Proof::Complaints(complaints),
+    }
+}
+
+#[test]
+fn hostile_complaints_change_neither_the_rule_nor_the_banks() {
+    let verdict =
+        verify_evidence(&wrap_complaints(create_complaints()), &create_committee()).unwrap();
+    assert_eq!(
+        (verdict.old_primary, verdict.new_primary),
+        (NodeId(2), NodeId(3))
+    );
+    assert_eq!(verdict.rule, Rule::Overtake);
+    assert_eq!(verdict.banks, [BankId(1900), BankId(3)]);
+    let text = explain_verdict(&verdict, |bank| format!("bank-{bank}"));
+    assert!(text.contains("node 2 was replaced") && text.contains("first: bank-1900, bank-3."));
+}
+
+#[test]
+fn complaints_must_be_distinct_sufficient_and_substantiated() {
+    let verify = |complaints| verify_evidence(&wrap_complaints(complaints), &create_committee());
+    let mut complaints = create_complaints();
+    complaints.pop();
+    let expected = EvidenceError::TooFewComplaints {
+        found: 8,
+        required: 9,
+    };
+    assert_eq!(verify(complaints.clone()), Err(expected));
+    complaints.push(complaints[0].clone());
+    assert_eq!(
+        verify(complaints),
+        Err(EvidenceError::DuplicateSigner(NodeId(0)))
+    );
+    let below_threshold = (0..9).map(|node| create_complaint(node, Rule::RequestAge, 4999, &[]));
+    let expected = EvidenceError::TooFewViolations {
+        found: 0,
+        required: 5,
+    };
+    assert_eq!(verify(below_threshold.collect()), Err(expected));
+}
+
+#[test]
+fn every_altered_byte_fails_verification() {
+    let committee = create_committee();
+    let bytes = encode(&wrap_complaints(create_complaints()));
+    for index in 0..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[index] ^= 1;
+        let is_valid = decode::<Evidence>(&altered)
+            .is_ok_and(|evidence| verify_evidence(&evidence, &committee).is_ok());
+        assert!(!is_valid, "byte {index}");
+    }
+}
+
+#[test]
+fn a_proof_must_come_from_the_masters_primary() {
+    let committee = create_committee();
+    let verify =
+        |proof| verify_evidence(&Evidence { view: VIEW, proof }, &committee).map(|v| v.rule);
+    let propose = |node, instance, lane_height| {
+        let mut cut = Cut::genesis(13);
+        cut.0[0].height = lane_height;
+        let (instance, view) = (InstanceId(instance), VIEW.into());
+        sign_as(
+            node,
+            Proposal {
+                instance,
+                view,
+                parent: Tip::GENESIS,
+                cut,
+            },
+        )
+    };
+    let verify_pair = |first, second| verify(Proof::Misbehavior { first, second });
+    let not_primary = || {
+        Err(EvidenceError::NotPrimary {
+            signer: NodeId(3),
+            primary: NodeId(2),
+        })
+    };
+    assert_eq!(
+        verify_pair(propose(2, 0, 1), propose(2, 0, 2)),
+        Ok(Rule::Misbehavior)
+    );
+    assert_eq!(
+        verify_pair(propose(2, 0, 1), propose(2, 0, 1)),
+        Err(EvidenceError::NoContradiction)
+    );
+    assert_eq!(
+        verify_pair(propose(2, 1, 1), propose(2, 1, 2)),
+        Err(EvidenceError::NoContradiction)
+    );
+    assert_eq!(
+        verify_pair(propose(2, 0, 1), propose(3, 0, 2)),
+        not_primary()
+    );
+    let resign = |node| verify(Proof::Handover(sign_as(node, Resignation { view: VIEW })));
+    assert_eq!(resign(2), Ok(Rule::Handover));
+    assert_eq!(resign(3), not_primary());
+}

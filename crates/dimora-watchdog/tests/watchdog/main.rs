@@ -1,0 +1,4 @@
+mod evidence;
+mod liveness;
+mod observer;
+mod rules;

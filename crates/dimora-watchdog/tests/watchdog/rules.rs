@@ -1,0 +1,167 @@
+use std::time::Duration;
+
+use dimora_types::{BankId, Rule, View};
+use dimora_watchdog::limits::COOLDOWN;
+
+use crate::observer::*;
+
+fn create_observer_in_cooldown() -> Observer {
+    let mut observer = Observer::new();
+    observer.watchdog.restore_cooldown(COOLDOWN, observer.now);
+    observer
+}
+
+#[test]
+fn lag_detects_every_speed_below_the_load() {
+    for (percent, limit_ms) in [(0, 1400), (60, 2050), (75, 2650), (95, 9050)] {
+        let (_, finding) = Observer::new().run(limit_ms, throttle_to(percent)).unwrap();
+        assert_eq!(finding.rule, Rule::Lag);
+        let rates = &finding.transfers_per_s;
+        assert!(
+            (rates[0] * 100 / rates[1]).abs_diff(percent) <= 3,
+            "{rates:?}"
+        );
+    }
+}
+
+#[test]
+fn lag_needs_no_backup() {
+    let mut observer = Observer::new();
+    observer.backup_count = 0;
+    assert_eq!(
+        observer.run(2400, propose_nothing).unwrap().1.rule,
+        Rule::Lag
+    );
+}
+
+#[test]
+fn repeated_stalls_add_up_and_a_rare_pause_does_not() {
+    assert!(
+        Observer::new()
+            .run(2500, pause_periodically(1000, 1500))
+            .is_some()
+    );
+    assert_eq!(
+        Observer::new().run(600_000, pause_periodically(1000, 60_000)),
+        None
+    );
+}
+
+#[test]
+fn a_view_that_ends_under_lag_starts_the_cooldown() {
+    let mut observer = Observer::new();
+    observer.run(3000, propose_nothing).unwrap();
+    observer.watchdog.record_view(View(1), observer.now);
+    assert_eq!(
+        observer.watchdog.get_cooldown_remaining(observer.now),
+        COOLDOWN
+    );
+    assert_eq!(observer.run(1000, propose_all), None);
+    assert_eq!(
+        observer.run(590_000, pause_periodically(3000, 30_000)),
+        None
+    );
+    assert_eq!(
+        observer.run(3600, propose_nothing).unwrap().1.rule,
+        Rule::Lag
+    );
+}
+
+#[test]
+fn overtake_names_the_held_bank_even_in_cooldown() {
+    let mut observer = create_observer_in_cooldown();
+    let limit = observer.height;
+    let hold_lane = |_, heights: &mut [u64]| {
+        heights[3] = limit;
+        true
+    };
+    let (_, finding) = observer.run(1200, hold_lane).unwrap();
+    assert_eq!(finding.rule, Rule::Overtake);
+    assert_eq!(finding.banks, [get_quiet_bank(3, limit + 1), BUSY_BANK]);
+    assert_eq!(finding.held_batches.len(), 1);
+    let status = observer.watchdog.get_status(observer.now);
+    assert!((900..=1100).contains(&status.instances[0].lag_ms));
+    assert!(status.instances[1].lag_ms <= 100);
+}
+
+#[test]
+fn a_primary_that_resumes_one_lane_before_another_is_not_overtaking() {
+    let mut observer = create_observer_in_cooldown();
+    let limit = observer.height;
+    let resume_unevenly = |elapsed_ms, heights: &mut [u64]| {
+        if elapsed_ms < 2800 {
+            heights[3] = limit;
+        }
+        elapsed_ms > 2500
+    };
+    assert_eq!(observer.run(10_000, resume_unevenly), None);
+}
+
+#[test]
+fn bank_latency_fires_on_the_third_delayed_request_of_a_quiet_bank() {
+    const PERIOD_STEPS: u64 = 1200;
+    let mut observer = Observer::new();
+    observer.periodic_bank = Some((BankId(50), PERIOD_STEPS));
+    let delay_bank = |_, heights: &mut [u64]| {
+        let age_steps = heights[0] % PERIOD_STEPS;
+        if age_steps * STEP_MS < 400 {
+            heights[0] -= age_steps + 1;
+        }
+        true
+    };
+    let (_, finding) = observer.run(200_000, delay_bank).unwrap();
+    assert_eq!(
+        (finding.rule, finding.banks[0]),
+        (Rule::BankLatency, BankId(50))
+    );
+    assert_eq!(observer.height / PERIOD_STEPS, 3);
+}
+
+#[test]
+fn request_age_judges_commits_and_outlasts_the_release() {
+    let mut observer = create_observer_in_cooldown();
+    observer.is_master_committing = false;
+    let commit_all_but_one_lane = observer.height;
+    let mut finding = None;
+    while finding.is_none() {
+        let mut heights = [observer.height; LANE_COUNT];
+        heights[2] = commit_all_but_one_lane;
+        observer
+            .watchdog
+            .record_commit(Default::default(), &heights, observer.now);
+        finding = observer.run(STEP_MS, propose_all);
+        assert!(observer.now < Duration::from_millis(15_200));
+    }
+    assert_eq!(finding.unwrap().1.rule, Rule::RequestAge);
+    observer.is_master_committing = true;
+    for _ in 0..29_000 / STEP_MS {
+        assert_eq!(
+            observer.run(STEP_MS, propose_all).unwrap().1.rule,
+            Rule::RequestAge
+        );
+    }
+}
+
+#[test]
+fn throughput_judges_commits() {
+    let mut observer = create_observer_in_cooldown();
+    observer.is_master_committing = false;
+    let start_height = observer.height;
+    let finding = (1..=400).find_map(|step| {
+        let heights = [start_height + step * 78 / 100; LANE_COUNT];
+        observer
+            .watchdog
+            .record_commit(Default::default(), &heights, observer.now);
+        observer.run(STEP_MS, propose_all)
+    });
+    assert_eq!(finding.unwrap().1.rule, Rule::Throughput);
+}
+
+#[test]
+fn a_returning_backup_does_not_unseat_the_master() {
+    let mut observer = Observer::new();
+    observer.backup_count = 1;
+    assert_eq!(observer.run(300_000, propose_all), None);
+    observer.backup_count = 4;
+    assert_eq!(observer.run(20_000, propose_all), None);
+}
