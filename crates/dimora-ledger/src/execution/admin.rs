@@ -1,0 +1,154 @@
+//! Administration commands.
+//!
+//! A sufficiently signed command consumes its sequence number even if its action fails. Otherwise
+//! anyone could replay a failed withdrawal once the account has cover.
+
+use std::sync::Arc;
+
+use dimora_types::{
+    AccountState, AdminAction, AdminError, Amount, BankId, EntryKind, Height, MAX_CURRENCY_COUNT,
+    Money, Reference, SignedCommand,
+};
+
+use super::Execution;
+use crate::books::BookContent;
+use crate::registry::CommandRecord;
+use crate::store::{LedgerStore, Posting};
+
+impl<S: LedgerStore> Execution<'_, S> {
+    pub(super) fn execute_command(
+        &mut self,
+        command: &SignedCommand,
+    ) -> Result<Height, AdminError> {
+        let (registry, digest) = (&self.ledger.registry, command.compute_digest());
+        let (actual, expected) = (command.sequence, registry.next_sequence());
+        if actual != expected {
+            let index = actual
+                .checked_sub(1)
+                .and_then(|index| usize::try_from(index).ok());
+            return match index.and_then(|index| registry.commands.get(index)) {
+                Some(record) if record.digest == digest => record.result.clone(),
+                _ => Err(AdminError::WrongSequence { actual, expected }),
+            };
+        }
+        command.verify(
+            self.ledger.cluster.cluster_id(),
+            registry.directory.operators(),
+        )?;
+        let result = self.apply_action(command).map(|()| self.ledger.height);
+        self.ledger.registry.get_mut().commands.push(CommandRecord {
+            digest,
+            result: result.clone(),
+        });
+        result
+    }
+
+    fn apply_action(&mut self, command: &SignedCommand) -> Result<(), AdminError> {
+        match &command.action {
+            AdminAction::Fund { bank, amount } => {
+                self.change_supply(EntryKind::Funding, command.sequence, *bank, *amount)
+            }
+            AdminAction::Withdraw { bank, amount } => {
+                self.change_supply(EntryKind::Withdrawal, command.sequence, *bank, *amount)
+            }
+            AdminAction::SetCreditLimit { bank, limit } => {
+                let account = self.get_checked_account(*bank, *limit)?;
+                self.ledger
+                    .registry
+                    .get_mut()
+                    .supply
+                    .entry(limit.currency)
+                    .or_default();
+                self.ledger.books.set_account(
+                    *bank,
+                    AccountState {
+                        credit_limit: limit.amount,
+                        ..account
+                    },
+                );
+                Ok(())
+            }
+            action => {
+                let directory = &mut self.ledger.registry.get_mut().directory;
+                let mut updated = Arc::clone(directory);
+                Arc::make_mut(&mut updated).apply_action(action)?;
+                *directory = updated;
+                if matches!(action, AdminAction::RegisterBank(_)) {
+                    self.ledger.books.add_bank(BookContent::default());
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// `kind` is a funding or a withdrawal.
+    fn change_supply(
+        &mut self,
+        kind: EntryKind,
+        sequence: u64,
+        bank: BankId,
+        money: Money,
+    ) -> Result<(), AdminError> {
+        let Money { amount, currency } = money;
+        let mut account = self.get_checked_account(bank, money)?;
+        if amount == Amount::ZERO {
+            return Err(AdminError::InvalidAmount(money));
+        }
+        let is_funding = kind == EntryKind::Funding;
+        let available = AccountState {
+            credit_limit: Amount::ZERO,
+            ..account
+        }
+        .compute_available();
+        if !is_funding && amount > available {
+            return Err(AdminError::InsufficientFunds {
+                available: Money {
+                    amount: available,
+                    currency,
+                },
+            });
+        }
+        let change = i128::from(amount.0) * if is_funding { 1 } else { -1 };
+        account.balance = account
+            .balance
+            .checked_add(change)
+            .ok_or(AdminError::InvalidAmount(money))?;
+        *self
+            .ledger
+            .registry
+            .get_mut()
+            .supply
+            .entry(currency)
+            .or_default() += change;
+        let side = self.post_account(bank, account);
+        self.store.append_posting(&Posting {
+            height: self.ledger.height,
+            time: self.ledger.time,
+            kind,
+            id: u128::from(sequence).into(),
+            amount,
+            currency,
+            reference: &Reference::EMPTY,
+            source: None,
+            debit: (!is_funding).then_some(side),
+            credit: is_funding.then_some(side),
+        });
+        Ok(())
+    }
+
+    /// Checks the operands that every action on an account has, and returns the account.
+    fn get_checked_account(&self, bank: BankId, money: Money) -> Result<AccountState, AdminError> {
+        self.ledger
+            .directory()
+            .get_bank(bank)
+            .ok_or(AdminError::UnknownBank(bank))?;
+        if money.amount > Amount::MAX {
+            return Err(AdminError::InvalidAmount(money));
+        }
+        let supply = &self.ledger.registry.supply;
+        if supply.len() >= MAX_CURRENCY_COUNT && !supply.contains_key(&money.currency) {
+            return Err(AdminError::TooManyCurrencies);
+        }
+        Ok(self.ledger.books.get_account(bank, money.currency))
+    }
+}

@@ -1,0 +1,60 @@
+//! Ordered reads. A bank reads only its own accounts and transfers; the directory is open to all
+//! members.
+
+use dimora_types::{
+    BankId, Outcome, Query, RejectReason, RequestFailure, Submitter, TransferKey, TransferRecord,
+    TransferStatus,
+};
+
+use super::Execution;
+use crate::store::LedgerStore;
+
+impl<S: LedgerStore> Execution<'_, S> {
+    pub(super) fn answer_query(
+        &mut self,
+        submitter: Submitter,
+        query: &Query,
+    ) -> Result<Outcome, S::Error> {
+        let directory = self.ledger.directory();
+        Ok(match (query, submitter.as_bank()) {
+            (Query::Accounts, Some(bank)) => {
+                Outcome::Accounts(self.ledger.get_accounts(bank).to_vec())
+            }
+            (Query::Transfer(key), Some(bank)) if key.payer == bank => {
+                Outcome::Transfer(self.get_retained_record(key)?)
+            }
+            (Query::Transfer(key), Some(bank)) => {
+                Outcome::Transfer(self.get_record_as_payee(bank, key)?)
+            }
+            (Query::Accounts | Query::Transfer(_), None) => {
+                Outcome::Failed(RequestFailure::NotPermitted)
+            }
+            (Query::FindBank(alias), _) => {
+                Outcome::Bank(directory.find_bank(alias.as_str()).cloned().map(Box::new))
+            }
+            (Query::GetBank(bank), _) => {
+                Outcome::Bank(directory.get_bank(*bank).cloned().map(Box::new))
+            }
+            (Query::AdminSequence, _) => {
+                Outcome::AdminSequence(self.ledger.registry.next_sequence())
+            }
+        })
+    }
+
+    /// Hides another payee's transfer, one that was never executed, and a rejection that would
+    /// disclose the payer's balance.
+    pub(super) fn get_record_as_payee(
+        &mut self,
+        payee: BankId,
+        key: &TransferKey,
+    ) -> Result<Option<TransferRecord>, S::Error> {
+        Ok(self.get_retained_record(key)?.filter(|record| {
+            let is_private = matches!(
+                record.status,
+                TransferStatus::Unknown(_)
+                    | TransferStatus::Rejected(RejectReason::InsufficientFunds)
+            );
+            record.details.payee == payee && !is_private
+        }))
+    }
+}

@@ -1,0 +1,219 @@
+//! The execution of a transfer: plan the new account states without any effect, then post them.
+
+use dimora_types::{
+    AccountState, Amount, BankId, EntryKind, RejectReason, SignedRequest, Transfer, TransferKey,
+    TransferResult, TransferStatus,
+};
+
+use super::Execution;
+use super::deduplication::Lookup;
+use crate::store::{LedgerStore, Posting, PostingSide, TransferSource};
+
+/// The two accounts of a transfer.
+#[derive(Clone, Copy)]
+pub(super) struct AccountPair {
+    pub payer: AccountState,
+    pub payee: AccountState,
+}
+
+impl AccountPair {
+    /// Moves `amount`, whose cover the caller has checked.
+    pub fn settle(mut self, amount: Amount) -> Result<Self, RejectReason> {
+        let amount = i128::from(amount.0);
+        self.payer.balance = self
+            .payer
+            .balance
+            .checked_add(-amount)
+            .ok_or(RejectReason::InsufficientFunds)?;
+        self.payee.balance = self
+            .payee
+            .balance
+            .checked_add(amount)
+            .ok_or(RejectReason::BalanceOverflow)?;
+        Ok(self)
+    }
+}
+
+impl<S: LedgerStore> Execution<'_, S> {
+    pub(super) fn execute_transfers(
+        &mut self,
+        payer: BankId,
+        request_index: u32,
+        request: &SignedRequest,
+    ) -> Result<Vec<TransferResult>, S::Error> {
+        let mut results = Vec::with_capacity(request.transfer_count());
+        let mut chain = Vec::new();
+        for (transfer_index, transfer) in (0..).zip(request.transfers()) {
+            let source = TransferSource {
+                request_index,
+                transfer_index,
+            };
+            if transfer.is_linked {
+                chain.push((source, transfer));
+            } else if chain.is_empty() {
+                results.push(self.execute_transfer(payer, source, &transfer, None)?);
+            } else {
+                chain.push((source, transfer));
+                self.execute_chain(payer, &chain, &mut results)?;
+                chain.clear();
+            }
+        }
+        Ok(results)
+    }
+
+    /// With `chain_failure`, a transfer that has no earlier outcome is rejected for that reason.
+    pub(super) fn execute_transfer(
+        &mut self,
+        payer: BankId,
+        source: TransferSource,
+        transfer: &Transfer,
+        chain_failure: Option<RejectReason>,
+    ) -> Result<TransferResult, S::Error> {
+        let key = TransferKey {
+            payer,
+            id: transfer.id,
+        };
+        let mut retain_until = match self.look_up_transfer(key, transfer)? {
+            Lookup::Answered(result) => return Ok(result),
+            Lookup::New { retain_until } => retain_until,
+        };
+        let plan = chain_failure.map_or(Ok(()), Err).and_then(|()| {
+            self.check_transfer(payer, transfer)?;
+            let pending_count = self.ledger.books.get_pending_count(payer);
+            self.plan_transfer(
+                transfer,
+                self.get_account_pair(payer, transfer),
+                pending_count,
+            )
+        });
+        let status = match plan {
+            Err(reason) => TransferStatus::Rejected(reason),
+            Ok(accounts) if transfer.is_two_phase => {
+                self.post_transfer(
+                    EntryKind::Reservation,
+                    payer,
+                    transfer,
+                    accounts,
+                    Some(source),
+                );
+                let expires_at = self.add_pending_transfer(payer, transfer);
+                retain_until = retain_until.max(self.add_id_window(expires_at));
+                TransferStatus::Pending
+            }
+            Ok(accounts) => {
+                self.post_transfer(EntryKind::Transfer, payer, transfer, accounts, Some(source));
+                TransferStatus::Settled
+            }
+        };
+        Ok(self.record_status(key, transfer, status, retain_until))
+    }
+
+    /// The checks that do not depend on balances. Their order decides the reason, so it is fixed.
+    pub(super) fn check_transfer(
+        &self,
+        payer: BankId,
+        transfer: &Transfer,
+    ) -> Result<(), RejectReason> {
+        if transfer.amount == Amount::ZERO {
+            return Err(RejectReason::ZeroAmount);
+        }
+        if transfer.amount > Amount::MAX {
+            return Err(RejectReason::AmountTooLarge);
+        }
+        if transfer.payee == payer {
+            return Err(RejectReason::SameBank);
+        }
+        self.check_parties(payer, transfer.payee)?;
+        if !self.ledger.registry.supply.contains_key(&transfer.currency) {
+            return Err(RejectReason::UnsupportedCurrency);
+        }
+        if transfer
+            .expires_at
+            .is_some_and(|expires_at| expires_at <= self.ledger.time)
+        {
+            return Err(RejectReason::Expired);
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_parties(&self, payer: BankId, payee: BankId) -> Result<(), RejectReason> {
+        let directory = self.ledger.directory();
+        let payee = directory
+            .get_bank(payee)
+            .ok_or(RejectReason::UnknownPayee)?;
+        if directory
+            .get_bank(payer)
+            .is_some_and(|payer| payer.is_suspended)
+        {
+            return Err(RejectReason::PayerSuspended);
+        }
+        if payee.is_suspended {
+            return Err(RejectReason::PayeeSuspended);
+        }
+        Ok(())
+    }
+
+    /// Returns the accounts as they are after a transfer that has passed [`Self::check_transfer`].
+    pub(super) fn plan_transfer(
+        &self,
+        transfer: &Transfer,
+        mut accounts: AccountPair,
+        pending_count: usize,
+    ) -> Result<AccountPair, RejectReason> {
+        if transfer.is_two_phase {
+            self.check_reservation(transfer, pending_count)?;
+        }
+        if transfer.amount > accounts.payer.compute_available() {
+            return Err(RejectReason::InsufficientFunds);
+        }
+        if transfer.is_two_phase {
+            accounts.payer.reserved.0 += transfer.amount.0;
+            return Ok(accounts);
+        }
+        accounts.settle(transfer.amount)
+    }
+
+    pub(super) fn get_account_pair(&self, payer: BankId, transfer: &Transfer) -> AccountPair {
+        AccountPair {
+            payer: self.ledger.books.get_account(payer, transfer.currency),
+            payee: self
+                .ledger
+                .books
+                .get_account(transfer.payee, transfer.currency),
+        }
+    }
+
+    pub(super) fn post_transfer(
+        &mut self,
+        kind: EntryKind,
+        payer: BankId,
+        transfer: &Transfer,
+        accounts: AccountPair,
+        source: Option<TransferSource>,
+    ) {
+        let posting = Posting {
+            height: self.ledger.height,
+            time: self.ledger.time,
+            kind,
+            id: transfer.id,
+            amount: transfer.amount,
+            currency: transfer.currency,
+            reference: &transfer.reference,
+            source,
+            debit: Some(self.post_account(payer, accounts.payer)),
+            credit: Some(self.post_account(transfer.payee, accounts.payee)),
+        };
+        self.store.append_posting(&posting);
+    }
+
+    /// Stores an account's new state and numbers the entry that explains it.
+    pub(super) fn post_account(&mut self, bank: BankId, mut account: AccountState) -> PostingSide {
+        account.entry_count += 1;
+        self.ledger.books.set_account(bank, account);
+        PostingSide {
+            bank,
+            sequence: account.entry_count,
+            balance: account.balance,
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! The account state machine: it turns a block of ordered requests into outcomes.
+//!
+//! Execution is a pure function of the cluster file and the blocks. It uses no I/O, clock, float or
+//! hash-order iteration. State that grows with history lives behind [`LedgerStore`].
+
+mod books;
+mod execution;
+mod ledger;
+mod limits;
+mod memory_store;
+mod registry;
+mod snapshot;
+mod store;
+pub mod testing;
+
+pub use ledger::{ExecuteError, InvariantError, Ledger};
+pub use limits::*;
+pub use memory_store::MemoryStore;
+pub use snapshot::{SNAPSHOT_VERSION, SnapshotError};
+pub use store::{LedgerStore, Posting, PostingSide, TransferSource};

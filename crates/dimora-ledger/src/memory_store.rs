@@ -1,0 +1,52 @@
+//! A [`LedgerStore`] in memory, for tests and for replaying short histories.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use dimora_types::{
+    AccountEntry, BankId, Currency, Direction, Evidence, Timestamp, TransferKey, TransferRecord,
+    View,
+};
+
+use crate::store::{LedgerStore, Posting};
+
+#[derive(Clone, Debug, Default)]
+pub struct MemoryStore {
+    pub records: BTreeMap<TransferKey, TransferRecord>,
+    pub entries: BTreeMap<(BankId, Currency), Vec<AccountEntry>>,
+    pub evidence: BTreeMap<View, Evidence>,
+}
+
+impl MemoryStore {
+    /// Drops the records that no longer count at ledger time `time`.
+    pub fn prune_records(&mut self, time: Timestamp) {
+        self.records.retain(|_, record| record.retain_until >= time);
+    }
+}
+
+impl LedgerStore for MemoryStore {
+    type Error = Infallible;
+
+    fn get_record(&mut self, key: &TransferKey) -> Result<Option<TransferRecord>, Infallible> {
+        Ok(self.records.get(key).copied())
+    }
+
+    fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
+        self.records.insert(key, record);
+    }
+
+    fn append_posting(&mut self, posting: &Posting<'_>) {
+        for direction in [Direction::Debit, Direction::Credit] {
+            if let Some((bank, entry)) = posting.to_entry(direction) {
+                self.entries
+                    .entry((bank, entry.currency))
+                    .or_default()
+                    .push(entry);
+            }
+        }
+    }
+
+    fn put_evidence(&mut self, view: View, evidence: &Evidence) {
+        self.evidence.insert(view, evidence.clone());
+    }
+}

@@ -1,0 +1,84 @@
+//! The interface to the state that grows with history: the id index, entries and evidence.
+
+use dimora_types::{
+    AccountEntry, Amount, Balance, BankId, Currency, Direction, EntryKind, Evidence, Height,
+    Reference, Timestamp, TransferId, TransferKey, TransferRecord, View,
+};
+
+/// Everything that is written here can be rebuilt by executing the blocks again.
+pub trait LedgerStore {
+    type Error;
+
+    /// Returns the record that was last put under `key`, in this block or an earlier one.
+    ///
+    /// The store may drop a record whose `retain_until` is before ledger time. The ledger ignores
+    /// such records, so the moment at which they are dropped cannot change an outcome.
+    fn get_record(&mut self, key: &TransferKey) -> Result<Option<TransferRecord>, Self::Error>;
+
+    fn put_record(&mut self, key: TransferKey, record: TransferRecord);
+
+    /// Called in execution order.
+    fn append_posting(&mut self, posting: &Posting<'_>);
+
+    /// Called at most once per view, with verified evidence.
+    fn put_evidence(&mut self, view: View, evidence: &Evidence);
+}
+
+/// The position of a transfer in its block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TransferSource {
+    /// An index into `Block::requests`.
+    pub request_index: u32,
+    pub transfer_index: u16,
+}
+
+/// One account's part in a posting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PostingSide {
+    pub bank: BankId,
+    pub sequence: u64,
+    /// The balance after the posting.
+    pub balance: Balance,
+}
+
+/// One movement of money: an entry in the payer's account and an entry in the payee's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Posting<'a> {
+    pub height: Height,
+    pub time: Timestamp,
+    pub kind: EntryKind,
+    pub id: TransferId,
+    pub amount: Amount,
+    pub currency: Currency,
+    pub reference: &'a Reference,
+    /// Present if the block holds the transfer, so that a store need not copy its fields.
+    pub source: Option<TransferSource>,
+    /// Absent from a funding.
+    pub debit: Option<PostingSide>,
+    /// Absent from a withdrawal.
+    pub credit: Option<PostingSide>,
+}
+
+impl Posting<'_> {
+    /// Returns the entry of one side and the bank that owns it.
+    pub fn to_entry(&self, direction: Direction) -> Option<(BankId, AccountEntry)> {
+        let (side, other_side) = match direction {
+            Direction::Debit => (self.debit?, self.credit),
+            Direction::Credit => (self.credit?, self.debit),
+        };
+        let entry = AccountEntry {
+            sequence: side.sequence,
+            height: self.height,
+            time: self.time,
+            kind: self.kind,
+            direction,
+            counterparty: other_side.map(|side| side.bank),
+            id: self.id,
+            amount: self.amount,
+            currency: self.currency,
+            balance: side.balance,
+            reference: *self.reference,
+        };
+        Some((side.bank, entry))
+    }
+}

@@ -1,0 +1,129 @@
+//! A cluster with predictable keys, and a block builder, for the tests of this and other crates.
+//! Anyone can derive these keys, so they must never protect real money.
+
+use std::sync::Arc;
+
+use dimora_types::{
+    AdminAction, Amount, BankId, BankSpec, Batch, Block, ClusterFile, ClusterSpec, Currency, Cut,
+    InstanceId, InstanceView, Money, NodeId, NodeSpec, Operation, OperatorSet, Proposal, SecretKey,
+    Signed, SignedCommand, SignedRequest, Submitter, Timestamp, Tip, hash_value,
+};
+
+/// Each bank's opening balance: 1000000.00 EUR.
+pub const TEST_BALANCE: Money = Money {
+    amount: Amount(100_000_000),
+    currency: Currency::EUR,
+};
+
+/// Has 3 operators, of which a command needs 2, and banks named `bank-1` and up.
+#[derive(Clone, Debug)]
+pub struct TestCluster {
+    pub file: ClusterFile,
+}
+
+/// Returns the genesis key of a member of every [`TestCluster`].
+pub fn derive_test_key(owner: Submitter) -> SecretKey {
+    SecretKey::from_seed(hash_value("dimora/test-key/1", &owner).0)
+}
+
+impl TestCluster {
+    /// Panics unless `node_count` is 3f+1.
+    pub fn new(node_count: u8, bank_count: u32) -> Self {
+        Self::from_spec(Self::build_spec(node_count, bank_count))
+    }
+
+    /// Panics if `spec` is invalid.
+    pub fn from_spec(spec: ClusterSpec) -> Self {
+        Self {
+            file: ClusterFile::new(spec).expect("the test cluster must be valid"),
+        }
+    }
+
+    pub fn build_spec(node_count: u8, bank_count: u32) -> ClusterSpec {
+        let derive_public_key = |owner| derive_test_key(owner).public_key();
+        let nodes = (0..node_count).map(|index| NodeSpec {
+            public_key: derive_public_key(Submitter::Node(NodeId(index))),
+            address: "127.0.0.1:0".to_owned(),
+            region: format!("region-{}", index % 4),
+        });
+        let banks = (1..=bank_count).map(|id| {
+            let name = format!("bank-{id}")
+                .parse()
+                .expect("the name is a valid label");
+            BankSpec::new(
+                name,
+                derive_public_key(Submitter::Bank(BankId(id))),
+                vec![TEST_BALANCE],
+            )
+        });
+        let keys = (0..3)
+            .map(Submitter::Operator)
+            .map(derive_public_key)
+            .collect();
+        ClusterSpec::new(
+            "test",
+            nodes.collect(),
+            banks.collect(),
+            OperatorSet { threshold: 2, keys },
+        )
+    }
+
+    /// Signs with the submitter's genesis key. Panics if `operation` exceeds a limit.
+    pub fn sign_request(&self, submitter: Submitter, operation: &Operation) -> Arc<SignedRequest> {
+        let key = derive_test_key(submitter);
+        let request = SignedRequest::sign(self.file.cluster_id(), submitter, &key, operation);
+        Arc::new(request.expect("the test operation must be valid"))
+    }
+
+    /// Returns the request of a command that operators 0 and 1 have signed.
+    pub fn sign_command(&self, sequence: u64, action: AdminAction) -> Arc<SignedRequest> {
+        let mut command = SignedCommand::new(sequence, action);
+        for index in 0..2 {
+            command.add_signature(
+                self.file.cluster_id(),
+                &derive_test_key(Submitter::Operator(index)),
+            );
+        }
+        self.sign_request(Submitter::Operator(0), &Operation::Admin(command))
+    }
+
+    /// Returns the block after `parent`, or the first block. It has one batch, on lane 0.
+    pub fn build_block(
+        &self,
+        parent: Option<&Block>,
+        time: Timestamp,
+        requests: Vec<Arc<SignedRequest>>,
+    ) -> Block {
+        let (committee, cluster_id) = (self.file.committee(), self.file.cluster_id());
+        let genesis_cut = || Cut::genesis(committee.node_count());
+        let mut cut = parent.map_or_else(genesis_cut, |block| block.proposal.cut.clone());
+        let lane = NodeId(0);
+        let batch = Batch::new(lane, cut.0[0], time, requests);
+        let batch = Signed::sign(
+            batch,
+            lane,
+            &derive_test_key(Submitter::Node(lane)),
+            cluster_id,
+        );
+        cut.0[0] = batch.tip();
+        let (instance, view) = (InstanceId::MASTER, InstanceView::default());
+        let parent = parent.map_or(Tip::GENESIS, |block| block.proposal.tip());
+        let primary = committee.get_primary(instance, view);
+        let key = derive_test_key(Submitter::Node(primary));
+        let proposal = Signed::sign(
+            Proposal {
+                instance,
+                view,
+                parent,
+                cut,
+            },
+            primary,
+            &key,
+            cluster_id,
+        );
+        Block {
+            proposal: Arc::new(proposal),
+            batches: vec![Arc::new(batch)],
+        }
+    }
+}
