@@ -1,0 +1,127 @@
+//! The messages that a client and a node exchange, one per frame.
+//!
+//! A client trusts none of them alone. Receipts verify against the cluster file. A refusal or an
+//! answer counts only when f+1 nodes agree on it.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::account::AccountEntry;
+use crate::block::BlockCertificate;
+use crate::encoding::decode_list;
+use crate::evidence::Evidence;
+use crate::hash::Digest;
+use crate::ids::{BankId, View};
+use crate::money::Currency;
+use crate::receipt::OutcomeProof;
+use crate::request::SignedRequest;
+use crate::status::ReplicaStatus;
+
+/// The limit on one encoded [`ClientMessage`] or [`NodeMessage`].
+pub const MAX_CLIENT_MESSAGE_BYTES: usize = 2 << 20;
+/// The limit on the proofs in one [`NodeMessage::Receipts`].
+pub const MAX_PROOF_COUNT: usize = 1024;
+/// The limit on the entries in one [`Answer::History`].
+pub const MAX_PAGE_ENTRY_COUNT: usize = 1000;
+/// The limit on the items in one [`Answer::Evidence`].
+pub const MAX_PAGE_EVIDENCE_COUNT: usize = 4;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ClientMessage {
+    /// Asks for a receipt. `is_resend` says that another node may have the request already.
+    Submit {
+        request: Arc<SignedRequest>,
+        is_resend: bool,
+    },
+    /// An unordered read. The answer repeats `id`.
+    Query { id: u64, query: NodeQuery },
+    /// Asks whether the node is alive and could order a request now.
+    Ping,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum NodeQuery {
+    /// Open to any key.
+    Status,
+    /// Open only to a connection that is authenticated with the bank's current key.
+    History(HistoryRange),
+    /// Open to any key: the first [`MAX_PAGE_EVIDENCE_COUNT`] stored items from `first_view` on.
+    Evidence { first_view: View },
+}
+
+/// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
+/// node that does not have all of them yet refuses with [`Refusal::NotReady`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryRange {
+    pub bank: BankId,
+    pub currency: Currency,
+    pub first_sequence: u64,
+    /// At most [`MAX_PAGE_ENTRY_COUNT`].
+    pub entry_count: u32,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum NodeMessage {
+    /// Outcomes of one block, for requests that were submitted on this connection.
+    Receipts {
+        certificate: Arc<BlockCertificate>,
+        #[borsh(deserialize_with = "decode_list::<MAX_PROOF_COUNT, _>")]
+        proofs: Vec<OutcomeProof>,
+    },
+    /// The node will send no receipt for this submission. Another node may still order it.
+    Refusal {
+        request_digest: Digest,
+        refusal: Refusal,
+    },
+    Answer {
+        id: u64,
+        result: Result<Answer, Refusal>,
+    },
+    /// `refusal` is [`Refusal::NoQuorum`] or [`Refusal::NotReady`] while that condition holds.
+    Pong { refusal: Option<Refusal> },
+    /// The node could not decode a frame, and closes the connection after this message.
+    ProtocolError { cause: String },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    Status(Box<ReplicaStatus>),
+    History(
+        #[borsh(deserialize_with = "decode_list::<MAX_PAGE_ENTRY_COUNT, _>")] Vec<AccountEntry>,
+    ),
+    Evidence(
+        #[borsh(deserialize_with = "decode_list::<MAX_PAGE_EVIDENCE_COUNT, _>")] Vec<Evidence>,
+    ),
+}
+
+/// Why one node does not serve a submission or a query. It is never an outcome of the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the node is overloaded, or the bank exceeds its rate limit")]
+    Overloaded,
+    #[error("the node reaches {voting_node_count} voting nodes, and a quorum is {quorum}")]
+    NoQuorum { voting_node_count: u32, quorum: u32 },
+    #[error("the node is starting or catching up")]
+    NotReady,
+    #[error("the request's signature is invalid for this cluster")]
+    InvalidSignature,
+    #[error("the key is not the current key of any bank, operator or node of this cluster")]
+    UnknownKey,
+    #[error("the connection's key is not authorized for this request")]
+    NotAuthorized,
+    #[error("the node no longer stores the requested history")]
+    Pruned,
+    #[error("the request is malformed: {0}")]
+    Malformed(String),
+}
+
+impl Refusal {
+    /// Returns true if the same node may accept the same message later.
+    pub fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::Overloaded | Self::NoQuorum { .. } | Self::NotReady
+        )
+    }
+}

@@ -1,0 +1,97 @@
+//! Receipts: the proof that the ledger executed a request with a given outcome.
+//!
+//! A receipt is f+1 signed replies for one block and the Merkle path from the request's leaf to the
+//! block's outcome root. It verifies offline against the cluster file.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::block::{BlockCertificate, BlockCertificateError, BlockHeader};
+use crate::committee::Committee;
+use crate::hash::{Digest, hash_value};
+use crate::ids::{Height, NodeId, Timestamp};
+use crate::merkle::MerklePath;
+use crate::outcome::Outcome;
+
+/// Returns the Merkle leaf of one request. `lane` carried the request into the block, which tells
+/// the bank whether its entry node passed the request on.
+pub fn hash_outcome(request_digest: &Digest, lane: NodeId, outcome: &Outcome) -> Digest {
+    hash_value("dimora/outcome/1", &(request_digest, lane, outcome))
+}
+
+/// One leaf of a block's outcome tree, and its path.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OutcomeProof {
+    pub request_digest: Digest,
+    pub lane: NodeId,
+    pub outcome: Outcome,
+    pub path: MerklePath,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    pub certificate: Arc<BlockCertificate>,
+    pub proof: OutcomeProof,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReceiptError {
+    #[error(transparent)]
+    Certificate(#[from] BlockCertificateError),
+    #[error("the outcome of request {request_digest} is not in block {height}")]
+    NotInBlock {
+        request_digest: Digest,
+        height: Height,
+    },
+}
+
+impl OutcomeProof {
+    /// Checks the path against `header`, which the caller must have verified.
+    pub fn verify(&self, header: &BlockHeader) -> Result<(), ReceiptError> {
+        let leaf = hash_outcome(&self.request_digest, self.lane, &self.outcome);
+        if self.path.compute_root(leaf) != Some(header.outcome_root) {
+            let (request_digest, height) = (self.request_digest, header.height);
+            return Err(ReceiptError::NotInBlock {
+                request_digest,
+                height,
+            });
+        }
+        Ok(())
+    }
+}
+
+impl Receipt {
+    /// Checks the replies and the path. The caller compares [`Self::request_digest`] with the
+    /// digest of the request that it asks about.
+    pub fn verify(&self, committee: &Committee) -> Result<(), ReceiptError> {
+        self.certificate.verify(committee)?;
+        self.proof.verify(&self.certificate.header)
+    }
+
+    pub fn request_digest(&self) -> Digest {
+        self.proof.request_digest
+    }
+
+    pub fn outcome(&self) -> &Outcome {
+        &self.proof.outcome
+    }
+
+    pub fn lane(&self) -> NodeId {
+        self.proof.lane
+    }
+
+    pub fn height(&self) -> Height {
+        self.certificate.header.height
+    }
+
+    /// The request's index in its block. With [`Self::height`] it is the ledger position.
+    pub fn index(&self) -> u32 {
+        self.proof.path.index
+    }
+
+    /// The block's ledger time.
+    pub fn time(&self) -> Timestamp {
+        self.certificate.header.time
+    }
+}
