@@ -9,11 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::account::AccountEntry;
 use crate::block::BlockCertificate;
+use crate::currency::Currency;
 use crate::encoding::decode_list;
 use crate::evidence::Evidence;
 use crate::hash::Digest;
 use crate::ids::{BankId, View};
-use crate::money::Currency;
 use crate::receipt::OutcomeProof;
 use crate::request::SignedRequest;
 use crate::status::ReplicaStatus;
