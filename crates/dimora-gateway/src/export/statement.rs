@@ -1,0 +1,188 @@
+//! An account statement as camt.053.001.08 or CSV.
+//!
+//! Both list booked entries only, so the opening balance plus the entries equals the closing
+//! balance. Reservations and their releases change no balance and are left out.
+
+use dimora_types::{AccountEntry, Balance, Bank, Currency, Direction, EntryKind, Timestamp};
+
+use super::csv::{append_row, escape_formula};
+use super::xml::{XmlBuilder, format_compact_id};
+use crate::time::format_time;
+
+const CSV_COLUMNS: [&str; 10] = [
+    "sequence",
+    "time",
+    "kind",
+    "direction",
+    "id",
+    "counterparty",
+    "amount",
+    "currency",
+    "balance",
+    "reference",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StatementFormat {
+    Csv,
+    Camt053,
+}
+
+#[derive(Clone, Debug)]
+pub struct StatementSummary {
+    pub owner: Bank,
+    pub currency: Currency,
+    pub first_sequence: u64,
+    /// `first_sequence - 1` if the statement has no entries.
+    pub last_sequence: u64,
+    pub opening_balance: Balance,
+    pub closing_balance: Balance,
+    pub opening_time: Timestamp,
+    pub closing_time: Timestamp,
+    pub created_at: Timestamp,
+}
+
+/// Builds a statement in pieces, so that a statement of any size can be streamed.
+pub struct StatementBuilder(Output);
+
+enum Output {
+    Csv(String),
+    Camt053(XmlBuilder),
+}
+
+impl StatementBuilder {
+    pub fn new(format: StatementFormat, summary: &StatementSummary) -> Self {
+        Self(match format {
+            StatementFormat::Csv => Output::Csv(CSV_COLUMNS.join(",") + "\n"),
+            StatementFormat::Camt053 => Output::Camt053(start_camt053(summary)),
+        })
+    }
+
+    pub fn add_entry(&mut self, entry: &AccountEntry, counterparty: Option<&Bank>) {
+        match &mut self.0 {
+            _ if !entry.kind.is_booked() => {}
+            Output::Csv(text) => add_csv_row(text, entry, counterparty),
+            Output::Camt053(xml) => {
+                xml.add_element("Ntry", |xml| add_camt053_entry(xml, entry, counterparty));
+            }
+        }
+    }
+
+    pub fn finish_statement(&mut self) {
+        if let Output::Camt053(xml) = &mut self.0 {
+            xml.close_document();
+        }
+    }
+
+    /// Removes and returns what has been built so far.
+    pub fn take_output(&mut self) -> String {
+        match &mut self.0 {
+            Output::Csv(text) => std::mem::take(text),
+            Output::Camt053(xml) => xml.take_output(),
+        }
+    }
+}
+
+/// The amount is negative for a debit, so that the column sums to the change in balance.
+fn add_csv_row(text: &mut String, entry: &AccountEntry, counterparty: Option<&Bank>) {
+    let (direction, sign) = match entry.direction {
+        Direction::Debit => ("debit", "-"),
+        Direction::Credit => ("credit", ""),
+    };
+    let cells = [
+        &entry.sequence.to_string(),
+        &format_time(entry.time),
+        entry.kind.as_str(),
+        direction,
+        &entry.id.to_string(),
+        &escape_formula(counterparty.map_or("", |bank| bank.name.as_str())),
+        &format!("{sign}{}", entry.amount.format(entry.currency)),
+        entry.currency.as_str(),
+        &entry.balance.format(entry.currency),
+        &escape_formula(entry.reference.as_str()),
+    ];
+    append_row(text, &cells);
+}
+
+fn start_camt053(summary: &StatementSummary) -> XmlBuilder {
+    let StatementSummary {
+        owner,
+        currency,
+        first_sequence,
+        last_sequence,
+        ..
+    } = summary;
+    let mut xml = XmlBuilder::start_message("camt.053.001.08", "BkToCstmrStmt", summary.created_at);
+    xml.open_element("Stmt");
+    xml.add_id(
+        "Id",
+        &format!("{currency}-{first_sequence}-{last_sequence}"),
+    );
+    xml.add_text("CreDtTm", &format_time(summary.created_at));
+    xml.add_element("FrToDt", |xml| {
+        xml.add_text("FrDtTm", &format_time(summary.opening_time));
+        xml.add_text("ToDtTm", &format_time(summary.closing_time));
+    });
+    xml.add_element("Acct", |xml| {
+        xml.add_text("Id/Othr/Id", &format!("{}-{currency}", owner.id));
+        xml.add_text("Ccy", currency.as_str());
+        xml.add_element("Ownr", |xml| {
+            xml.add_limited_text("Nm", owner.name.as_str(), usize::MAX);
+            xml.add_text(
+                "Id/OrgId/AnyBIC",
+                owner.bic.as_ref().map_or("", |bic| bic.as_str()),
+            );
+        });
+    });
+    for (code, balance, time) in [
+        ("OPBD", summary.opening_balance, summary.opening_time),
+        ("CLBD", summary.closing_balance, summary.closing_time),
+    ] {
+        xml.add_element("Bal", |xml| {
+            xml.add_text("Tp/CdOrPrtry/Cd", code);
+            xml.add_amount(&balance.magnitude().format(*currency), currency.as_str());
+            xml.add_text("CdtDbtInd", if balance.0 < 0 { "DBIT" } else { "CRDT" });
+            xml.add_text("Dt/DtTm", &format_time(time));
+        });
+    }
+    xml
+}
+
+fn add_camt053_entry(xml: &mut XmlBuilder, entry: &AccountEntry, counterparty: Option<&Bank>) {
+    let (indicator, family, agent_path) = match entry.direction {
+        Direction::Debit => ("DBIT", "ICDT", "RltdAgts/InstdAgt"),
+        Direction::Credit => ("CRDT", "RCDT", "RltdAgts/InstgAgt"),
+    };
+    let time = format_time(entry.time);
+    xml.add_text("NtryRef", &entry.sequence.to_string());
+    xml.add_amount(
+        &entry.amount.format(entry.currency),
+        entry.currency.as_str(),
+    );
+    xml.add_text("CdtDbtInd", indicator);
+    xml.add_text("Sts/Cd", "BOOK");
+    xml.add_text("BookgDt/DtTm", &time);
+    xml.add_text("ValDt/DtTm", &time);
+    xml.add_element("BkTxCd", |xml| {
+        if entry.kind == EntryKind::Transfer {
+            xml.add_element("Domn", |xml| {
+                xml.add_text("Cd", "PMNT");
+                xml.add_element("Fmly", |xml| {
+                    xml.add_text("Cd", family);
+                    xml.add_text("SubFmlyCd", "FICT");
+                });
+            });
+        }
+        xml.add_text("Prtry/Cd", entry.kind.as_str());
+    });
+    xml.add_element("NtryDtls/TxDtls", |xml| {
+        xml.add_element("Refs", |xml| {
+            xml.add_uetr("UETR", entry.id);
+            xml.add_text("ClrSysRef", &format_compact_id(entry.id));
+        });
+        if let Some(bank) = counterparty {
+            xml.add_agent(agent_path, bank);
+        }
+        xml.add_text("RmtInf/Ustrd", entry.reference.as_str());
+    });
+}

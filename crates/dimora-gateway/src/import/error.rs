@@ -1,0 +1,147 @@
+//! Why a payment file is refused, and where. Nothing has been sent when one of these is returned.
+
+use std::fmt;
+
+use dimora_types::{InvalidLabel, MoneyError, ReferenceError, TransferId, UnknownCurrency};
+
+use super::number::NumberError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ImportError {
+    #[error("{location}: {problem}")]
+    Invalid {
+        location: Location,
+        problem: Box<Problem>,
+    },
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Location {
+    File,
+    Row(u64),
+    /// The number of a `CdtTrfTxInf` element in the file, from 1.
+    Transaction(u64),
+    /// An element, and the number of bytes read when the problem was found.
+    Element {
+        path: String,
+        offset: u64,
+    },
+    /// The `GrpHdr` of the message with this `MsgId`.
+    Message(String),
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::File => write!(formatter, "invalid file"),
+            Self::Row(number) => write!(formatter, "row {number}"),
+            Self::Transaction(number) => write!(formatter, "CdtTrfTxInf[{number}]"),
+            Self::Element { path, offset } if path.is_empty() => write!(formatter, "byte {offset}"),
+            Self::Element { path, offset } => write!(formatter, "element {path}, byte {offset}"),
+            Self::Message(message_id) => write!(formatter, "GrpHdr of message {message_id:?}"),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Problem {
+    #[error("it holds no transfers")]
+    Empty,
+    #[error("it is a workbook or a ZIP archive; save the sheet as CSV")]
+    Archive,
+    #[error("a file holds at most {max_count} {items}")]
+    TooMany { items: &'static str, max_count: u64 },
+    #[error("id {id} was already used by {first_use}; each transfer needs its own id")]
+    DuplicateId { id: TransferId, first_use: Location },
+    #[error("payee {0:?} is not the name, BIC or member id of a registered bank")]
+    UnknownPayee(String),
+
+    #[error("{field}: {cause}")]
+    Field {
+        field: &'static str,
+        cause: Box<Problem>,
+    },
+    #[error("the value is missing")]
+    Missing,
+    #[error("{text:?} {cause}")]
+    Number { text: String, cause: NumberError },
+    #[error("{0:?} is a number that a spreadsheet has rounded; format the column as text")]
+    RoundedId(String),
+    #[error("{0:?} is not a UUID")]
+    InvalidUuid(String),
+    #[error(transparent)]
+    Money(#[from] MoneyError),
+    #[error(transparent)]
+    Currency(#[from] UnknownCurrency),
+    #[error(transparent)]
+    Label(#[from] InvalidLabel),
+    #[error(transparent)]
+    Reference(#[from] ReferenceError),
+
+    #[error("the text is not UTF-8; save the file as CSV UTF-8, or set --encoding")]
+    InvalidUtf8,
+    #[error("the row exceeds {max_bytes} bytes or {max_columns} columns; is a quote left open?")]
+    RowTooLong {
+        max_bytes: usize,
+        max_columns: usize,
+    },
+    #[error("no header row; expected the columns id, payee, amount, currency and reference")]
+    MissingHeader,
+    #[error("the header has no `{0}` column")]
+    MissingColumn(&'static str),
+    #[error("the header has no `currency` column; add one, or set --currency")]
+    MissingCurrencyColumn,
+    #[error("the header has two `{0}` columns")]
+    DuplicateColumn(&'static str),
+    #[error("the row looks like a transfer, but is above the header")]
+    TransferAboveHeader,
+    #[error("{text:?} in column {number} has no header; quote a cell that contains the delimiter")]
+    ExtraCell { number: usize, text: String },
+    #[error("column {number} extends over what looks like another row; is a quote left open?")]
+    OpenQuote { number: usize },
+
+    #[error("the XML is malformed: {0}")]
+    Xml(#[from] quick_xml::Error),
+    #[error("the file ends before this element is closed")]
+    Truncated,
+    #[error("a DOCTYPE is not allowed, because entities are never expanded")]
+    DocumentType,
+    #[error("entity &{name}; is not allowed, because entities are never expanded")]
+    Entity { name: String },
+    #[error("elements are nested more than {max_depth} deep")]
+    TooDeep { max_depth: usize },
+    #[error("a tag, comment or text exceeds {max_bytes} bytes")]
+    TokenTooLong { max_bytes: u64 },
+    #[error("expected a pacs.008 or pacs.009 message, found {0}")]
+    UnsupportedMessage(String),
+    #[error("the element is repeated or out of order")]
+    UnexpectedElement,
+    #[error("expected text, found child elements")]
+    ChildElements,
+    #[error("the text exceeds {max_bytes} bytes")]
+    TextTooLong { max_bytes: usize },
+    #[error("control total {declared} does not match the transactions, which give {actual}")]
+    ControlTotal { declared: String, actual: String },
+}
+
+impl Problem {
+    pub(crate) fn at(self, location: Location) -> ImportError {
+        ImportError::Invalid {
+            location,
+            problem: Box::new(self),
+        }
+    }
+}
+
+/// Prefixes the error of `result` with the name of a column or an element.
+pub(super) fn name_field<T>(
+    field: &'static str,
+    result: Result<T, impl Into<Problem>>,
+) -> Result<T, Problem> {
+    result.map_err(|cause| Problem::Field {
+        field,
+        cause: Box::new(cause.into()),
+    })
+}

@@ -1,0 +1,93 @@
+//! One transfer of a payment file, and the rules that all formats share.
+//!
+//! The id derivations are a compatibility promise: a change would pay old files a second time.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_types::{Amount, Currency, Label, Reference, ReferenceError, TransferId};
+use unicode_normalization::UnicodeNormalization;
+use uuid::{Uuid, uuid};
+
+const TEXT_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a0");
+const MESSAGE_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a1");
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Instruction {
+    /// The CSV row, or the number of the `CdtTrfTxInf` element in the file.
+    pub position: u64,
+    pub id: TransferId,
+    /// A name, BIC or member id.
+    pub payee: Label,
+    pub amount: Amount,
+    pub currency: Currency,
+    pub reference: Reference,
+    pub original: OriginalIds,
+}
+
+/// The file's own identifiers for a transfer, which a status report repeats. Each may be empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OriginalIds {
+    /// Such as `pacs.008.001.08`.
+    pub message_name: String,
+    pub message_id: String,
+    /// `InstrId`, or the `id` cell of a CSV row.
+    pub instruction_id: String,
+    pub end_to_end_id: String,
+    pub transaction_id: String,
+    pub has_uetr: bool,
+}
+
+/// Returns `text` itself if it is a UUID, and otherwise the version 5 UUID of its NFC form.
+pub fn derive_text_id(text: &str) -> TransferId {
+    text.parse().unwrap_or_else(|_| {
+        Uuid::new_v5(
+            &TEXT_ID_NAMESPACE,
+            text.nfc().collect::<String>().as_bytes(),
+        )
+        .into()
+    })
+}
+
+impl OriginalIds {
+    /// Derives the id of a transaction without a UETR. The message version takes no part. Neither
+    /// does `number_in_message` if the transaction has an identifier, so that removing one
+    /// transaction from a message leaves the ids of the others unchanged.
+    pub(super) fn derive_id(&self, number_in_message: u64) -> TransferId {
+        let is_anonymous = self.instruction_id.is_empty()
+            && self.transaction_id.is_empty()
+            && !self.has_end_to_end_id();
+        let number = if is_anonymous { number_in_message } else { 0 };
+        let message_type = self
+            .message_name
+            .get(.."pacs.008".len())
+            .unwrap_or_default();
+        let Self {
+            message_id,
+            instruction_id,
+            end_to_end_id,
+            transaction_id,
+            ..
+        } = self;
+        let name = format!(
+            "{message_type}\0{message_id}\0{instruction_id}\0{end_to_end_id}\0{transaction_id}\0{number}"
+        );
+        Uuid::new_v5(&MESSAGE_ID_NAMESPACE, name.as_bytes()).into()
+    }
+
+    pub(super) fn has_end_to_end_id(&self) -> bool {
+        !matches!(self.end_to_end_id.as_str(), "" | "NOTPROVIDED")
+    }
+}
+
+/// A reference is a payment detail, so what varies between two saves of one file is normalized:
+/// line breaks and tabs become one space, no-break spaces become spaces, and the form is NFC.
+pub(super) fn normalize_reference(text: &str) -> Result<Reference, ReferenceError> {
+    if text.bytes().all(|byte| (b' '..=b'~').contains(&byte)) {
+        return Reference::new(text);
+    }
+    let lines = text
+        .split(['\r', '\n', '\t'])
+        .map(str::trim)
+        .filter(|line| !line.is_empty());
+    let text = lines.collect::<Vec<_>>().join(" ").replace('\u{a0}', " ");
+    Reference::new(&text.nfc().collect::<String>())
+}

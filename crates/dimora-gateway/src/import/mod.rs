@@ -1,0 +1,21 @@
+//! Payment files: CSV, and ISO 20022 pacs.008 and pacs.009.
+//!
+//! [`PaymentFile::read`] checks a whole file before any of it can be sent.
+
+mod csv;
+mod csv_header;
+mod csv_rows;
+mod error;
+mod instruction;
+mod number;
+mod pacs;
+mod pacs_fields;
+mod pacs_message;
+mod payment_file;
+mod xml_events;
+
+pub use encoding_rs::Encoding;
+pub use error::{ImportError, Location, Problem};
+pub use instruction::{Instruction, OriginalIds, derive_text_id};
+pub use number::{DecimalSeparator, NumberError};
+pub use payment_file::{FileFormat, ImportOptions, MAX_FILE_TRANSFER_COUNT, PaymentFile};

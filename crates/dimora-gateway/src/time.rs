@@ -1,0 +1,30 @@
+//! Times as text: RFC 3339, and UTC on output.
+
+use dimora_types::Timestamp;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0:?} is not a date such as 2027-01-31 or a time such as 2027-01-31T17:00:00Z, from 1970 on"
+)]
+pub struct InvalidTime(String);
+
+/// Returns a time such as `2027-01-31T17:00:00.000Z`, saturating at the year 9999.
+pub fn format_time(time: Timestamp) -> String {
+    let time = i64::try_from(time.0)
+        .ok()
+        .and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+    format!("{:.3}", time.unwrap_or(jiff::Timestamp::MAX))
+}
+
+/// Parses a time with an offset, or a date, which means its start in UTC.
+pub fn parse_time(text: &str) -> Result<Timestamp, InvalidTime> {
+    let time = text
+        .parse()
+        .or_else(|_| format!("{text}T00:00:00Z").parse::<jiff::Timestamp>());
+    let time_ms = time
+        .ok()
+        .and_then(|time| u64::try_from(time.as_millisecond()).ok());
+    time_ms
+        .map(Timestamp)
+        .ok_or_else(|| InvalidTime(text.to_owned()))
+}

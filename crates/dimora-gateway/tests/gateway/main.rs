@@ -1,0 +1,4 @@
+mod csv_import;
+mod export;
+mod pacs_import;
+mod support;
