@@ -1,0 +1,193 @@
+use std::time::Duration;
+
+use dimora_types::RejectReason::*;
+use dimora_types::TransferStatus::*;
+use dimora_types::UnknownReason::*;
+use dimora_types::*;
+
+use crate::fixture::*;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+#[test]
+fn only_payment_details_distinguish_a_conflict_from_a_duplicate() {
+    let mut fixture = Fixture::new();
+    let first = fixture.build_transfer(1, 2, 10);
+    fixture.send_transfer(1, &first);
+    let duplicate = TransferResult {
+        status: Settled,
+        height: 1,
+        is_duplicate: true,
+    };
+    for transfer in [
+        first.clone(),
+        Transfer {
+            created_at: Timestamp(START_TIME.0 + 5),
+            ..first
+        },
+        Transfer {
+            created_at: Timestamp(0),
+            ..first
+        },
+        Transfer {
+            expires_at: Some(Timestamp(1)),
+            ..first
+        },
+    ] {
+        assert_eq!(
+            fixture.send_transfer(1, &transfer),
+            duplicate,
+            "{transfer:?}"
+        );
+    }
+    for transfer in [
+        Transfer {
+            payee: BankId(3),
+            ..first
+        },
+        Transfer {
+            amount: Amount(11),
+            ..first
+        },
+        Transfer {
+            currency: Currency::USD,
+            ..first
+        },
+        Transfer {
+            reference: Reference::new("x").unwrap(),
+            ..first
+        },
+        Transfer {
+            is_two_phase: true,
+            ..first
+        },
+    ] {
+        assert_eq!(
+            fixture.send_transfer(1, &transfer).status,
+            Rejected(IdConflict),
+            "{transfer:?}"
+        );
+    }
+    assert_eq!(fixture.send_transfer(1, &first), duplicate);
+    assert_eq!(fixture.get_balances(), [990, 1010, 1000, 1000]);
+}
+
+#[test]
+fn an_id_belongs_to_its_payer_and_counts_within_one_request() {
+    let mut fixture = Fixture::new();
+    let transfer = fixture.build_transfer(1, 2, 10);
+    let results = fixture.send_transfers(1, &[transfer.clone(), transfer.clone()]);
+    assert_eq!(
+        (results[0].is_duplicate, results[1].is_duplicate),
+        (false, true)
+    );
+    assert!(!fixture.send_transfer(3, &transfer).is_duplicate);
+    assert_eq!(fixture.get_balances(), [990, 1020, 990, 1000]);
+}
+
+#[test]
+fn a_rejection_stays_after_cover_arrives() {
+    let mut fixture = Fixture::new();
+    let transfer = fixture.build_transfer(1, 2, 1500);
+    fixture.send_transfer(1, &transfer);
+    fixture.send_transfer(3, &fixture.build_transfer(1, 1, 1000));
+    let expected = TransferResult {
+        status: Rejected(InsufficientFunds),
+        height: 1,
+        is_duplicate: true,
+    };
+    assert_eq!(fixture.send_transfer(1, &transfer), expected);
+}
+
+#[test]
+fn a_replay_is_a_duplicate_to_the_end_of_the_window_and_unknown_after_it() {
+    let mut fixture = Fixture::new();
+    let transfer = fixture.build_transfer(1, 2, 10);
+    fixture.send_transfer(1, &transfer);
+    fixture.advance_time(ID_WINDOW);
+    assert!(fixture.send_transfer(1, &transfer).is_duplicate);
+    fixture.advance_time(MILLISECOND);
+    assert_eq!(
+        fixture.send_transfer(1, &transfer).status,
+        Unknown(CreatedTooLongAgo)
+    );
+    assert_eq!(
+        fixture.execute_query(1, Query::Transfer(build_key(1, 1))),
+        Outcome::Transfer(None)
+    );
+    assert_eq!(fixture.get_balances(), [990, 1010, 1000, 1000]);
+}
+
+#[test]
+fn a_key_is_kept_for_a_window_after_a_late_execution() {
+    let mut fixture = Fixture::new();
+    let transfer = fixture.build_transfer(1, 2, 10);
+    fixture.advance_time(ID_WINDOW);
+    assert_eq!(fixture.send_transfer(1, &transfer).status, Settled);
+    fixture.advance_time(ID_WINDOW);
+    assert!(
+        fixture
+            .send_transfer(1, &fixture.build_transfer(1, 2, 10))
+            .is_duplicate
+    );
+}
+
+#[test]
+fn a_late_retry_or_conflict_cannot_be_replayed_after_the_first_window() {
+    for (amount, expected) in [(10, Settled), (20, Rejected(IdConflict))] {
+        let mut fixture = Fixture::new();
+        fixture.send_transfer(1, &fixture.build_transfer(1, 2, 10));
+        fixture.advance_time(ID_WINDOW);
+        let retry = fixture.build_transfer(1, 2, amount);
+        fixture.send_transfer(1, &retry);
+        fixture.advance_time(ID_WINDOW);
+        assert_eq!(fixture.send_transfer(1, &retry).status, expected);
+        assert_eq!(fixture.get_balances(), [990, 1010, 1000, 1000]);
+    }
+}
+
+#[test]
+fn a_submission_from_the_future_cannot_be_replayed_after_its_correction_has_settled() {
+    let mut fixture = Fixture::new();
+    let corrected = fixture.build_transfer(1, 2, 10);
+    let future = Transfer {
+        created_at: START_TIME.saturating_add(ID_WINDOW * 10),
+        ..corrected
+    };
+    assert_eq!(
+        fixture.send_transfer(1, &future).status,
+        Unknown(CreatedInFuture)
+    );
+    assert_eq!(fixture.send_transfer(1, &corrected).status, Settled);
+    fixture.advance_time(ID_WINDOW * 10);
+    assert!(fixture.send_transfer(1, &future).is_duplicate);
+    assert_eq!(fixture.get_balances(), [990, 1010, 1000, 1000]);
+}
+
+#[test]
+fn creation_times_at_the_limits() {
+    let mut fixture = Fixture::new();
+    let latest = START_TIME.saturating_add(dimora_ledger::MAX_CLOCK_SKEW);
+    let earliest = START_TIME.saturating_sub(ID_WINDOW);
+    let cases = [
+        (latest, Settled),
+        (latest.saturating_add(MILLISECOND), Unknown(CreatedInFuture)),
+        (Timestamp(u64::MAX), Unknown(CreatedInFuture)),
+        (earliest, Settled),
+        (
+            earliest.saturating_sub(MILLISECOND),
+            Unknown(CreatedTooLongAgo),
+        ),
+    ];
+    for (id, (created_at, expected)) in (1..).zip(cases) {
+        let transfer = Transfer {
+            created_at,
+            ..fixture.build_transfer(id, 2, 1)
+        };
+        assert_eq!(
+            fixture.send_transfer(1, &transfer).status,
+            expected,
+            "{created_at}"
+        );
+    }
+}

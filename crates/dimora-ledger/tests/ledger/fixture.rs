@@ -1,0 +1,145 @@
+//! A ledger with four banks, each with 1,000 minor units of EUR, and a clock that tests advance.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_ledger::testing::TestCluster;
+use dimora_ledger::{Ledger, MemoryStore};
+use dimora_types::*;
+
+pub const ID_WINDOW: Duration = Duration::from_secs(3600);
+pub const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
+pub const OPENING_BALANCE: i64 = 1000;
+pub const BANK_COUNT: u32 = 4;
+
+pub struct Fixture {
+    pub cluster: TestCluster,
+    pub ledger: Ledger,
+    pub store: MemoryStore,
+    /// The ledger time of the next block.
+    pub time: Timestamp,
+    pub last_block: Option<Block>,
+    pub next_sequence: u64,
+}
+
+pub fn build_euros(amount: u64) -> Money {
+    Money {
+        amount: Amount(amount),
+        currency: Currency::EUR,
+    }
+}
+
+pub fn build_key(payer: u32, id: u128) -> TransferKey {
+    TransferKey {
+        payer: BankId(payer),
+        id: id.into(),
+    }
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        let mut spec = TestCluster::build_spec(4, BANK_COUNT);
+        spec.id_window_s = ID_WINDOW.as_secs();
+        for bank in &mut spec.banks {
+            bank.balances = vec![build_euros(OPENING_BALANCE as u64)];
+        }
+        let cluster = TestCluster::from_spec(spec);
+        let (ledger, store) = (Ledger::new(&cluster.file), MemoryStore::default());
+        Self {
+            cluster,
+            ledger,
+            store,
+            time: START_TIME,
+            last_block: None,
+            next_sequence: 1,
+        }
+    }
+
+    pub fn advance_time(&mut self, duration: Duration) {
+        self.time = self.time.saturating_add(duration);
+    }
+
+    pub fn execute_block(&mut self, requests: Vec<Arc<SignedRequest>>) -> Vec<Outcome> {
+        let block = self
+            .cluster
+            .build_block(self.last_block.as_ref(), self.time, requests);
+        let outcomes = self.ledger.execute_block(&mut self.store, &block).unwrap();
+        self.ledger.check_invariants().unwrap();
+        self.last_block = Some(block);
+        outcomes
+    }
+
+    pub fn execute_request(&mut self, request: Arc<SignedRequest>) -> Outcome {
+        self.execute_block(vec![request]).remove(0)
+    }
+
+    pub fn execute_operation(&mut self, bank: u32, operation: Operation) -> Outcome {
+        self.execute_request(
+            self.cluster
+                .sign_request(Submitter::Bank(BankId(bank)), &operation),
+        )
+    }
+
+    pub fn execute_action(&mut self, action: AdminAction) -> Result<Height, AdminError> {
+        let request = self.cluster.sign_command(self.next_sequence, action);
+        self.next_sequence += 1;
+        match self.execute_request(request) {
+            Outcome::Admin(result) => result,
+            outcome => panic!("expected an administration outcome, got {outcome:?}"),
+        }
+    }
+
+    pub fn execute_query(&mut self, bank: u32, query: Query) -> Outcome {
+        self.execute_operation(
+            bank,
+            Operation::Query {
+                nonce: [7; 16],
+                query,
+            },
+        )
+    }
+
+    pub fn build_transfer(&self, id: u128, payee: u32, amount: u64) -> Transfer {
+        Transfer::new(
+            id.into(),
+            BankId(payee),
+            Amount(amount),
+            Currency::EUR,
+            self.time,
+        )
+    }
+
+    pub fn send_transfers(&mut self, payer: u32, transfers: &[Transfer]) -> Vec<TransferResult> {
+        extract_results(self.execute_operation(payer, Operation::Transfers(transfers.to_vec())))
+    }
+
+    pub fn send_transfer(&mut self, payer: u32, transfer: &Transfer) -> TransferResult {
+        self.send_transfers(payer, std::slice::from_ref(transfer))[0]
+    }
+
+    pub fn get_account(&self, bank: u32) -> AccountState {
+        self.ledger.get_accounts(BankId(bank))[0]
+    }
+
+    pub fn get_balances(&self) -> [i64; BANK_COUNT as usize] {
+        [1, 2, 3, 4].map(|bank| self.get_account(bank).balance.0)
+    }
+
+    pub fn get_entries(&self, bank: u32) -> &[AccountEntry] {
+        self.store
+            .entries
+            .get(&(BankId(bank), Currency::EUR))
+            .map_or(&[], Vec::as_slice)
+    }
+}
+
+pub fn extract_results(outcome: Outcome) -> Vec<TransferResult> {
+    match outcome {
+        Outcome::Transfers(results) => results,
+        outcome => panic!("expected transfer results, got {outcome:?}"),
+    }
+}
+
+pub fn extract_statuses(results: &[TransferResult]) -> Vec<TransferStatus> {
+    results.iter().map(|result| result.status).collect()
+}

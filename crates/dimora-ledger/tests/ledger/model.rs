@@ -1,0 +1,294 @@
+//! A slow and simple restatement of docs/ledger.md, which shares no code with the ledger.
+//!
+//! It keeps whole transfers, derives reservations by scanning, and undoes a failed chain by
+//! restoring a copy of itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dimora_types::RejectReason::*;
+use dimora_types::TransferStatus::*;
+use dimora_types::UnknownReason::*;
+use dimora_types::*;
+
+use crate::fixture::{BANK_COUNT, ID_WINDOW, OPENING_BALANCE};
+
+const WINDOW_MS: u64 = ID_WINDOW.as_millis() as u64;
+const SKEW_MS: u64 = 5 * 60_000;
+const HOUR_MS: u64 = 3_600_000;
+
+#[derive(Clone)]
+struct Executed {
+    transfer: Transfer,
+    status: TransferStatus,
+    height: Height,
+    time: u64,
+}
+
+#[derive(Clone, Default)]
+pub struct Model {
+    height: Height,
+    time: u64,
+    balances: BTreeMap<(BankId, Currency), i64>,
+    credit_limits: BTreeMap<(BankId, Currency), i64>,
+    currencies: BTreeSet<Currency>,
+    suspended: BTreeSet<BankId>,
+    executed: BTreeMap<TransferKey, Executed>,
+    /// The latest time from which each key's window runs.
+    window_starts: BTreeMap<TransferKey, u64>,
+}
+
+impl Executed {
+    fn get_expiry(&self) -> u64 {
+        self.transfer
+            .expires_at
+            .map_or(self.time + HOUR_MS, |time| time.0)
+    }
+
+    fn repeat_result(&self) -> TransferResult {
+        TransferResult {
+            status: self.status,
+            height: self.height,
+            is_duplicate: true,
+        }
+    }
+}
+
+impl Model {
+    pub fn new() -> Self {
+        let balances = (1..=BANK_COUNT).map(|id| ((BankId(id), Currency::EUR), OPENING_BALANCE));
+        Self {
+            balances: balances.collect(),
+            currencies: [Currency::EUR].into(),
+            ..Self::default()
+        }
+    }
+
+    pub fn start_block(&mut self, time: Timestamp) {
+        (self.height, self.time) = (self.height + 1, time.0);
+        for (key, executed) in self.executed.clone() {
+            if executed.status == Pending && executed.get_expiry() <= self.time {
+                self.set_status(key, &executed.transfer, Rejected(Expired));
+            }
+        }
+        self.executed
+            .retain(|key, _| self.window_starts[key] + WINDOW_MS >= self.time);
+    }
+
+    pub fn get_balance(&self, bank: BankId, currency: Currency) -> i64 {
+        self.balances.get(&(bank, currency)).copied().unwrap_or(0)
+    }
+
+    pub fn get_reserved(&self, bank: BankId, currency: Currency) -> i64 {
+        let pending = self
+            .executed
+            .iter()
+            .filter(|(key, each)| key.payer == bank && each.status == Pending);
+        let transfers = pending.map(|(_, each)| &each.transfer);
+        transfers
+            .filter(|each| each.currency == currency)
+            .map(|each| each.amount.0 as i64)
+            .sum()
+    }
+
+    pub fn send_transfers(&mut self, payer: BankId, transfers: &[Transfer]) -> Vec<TransferResult> {
+        let chains = transfers.split_inclusive(|transfer| !transfer.is_linked);
+        chains
+            .flat_map(|chain| self.send_chain(payer, chain))
+            .collect()
+    }
+
+    fn send_chain(&mut self, payer: BankId, chain: &[Transfer]) -> Vec<TransferResult> {
+        let before = self.clone();
+        let results: Vec<_> = chain
+            .iter()
+            .map(|each| self.send_transfer(payer, each, None))
+            .collect();
+        let is_repeated =
+            |index: usize| chain[..index].iter().any(|each| each.id == chain[index].id);
+        let is_failure =
+            |index: &usize| is_repeated(*index) || !results[*index].status.is_success();
+        let Some(failed_index) = (0..chain.len()).find(is_failure) else {
+            return results;
+        };
+        *self = before;
+        let members = chain.iter().zip(results).enumerate();
+        members
+            .map(|(index, (transfer, result))| match result.status {
+                Rejected(reason) if index == failed_index => {
+                    self.send_transfer(payer, transfer, Some(reason))
+                }
+                _ => self.send_transfer(payer, transfer, Some(LinkedTransferFailed)),
+            })
+            .collect()
+    }
+
+    fn send_transfer(
+        &mut self,
+        payer: BankId,
+        transfer: &Transfer,
+        forced_reason: Option<RejectReason>,
+    ) -> TransferResult {
+        let key = TransferKey {
+            payer,
+            id: transfer.id,
+        };
+        self.extend_window(key, transfer.created_at.0);
+        let get_details =
+            |t: &Transfer| (t.payee, t.amount, t.currency, t.reference, t.is_two_phase);
+        if let Some(first) = self.executed.get(&key) {
+            let is_same = get_details(&first.transfer) == get_details(transfer);
+            return if is_same {
+                first.repeat_result()
+            } else {
+                self.build_result(Rejected(IdConflict))
+            };
+        }
+        if transfer.created_at.0 + WINDOW_MS < self.time {
+            return self.build_result(Unknown(CreatedTooLongAgo));
+        }
+        if transfer.created_at.0 > self.time + SKEW_MS {
+            return self.build_result(Unknown(CreatedInFuture));
+        }
+        let status = match forced_reason.or(self.find_reason(payer, transfer)) {
+            Some(reason) => Rejected(reason),
+            None if transfer.is_two_phase => Pending,
+            None => Settled,
+        };
+        self.set_status(key, transfer, status)
+    }
+
+    fn find_reason(&self, payer: BankId, transfer: &Transfer) -> Option<RejectReason> {
+        let Transfer {
+            payee, currency, ..
+        } = *transfer;
+        let credit_limit = self
+            .credit_limits
+            .get(&(payer, currency))
+            .copied()
+            .unwrap_or(0);
+        let cover =
+            self.get_balance(payer, currency) + credit_limit - self.get_reserved(payer, currency);
+        let expiry = transfer.expires_at.map(|time| time.0);
+        let checks = [
+            (transfer.amount.0 == 0, ZeroAmount),
+            (payee == payer, SameBank),
+            (!(1..=BANK_COUNT).contains(&payee.0), UnknownPayee),
+            (self.suspended.contains(&payer), PayerSuspended),
+            (self.suspended.contains(&payee), PayeeSuspended),
+            (!self.currencies.contains(&currency), UnsupportedCurrency),
+            (expiry.is_some_and(|time| time <= self.time), Expired),
+            (
+                transfer.is_two_phase && expiry > Some(self.time + 24 * HOUR_MS),
+                ExpiryTooLate,
+            ),
+            (transfer.amount.0 as i64 > cover, InsufficientFunds),
+        ];
+        checks
+            .into_iter()
+            .find(|(has_failed, _)| *has_failed)
+            .map(|(_, reason)| reason)
+    }
+
+    pub fn resolve_transfer(&mut self, bank: BankId, resolution: &Resolution) -> TransferResult {
+        let key = resolution.key;
+        let executed = self.executed.get(&key).cloned();
+        let Some(executed) = executed.filter(|each| {
+            each.transfer.payee == bank && each.status != Rejected(InsufficientFunds)
+        }) else {
+            return self.build_result(Unknown(NotFound));
+        };
+        let status = match resolution.decision {
+            _ if executed.status != Pending => return executed.repeat_result(),
+            _ if resolution.created_at.0 + SKEW_MS < executed.time => {
+                return self.build_result(Unknown(StaleResolution));
+            }
+            Decision::Reject => Rejected(RejectedByPayee),
+            Decision::Accept if self.suspended.contains(&key.payer) => Rejected(PayerSuspended),
+            Decision::Accept if self.suspended.contains(&bank) => Rejected(PayeeSuspended),
+            Decision::Accept => Settled,
+        };
+        self.set_status(key, &executed.transfer, status)
+    }
+
+    /// Returns true if the action succeeds.
+    pub fn apply_action(&mut self, action: &AdminAction) -> bool {
+        match *action {
+            AdminAction::SuspendBank { bank } => _ = self.suspended.insert(bank),
+            AdminAction::ResumeBank { bank } => _ = self.suspended.remove(&bank),
+            AdminAction::Fund {
+                bank,
+                amount: Money { amount, currency },
+            } => {
+                self.currencies.insert(currency);
+                *self.balances.entry((bank, currency)).or_default() += amount.0 as i64;
+            }
+            AdminAction::Withdraw {
+                bank,
+                amount: Money { amount, currency },
+            } => {
+                if amount.0 as i64
+                    > self.get_balance(bank, currency) - self.get_reserved(bank, currency)
+                {
+                    return false;
+                }
+                *self.balances.entry((bank, currency)).or_default() -= amount.0 as i64;
+            }
+            AdminAction::SetCreditLimit {
+                bank,
+                limit: Money { amount, currency },
+            } => {
+                self.currencies.insert(currency);
+                self.credit_limits.insert((bank, currency), amount.0 as i64);
+            }
+            _ => panic!("the model does not cover {action:?}"),
+        }
+        true
+    }
+
+    fn set_status(
+        &mut self,
+        key: TransferKey,
+        transfer: &Transfer,
+        status: TransferStatus,
+    ) -> TransferResult {
+        let executed = Executed {
+            transfer: transfer.clone(),
+            status,
+            height: self.height,
+            time: self.time,
+        };
+        self.extend_window(
+            key,
+            if status == Pending {
+                executed.get_expiry()
+            } else {
+                self.time
+            },
+        );
+        self.executed.insert(key, executed);
+        if status == Settled {
+            *self
+                .balances
+                .entry((key.payer, transfer.currency))
+                .or_default() -= transfer.amount.0 as i64;
+            *self
+                .balances
+                .entry((transfer.payee, transfer.currency))
+                .or_default() += transfer.amount.0 as i64;
+        }
+        self.build_result(status)
+    }
+
+    fn extend_window(&mut self, key: TransferKey, time: u64) {
+        let start = self.window_starts.entry(key).or_default();
+        *start = time.max(*start);
+    }
+
+    fn build_result(&self, status: TransferStatus) -> TransferResult {
+        TransferResult {
+            status,
+            height: self.height,
+            is_duplicate: false,
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! Random histories against the model. Few ids, banks and amounts make collisions common.
+//!
+//! `PROPTEST_CASES=100000` runs a longer search.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_ledger::Ledger;
+use dimora_types::*;
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use proptest::test_runner::{Config, RngSeed, TestRunner};
+
+use crate::fixture::*;
+use crate::model::Model;
+
+/// The times in a step are offsets from [`START_TIME`], and are shifted to the time of execution.
+#[derive(Clone, Debug)]
+enum Step {
+    Submit(BankId, Operation),
+    Administer(AdminAction),
+    Replay(Index),
+    AdvanceTime(Duration),
+    /// Restores the ledger from its snapshot and drops the expired records.
+    Restart,
+}
+
+fn generate_time() -> impl Strategy<Value = Timestamp> + Clone {
+    let minutes = prop_oneof![6 => Just(0), 2 => select(&[-61, -60, -30, -5, 5, 6, 30, 120, 1500])];
+    minutes.prop_map(|minutes: i64| Timestamp(START_TIME.0.saturating_add_signed(minutes * 60_000)))
+}
+
+fn generate_bank() -> impl Strategy<Value = BankId> + Clone {
+    prop_oneof![3 => 1..=2u32, 1 => 3..=BANK_COUNT].prop_map(BankId)
+}
+
+fn generate_money() -> impl Strategy<Value = Money> + Clone {
+    let currency = prop_oneof![9 => Just(Currency::EUR), 1 => Just(Currency::USD)];
+    (select(&[1, 300, 700]), currency).prop_map(|(amount, currency)| Money {
+        amount: Amount(amount),
+        currency,
+    })
+}
+
+prop_compose! {
+    fn generate_transfer()(
+        id in 0..8u128,
+        payee in prop_oneof![20 => generate_bank(), 1 => Just(BankId(BANK_COUNT + 1))],
+        money in generate_money(),
+        is_zero in prop::bool::weighted(0.03),
+        created_at in generate_time(),
+        expires_at in prop::option::weighted(0.2, generate_time()),
+        has_reference in prop::bool::weighted(0.1),
+        is_two_phase in prop::bool::weighted(0.4),
+        is_linked in prop::bool::weighted(0.3),
+    ) -> Transfer {
+        let reference = Reference::new(if has_reference { "x" } else { "" }).unwrap();
+        let amount = if is_zero { Amount::ZERO } else { money.amount };
+        let transfer = Transfer::new(id.into(), payee, amount, money.currency, created_at);
+        Transfer { expires_at, reference, is_two_phase, is_linked, ..transfer }
+    }
+}
+
+prop_compose! {
+    fn generate_resolution()(
+        payer in generate_bank(),
+        id in 0..8u128,
+        decision in select(&[Decision::Accept, Decision::Reject]),
+        created_at in generate_time(),
+    ) -> Resolution {
+        Resolution { key: build_key(payer.0, id), decision, created_at }
+    }
+}
+
+fn generate_step() -> impl Strategy<Value = Step> {
+    let (bank, operands) = (generate_bank(), (generate_bank(), generate_money()));
+    let action = prop_oneof![
+        1 => bank.clone().prop_map(|bank| AdminAction::SuspendBank { bank }),
+        3 => bank.clone().prop_map(|bank| AdminAction::ResumeBank { bank }),
+        2 => operands.clone().prop_map(|(bank, amount)| AdminAction::Fund { bank, amount }),
+        2 => operands.clone().prop_map(|(bank, amount)| AdminAction::Withdraw { bank, amount }),
+        2 => operands.prop_map(|(bank, limit)| AdminAction::SetCreditLimit { bank, limit }),
+    ];
+    let operation = prop_oneof![
+        prop::collection::vec(generate_transfer(), 1..5).prop_map(Operation::Transfers),
+        prop::collection::vec(generate_resolution(), 1..8).prop_map(Operation::Resolve),
+    ];
+    prop_oneof![
+        10 => (bank, operation).prop_map(|(bank, operation)| Step::Submit(bank, operation)),
+        2 => action.prop_map(Step::Administer),
+        5 => any::<Index>().prop_map(Step::Replay),
+        3 => select(&[1, 5, 30, 60, 61]).prop_map(|minutes| Step::AdvanceTime(Duration::from_secs(minutes * 60))),
+        1 => Just(Step::Restart),
+    ]
+}
+
+struct Run {
+    fixture: Fixture,
+    model: Model,
+    requests: Vec<Arc<SignedRequest>>,
+    /// The transfers, as (request, index), that have had a result other than `unknown`.
+    answered: BTreeSet<(Digest, usize)>,
+}
+
+impl Run {
+    fn execute_step(&mut self, step: Step) -> Vec<TransferResult> {
+        let fixture = &mut self.fixture;
+        match step {
+            Step::Submit(bank, mut operation) => {
+                shift_times(&mut operation, fixture.time.duration_since(START_TIME));
+                let request = fixture
+                    .cluster
+                    .sign_request(Submitter::Bank(bank), &operation);
+                self.requests.push(request.clone());
+                return self.execute_request(request);
+            }
+            Step::Replay(_) if self.requests.is_empty() => {}
+            Step::Replay(index) => return self.execute_request(index.get(&self.requests).clone()),
+            Step::Administer(action) => {
+                self.model.start_block(fixture.time);
+                assert_eq!(
+                    self.model.apply_action(&action),
+                    fixture.execute_action(action).is_ok()
+                );
+            }
+            Step::AdvanceTime(duration) => fixture.advance_time(duration),
+            Step::Restart => {
+                let snapshot = fixture.ledger.encode_snapshot();
+                let restored = Ledger::decode_snapshot(&fixture.cluster.file, &snapshot).unwrap();
+                assert_eq!(restored.state_hash(), fixture.ledger.state_hash());
+                fixture.store.prune_records(restored.time());
+                fixture.ledger = restored;
+            }
+        }
+        Vec::new()
+    }
+
+    fn execute_request(&mut self, request: Arc<SignedRequest>) -> Vec<TransferResult> {
+        let bank = request.submitter().as_bank().unwrap();
+        self.model.start_block(self.fixture.time);
+        let expected = match request.decode_operation() {
+            Operation::Transfers(transfers) => self.model.send_transfers(bank, &transfers),
+            Operation::Resolve(list) => list
+                .iter()
+                .map(|each| self.model.resolve_transfer(bank, each))
+                .collect(),
+            operation => panic!("the model does not cover {operation:?}"),
+        };
+        let results = extract_results(self.fixture.execute_request(request.clone()));
+        assert_eq!(results, expected);
+        for (index, result) in results.iter().enumerate().take(request.transfer_count()) {
+            if !matches!(result.status, TransferStatus::Unknown(_)) {
+                let is_first_answer = self.answered.insert((request.digest(), index));
+                let has_executed = result.status.is_success() && !result.is_duplicate;
+                assert!(
+                    is_first_answer || !has_executed,
+                    "a replay executed transfer {index}"
+                );
+            }
+        }
+        results
+    }
+
+    /// Each account matches the model, and its opening balance plus its entries.
+    fn check_accounts(&self) {
+        for bank in (1..=BANK_COUNT).map(BankId) {
+            for currency in [Currency::EUR, Currency::USD] {
+                let accounts = self.fixture.ledger.get_accounts(bank);
+                let account = accounts.iter().find(|account| account.currency == currency);
+                let account = account.copied().unwrap_or(AccountState::new(currency));
+                assert_eq!(account.balance.0, self.model.get_balance(bank, currency));
+                assert_eq!(
+                    account.reserved.0 as i64,
+                    self.model.get_reserved(bank, currency)
+                );
+
+                let mut balance = i128::from(if currency == Currency::EUR {
+                    OPENING_BALANCE
+                } else {
+                    0
+                });
+                let mut entry_count = 0;
+                for entry in self
+                    .fixture
+                    .store
+                    .entries
+                    .get(&(bank, currency))
+                    .into_iter()
+                    .flatten()
+                {
+                    (entry_count, balance) = (entry_count + 1, balance + entry.balance_change());
+                    assert_eq!(
+                        (entry.sequence, entry.balance.0.into()),
+                        (entry_count, balance)
+                    );
+                }
+                assert_eq!(
+                    (account.entry_count, account.balance.0.into()),
+                    (entry_count, balance)
+                );
+            }
+        }
+    }
+}
+
+fn shift_times(operation: &mut Operation, shift: Duration) {
+    match operation {
+        Operation::Transfers(transfers) => {
+            transfers.last_mut().unwrap().is_linked = false;
+            for transfer in transfers {
+                transfer.created_at = transfer.created_at.saturating_add(shift);
+                transfer.expires_at = transfer.expires_at.map(|time| time.saturating_add(shift));
+            }
+        }
+        Operation::Resolve(resolutions) => {
+            resolutions
+                .iter_mut()
+                .for_each(|each| each.created_at = each.created_at.saturating_add(shift));
+        }
+        _ => {}
+    }
+}
+
+#[test]
+fn the_ledger_matches_the_model_and_no_replay_moves_money() {
+    let config = Config {
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..Config::default()
+    };
+    let reasons = std::cell::RefCell::new(BTreeSet::new());
+    let result =
+        TestRunner::new(config).run(&prop::collection::vec(generate_step(), 1..200), |steps| {
+            let (fixture, model) = (Fixture::new(), Model::new());
+            let mut run = Run {
+                fixture,
+                model,
+                requests: Vec::new(),
+                answered: BTreeSet::new(),
+            };
+            for step in steps {
+                let results = run.execute_step(step);
+                reasons
+                    .borrow_mut()
+                    .extend(results.iter().filter_map(|result| result.status.reason()));
+                run.check_accounts();
+            }
+            Ok(())
+        });
+    result.unwrap_or_else(|error| panic!("{error}"));
+
+    // The table tests cover the limits that these small amounts cannot reach.
+    let all_reasons = RejectReason::ALL.iter().map(|reason| reason.as_str());
+    let all_reasons = all_reasons.chain(UnknownReason::ALL.iter().map(|reason| reason.as_str()));
+    let missing: Vec<_> = all_reasons
+        .filter(|reason| !reasons.borrow().contains(reason))
+        .collect();
+    assert_eq!(
+        missing,
+        ["amount_too_large", "balance_overflow", "too_many_pending"]
+    );
+}

@@ -1,0 +1,112 @@
+use dimora_ledger::testing::TestCluster;
+use dimora_ledger::{Ledger, SnapshotError};
+use dimora_types::*;
+
+use crate::admin::build_bank;
+use crate::authorization::build_evidence;
+use crate::fixture::*;
+
+/// Returns a ledger in which every part of the state is in use.
+fn build_populated_fixture() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture
+        .execute_action(AdminAction::RegisterBank(Box::new(build_bank(5, "new"))))
+        .unwrap();
+    fixture
+        .execute_action(AdminAction::SuspendBank { bank: BankId(9) })
+        .unwrap_err();
+    let pending = Transfer {
+        is_two_phase: true,
+        ..fixture.build_transfer(2, 3, 20)
+    };
+    fixture.send_transfers(1, &[fixture.build_transfer(1, 5, 10), pending]);
+    let evidence = Operation::RecordEvidence(build_evidence(&fixture, 0, 0));
+    fixture.execute_request(
+        fixture
+            .cluster
+            .sign_request(Submitter::Node(NodeId(0)), &evidence),
+    );
+    fixture
+}
+
+/// A failure means that stored snapshots and certified state hashes have become invalid.
+#[test]
+fn the_snapshot_format_and_the_state_hash_are_stable() {
+    let ledger = build_populated_fixture().ledger;
+    let snapshot_digest = Hasher::new("test")
+        .add_bytes(&ledger.encode_snapshot())
+        .finish();
+    assert_eq!(
+        [ledger.state_hash().to_string(), snapshot_digest.to_string()],
+        [
+            "cb582442a9241b88ec633cbdeb9d20c5e9aa5ef2935f4897a10401788c9acf75",
+            "fd47c306404560fdf74719202023fe75670c287b22cea6f91767e367294bdc95"
+        ]
+    );
+}
+
+#[test]
+fn no_altered_or_truncated_snapshot_has_the_certified_state_hash() {
+    let Fixture {
+        cluster, ledger, ..
+    } = build_populated_fixture();
+    let snapshot = ledger.encode_snapshot();
+    let restore = |bytes: &[u8]| {
+        Ledger::decode_snapshot(&cluster.file, bytes)
+            .ok()
+            .map(|each| each.state_hash())
+    };
+    assert_eq!(restore(&snapshot), Some(ledger.state_hash()));
+    for offset in 0..snapshot.len() {
+        assert_eq!(
+            restore(&snapshot[..offset]),
+            None,
+            "truncated to {offset} bytes"
+        );
+        for mask in [0x01, 0x80] {
+            let mut altered = snapshot.clone();
+            altered[offset] ^= mask;
+            assert_ne!(
+                restore(&altered),
+                Some(ledger.state_hash()),
+                "offset {offset}, mask {mask}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_of_another_version_or_cluster_is_refused_by_name() {
+    let fixture = Fixture::new();
+    let mut snapshot = fixture.ledger.encode_snapshot();
+    let error = Ledger::decode_snapshot(&TestCluster::new(4, 1).file, &snapshot).unwrap_err();
+    assert!(
+        matches!(error, SnapshotError::WrongCluster { .. }),
+        "{error}"
+    );
+    snapshot[0] = 2;
+    let error = Ledger::decode_snapshot(&fixture.cluster.file, &snapshot).unwrap_err();
+    assert!(matches!(error, SnapshotError::UnknownVersion(2)), "{error}");
+}
+
+#[test]
+fn the_incremental_hash_follows_changes_in_every_partition() {
+    let cluster = TestCluster::new(4, 47);
+    let mut fixture = Fixture {
+        ledger: Ledger::new(&cluster.file),
+        cluster,
+        ..Fixture::new()
+    };
+    for id in 48..=49 {
+        let bank = Box::new(build_bank(id, &format!("bank-{id}")));
+        fixture
+            .execute_action(AdminAction::RegisterBank(bank))
+            .unwrap();
+    }
+    for (payer, payee) in [(1, 16), (17, 32), (16, 17), (33, 49), (47, 48)] {
+        fixture.send_transfer(payer, &fixture.build_transfer(1, payee, 5));
+        let snapshot = fixture.ledger.encode_snapshot();
+        let restored = Ledger::decode_snapshot(&fixture.cluster.file, &snapshot).unwrap();
+        assert_eq!(restored.state_hash(), fixture.ledger.state_hash());
+    }
+}
