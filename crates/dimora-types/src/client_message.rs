@@ -48,6 +48,8 @@ pub enum NodeQuery {
     History(HistoryRange),
     /// Open to any key: the first [`MAX_PAGE_EVIDENCE_COUNT`] stored items from `first_view` on.
     Evidence { first_view: View },
+    /// Open only to the node's own key: resign if the node is the master's primary.
+    Handover,
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
@@ -87,6 +89,8 @@ pub enum NodeMessage {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
     Status(Box<ReplicaStatus>),
+    /// The node has taken the request. Its status shows the effect.
+    Handover,
     History(
         #[borsh(deserialize_with = "decode_list::<MAX_PAGE_ENTRY_COUNT, _>")] Vec<AccountEntry>,
     ),
