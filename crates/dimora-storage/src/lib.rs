@@ -1,5 +1,34 @@
-//! Durable state of a Dimora node.
+//! The durable state of a Dimora node. `docs/storage.md` describes the files.
+//!
+//! [`Store::open`] recovers a data directory and returns three parts: the [`LogWriter`] makes
+//! group commits durable, the [`Executor`] turns durable blocks into outcomes, and the [`Reader`]
+//! serves blocks, history and evidence. All calls are synchronous, and all I/O goes through
+//! [`Disk`], so the simulator runs this code under injected faults.
 
+mod commit;
+mod directory;
 mod disk;
+mod error;
+mod executed_block;
+mod executor;
+mod index;
+mod journal;
+mod log;
+mod options;
+mod reader;
+mod record;
+mod recovery;
+mod state;
+mod store;
+mod worker;
+mod writer;
 
 pub use disk::{Disk, DiskFile, DiskSpace, FileDisk};
+pub use error::StorageError;
+pub use executed_block::{ExecutedBlock, RequestOutcome};
+pub use executor::Executor;
+pub use options::StoreOptions;
+pub use reader::{HistoryPage, Reader};
+pub use record::FORMAT_VERSION;
+pub use store::Store;
+pub use writer::LogWriter;

@@ -1,6 +1,6 @@
 //! [`Disk`] on a directory of the local file system.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -12,6 +12,8 @@ use super::{Disk, DiskFile, DiskSpace};
 pub struct FileDisk {
     directory: PathBuf,
     is_writable: bool,
+    /// Holds the lock of the directory until the last user drops the disk.
+    _lock: Option<File>,
 }
 
 impl FileDisk {
@@ -22,7 +24,25 @@ impl FileDisk {
         Ok(Self {
             directory,
             is_writable: true,
+            _lock: None,
         })
+    }
+
+    /// Like [`Self::open`], but fails with `ResourceBusy` while another disk holds `directory`.
+    pub fn open_exclusive(directory: &Path) -> io::Result<Self> {
+        let disk = Self::open(directory)?;
+        let lock = File::open(directory)?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self {
+                _lock: Some(lock),
+                ..disk
+            }),
+            Err(TryLockError::Error(error)) => Err(error),
+            Err(TryLockError::WouldBlock) => {
+                let message = "the directory is in use by another process";
+                Err(io::Error::new(io::ErrorKind::ResourceBusy, message))
+            }
+        }
     }
 
     /// Opens an existing `directory`. Writes to its files fail.
@@ -31,6 +51,7 @@ impl FileDisk {
         Ok(Self {
             directory: directory.to_owned(),
             is_writable: false,
+            _lock: None,
         })
     }
 

@@ -1,0 +1,202 @@
+//! Atomic appends to the log and the journal, and the scan that tells a torn tail from damage.
+//!
+//! A commit is a header record followed by `body_bytes` of records. A commit is written only
+//! after the previous one in the file is durable. So an invalid commit with a valid commit header
+//! anywhere behind it is damage, and an invalid commit with none is a torn tail.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::error::Result;
+use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, Record, RecordFile, RecordKind};
+
+const HEADER_PAYLOAD_BYTES: usize = 24;
+const COMMIT_HEADER_BYTES: usize = RECORD_HEADER_BYTES + HEADER_PAYLOAD_BYTES;
+const SEARCH_CHUNK_BYTES: u64 = 1 << 20;
+
+/// The numbers of the last group commits that wrote to the log and to the journal.
+///
+/// Each commit stores both, so recovery notices when one file lacks a commit that the other
+/// file proves to have been durable.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Sequences {
+    pub log: u64,
+    pub journal: u64,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct CommitHeader {
+    sequences: Sequences,
+    body_bytes: u64,
+}
+
+/// Appends commits to one file.
+pub(crate) struct CommitWriter {
+    pub file: RecordFile,
+    /// The end of the last written commit.
+    end: u64,
+    /// The open commit, starting with space for its header.
+    buffer: Vec<u8>,
+}
+
+impl CommitWriter {
+    /// Starts at the beginning of a new file.
+    pub fn new(file: RecordFile) -> Self {
+        Self {
+            file,
+            end: FILE_HEADER_BYTES,
+            buffer: vec![0; COMMIT_HEADER_BYTES],
+        }
+    }
+
+    /// Cuts an existing file at `end` and syncs it: after a process crash, what the scan found
+    /// may exist only in the page cache.
+    pub fn resume(file: RecordFile, end: u64) -> Result<Self> {
+        file.set_size(end)?;
+        file.sync()?;
+        Ok(Self {
+            end,
+            ..Self::new(file)
+        })
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.end
+    }
+
+    pub fn has_records(&self) -> bool {
+        self.buffer.len() > COMMIT_HEADER_BYTES
+    }
+
+    /// Adds a record to the open commit and returns its offset.
+    pub fn add_record<T: BorshSerialize + ?Sized>(&mut self, kind: RecordKind, value: &T) -> u64 {
+        self.file
+            .encode_record(&mut self.buffer, self.end, kind, value)
+    }
+
+    /// Writes the open commit. The caller syncs the file before the next call.
+    pub fn write_commit(&mut self, sequences: Sequences) -> Result<()> {
+        let body_bytes = (self.buffer.len() - COMMIT_HEADER_BYTES) as u64;
+        let (header, mut bytes) = (
+            CommitHeader {
+                sequences,
+                body_bytes,
+            },
+            Vec::new(),
+        );
+        self.file
+            .encode_record(&mut bytes, self.end, RecordKind::CommitHeader, &header);
+        self.buffer[..COMMIT_HEADER_BYTES].copy_from_slice(&bytes);
+        self.file.write_at(self.end, &self.buffer)?;
+        self.end += self.buffer.len() as u64;
+        self.buffer.truncate(COMMIT_HEADER_BYTES);
+        Ok(())
+    }
+}
+
+/// A commit whose records are all valid.
+pub(crate) struct Commit<'a> {
+    pub offset: u64,
+    pub sequences: Sequences,
+    pub records: Vec<Record<'a>>,
+}
+
+/// Reads the commits of one file in order.
+pub(crate) struct CommitScanner<'a> {
+    file: &'a RecordFile,
+    size: u64,
+    /// The end of the last valid commit.
+    end: u64,
+    body: Vec<u8>,
+}
+
+impl<'a> CommitScanner<'a> {
+    pub fn new(file: &'a RecordFile) -> Result<Self> {
+        Ok(Self {
+            file,
+            size: file.get_size()?,
+            end: FILE_HEADER_BYTES,
+            body: Vec::new(),
+        })
+    }
+
+    pub fn valid_bytes(&self) -> u64 {
+        self.end
+    }
+
+    /// Returns the next commit, or `None` at the end of the file or at an invalid commit.
+    pub fn read_commit(&mut self) -> Result<Option<Commit<'_>>> {
+        let (offset, body_offset) = (self.end, self.end + COMMIT_HEADER_BYTES as u64);
+        if body_offset > self.size {
+            return Ok(None);
+        }
+        let mut bytes = [0; COMMIT_HEADER_BYTES];
+        self.file.read_at(offset, &mut bytes)?;
+        let header = self.parse_header(offset, &bytes);
+        let Some(header) = header.filter(|header| header.body_bytes <= self.size - body_offset)
+        else {
+            return Ok(None);
+        };
+        self.body.resize(header.body_bytes as usize, 0);
+        self.file.read_at(body_offset, &mut self.body)?;
+        let (mut records, mut start) = (Vec::new(), 0);
+        while start < self.body.len() {
+            let record = self
+                .file
+                .parse_record(body_offset + start as u64, &self.body[start..]);
+            let Some(record) = record else {
+                return Ok(None);
+            };
+            start += record.encoded_len();
+            records.push(record);
+        }
+        self.end = body_offset + header.body_bytes;
+        Ok(Some(Commit {
+            offset,
+            sequences: header.sequences,
+            records,
+        }))
+    }
+
+    /// After the scan has stopped, returns true if it stopped at a commit that had been durable.
+    pub fn has_stopped_at_damage(&self) -> Result<bool> {
+        // The first commit is durable before the file gets its name.
+        Ok(self.end == FILE_HEADER_BYTES || self.find_later_header()?.is_some())
+    }
+
+    /// After the scan has stopped, moves to the next valid commit header. Returns false if there
+    /// is none.
+    pub fn skip_damage(&mut self) -> Result<bool> {
+        let offset = self.find_later_header()?;
+        self.end = offset.unwrap_or(self.end);
+        Ok(offset.is_some())
+    }
+
+    fn find_later_header(&self) -> Result<Option<u64>> {
+        const PATTERN: [u8; 5] = [
+            HEADER_PAYLOAD_BYTES as u8,
+            0,
+            0,
+            0,
+            RecordKind::CommitHeader as u8,
+        ];
+        for chunk_offset in (self.end + 1..self.size).step_by(SEARCH_CHUNK_BYTES as usize) {
+            let length = SEARCH_CHUNK_BYTES + COMMIT_HEADER_BYTES as u64;
+            let length = length.min(self.size - chunk_offset);
+            let chunk = self.file.read_bytes(chunk_offset, length as usize)?;
+            for (offset, bytes) in (chunk_offset..).zip(chunk.windows(COMMIT_HEADER_BYTES)) {
+                if bytes[4..9] == PATTERN && self.parse_header(offset, bytes).is_some() {
+                    return Ok(Some(offset));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn parse_header(&self, offset: u64, bytes: &[u8]) -> Option<CommitHeader> {
+        let record = self.file.parse_record(offset, bytes)?;
+        let record = record
+            .has_kind(RecordKind::CommitHeader)
+            .then_some(record)?;
+        self.file.decode_at(offset, record.payload).ok()
+    }
+}

@@ -1,0 +1,71 @@
+//! The result of one block: its header, and the proof of each request's outcome.
+
+use dimora_ledger::Ledger;
+use dimora_types::{
+    Block, BlockHeader, Digest, MerkleTree, NodeId, Outcome, OutcomeProof, hash_outcome,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RequestOutcome {
+    pub request_digest: Digest,
+    /// The lane that carried the request.
+    pub lane: NodeId,
+    pub outcome: Outcome,
+}
+
+pub struct ExecutedBlock {
+    pub header: BlockHeader,
+    /// One per request, in the order of `Block::requests`.
+    pub outcomes: Vec<RequestOutcome>,
+    tree: MerkleTree,
+}
+
+impl ExecutedBlock {
+    /// `ledger` has just executed `block` with `outcomes`.
+    pub(crate) fn new(block: &Block, ledger: &Ledger, outcomes: Vec<Outcome>) -> Self {
+        let requests = block.batches.iter().flat_map(|batch| {
+            batch
+                .requests()
+                .iter()
+                .map(|request| (request.digest(), batch.lane()))
+        });
+        let mut results = Vec::with_capacity(outcomes.len());
+        let mut leaves = Vec::with_capacity(outcomes.len());
+        for ((request_digest, lane), outcome) in requests.zip(outcomes) {
+            leaves.push(hash_outcome(&request_digest, lane, &outcome));
+            results.push(RequestOutcome {
+                request_digest,
+                lane,
+                outcome,
+            });
+        }
+        let tree = MerkleTree::build(leaves);
+        let header = BlockHeader {
+            height: block.height(),
+            time: ledger.time(),
+            chain_hash: block.proposal.digest(),
+            state_hash: ledger.state_hash(),
+            outcome_root: tree.root(),
+        };
+        Self {
+            header,
+            outcomes: results,
+            tree,
+        }
+    }
+
+    /// Returns the proof for `outcomes[index]`.
+    pub fn build_proof(&self, index: usize) -> Option<OutcomeProof> {
+        let RequestOutcome {
+            request_digest,
+            lane,
+            outcome,
+        } = self.outcomes.get(index)?.clone();
+        Some(OutcomeProof {
+            request_digest,
+            lane,
+            outcome,
+            path: self.tree.get_path(index)?,
+        })
+    }
+}

@@ -1,0 +1,94 @@
+//! A bucket: one cache line that says whether a run may hold a key, and where.
+//!
+//! ```text
+//! bucket = Bloom filter [u64; 6] | data offset u64 | data length u32 | CRC-32
+//! ```
+//!
+//! The high bits of a hash select the bucket, and its low 36 bits one bit in each filter word. At
+//! 32 keys per bucket, about 0.6% of the absent keys pass the filter.
+
+use crate::error::Result;
+use crate::record::RecordFile;
+
+pub(super) const BUCKET_BYTES: usize = 64;
+const CHECKSUM_OFFSET: usize = 60;
+const MEAN_BUCKET_ENTRY_COUNT: u64 = 32;
+
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+pub(super) struct Bucket {
+    filter: [u64; 6],
+    /// Of the record that holds the bucket's entries.
+    pub data_offset: u64,
+    /// Zero if the bucket is empty.
+    pub data_length: u32,
+}
+
+pub(super) fn compute_bucket_count(entry_count: u64) -> u64 {
+    entry_count.div_ceil(MEAN_BUCKET_ENTRY_COUNT).max(1)
+}
+
+/// Never decreases as `hash` increases, so a sorted stream fills the buckets in order.
+pub(super) fn select_bucket(hash: u64, bucket_count: u64) -> u64 {
+    ((u128::from(hash) * u128::from(bucket_count)) >> 64) as u64
+}
+
+/// The filter bits of one hash.
+#[derive(Clone, Copy)]
+pub(super) struct FilterMask([u64; 6]);
+
+impl FilterMask {
+    pub fn new(hash: u64) -> Self {
+        Self(std::array::from_fn(|index| {
+            1 << ((hash >> (6 * index)) & 63)
+        }))
+    }
+}
+
+impl Bucket {
+    pub fn insert(&mut self, mask: &FilterMask) {
+        self.filter
+            .iter_mut()
+            .zip(mask.0)
+            .for_each(|(word, bit)| *word |= bit);
+    }
+
+    /// Has no data-dependent branch, so that the cache misses of several runs overlap.
+    pub fn may_contain(&self, mask: &FilterMask) -> bool {
+        self.filter
+            .iter()
+            .zip(mask.0)
+            .fold(0, |missing, (word, bit)| missing | (bit & !word))
+            == 0
+    }
+
+    pub fn encode(&self, file: &RecordFile, offset: u64) -> [u8; BUCKET_BYTES] {
+        let mut bytes = [0; BUCKET_BYTES];
+        let (words, _) = bytes.as_chunks_mut::<8>();
+        let values = self
+            .filter
+            .into_iter()
+            .chain([self.data_offset, self.data_length.into()]);
+        words
+            .iter_mut()
+            .zip(values)
+            .for_each(|(word, value)| *word = value.to_le_bytes());
+        let checksum = file.compute_checksum(offset, &bytes[..CHECKSUM_OFFSET]);
+        bytes[CHECKSUM_OFFSET..].copy_from_slice(&checksum.to_le_bytes());
+        bytes
+    }
+
+    pub fn decode(file: &RecordFile, offset: u64, bytes: &[u8; BUCKET_BYTES]) -> Result<Self> {
+        let (covered, checksum) = bytes.split_at(CHECKSUM_OFFSET);
+        if checksum != file.compute_checksum(offset, covered).to_le_bytes() {
+            return Err(file.report_damage(offset));
+        }
+        let get_word = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
+        let filter = std::array::from_fn(get_word);
+        Ok(Self {
+            filter,
+            data_offset: get_word(6),
+            data_length: get_word(7) as u32,
+        })
+    }
+}

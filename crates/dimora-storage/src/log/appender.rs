@@ -1,0 +1,174 @@
+//! Encodes records into one segment. Each batch is written once, however often it is offered.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use dimora_types::{Block, BlockCertificate, Digest, Height, SignedBatch, SignedProposal};
+
+use super::segment::{
+    BatchReference, BlockRecord, SEGMENT_NAMES, Segment, SegmentScan, SegmentTable, is_above_cut,
+};
+use crate::commit::{CommitWriter, Sequences};
+use crate::directory::DataDirectory;
+use crate::error::{Result, StorageError};
+use crate::record::RecordKind;
+
+/// A full segment is sealed only once the pending batches, which the next segment repeats, are
+/// at most this fraction of it.
+const MAX_REPEATED_FRACTION_DIVISOR: u64 = 8;
+
+pub(crate) struct LogAppender {
+    pub commits: CommitWriter,
+    first_height: Height,
+    last_proposal: Option<Arc<SignedProposal>>,
+    /// The written batches above the last cut, with their offsets. The core bounds their number.
+    pending_batches: HashMap<Digest, (u64, Arc<SignedBatch>)>,
+    /// The offsets that the reader does not know yet.
+    new_offsets: SegmentTable,
+}
+
+impl LogAppender {
+    /// Starts a segment for the blocks after `last_proposal`, under a temporary name.
+    pub fn create(
+        directory: &DataDirectory,
+        last_proposal: Option<Arc<SignedProposal>>,
+    ) -> Result<Self> {
+        let first_height = last_proposal
+            .as_ref()
+            .map_or(0, |proposal| proposal.height())
+            + 1;
+        let file = directory.create_file(&SEGMENT_NAMES.format_name(first_height))?;
+        let mut commits = CommitWriter::new(file);
+        commits.add_record(RecordKind::SegmentStart, &last_proposal);
+        let (pending_batches, new_offsets) = Default::default();
+        Ok(Self {
+            commits,
+            first_height,
+            last_proposal,
+            pending_batches,
+            new_offsets,
+        })
+    }
+
+    /// Continues an undamaged segment, cutting its torn tail.
+    pub fn resume(scan: &SegmentScan) -> Result<Self> {
+        let batches = scan.read_pending_batches()?.into_iter();
+        Ok(Self {
+            commits: CommitWriter::resume(scan.segment.file.clone(), scan.valid_bytes)?,
+            first_height: scan.segment.first_height,
+            last_proposal: scan.last_proposal.clone(),
+            pending_batches: batches.map(|entry| (entry.1.digest(), entry)).collect(),
+            new_offsets: SegmentTable::default(),
+        })
+    }
+
+    /// Writes the open commit of a created segment, and makes the segment durable under its name.
+    pub fn publish(&mut self, directory: &DataDirectory, sequences: Sequences) -> Result<Segment> {
+        self.commits.write_commit(sequences)?;
+        directory.publish_file(&self.commits.file)?;
+        let (first_height, file) = (self.first_height, self.commits.file.clone());
+        Ok(Segment {
+            first_height,
+            file,
+            table: self.take_new_offsets(),
+        })
+    }
+
+    pub fn is_full(&self, segment_bytes: u64) -> bool {
+        let size = self.commits.written_bytes();
+        let pending_bytes = || -> u64 {
+            self.pending_batches
+                .values()
+                .map(|(_, batch)| batch.payload_bytes() as u64)
+                .sum()
+        };
+        size >= segment_bytes
+            && self.last_height() >= self.first_height
+            && pending_bytes() <= size / MAX_REPEATED_FRACTION_DIVISOR
+    }
+
+    /// Starts the segment that follows this one.
+    pub fn create_successor(&self, directory: &DataDirectory) -> Result<Self> {
+        let mut successor = Self::create(directory, self.last_proposal.clone())?;
+        self.list_pending_batches()
+            .iter()
+            .for_each(|batch| successor.add_batch(batch));
+        Ok(successor)
+    }
+
+    pub fn last_height(&self) -> Height {
+        self.last_proposal
+            .as_ref()
+            .map_or(0, |proposal| proposal.height())
+    }
+
+    /// Returns the batches above the last cut, in the order of writing.
+    pub fn list_pending_batches(&self) -> Vec<Arc<SignedBatch>> {
+        let mut entries: Vec<_> = self.pending_batches.values().collect();
+        entries.sort_unstable_by_key(|(offset, _)| offset);
+        entries
+            .into_iter()
+            .map(|(_, batch)| batch.clone())
+            .collect()
+    }
+
+    /// Adds `batch` unless it is stored already or no future block can include it.
+    pub fn add_batch(&mut self, batch: &Arc<SignedBatch>) {
+        if is_above_cut(batch, self.last_proposal.as_deref()) {
+            self.ensure_batch(batch);
+        }
+    }
+
+    fn ensure_batch(&mut self, batch: &Arc<SignedBatch>) -> BatchReference {
+        let entry = self.pending_batches.entry(batch.digest());
+        let (offset, _) = entry.or_insert_with(|| {
+            (
+                self.commits.add_record(RecordKind::Batch, batch),
+                batch.clone(),
+            )
+        });
+        BatchReference {
+            offset: *offset,
+            request_count: batch.requests().len() as u16,
+        }
+    }
+
+    pub fn add_block(&mut self, block: &Block) -> Result<()> {
+        let (height, last_height) = (block.height(), self.last_height());
+        if height != last_height + 1 {
+            return Err(StorageError::NonConsecutiveBlock {
+                height,
+                last_height,
+            });
+        }
+        let batches = block
+            .batches
+            .iter()
+            .map(|batch| self.ensure_batch(batch))
+            .collect();
+        let record = BlockRecord {
+            proposal: block.proposal.clone(),
+            batches,
+        };
+        self.new_offsets
+            .blocks
+            .insert(height, self.commits.add_record(RecordKind::Block, &record));
+        self.pending_batches
+            .retain(|_, (_, batch)| is_above_cut(batch, Some(&block.proposal)));
+        self.last_proposal = Some(record.proposal);
+        Ok(())
+    }
+
+    pub fn add_certificate(&mut self, certificate: &BlockCertificate) {
+        let offset = self
+            .commits
+            .add_record(RecordKind::Certificate, certificate);
+        self.new_offsets
+            .certificates
+            .insert(certificate.header.height, offset);
+    }
+
+    pub fn take_new_offsets(&mut self) -> SegmentTable {
+        std::mem::take(&mut self.new_offsets)
+    }
+}

@@ -1,0 +1,14 @@
+//! The block log: batches in arrival order, blocks that point at them, and block certificates.
+//!
+//! The log is a sequence of segment files, each named after the height of its first block. A
+//! segment is responsible for the heights up to the next segment's first. It is self-contained:
+//! it starts with the previous block's proposal and a copy of the batches that were not yet in a
+//! block. So recovery reads one segment, and any sealed segment can be moved or rewritten alone.
+
+mod appender;
+mod reader;
+mod segment;
+
+pub(crate) use appender::LogAppender;
+pub(crate) use reader::LogReader;
+pub(crate) use segment::{SEGMENT_NAMES, SegmentScan, StoredBlock};

@@ -1,0 +1,257 @@
+//! Finds blocks and certificates by height. It sees a block only once the block is durable.
+//!
+//! No lock is held during I/O, so a reader never delays a group commit.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use dimora_types::{Block, BlockCertificate, Height};
+use parking_lot::Mutex;
+
+use super::segment::{SEGMENT_NAMES, Segment, SegmentScan, SegmentTable, StoredBlock, TABLE_NAMES};
+use crate::directory::DataDirectory;
+use crate::error::{Result, StorageError, tolerate_damage};
+use crate::record::{RecordFile, RecordKind};
+
+/// The least recently used sealed segment is closed at this limit.
+const MAX_OPEN_SEGMENT_COUNT: usize = 8;
+
+pub(crate) struct LogReader {
+    pub directory: DataDirectory,
+    pub archive: Option<DataDirectory>,
+    state: Mutex<LogState>,
+}
+
+#[derive(Default)]
+struct LogState {
+    /// Of all segments, the active one included.
+    first_heights: BTreeSet<Height>,
+    active: Option<Segment>,
+    open_segments: VecDeque<Arc<Segment>>,
+    /// Certificates that wait for the next write to the log.
+    unwritten_certificates: BTreeMap<Height, Arc<BlockCertificate>>,
+}
+
+impl LogState {
+    fn cache_segment(&mut self, segment: Arc<Segment>) {
+        self.open_segments
+            .retain(|other| other.first_height != segment.first_height);
+        self.open_segments.push_front(segment);
+        self.open_segments.truncate(MAX_OPEN_SEGMENT_COUNT);
+    }
+}
+
+impl LogReader {
+    pub fn open(directory: DataDirectory, archive: Option<DataDirectory>) -> Result<Self> {
+        let mut state = LogState::default();
+        for directory in archive.iter().chain([&directory]) {
+            state
+                .first_heights
+                .extend(directory.list_numbers(SEGMENT_NAMES)?);
+        }
+        Ok(Self {
+            directory,
+            archive,
+            state: Mutex::new(state),
+        })
+    }
+
+    /// Returns the first height of every segment, in ascending order.
+    pub fn list_segments(&self) -> Vec<Height> {
+        self.state.lock().first_heights.iter().copied().collect()
+    }
+
+    /// Returns the heights for which each sealed segment is responsible.
+    #[expect(dead_code)]
+    pub fn list_sealed_ranges(&self) -> Vec<Range<Height>> {
+        self.list_segments()
+            .windows(2)
+            .map(|pair| pair[0]..pair[1])
+            .collect()
+    }
+
+    pub fn get_first_height(&self) -> Height {
+        self.state
+            .lock()
+            .first_heights
+            .first()
+            .copied()
+            .unwrap_or(1)
+    }
+
+    pub fn get_last_height(&self) -> Height {
+        self.state.lock().active.as_ref().map_or(0, |active| {
+            active
+                .table
+                .blocks
+                .last_key_value()
+                .map_or(active.first_height - 1, |last| *last.0)
+        })
+    }
+
+    pub fn list_directories(&self) -> impl Iterator<Item = &DataDirectory> {
+        [&self.directory].into_iter().chain(&self.archive)
+    }
+
+    /// Scans the newest segment and makes it the active one. Returns `None` if there is none, or
+    /// if its file header is damaged; the newest readable segment is then the active one.
+    pub fn activate_last_segment(&self) -> Result<Option<SegmentScan>> {
+        for (age, first_height) in self.list_segments().into_iter().rev().enumerate() {
+            let opened = self.open_segment_file(first_height);
+            let scan = opened.and_then(|(_, file)| SegmentScan::scan_file(file, first_height));
+            if let Some(scan) = tolerate_damage(scan)? {
+                self.activate_segment(scan.segment.clone());
+                return Ok((age == 0).then_some(scan));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Makes `segment` the active one and seals the previous one.
+    pub fn activate_segment(&self, segment: Segment) {
+        let mut state = self.state.lock();
+        state.first_heights.insert(segment.first_height);
+        if let Some(sealed) = state.active.replace(segment) {
+            state.cache_segment(Arc::new(sealed));
+        }
+    }
+
+    /// Adds or replaces a sealed segment.
+    #[expect(dead_code)]
+    pub fn insert_segment(&self, segment: Segment) {
+        let mut state = self.state.lock();
+        state.first_heights.insert(segment.first_height);
+        state.cache_segment(Arc::new(segment));
+    }
+
+    pub fn forget_segment(&self, first_height: Height) {
+        let mut state = self.state.lock();
+        state.first_heights.remove(&first_height);
+        state
+            .open_segments
+            .retain(|segment| segment.first_height != first_height);
+        state
+            .active
+            .take_if(|segment| segment.first_height == first_height);
+    }
+
+    /// Adds the offsets of records that have become durable in the active segment.
+    pub fn add_offsets(&self, offsets: SegmentTable) {
+        let mut state = self.state.lock();
+        state
+            .unwritten_certificates
+            .retain(|height, _| !offsets.certificates.contains_key(height));
+        if let Some(active) = &mut state.active {
+            active.table.blocks.extend(offsets.blocks);
+            active.table.certificates.extend(offsets.certificates);
+        }
+    }
+
+    pub fn add_unwritten_certificate(&self, certificate: Arc<BlockCertificate>) {
+        self.state
+            .lock()
+            .unwritten_certificates
+            .insert(certificate.header.height, certificate);
+    }
+
+    pub fn read_block(&self, height: Height) -> Result<Block> {
+        self.find_block(height)?.read_block()
+    }
+
+    pub fn find_block(&self, height: Height) -> Result<StoredBlock> {
+        let first_height = self
+            .state
+            .lock()
+            .first_heights
+            .range(..=height)
+            .next_back()
+            .copied();
+        let first_height = first_height.ok_or(StorageError::MissingBlock(height))?;
+        let (file, offset) = self.find_record(first_height, |table| table.blocks.get(&height))?;
+        StoredBlock::read(file, offset, height)
+    }
+
+    /// Looks in the block's segment and the next. A certificate that came later still is not
+    /// found, and neither is a damaged one: a later certificate covers the block too.
+    pub fn read_certificate(&self, height: Height) -> Result<Option<Arc<BlockCertificate>>> {
+        let candidates = {
+            let state = self.state.lock();
+            if let Some(certificate) = state.unwritten_certificates.get(&height) {
+                return Ok(Some(certificate.clone()));
+            }
+            let next = state.first_heights.range(height.saturating_add(1)..).next();
+            [
+                state.first_heights.range(..=height).next_back().copied(),
+                next.copied(),
+            ]
+        };
+        for first_height in candidates.into_iter().flatten() {
+            let found = self.find_record(first_height, |table| table.certificates.get(&height));
+            if let Some((file, Some(offset))) = tolerate_damage(found)? {
+                return tolerate_damage(file.read_value(offset, RecordKind::Certificate));
+            }
+        }
+        Ok(None)
+    }
+
+    fn find_record(
+        &self,
+        first_height: Height,
+        select: impl Fn(&SegmentTable) -> Option<&u64>,
+    ) -> Result<(RecordFile, Option<u64>)> {
+        let locate = |segment: &Segment| (segment.file.clone(), select(&segment.table).copied());
+        let is_match = |segment: &Segment| segment.first_height == first_height;
+        let cached = {
+            let state = self.state.lock();
+            if let Some(active) = state.active.as_ref().filter(|active| is_match(active)) {
+                return Ok(locate(active));
+            }
+            state
+                .open_segments
+                .iter()
+                .find(|segment| is_match(segment))
+                .cloned()
+        };
+        let segment = cached.map_or_else(|| self.load_segment(first_height).map(Arc::new), Ok)?;
+        self.state.lock().cache_segment(segment.clone());
+        Ok(locate(&segment))
+    }
+
+    fn load_segment(&self, first_height: Height) -> Result<Segment> {
+        let (directory, file) = self.open_segment_file(first_height)?;
+        match read_table(directory, &file, first_height)? {
+            Some(table) => Ok(Segment {
+                first_height,
+                file,
+                table,
+            }),
+            None => Ok(SegmentScan::scan_file(file, first_height)?.segment),
+        }
+    }
+
+    /// Returns a segment's file and the directory that holds it.
+    pub fn open_segment_file(&self, first_height: Height) -> Result<(&DataDirectory, RecordFile)> {
+        let name = SEGMENT_NAMES.format_name(first_height);
+        match (self.directory.open_file(&name), &self.archive) {
+            (Err(error), Some(archive)) if error.is_damage() => {
+                Ok((archive, archive.open_file(&name)?))
+            }
+            (result, _) => Ok((&self.directory, result?)),
+        }
+    }
+}
+
+/// Returns the stored table of `file`, unless it is absent, damaged or for an earlier file of
+/// the same name.
+pub(super) fn read_table(
+    directory: &DataDirectory,
+    file: &RecordFile,
+    first_height: Height,
+) -> Result<Option<SegmentTable>> {
+    match directory.read_value::<(u64, SegmentTable)>(&TABLE_NAMES.format_name(first_height)) {
+        Ok((salt, table)) => Ok((salt == file.salt).then_some(table)),
+        Err(error) if error.is_damage() => Ok(None),
+        Err(error) => Err(error),
+    }
+}

@@ -1,0 +1,43 @@
+//! Limits and intervals of the store. None of them changes an outcome or the disk format.
+
+use std::sync::Arc;
+
+use crate::disk::Disk;
+
+#[derive(Clone)]
+pub struct StoreOptions {
+    /// The source of checksum salts and of the indexes' hash key. It must be secret from banks,
+    /// and new at every start. The default is random.
+    pub seed: u128,
+    /// If false, all work happens inside the calls and in a deterministic order, for simulation.
+    pub uses_threads: bool,
+    /// The size at which a segment is sealed. A restart reads one segment.
+    pub segment_bytes: u64,
+    /// A checkpoint is due after this many transfers. Any other request counts as one. It bounds
+    /// the memtables and the replay after a crash.
+    pub checkpoint_transfer_count: u64,
+    /// A checkpoint is also due after this many blocks.
+    pub checkpoint_block_count: u64,
+    /// Memory for the id index's filters, at 2 bytes per id. Older filters are read from disk.
+    pub id_filter_bytes: u64,
+    /// A start verifies the newest index runs up to this size. Damage elsewhere is found on use.
+    pub startup_verification_bytes: u64,
+    /// Where archived segments are.
+    pub archive: Option<Arc<dyn Disk>>,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            seed: rand::random(),
+            uses_threads: true,
+            segment_bytes: 128 << 20,
+            // With the block that crosses it, this fits a hash table of 2^18 slots.
+            checkpoint_transfer_count: 200_000,
+            checkpoint_block_count: 16_384,
+            id_filter_bytes: 96 << 20,
+            startup_verification_bytes: 512 << 20,
+            archive: None,
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! The file format that everything in a data directory shares. Integers are little-endian.
+//!
+//! ```text
+//! file   = "DIMORA\0\0" | version u32 | cluster id [32] | salt u64 | CRC-32 | record...
+//! record = CRC-32 | payload length u32 | kind u8 | payload
+//! ```
+//!
+//! A record's checksum covers the salt and the record's offset. So a misdirected write fails it,
+//! and a bank cannot craft a payment reference that recovery mistakes for a record.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_types::{Digest, decode, encode};
+
+use crate::disk::DiskFile;
+use crate::error::{IoContext, Result, StorageError};
+
+/// The version of the disk format. The layout of the file header is the same in all versions.
+pub const FORMAT_VERSION: u32 = 1;
+
+pub(crate) const FILE_HEADER_BYTES: u64 = 56;
+pub(crate) const RECORD_HEADER_BYTES: usize = 9;
+const MAGIC: [u8; 8] = *b"DIMORA\0\0";
+
+/// A record above this length is checked against the file size before it is allocated.
+const LARGE_RECORD_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub(crate) enum RecordKind {
+    CommitHeader = 1,
+    SegmentStart = 2,
+    Batch = 3,
+    Block = 4,
+    Certificate = 5,
+    Journal = 6,
+    /// The only record of a file that holds one value.
+    Value = 7,
+    IndexEntries = 8,
+}
+
+/// A payload that is written without a length prefix.
+pub(crate) struct RawBytes<'a>(pub &'a [u8]);
+
+impl BorshSerialize for RawBytes<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.0)
+    }
+}
+
+/// A record whose checksum is valid.
+#[derive(Clone, Copy)]
+pub(crate) struct Record<'a> {
+    pub offset: u64,
+    kind: u8,
+    pub payload: &'a [u8],
+}
+
+impl Record<'_> {
+    pub fn has_kind(&self, kind: RecordKind) -> bool {
+        self.kind == kind as u8
+    }
+
+    pub fn encoded_len(&self) -> usize {
+        RECORD_HEADER_BYTES + self.payload.len()
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct FileHeader {
+    magic: [u8; 8],
+    version: u32,
+    cluster_id: Digest,
+    salt: u64,
+}
+
+/// An open file with a valid header.
+#[derive(Clone)]
+pub(crate) struct RecordFile {
+    pub name: String,
+    pub salt: u64,
+    file: Arc<dyn DiskFile>,
+}
+
+impl RecordFile {
+    /// Writes the header of an empty file.
+    pub fn initialize(
+        name: &str,
+        file: Arc<dyn DiskFile>,
+        cluster_id: Digest,
+        salt: u64,
+    ) -> Result<Self> {
+        let mut header = encode(&FileHeader {
+            magic: MAGIC,
+            version: FORMAT_VERSION,
+            cluster_id,
+            salt,
+        });
+        header.extend(crc32fast::hash(&header).to_le_bytes());
+        let file = Self {
+            name: name.to_owned(),
+            salt,
+            file,
+        };
+        file.write_at(0, &header)?;
+        Ok(file)
+    }
+
+    pub fn open(name: &str, file: Arc<dyn DiskFile>, cluster_id: Digest) -> Result<Self> {
+        let mut file = Self {
+            name: name.to_owned(),
+            salt: 0,
+            file,
+        };
+        let bytes = file.read_bytes(0, FILE_HEADER_BYTES as usize)?;
+        let (header, checksum): (FileHeader, u32) = file.decode_at(0, &bytes)?;
+        if header.magic != MAGIC || checksum != crc32fast::hash(&encode(&header)) {
+            return Err(file.report_damage(0));
+        }
+        if header.version != FORMAT_VERSION {
+            return Err(StorageError::UnknownVersion {
+                file: file.name,
+                version: header.version,
+            });
+        }
+        if header.cluster_id != cluster_id {
+            let (found, expected) = (header.cluster_id, cluster_id);
+            return Err(StorageError::ForeignCluster {
+                file: file.name,
+                found,
+                expected,
+            });
+        }
+        file.salt = header.salt;
+        Ok(file)
+    }
+
+    pub fn report_damage(&self, offset: u64) -> StorageError {
+        StorageError::Damaged {
+            file: self.name.clone(),
+            offset,
+        }
+    }
+
+    pub fn get_size(&self) -> Result<u64> {
+        self.file
+            .get_size()
+            .add_context("read the size of", &self.name)
+    }
+
+    pub fn set_size(&self, size: u64) -> Result<()> {
+        self.file.set_size(size).add_context("truncate", &self.name)
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.file.sync().add_context("sync", &self.name)
+    }
+
+    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.file
+            .write_at(offset, bytes)
+            .add_context("write", &self.name)
+    }
+
+    pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        self.file
+            .read_at(offset, buffer)
+            .add_context("read", &self.name)
+    }
+
+    pub fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        if length > LARGE_RECORD_BYTES && offset.saturating_add(length as u64) > self.get_size()? {
+            return Err(self.report_damage(offset));
+        }
+        let mut bytes = vec![0; length];
+        self.read_at(offset, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    /// Reads and decodes the record at `offset`, which must be of `kind`.
+    pub fn read_value<T: BorshDeserialize>(&self, offset: u64, kind: RecordKind) -> Result<T> {
+        let mut length = [0; 4];
+        self.read_at(offset.saturating_add(4), &mut length)?;
+        let length = RECORD_HEADER_BYTES + u32::from_le_bytes(length) as usize;
+        let bytes = self.read_bytes(offset, length)?;
+        match self.parse_record(offset, &bytes) {
+            Some(record) if record.has_kind(kind) => self.decode_at(offset, record.payload),
+            _ => Err(self.report_damage(offset)),
+        }
+    }
+
+    /// Decodes `payload`, and reports a failure as damage at `offset`.
+    pub fn decode_at<T: BorshDeserialize>(&self, offset: u64, payload: &[u8]) -> Result<T> {
+        decode(payload).map_err(|_| self.report_damage(offset))
+    }
+
+    /// Returns the record at the start of `bytes`, which were read from `offset`, if it is valid.
+    pub fn parse_record<'a>(&self, offset: u64, bytes: &'a [u8]) -> Option<Record<'a>> {
+        let (checksum, covered) = bytes.split_first_chunk()?;
+        let (length, rest) = covered.split_first_chunk()?;
+        let (&kind, rest) = rest.split_first()?;
+        let payload = rest.get(..u32::from_le_bytes(*length) as usize)?;
+        let expected = self.compute_checksum(offset, &covered[..5 + payload.len()]);
+        (expected == u32::from_le_bytes(*checksum)).then_some(Record {
+            offset,
+            kind,
+            payload,
+        })
+    }
+
+    /// Appends a record to `buffer`, which will be written at `buffer_offset`. Returns the offset
+    /// of the record.
+    pub fn encode_record<T: BorshSerialize + ?Sized>(
+        &self,
+        buffer: &mut Vec<u8>,
+        buffer_offset: u64,
+        kind: RecordKind,
+        value: &T,
+    ) -> u64 {
+        let start = buffer.len();
+        buffer.extend([0, 0, 0, 0, 0, 0, 0, 0, kind as u8]);
+        value
+            .serialize(buffer)
+            .expect("writing to a Vec cannot fail");
+        let record = &mut buffer[start..];
+        let length = u32::try_from(record.len() - RECORD_HEADER_BYTES);
+        record[4..8].copy_from_slice(&length.expect("a record is under 4 GiB").to_le_bytes());
+        let offset = buffer_offset + start as u64;
+        let checksum = self.compute_checksum(offset, &record[4..]);
+        record[..4].copy_from_slice(&checksum.to_le_bytes());
+        offset
+    }
+
+    pub fn compute_checksum(&self, offset: u64, bytes: &[u8]) -> u32 {
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(&(self.salt ^ offset).to_le_bytes());
+        hasher.update(bytes);
+        hasher.finalize()
+    }
+}

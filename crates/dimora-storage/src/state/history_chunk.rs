@@ -1,0 +1,147 @@
+//! A chunk: consecutive entries of one account, about 9 bytes each.
+//!
+//! ```text
+//! entry = 0 | whole AccountEntry
+//!       | 1 | kind | direction | height | time | balance | request index | transfer index
+//! ```
+//!
+//! The first three fields share one byte, and the numbers are varints. Height, time and balance
+//! are differences from the chunk's previous entry of the second form. That form points at the
+//! transfer in the log, so id, amount and reference are stored once per node.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_ledger::{Posting, PostingSide, TransferSource};
+use dimora_types::varint::{read_varint, write_varint};
+use dimora_types::{AccountEntry, Balance, Currency, Direction, EntryKind, Height, Timestamp};
+
+/// Chunk `n` holds the entries from sequence number `n * CHUNK_ENTRY_COUNT + 1`.
+pub(crate) const CHUNK_ENTRY_COUNT: u64 = 64;
+
+const FLAG_POINTER: u8 = 1;
+const FLAG_CREDIT: u8 = 2;
+const KIND_SHIFT: u8 = 2;
+
+/// The values that the next entry's differences refer to.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Baseline {
+    height: Height,
+    time: u64,
+    balance: i64,
+}
+
+/// An account's incomplete last chunk.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AccountTail {
+    pub currency: Currency,
+    /// Of the whole account.
+    pub entry_count: u64,
+    pub bytes: Vec<u8>,
+    baseline: Baseline,
+}
+
+pub(crate) enum ChunkEntry {
+    Whole(Box<AccountEntry>),
+    Pointer(EntryContent, TransferSource),
+}
+
+/// The fields of an entry that its transfer does not hold.
+pub(crate) struct EntryContent {
+    pub kind: EntryKind,
+    pub direction: Direction,
+    pub height: Height,
+    pub time: Timestamp,
+    pub balance: Balance,
+}
+
+impl AccountTail {
+    pub(super) fn new(currency: Currency) -> Self {
+        Self {
+            currency,
+            entry_count: 0,
+            bytes: Vec::new(),
+            baseline: Baseline::default(),
+        }
+    }
+
+    pub(super) fn start_chunk(&mut self) {
+        self.bytes.clear();
+        self.baseline = Baseline::default();
+    }
+
+    pub(super) fn append_entry(
+        &mut self,
+        posting: &Posting<'_>,
+        direction: Direction,
+        side: PostingSide,
+    ) -> io::Result<()> {
+        self.entry_count = side.sequence;
+        let Some(source) = posting.source else {
+            let entry = posting.to_entry(direction).map(|(_, entry)| (0u8, entry));
+            return entry.map_or(Ok(()), |entry| entry.serialize(&mut self.bytes));
+        };
+        let credit_flag = if direction == Direction::Credit {
+            FLAG_CREDIT
+        } else {
+            0
+        };
+        self.bytes
+            .push(FLAG_POINTER | credit_flag | ((posting.kind as u8) << KIND_SHIFT));
+        let next = Baseline {
+            height: posting.height,
+            time: posting.time.0,
+            balance: side.balance.0,
+        };
+        let previous = std::mem::replace(&mut self.baseline, next);
+        let change = next.balance.wrapping_sub(previous.balance);
+        let numbers = [
+            next.height - previous.height,
+            next.time - previous.time,
+            ((change << 1) ^ (change >> 63)).cast_unsigned(),
+            source.request_index.into(),
+            source.transfer_index.into(),
+        ];
+        numbers
+            .iter()
+            .try_for_each(|number| write_varint(number, &mut self.bytes))
+    }
+}
+
+pub(crate) fn decode_chunk(mut bytes: &[u8]) -> io::Result<Vec<ChunkEntry>> {
+    let (mut entries, mut baseline) = (Vec::new(), Baseline::default());
+    while let Some(&flags) = bytes.split_off_first() {
+        let reader = &mut bytes;
+        if flags & FLAG_POINTER == 0 {
+            entries.push(ChunkEntry::Whole(Box::new(AccountEntry::deserialize(
+                reader,
+            )?)));
+            continue;
+        }
+        baseline.height = baseline.height.wrapping_add(read_varint(reader)?);
+        baseline.time = baseline.time.wrapping_add(read_varint(reader)?);
+        let zigzag: u64 = read_varint(reader)?;
+        let change = (zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed();
+        baseline.balance = baseline.balance.wrapping_add(change);
+        let content = EntryContent {
+            kind: EntryKind::try_from_slice(&[flags >> KIND_SHIFT])?,
+            direction: if flags & FLAG_CREDIT == 0 {
+                Direction::Debit
+            } else {
+                Direction::Credit
+            },
+            height: baseline.height,
+            time: Timestamp(baseline.time),
+            balance: Balance(baseline.balance),
+        };
+        let (request_index, transfer_index) = (read_varint(reader)?, read_varint(reader)?);
+        entries.push(ChunkEntry::Pointer(
+            content,
+            TransferSource {
+                request_index,
+                transfer_index,
+            },
+        ));
+    }
+    Ok(entries)
+}

@@ -1,0 +1,172 @@
+//! What execution derives from the log: the ledger, the id index, account history and evidence.
+
+mod checkpoint;
+mod evidence;
+mod history;
+mod history_chunk;
+mod ids;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+pub(crate) use checkpoint::{CHECKPOINT_NAME, Checkpoint, CheckpointJob, FlushedRuns};
+use dimora_ledger::{ExecuteError, Ledger, LedgerStore, Posting};
+use dimora_types::{
+    Block, ClusterFile, Evidence, Height, Outcome, SignedProposal, TransferKey, TransferRecord,
+    View,
+};
+pub(crate) use evidence::{EVIDENCE_NAMES, EvidenceSet};
+pub(crate) use history::History;
+pub(crate) use history_chunk::{CHUNK_ENTRY_COUNT, ChunkEntry, EntryContent, decode_chunk};
+use ids::IdIndex;
+use parking_lot::Mutex;
+
+use crate::directory::DataDirectory;
+use crate::error::{Result, StorageError};
+use crate::index::{IndexContext, KeyHasher, Run};
+use crate::options::StoreOptions;
+
+/// The part of the state that readers on other threads see.
+pub(crate) struct ReadableState {
+    pub history: History,
+    pub evidence: EvidenceSet,
+}
+
+pub(crate) struct State {
+    pub ledger: Ledger,
+    pub last_proposal: Option<Arc<SignedProposal>>,
+    pub readable: Arc<Mutex<ReadableState>>,
+    ids: IdIndex,
+    hash_secret: u128,
+    context: IndexContext,
+}
+
+struct StateAccess<'a> {
+    ids: &'a mut IdIndex,
+    readable: &'a mut ReadableState,
+}
+
+impl State {
+    /// Opens the state that `checkpoint` describes.
+    pub fn open(
+        directory: &DataDirectory,
+        cluster: &ClusterFile,
+        options: &StoreOptions,
+        checkpoint: Checkpoint,
+    ) -> Result<Self> {
+        let context = IndexContext {
+            directory: directory.clone(),
+            hasher: KeyHasher::new(checkpoint.hash_secret),
+            next_run_number: Arc::new(AtomicU64::new(checkpoint.next_run_number)),
+            uses_threads: options.uses_threads,
+        };
+        let readable = ReadableState {
+            history: History::open(context.clone(), &checkpoint.history_runs, checkpoint.tails)?,
+            evidence: EvidenceSet::open(directory)?,
+        };
+        let (runs, greatest_ids) = (&checkpoint.id_runs, checkpoint.greatest_ids);
+        Ok(Self {
+            ledger: Ledger::decode_snapshot(cluster, &checkpoint.ledger)?,
+            last_proposal: checkpoint.last_proposal,
+            readable: Arc::new(Mutex::new(readable)),
+            ids: IdIndex::open(context.clone(), cluster, options, runs, greatest_ids)?,
+            hash_secret: checkpoint.hash_secret,
+            context,
+        })
+    }
+
+    /// After an error the state must be discarded.
+    pub fn execute_block(&mut self, block: &Block) -> Result<Vec<Outcome>> {
+        let mut access = StateAccess {
+            ids: &mut self.ids,
+            readable: &mut self.readable.lock(),
+        };
+        let outcomes =
+            self.ledger
+                .execute_block(&mut access, block)
+                .map_err(|error| match error {
+                    ExecuteError::Store(error) => error,
+                    ExecuteError::WrongHeight { actual, expected } => {
+                        StorageError::NonConsecutiveBlock {
+                            height: actual,
+                            last_height: expected - 1,
+                        }
+                    }
+                })?;
+        self.last_proposal = Some(block.proposal.clone());
+        Ok(outcomes)
+    }
+
+    /// Captures the state. History that points below `first_log_height` is dropped.
+    pub fn start_checkpoint(&mut self, first_log_height: Height) -> CheckpointJob {
+        let mut readable = self.readable.lock();
+        let ids = self.ids.index.start_flush(self.ledger.time().0);
+        let history = readable.history.index.start_flush(first_log_height);
+        let checkpoint = Checkpoint {
+            last_proposal: self.last_proposal.clone(),
+            ledger: self.ledger.encode_snapshot(),
+            hash_secret: self.hash_secret,
+            next_run_number: self.context.next_run_number.load(Ordering::Relaxed),
+            id_runs: Vec::new(),
+            greatest_ids: self.ids.greatest_ids.clone(),
+            history_runs: Vec::new(),
+            tails: readable.history.tails.clone(),
+        };
+        let (directory, evidence) = (
+            self.context.directory.clone(),
+            readable.evidence.list_unsaved(),
+        );
+        CheckpointJob {
+            directory,
+            checkpoint,
+            ids,
+            history,
+            evidence,
+        }
+    }
+
+    pub fn finish_checkpoint(&mut self, flushed: FlushedRuns) {
+        let mut readable = self.readable.lock();
+        self.ids.index.finish_flush(flushed.ids);
+        readable.history.index.finish_flush(flushed.history);
+        readable.evidence.mark_saved(&flushed.evidence_views);
+    }
+
+    pub fn advance_merges(&mut self) -> Result<()> {
+        self.ids.index.advance_merges()?;
+        self.readable.lock().history.index.advance_merges()
+    }
+
+    pub fn stop_merges(&mut self) {
+        self.ids.index.stop_merges();
+        self.readable.lock().history.index.stop_merges();
+    }
+
+    /// Returns the runs of both indexes, newest first.
+    pub fn list_runs(&self) -> Vec<Run> {
+        let mut runs = self.ids.index.runs().to_vec();
+        runs.extend_from_slice(self.readable.lock().history.index.runs());
+        runs.sort_unstable_by_key(|run| std::cmp::Reverse(run.descriptor.number));
+        runs
+    }
+}
+
+impl LedgerStore for StateAccess<'_> {
+    type Error = StorageError;
+
+    fn get_record(&mut self, key: &TransferKey) -> Result<Option<TransferRecord>> {
+        self.ids.get_record(key)
+    }
+
+    fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
+        self.ids.put_record(key, record);
+    }
+
+    fn append_posting(&mut self, posting: &Posting<'_>) {
+        self.readable.history.append_posting(posting);
+    }
+
+    fn put_evidence(&mut self, view: View, evidence: &Evidence) {
+        self.readable.evidence.insert(view, evidence.clone());
+    }
+}

@@ -1,0 +1,71 @@
+//! Runs jobs in order, either on a background thread or at once on the caller's.
+
+use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
+use std::thread::{self, JoinHandle};
+
+use crate::error::{IoContext, Result, StorageError};
+
+/// At this limit `submit` blocks. Each user waits for one job before it submits the next.
+const MAX_QUEUED_JOB_COUNT: usize = 1;
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// Dropping a worker waits for its jobs, so none writes to a directory that is opened again.
+pub(crate) struct Worker {
+    thread: Option<(SyncSender<Job>, JoinHandle<()>)>,
+}
+
+/// The future result of a job.
+pub(crate) struct JobHandle<T>(Receiver<Result<T>>);
+
+impl Worker {
+    pub fn start(name: &str, uses_thread: bool) -> Result<Self> {
+        if !uses_thread {
+            return Ok(Self { thread: None });
+        }
+        let (sender, jobs) = sync_channel::<Job>(MAX_QUEUED_JOB_COUNT);
+        let builder = thread::Builder::new().name(name.to_owned());
+        let handle = builder.spawn(move || jobs.into_iter().for_each(|job| job()));
+        Ok(Self {
+            thread: Some((sender, handle.add_context("start thread", name)?)),
+        })
+    }
+
+    pub fn submit<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> JobHandle<T> {
+        let (sender, receiver) = sync_channel(1);
+        // A send fails only if its receiver is gone, which the handle reports as `Stopped`.
+        let job = move || drop(sender.send(job()));
+        match &self.thread {
+            Some((jobs, _)) => drop(jobs.send(Box::new(job))),
+            None => job(),
+        }
+        JobHandle(receiver)
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        if let Some((jobs, handle)) = self.thread.take() {
+            drop(jobs);
+            drop(handle.join());
+        }
+    }
+}
+
+impl<T> JobHandle<T> {
+    pub fn wait_for_result(&self) -> Result<T> {
+        self.0.recv().unwrap_or(Err(StorageError::Stopped))
+    }
+
+    /// Returns `None` while the job runs.
+    pub fn poll_result(&self) -> Result<Option<T>> {
+        match self.0.try_recv() {
+            Ok(result) => result.map(Some),
+            Err(TryRecvError::Empty) => Ok(None),
+            Err(TryRecvError::Disconnected) => Err(StorageError::Stopped),
+        }
+    }
+}
