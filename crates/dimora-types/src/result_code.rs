@@ -72,7 +72,7 @@ define_result_codes! {
         SameBank = 6, "same_bank", "AG01", "the payer and the payee are the same bank";
         UnsupportedCurrency = 7, "unsupported_currency", "AM03",
             "the currency is not in use on this ledger";
-        PayerSuspended = 8, "payer_suspended", "AC06", "the payer is suspended";
+        PayerSuspended = 8, "payer_suspended", "AG10", "the payer is suspended";
         PayeeSuspended = 9, "payee_suspended", "AG11", "the payee is suspended";
         BalanceOverflow = 10, "balance_overflow", "AM13",
             "the payee's balance would have more than 18 digits";

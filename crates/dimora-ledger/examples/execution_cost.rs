@@ -1,0 +1,117 @@
+//! Measures decoding and execution on one core, without signature checks or an id index.
+//!
+//! `cargo run --release -p dimora-ledger --example execution_cost`
+
+use std::convert::Infallible;
+use std::hint::black_box;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dimora_ledger::testing::TestCluster;
+use dimora_ledger::{Ledger, LedgerStore, Posting};
+use dimora_types::*;
+
+const BLOCK_COUNT: u32 = 100;
+const TIME: Timestamp = Timestamp(1_800_000_000_000);
+
+/// Every id in the workload is new, so an index that keeps nothing answers correctly.
+struct EmptyStore;
+
+impl LedgerStore for EmptyStore {
+    type Error = Infallible;
+
+    fn get_record(&mut self, _: &TransferKey) -> Result<Option<TransferRecord>, Infallible> {
+        Ok(None)
+    }
+
+    fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
+        black_box((key, record));
+    }
+
+    fn append_posting(&mut self, posting: &Posting<'_>) {
+        black_box(posting);
+    }
+
+    fn put_evidence(&mut self, _: View, _: &Evidence) {}
+}
+
+/// Draws a bank with a weight near 1 / rank.
+fn draw_bank(bank_count: u32) -> BankId {
+    BankId(f64::from(bank_count).powf(rand::random()) as u32)
+}
+
+fn build_request(cluster: &TestCluster, bank_count: u32, size: u32) -> Vec<u8> {
+    let payer = draw_bank(bank_count);
+    let reference = Reference::new(&"r".repeat(32)).expect("the reference is valid");
+    let payees = std::iter::repeat_with(|| draw_bank(bank_count)).filter(|payee| *payee != payer);
+    let transfers = payees.take(size as usize).map(|payee| Transfer {
+        reference,
+        ..Transfer::new(
+            TransferId::generate(),
+            payee,
+            Amount(200),
+            Currency::EUR,
+            TIME,
+        )
+    });
+    encode(&cluster.sign_request(
+        Submitter::Bank(payer),
+        &Operation::Transfers(transfers.collect()),
+    ))
+}
+
+fn measure_workload(bank_count: u32, request_size: u32, block_transfer_count: u32) {
+    let cluster = TestCluster::new(13, bank_count);
+    let mut ledger = Ledger::new(&cluster.file);
+    let (mut decode_time, mut execute_time) = (Duration::ZERO, Duration::ZERO);
+    let (mut byte_count, mut parent) = (0, None);
+    for _ in 0..BLOCK_COUNT {
+        let encodings: Vec<_> = (0..block_transfer_count / request_size)
+            .map(|_| build_request(&cluster, bank_count, request_size))
+            .collect();
+        byte_count += encodings.iter().map(Vec::len).sum::<usize>();
+
+        let start = Instant::now();
+        let requests = encodings
+            .iter()
+            .map(|bytes| decode::<Arc<SignedRequest>>(bytes));
+        let requests = requests
+            .collect::<Result<_, _>>()
+            .expect("the requests are valid");
+        decode_time += start.elapsed();
+
+        let block = cluster.build_block(parent.as_ref(), TIME, requests);
+        let start = Instant::now();
+        let outcomes = ledger
+            .execute_block(&mut EmptyStore, &block)
+            .expect("the height is next");
+        execute_time += start.elapsed();
+
+        let is_settled = |result: &TransferResult| result.status == TransferStatus::Settled;
+        assert!(outcomes.iter().all(|outcome| {
+            matches!(outcome, Outcome::Transfers(results) if results.iter().all(is_settled))
+        }));
+        parent = Some(block);
+    }
+    let transfer_count = BLOCK_COUNT * block_transfer_count;
+    println!(
+        "{bank_count} banks, {request_size} per request, {block_transfer_count} per block: \
+         {} B, decode {:?}, execute {:?} per transfer; snapshot {} B",
+        byte_count / transfer_count as usize,
+        decode_time / transfer_count,
+        execute_time / transfer_count,
+        ledger.encode_snapshot().len(),
+    );
+}
+
+fn main() {
+    for (bank_count, request_size, block_transfer_count) in [
+        (2400, 1, 1),
+        (2400, 1, 800),
+        (2400, 100, 10_000),
+        (24_000, 1, 1),
+        (24_000, 1, 800),
+    ] {
+        measure_workload(bank_count, request_size, block_transfer_count);
+    }
+}

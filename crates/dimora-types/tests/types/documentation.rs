@@ -1,0 +1,171 @@
+//! The published vectors and result codes are those of the implementation.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dimora_types::*;
+
+use crate::example::*;
+
+fn read_page(name: &str) -> String {
+    std::fs::read_to_string(format!("{}/../../docs/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+}
+
+fn read_vectors() -> BTreeMap<String, String> {
+    let page = read_page("wire-format.md");
+    let block = page
+        .split("```vectors\n")
+        .nth(1)
+        .unwrap()
+        .split("```")
+        .next()
+        .unwrap();
+    let joined = block.replace("\n  ", "");
+    let pairs = joined.lines().map(|line| line.split_once(':').unwrap());
+    pairs
+        .map(|(name, digits)| (name.to_owned(), digits.to_owned()))
+        .collect()
+}
+
+#[test]
+fn the_published_vectors_match() {
+    let (cluster_id, transfer) = (compute_cluster_id(), build_transfer());
+    let key = TransferKey {
+        payer: BankId(1),
+        id: transfer.id,
+    };
+    let request = Arc::new(sign_transfers(vec![transfer.clone()]).unwrap());
+    let expires_at = Some(Timestamp(CREATED_AT.0 + 10_000));
+    let flagged = Transfer {
+        expires_at,
+        is_two_phase: true,
+        is_linked: true,
+        ..transfer
+    };
+    let resolution = Resolution {
+        key,
+        decision: Decision::Accept,
+        created_at: CREATED_AT,
+    };
+    let build_outcome = |status, is_duplicate| {
+        Outcome::Transfers(vec![TransferResult {
+            status,
+            height: 7,
+            is_duplicate,
+        }])
+    };
+    let settled = build_outcome(TransferStatus::Settled, false);
+    let rejected = build_outcome(
+        TransferStatus::Rejected(RejectReason::InsufficientFunds),
+        true,
+    );
+    let account = AccountState {
+        currency: Currency::EUR,
+        balance: Balance(-1250),
+        reserved: Amount(100),
+        credit_limit: Amount(5000),
+        entry_count: 3,
+    };
+    let record = TransferRecord {
+        status: TransferStatus::Settled,
+        details: (&transfer).into(),
+        height: 7,
+        retain_until: CREATED_AT.saturating_add(DEFAULT_ID_WINDOW),
+    };
+    let leaf = hash_outcome(&request.digest(), NodeId(3), &settled);
+    let header = BlockHeader {
+        height: 7,
+        time: Timestamp(CREATED_AT.0 + 150),
+        chain_hash: Digest([0xaa; 32]),
+        state_hash: Digest([0xbb; 32]),
+        outcome_root: MerkleTree::build(vec![Digest([0xcc; 32]), leaf]).root(),
+    };
+    let entry = AccountEntry {
+        sequence: 3,
+        height: 7,
+        time: header.time,
+        kind: EntryKind::Transfer,
+        direction: Direction::Debit,
+        counterparty: Some(BankId(2)),
+        id: transfer.id,
+        amount: transfer.amount,
+        currency: transfer.currency,
+        balance: account.balance,
+        reference: transfer.reference,
+    };
+    let reply = Reply::sign(header, NodeId(0), &derive_key(0x10), &cluster_id);
+    let funding = AdminAction::Fund {
+        bank: BankId(2),
+        amount: "5.00 EUR".parse().unwrap(),
+    };
+    let mut command = SignedCommand::new(1, funding);
+    command.add_signature(&cluster_id, &derive_key(OPERATOR_SEED));
+
+    let vectors = [
+        ("cluster_id", encode(&cluster_id)),
+        ("transfer", encode(&transfer)),
+        ("transfer_with_flags", encode(&flagged)),
+        ("request_digest", encode(&request.digest())),
+        (
+            "signing_digest",
+            encode(&request.signing_digest(&cluster_id)),
+        ),
+        (
+            "submit_message",
+            encode(&ClientMessage::Submit {
+                request,
+                is_resend: false,
+            }),
+        ),
+        (
+            "resolve_operation",
+            encode(&Operation::Resolve(vec![resolution])),
+        ),
+        (
+            "query_operation",
+            encode(&Operation::Query {
+                nonce: [0xdd; 16],
+                query: Query::Transfer(key),
+            }),
+        ),
+        ("settled_outcome", encode(&settled)),
+        ("rejected_outcome", encode(&rejected)),
+        (
+            "accounts_outcome",
+            encode(&Outcome::Accounts(vec![account])),
+        ),
+        ("transfer_record", encode(&record)),
+        ("account_entry", encode(&entry)),
+        ("outcome_leaf", encode(&leaf)),
+        ("outcome_root", encode(&header.outcome_root)),
+        ("reply_signature", encode(&reply.signature())),
+        (
+            "command_signature",
+            encode(&command.signatures[0].signature),
+        ),
+    ];
+    let actual = vectors.map(|(name, bytes)| (name.to_owned(), hex::encode(bytes)));
+    assert_eq!(BTreeMap::from(actual), read_vectors());
+}
+
+#[test]
+fn the_published_result_codes_match() {
+    macro_rules! format_rows {
+        ($codes:ty) => {
+            <$codes>::ALL.iter().map(|code| {
+                let number = encode(code)[0];
+                format!(
+                    "| {number} | `{code}` | {} | {} |",
+                    code.iso_code(),
+                    code.description()
+                )
+            })
+        };
+    }
+    let rows = format_rows!(RejectReason).chain(format_rows!(UnknownReason));
+    let expected: Vec<_> = rows.chain(format_rows!(RequestFailure)).collect();
+    let page = read_page("result-codes.md");
+    let is_code_row = |line: &&str| line.as_bytes().get(2).is_some_and(u8::is_ascii_digit);
+    let tables = page.lines().filter(|line| line.starts_with('|'));
+    assert_eq!(tables.filter(is_code_row).collect::<Vec<_>>(), expected);
+}

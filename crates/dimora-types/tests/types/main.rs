@@ -1,0 +1,7 @@
+//! Tests of the formats that banks and operators depend on.
+
+mod cluster;
+mod documentation;
+mod example;
+mod money;
+mod request;

@@ -1,0 +1,98 @@
+use dimora_types::*;
+
+use crate::example::*;
+
+#[test]
+fn the_largest_request_fits_its_limit_a_batch_and_a_frame() {
+    let largest = Transfer {
+        payee: BankId(u32::MAX),
+        amount: Amount(u64::MAX),
+        created_at: Timestamp(u64::MAX),
+        expires_at: Some(Timestamp(u64::MAX)),
+        reference: Reference::new(&"é".repeat(MAX_REFERENCE_BYTES / 2)).unwrap(),
+        ..build_transfer()
+    };
+    for count in [1, 127, 128, MAX_REQUEST_TRANSFER_COUNT] {
+        let transfers = vec![largest.clone(); count];
+        let request = sign_transfers(transfers.clone()).unwrap();
+        let bytes = encode(&request);
+        assert_eq!(bytes.len(), request.encoded_len());
+        assert!(
+            bytes.len()
+                <= MAX_REQUEST_BYTES
+                    .min(MAX_BATCH_BYTES)
+                    .min(MAX_CLIENT_MESSAGE_BYTES)
+        );
+        let decoded: SignedRequest = decode(&bytes).unwrap();
+        assert_eq!(decoded.transfers().collect::<Vec<_>>(), transfers);
+        assert_eq!(decoded.decode_operation(), Operation::Transfers(transfers));
+        assert_eq!(decoded.banks().count(), count + 1);
+    }
+}
+
+#[test]
+fn an_invalid_operation_cannot_be_signed() {
+    let cases = [
+        (Vec::new(), "1 to 8192 transfers, and this one has 0"),
+        (
+            vec![build_transfer(); 8193],
+            "1 to 8192 transfers, and this one has 8193",
+        ),
+        (
+            vec![Transfer {
+                is_linked: true,
+                ..build_transfer()
+            }],
+            "the last transfer is linked",
+        ),
+    ];
+    for (transfers, expected) in cases {
+        let message = sign_transfers(transfers).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn the_signature_covers_every_bit_and_the_cluster() {
+    let cluster_id = compute_cluster_id();
+    let request = sign_transfers(vec![build_transfer()]).unwrap();
+    assert!(request.verify_signature(&cluster_id));
+    assert!(!request.verify_signature(&Digest::default()));
+    let bytes = encode(&request);
+    for bit in 0..bytes.len() * 8 {
+        let mut altered = bytes.clone();
+        altered[bit / 8] ^= 1 << (bit % 8);
+        let is_accepted =
+            decode::<SignedRequest>(&altered).is_ok_and(|each| each.verify_signature(&cluster_id));
+        assert!(!is_accepted, "bit {bit}");
+        assert!(decode::<SignedRequest>(&bytes[..bit / 8]).is_err());
+    }
+}
+
+#[test]
+fn a_reference_is_bounded_and_printable() {
+    assert_eq!(
+        Reference::new(&"x".repeat(141)),
+        Err(ReferenceError::TooLong(141))
+    );
+    for character in ['\0', '\n', '\u{1b}', '\u{7f}', '\u{9b}', '\u{ffff}'] {
+        let expected = Err(ReferenceError::ControlCharacter(character));
+        assert_eq!(Reference::new(&format!("a{character}")), expected);
+    }
+    assert!(decode::<Reference>(&[1, 0xff]).is_err());
+}
+
+#[test]
+fn a_varint_has_one_encoding() {
+    for value in [0, 1, 127, 128, 16_383, 16_384, u64::MAX >> 1, u64::MAX] {
+        let mut bytes = Vec::new();
+        write_varint(&value, &mut bytes).unwrap();
+        assert_eq!(bytes.len(), get_varint_len(value));
+        assert_eq!(read_varint::<u64>(&mut &bytes[..]).unwrap(), value);
+    }
+    let overflow = [[0xff; 9].as_slice(), &[2]].concat();
+    for mut bytes in [&[0x80, 0x00][..], &[0x80], &[0x80; 11], &overflow] {
+        assert!(read_varint::<u64>(&mut bytes).is_err());
+    }
+    assert!(read_varint::<u8>(&mut &[0x80, 0x02][..]).is_err());
+}
