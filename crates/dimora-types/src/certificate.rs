@@ -13,7 +13,7 @@ use crate::proposal::SignedProposal;
 use crate::signed::has_distinct_signers;
 use crate::statement::{Phase, SignedStatement};
 
-pub const MAX_LINK_COUNT: usize = 4096;
+pub const MAX_LINK_COUNT: usize = 1536;
 const MAX_CUT_STATEMENT_COUNT: usize = MAX_NODE_COUNT * MAX_NODE_COUNT;
 
 /// Returns `tip` and the descendants of it that `links` prove, given in ascending order.

@@ -1,0 +1,63 @@
+//! The core's intervals and limits.
+
+use std::time::Duration;
+
+use dimora_types::Height;
+use dimora_watchdog::WatchdogConfig;
+
+/// Which nodes check the banks' signatures in a lane. A certificate needs f+1 of them either way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VerificationPolicy {
+    /// Every node checks every lane.
+    All,
+    /// The owner and the next f voting nodes check a lane. The others join in when it stalls.
+    Designated,
+}
+
+/// The two windows must be equal on all nodes, because recovery relies on them as bounds.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The least time between two group commits, each of which carries one statement.
+    pub commit_interval: Duration,
+    /// The least time between two batches that are not full.
+    pub batch_interval: Duration,
+    /// The least time between two proposals of an instance.
+    pub proposal_interval: Duration,
+    /// The period of the watchdog and of the checks for missing data.
+    pub tick_interval: Duration,
+    /// The period of progress announcements.
+    pub progress_interval: Duration,
+    /// How long the ledger may be idle before a node orders an empty batch (I5).
+    pub heartbeat_interval: Duration,
+    /// How far above its certified tip a lane is stored and acked.
+    pub lane_window: Height,
+    /// How far above its last certified proposal an instance is voted on. At one proposal per
+    /// `proposal_interval` it must hold more than 5 s (W1).
+    pub proposal_window: Height,
+    /// The bytes that a node admits to its own lane before they reach a block. Other nodes store
+    /// twice as much of that lane, and four times as much if it is certified.
+    pub lane_budget_bytes: usize,
+    /// The bytes appended to the journal after which a checkpoint replaces it.
+    pub checkpoint_bytes: usize,
+    pub verification: VerificationPolicy,
+    pub watchdog: WatchdogConfig,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            commit_interval: Duration::from_millis(4),
+            batch_interval: Duration::from_millis(4),
+            proposal_interval: Duration::from_millis(10),
+            tick_interval: Duration::from_millis(25),
+            progress_interval: Duration::from_millis(50),
+            heartbeat_interval: Duration::from_secs(1),
+            lane_window: 256,
+            proposal_window: 512,
+            lane_budget_bytes: 12 << 20,
+            checkpoint_bytes: 16 << 20,
+            verification: VerificationPolicy::All,
+            watchdog: WatchdogConfig::default(),
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! One agreement instance: PBFT over a hash chain of cuts. The master and the backups run this same
+//! code (I1).
+//!
+//! A vote for a proposal counts for its ancestors. Within a view a node prepares one chain. It
+//! votes to commit the highest proposal for which it holds a prepare certificate, its lock. The
+//! next view extends a certificate that ranks no lower than the locks of 2f+1 nodes, and so
+//! contains every committed proposal in its slot (I3).
+
+mod proposals;
+mod view;
+mod voting;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dimora_types::{
+    Committee, Cut, Height, InstanceId, InstanceProgress, InstanceView, NewView, NodeId, Phase,
+    ProposalCertificate, Rank, Signed, SignedProposal, SignedStatement, Tip, ViewCertificate,
+    ViewChange, Votes, get_rank,
+};
+
+use crate::chain::Chain;
+use crate::journal::JournalRecord;
+use crate::tally::Tally;
+pub use proposals::ProposalStore;
+
+#[derive(Debug)]
+pub struct Instance {
+    id: InstanceId,
+    committee: Arc<Committee>,
+    /// The view, and this node's votes as its next statement will carry them.
+    votes: Votes,
+    /// The chain of the view, rooted at a certified proposal. `None` until a new-view message or a
+    /// certificate of the view supplies the root.
+    chain: Option<Chain>,
+    /// The height up to which the chain is valid, so that this node can vote for it.
+    accepted_height: Height,
+    pub proposals: ProposalStore,
+    prepares: Tally,
+    commits: Tally,
+    /// The prepare certificate of the highest rank.
+    lock: Option<Arc<ProposalCertificate>>,
+    /// The highest commit certificate.
+    committed: Option<Arc<ProposalCertificate>>,
+    view_certificate: Option<Arc<ViewCertificate>>,
+    new_view: Option<Arc<Signed<NewView>>>,
+    /// The newest view change of each node, for views that this node leads.
+    view_changes: BTreeMap<NodeId, Arc<Signed<ViewChange>>>,
+    /// After a loss of data, a rank that no forgotten vote of this node exceeds.
+    pub vote_floor: Option<Rank>,
+    /// Records that must be durable before the next statement is sent.
+    pub journal: Vec<JournalRecord>,
+}
+
+impl Instance {
+    /// `votes` are those of this node's last durable statement.
+    pub fn new(id: InstanceId, committee: Arc<Committee>, votes: Votes) -> Self {
+        let node_count = committee.node_count();
+        Self {
+            id,
+            committee,
+            votes,
+            chain: (votes.view == InstanceView::default()).then(|| Chain::new(Tip::GENESIS)),
+            accepted_height: 0,
+            proposals: ProposalStore::new(node_count),
+            prepares: Tally::new(node_count),
+            commits: Tally::new(node_count),
+            lock: None,
+            committed: None,
+            view_certificate: None,
+            new_view: None,
+            view_changes: BTreeMap::new(),
+            vote_floor: None,
+            journal: Vec::new(),
+        }
+    }
+
+    pub fn id(&self) -> InstanceId {
+        self.id
+    }
+
+    pub fn view(&self) -> InstanceView {
+        self.votes.view
+    }
+
+    pub fn votes(&self) -> Votes {
+        self.votes
+    }
+
+    pub fn primary(&self) -> NodeId {
+        self.committee.get_primary(self.id, self.view())
+    }
+
+    pub fn lock(&self) -> Option<&Arc<ProposalCertificate>> {
+        self.lock.as_ref()
+    }
+
+    pub fn committed(&self) -> Option<&Arc<ProposalCertificate>> {
+        self.committed.as_ref()
+    }
+
+    pub fn committed_height(&self) -> Height {
+        self.committed
+            .as_ref()
+            .map_or(0, |certificate| certificate.proposal.height())
+    }
+
+    /// Returns true unless this node may have forgotten a vote that still matters.
+    pub fn is_memory_complete(&self) -> bool {
+        self.vote_floor
+            .is_none_or(|floor| get_rank(self.lock()) > floor)
+    }
+
+    pub fn get_progress(&self) -> InstanceProgress {
+        let (lock_view, lock_height) = get_rank(self.lock());
+        InstanceProgress {
+            view: self.view(),
+            proposed_height: self.chain.as_ref().map(|chain| chain.tip().height),
+            prepared_height: if lock_view == self.view() {
+                lock_height
+            } else {
+                0
+            },
+            committed_height: self.committed_height(),
+        }
+    }
+
+    /// Returns the cut of the chain's proposal at `height`.
+    fn get_cut(&self, height: Height) -> Option<&Cut> {
+        self.proposals
+            .get_cut(self.chain.as_ref()?.get_tip(height)?)
+    }
+
+    /// Returns the highest proposal of the chain that this node can vote for.
+    pub fn get_accepted(&self) -> Option<&Arc<SignedProposal>> {
+        self.proposals
+            .find(self.chain.as_ref()?.get_tip(self.accepted_height)?)
+    }
+
+    /// Returns the proposals of the chain above `height`, in ascending order.
+    pub fn get_proposals_above(
+        &self,
+        height: Height,
+    ) -> impl Iterator<Item = &Arc<SignedProposal>> {
+        self.chain.iter().flat_map(move |chain| {
+            let heights = height.max(chain.root().height).saturating_add(1)..=chain.tip().height;
+            heights.filter_map(|height| self.proposals.find(chain.get_tip(height)?))
+        })
+    }
+
+    pub fn record_votes(&mut self, statement: &Arc<SignedStatement>) {
+        let votes = &statement.votes[self.id.index()];
+        if let Some(chain) = self
+            .chain
+            .as_ref()
+            .filter(|_| votes.view == self.votes.view)
+        {
+            self.prepares
+                .record(votes.get_tip(Phase::Prepare), statement, chain);
+            self.commits
+                .record(votes.get_tip(Phase::Commit), statement, chain);
+        }
+    }
+
+    /// Returns the records from which a restart rebuilds this instance, apart from its votes.
+    pub fn build_checkpoint(&self) -> impl Iterator<Item = JournalRecord> {
+        let proposals = self
+            .proposals
+            .get_journaled()
+            .cloned()
+            .map(JournalRecord::Proposal);
+        (self
+            .view_certificate
+            .clone()
+            .map(JournalRecord::ViewCertificate)
+            .into_iter())
+        .chain(self.new_view.clone().map(JournalRecord::NewView))
+        .chain(self.lock.clone().map(JournalRecord::Lock))
+        .chain(proposals)
+    }
+}

@@ -1,0 +1,88 @@
+//! The proposals of one instance that are in memory.
+//!
+//! A proposal that this node has voted for is kept across views, until its height is in a block:
+//! a later view may extend it, and then its voters are the only source.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dimora_types::{Cut, Digest, Height, SignedProposal, Tip};
+
+#[derive(Debug)]
+struct StoredProposal {
+    proposal: Arc<SignedProposal>,
+    is_journaled: bool,
+}
+
+#[derive(Debug)]
+pub struct ProposalStore {
+    by_tip: BTreeMap<(Height, Digest), StoredProposal>,
+    /// The candidate at each height for the chain of the current view.
+    candidates: BTreeMap<Height, Arc<SignedProposal>>,
+    genesis_cut: Cut,
+}
+
+impl ProposalStore {
+    pub fn new(lane_count: usize) -> Self {
+        let genesis_cut = Cut::genesis(lane_count);
+        Self {
+            by_tip: BTreeMap::new(),
+            candidates: BTreeMap::new(),
+            genesis_cut,
+        }
+    }
+
+    pub fn find(&self, tip: Tip) -> Option<&Arc<SignedProposal>> {
+        self.by_tip
+            .get(&(tip.height, tip.digest))
+            .map(|stored| &stored.proposal)
+    }
+
+    pub(super) fn get_cut(&self, tip: Tip) -> Option<&Cut> {
+        let genesis_cut = (tip == Tip::GENESIS).then_some(&self.genesis_cut);
+        genesis_cut.or_else(|| self.find(tip).map(|proposal| &proposal.cut))
+    }
+
+    pub(super) fn insert(&mut self, proposal: &Arc<SignedProposal>) {
+        let entry = self.by_tip.entry((proposal.height(), proposal.digest()));
+        entry.or_insert_with(|| StoredProposal {
+            proposal: proposal.clone(),
+            is_journaled: false,
+        });
+    }
+
+    /// Marks a stored proposal as journaled, and returns it if it was not before.
+    pub(super) fn mark_journaled(&mut self, tip: Tip) -> Option<Arc<SignedProposal>> {
+        let stored = self.by_tip.get_mut(&(tip.height, tip.digest))?;
+        (!std::mem::replace(&mut stored.is_journaled, true)).then(|| stored.proposal.clone())
+    }
+
+    pub(super) fn get_journaled(&self) -> impl Iterator<Item = &Arc<SignedProposal>> {
+        self.by_tip
+            .values()
+            .filter(|stored| stored.is_journaled)
+            .map(|stored| &stored.proposal)
+    }
+
+    pub(super) fn get_candidate(&self, height: Height) -> Option<&Arc<SignedProposal>> {
+        self.candidates.get(&height)
+    }
+
+    pub(super) fn set_candidate(&mut self, proposal: Arc<SignedProposal>) {
+        self.candidates.insert(proposal.height(), proposal);
+    }
+
+    pub(super) fn clear_candidates(&mut self) {
+        self.candidates.clear();
+    }
+
+    /// Drops the proposals below `height`.
+    pub(super) fn prune(&mut self, height: Height) {
+        self.by_tip
+            .extract_if(..(height, Digest::default()), |_, _| true)
+            .for_each(drop);
+        self.candidates
+            .extract_if(..height, |_, _| true)
+            .for_each(drop);
+    }
+}

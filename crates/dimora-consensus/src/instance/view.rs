@@ -1,0 +1,129 @@
+//! The view change of an instance.
+
+use std::sync::Arc;
+
+use dimora_types::{
+    Height, InstanceView, NewView, Signed, ViewCertificate, ViewChange, Votes, get_rank,
+};
+
+use super::Instance;
+use crate::journal::JournalRecord;
+use crate::tally::Tally;
+
+impl Instance {
+    pub fn view_certificate(&self) -> Option<&Arc<ViewCertificate>> {
+        self.view_certificate.as_ref()
+    }
+
+    pub fn new_view(&self) -> Option<&Arc<Signed<NewView>>> {
+        self.new_view.as_ref()
+    }
+
+    pub fn is_awaiting_new_view(&self) -> bool {
+        self.chain.is_none()
+    }
+
+    /// Votes to enter `view`, and returns whether the vote is new. The node keeps working in its
+    /// current view until 2f+1 nodes have voted (R2).
+    pub fn vote_for_view(&mut self, view: InstanceView) -> bool {
+        let is_new = view > self.votes.voted_view;
+        self.votes.voted_view = self.votes.voted_view.max(view);
+        is_new
+    }
+
+    /// Leaves the current view for a later one. The lock stays.
+    pub fn enter_view(&mut self, view: InstanceView) {
+        let voted_view = self.votes.voted_view.max(view);
+        self.votes = Votes {
+            view,
+            voted_view,
+            ..Votes::default()
+        };
+        self.chain = None;
+        self.accepted_height = 0;
+        self.prepares = Tally::new(self.committee.node_count());
+        self.commits = Tally::new(self.committee.node_count());
+        self.view_certificate = None;
+        self.new_view = None;
+        self.proposals.clear_candidates();
+        self.view_changes
+            .retain(|_, view_change| view_change.view >= view);
+    }
+
+    /// Keeps the proof of the current view, for peers that have missed the votes.
+    pub fn set_view_certificate(&mut self, certificate: Arc<ViewCertificate>) {
+        if certificate.view == self.view() {
+            self.journal
+                .push(JournalRecord::ViewCertificate(certificate.clone()));
+            self.view_certificate = Some(certificate);
+        }
+    }
+
+    pub fn build_view_change(&self, certified_heights: Vec<Height>) -> ViewChange {
+        let lock_rank = get_rank(self.lock());
+        ViewChange {
+            instance: self.id,
+            view: self.view(),
+            lock_rank,
+            certified_heights,
+        }
+    }
+
+    pub fn record_view_change(&mut self, view_change: Arc<Signed<ViewChange>>) {
+        let previous = self.view_changes.get(&view_change.signer());
+        if previous.is_none_or(|previous| previous.view <= view_change.view) {
+            self.view_changes.insert(view_change.signer(), view_change);
+        }
+    }
+
+    /// Returns the new-view message, once 2f+1 view changes claim no more than this node has seen
+    /// proven. A false claim thus excludes only the node that makes it.
+    pub fn build_new_view(&self, certified_heights: &[Height]) -> Option<NewView> {
+        let is_proven = |view_change: &&Arc<Signed<ViewChange>>| {
+            view_change.view == self.view()
+                && view_change.lock_rank <= get_rank(self.lock())
+                && view_change
+                    .certified_heights
+                    .iter()
+                    .zip(certified_heights)
+                    .all(|(a, b)| a <= b)
+        };
+        let view_changes: Vec<_> = self
+            .view_changes
+            .values()
+            .filter(is_proven)
+            .cloned()
+            .collect();
+        (view_changes.len() >= self.committee.quorum()).then(|| NewView {
+            instance: self.id,
+            view: self.view(),
+            view_changes,
+            base: self.lock.clone(),
+        })
+    }
+
+    /// Starts the chain of the current view from an authentic new-view message.
+    pub fn adopt_new_view(&mut self, new_view: Arc<Signed<NewView>>) {
+        if new_view.view == self.view() && self.is_awaiting_new_view() {
+            self.set_root(new_view.base.as_ref().map(|base| &base.proposal));
+            self.journal.push(JournalRecord::NewView(new_view.clone()));
+            self.new_view = Some(new_view);
+        }
+    }
+
+    /// If the proposal after `parent_height` is the first of its view, returns the heights that it
+    /// must cover, so that a hostile successor cannot go on holding the same batch (I3).
+    pub fn get_required_heights(&self, parent_height: Height) -> Option<Vec<Height>> {
+        let new_view = self
+            .new_view
+            .as_ref()
+            .filter(|n| n.base_tip().height == parent_height)?;
+        let mut heights = vec![0; self.committee.node_count()];
+        for view_change in &new_view.view_changes {
+            for (height, claimed) in heights.iter_mut().zip(&view_change.certified_heights) {
+                *height = (*height).max(*claimed);
+            }
+        }
+        Some(heights)
+    }
+}

@@ -1,0 +1,230 @@
+//! The normal case of an instance: proposals, the two rounds of votes, and their certificates.
+
+use std::sync::Arc;
+
+use dimora_types::{
+    Cut, Height, Phase, ProposalCertificate, SignedProposal, Tip, are_contradictory, get_rank,
+};
+
+use super::Instance;
+use crate::chain::Chain;
+use crate::journal::JournalRecord;
+use crate::lane::Lane;
+
+impl Instance {
+    /// Takes an authentic proposal. Returns two proposals that contradict each other, if it reveals
+    /// such a pair.
+    pub fn insert_proposal(
+        &mut self,
+        proposal: Arc<SignedProposal>,
+        window: Height,
+    ) -> Option<[Arc<SignedProposal>; 2]> {
+        let chain = self
+            .chain
+            .as_ref()
+            .filter(|_| proposal.view == self.votes.view)?;
+        let height = proposal.height();
+        let rival = self.proposals.get_candidate(height);
+        let earlier = rival
+            .into_iter()
+            .chain(self.proposals.find(proposal.parent));
+        let contradiction = (earlier.into_iter())
+            .find(|earlier| are_contradictory(earlier, &proposal))
+            .map(|earlier| [earlier.clone(), proposal.clone()]);
+        let is_in_window = height > chain.tip().height && height <= chain.root().height + window;
+        if is_in_window && (rival.is_none() || proposal.parent == chain.tip()) {
+            self.proposals.set_candidate(proposal);
+            self.extend_chain();
+        }
+        contradiction
+    }
+
+    /// Appends a proposal that this node has just signed. It is journaled even if the node does not
+    /// vote for it at once, so that a restart cannot sign another for its slot.
+    pub fn insert_own_proposal(&mut self, proposal: Arc<SignedProposal>, window: Height) {
+        let tip = proposal.tip();
+        self.insert_proposal(proposal, window);
+        self.journal.extend(
+            self.proposals
+                .mark_journaled(tip)
+                .map(JournalRecord::Proposal),
+        );
+    }
+
+    /// Takes a proposal from the journal, after the view and the root have been restored.
+    pub fn restore_proposal(&mut self, proposal: Arc<SignedProposal>) {
+        self.proposals.insert(&proposal);
+        self.proposals.mark_journaled(proposal.tip());
+        if proposal.view == self.votes.view {
+            self.proposals.set_candidate(proposal);
+            self.extend_chain();
+        }
+    }
+
+    fn extend_chain(&mut self) {
+        let Some(chain) = &mut self.chain else { return };
+        while let Some(proposal) = self
+            .proposals
+            .get_candidate(chain.tip().height + 1)
+            .cloned()
+            && chain.append(proposal.compute_link(), proposal.digest())
+        {
+            self.proposals.insert(&proposal);
+        }
+        if chain.contains(self.votes.prepare) {
+            self.accepted_height = self.accepted_height.max(self.votes.prepare.height);
+        }
+        self.prepares.resolve_pending(chain);
+        self.commits.resolve_pending(chain);
+    }
+
+    /// Roots the chain at a certified proposal, or at genesis.
+    pub(super) fn set_root(&mut self, root: Option<&Arc<SignedProposal>>) {
+        let tip = root.map_or(Tip::GENESIS, |proposal| proposal.tip());
+        if let Some(proposal) = root {
+            self.proposals.insert(proposal);
+        }
+        let chain = self.chain.get_or_insert_with(|| Chain::new(tip));
+        let kept_height = if chain.contains(tip) {
+            self.accepted_height
+        } else {
+            0
+        };
+        self.accepted_height = kept_height.max(tip.height);
+        chain.advance_root(tip);
+        self.extend_chain();
+    }
+
+    /// Extends the accepted part of the chain over the proposals that are valid.
+    pub fn validate_proposals(&mut self, lanes: &[Lane]) {
+        let Some(chain) = &self.chain else { return };
+        if self.accepted_height == chain.tip().height {
+            return;
+        }
+        // One of f+1 voters is correct, and has done the validation.
+        let voter_count = self.committee.weak_quorum();
+        let vouched_height = self
+            .prepares
+            .find_height(chain, voter_count, |vote| vote.tip.height);
+        self.accepted_height = self.accepted_height.max(vouched_height.unwrap_or(0));
+        while let Some((parent, cut)) = self.get_unaccepted_cut()
+            && cut.extends(parent)
+            && self
+                .get_required_heights(self.accepted_height)
+                .is_none_or(|low| cut.covers(&low))
+            && (cut.0.iter().zip(&parent.0).zip(lanes))
+                .all(|((tip, parent_tip), lane)| tip == parent_tip || lane.is_certified(*tip))
+        {
+            self.accepted_height += 1;
+        }
+    }
+
+    /// Returns the first cut of the chain that is not accepted, after that of its parent.
+    pub fn get_unaccepted_cut(&self) -> Option<(&Cut, &Cut)> {
+        let cut = self.get_cut(self.accepted_height + 1)?;
+        Some((self.get_cut(self.accepted_height)?, cut))
+    }
+
+    /// Returns the tip that the primary's next proposal extends, with its cut, unless the window is
+    /// full or the chain lacks a proposal that this node has voted for.
+    pub fn get_proposal_parent(&self, window: Height) -> Option<(Tip, &Cut)> {
+        let chain = self.chain.as_ref()?;
+        let is_ready = chain.tip().height < chain.root().height + window
+            && chain.permits_vote_after(self.votes.prepare)
+            && self.is_memory_complete();
+        Some((
+            chain.tip(),
+            self.get_cut(chain.tip().height).filter(|_| is_ready)?,
+        ))
+    }
+
+    /// Votes for the accepted chain and for the lock, and returns whether a vote has changed.
+    pub fn cast_votes(&mut self) -> bool {
+        let Some(chain) = self.chain.as_ref().filter(|_| self.is_memory_complete()) else {
+            return false;
+        };
+        let previous = self.votes;
+        if chain.permits_vote_after(previous.prepare) {
+            let voted_height = previous.prepare.height.max(chain.root().height);
+            for tip in (voted_height + 1..=self.accepted_height).filter_map(|h| chain.get_tip(h)) {
+                self.journal.extend(
+                    self.proposals
+                        .mark_journaled(tip)
+                        .map(JournalRecord::Proposal),
+                );
+                self.votes.prepare = tip;
+            }
+        }
+        if let Some(lock) = self
+            .lock
+            .as_ref()
+            .filter(|lock| lock.proposal.view == previous.view)
+        {
+            self.votes.commit = lock.proposal.tip();
+        }
+        self.votes != previous
+    }
+
+    /// Returns a certificate of `phase` that the recorded votes form, if it is a new one.
+    pub fn form_certificate(&self, phase: Phase) -> Option<Arc<ProposalCertificate>> {
+        let chain = self.chain.as_ref()?;
+        let tally = match phase {
+            Phase::Prepare => &self.prepares,
+            Phase::Commit => &self.commits,
+        };
+        let quorum = self.committee.quorum();
+        let height = tally.find_height(chain, quorum, |vote| vote.tip.height)?;
+        let proposal = self.proposals.find(chain.get_tip(height)?)?;
+        // A proposal of an earlier view is certified only through a descendant in this view.
+        if proposal.view != self.view() || !self.is_new_certificate(phase, proposal) {
+            return None;
+        }
+        let (statements, links) = tally.collect_support(chain, height, quorum, |_| true);
+        Some(Arc::new(ProposalCertificate {
+            proposal: proposal.clone(),
+            statements,
+            links,
+        }))
+    }
+
+    pub fn is_new_certificate(&self, phase: Phase, proposal: &SignedProposal) -> bool {
+        match phase {
+            Phase::Prepare => (proposal.view, proposal.height()) > get_rank(self.lock()),
+            Phase::Commit => proposal.height() > self.committed_height(),
+        }
+    }
+
+    /// Adopts a valid and new certificate whose view is no later than the current one.
+    pub fn adopt_certificate(&mut self, phase: Phase, certificate: Arc<ProposalCertificate>) {
+        let proposal = &certificate.proposal;
+        if proposal.view == self.view() {
+            let moves_root = self.chain.as_ref().is_none_or(|chain| {
+                proposal.height() > chain.root().height
+                    && (phase == Phase::Commit || !chain.contains(proposal.tip()))
+            });
+            if moves_root {
+                self.set_root(Some(proposal));
+            }
+            self.accepted_height = self.accepted_height.max(proposal.height());
+        }
+        match phase {
+            Phase::Prepare => {
+                // Only the newest lock needs to reach the disk.
+                self.journal
+                    .retain(|record| !matches!(record, JournalRecord::Lock(_)));
+                self.journal.push(JournalRecord::Lock(certificate.clone()));
+                self.lock = Some(certificate);
+            }
+            Phase::Commit => self.committed = Some(certificate),
+        }
+    }
+
+    /// Drops the proposals below `height` that the chain does not need.
+    pub fn prune_proposals(&mut self, height: Height) {
+        let root_height = self
+            .chain
+            .as_ref()
+            .map_or(height, |chain| chain.root().height);
+        self.proposals.prune(height.min(root_height));
+    }
+}

@@ -1,0 +1,116 @@
+//! Converts between the lanes' certificates and the [`CutCertificate`] that carries them (L2).
+
+use std::sync::Arc;
+
+use dimora_types::{
+    Committee, CutCertificate, Height, LaneProof, Link, MAX_LINK_COUNT, SignedStatement, Tip,
+};
+
+use super::Lane;
+
+/// The most ancestors that one proof names. The other links are for the descendants of its tip.
+const MAX_ANCESTOR_COUNT: usize = MAX_LINK_COUNT / 3;
+
+#[derive(Debug)]
+pub struct Proof {
+    pub tip: Tip,
+    pub statements: Vec<Arc<SignedStatement>>,
+    /// The links above `tip`.
+    pub links: Vec<Link>,
+}
+
+impl Lane {
+    /// The greatest height that this node can prove certified.
+    pub fn proven_height(&self) -> Height {
+        self.proof.as_ref().map_or(0, |proof| proof.tip.height)
+    }
+
+    /// Returns the links that identify the ancestors of `tip` above `height`, in ascending order.
+    fn collect_ancestor_links(&self, tip: Tip, height: Height) -> Vec<Link> {
+        let ancestors = std::iter::successors(self.store.find_link(tip), |link| {
+            self.store.find_link(link.parent)
+        });
+        let mut links: Vec<_> = ancestors
+            .take_while(|link| link.parent.height > height)
+            .take(MAX_ANCESTOR_COUNT)
+            .collect();
+        links.reverse();
+        links
+    }
+}
+
+/// Proves each lane whose certificate is above its entry in `above_heights`.
+pub fn build_cut_certificate(lanes: &[Lane], above_heights: &[Height]) -> Arc<CutCertificate> {
+    let mut certificate = CutCertificate::default();
+    for (lane, &height) in lanes.iter().zip(above_heights) {
+        let Some(proof) = lane
+            .proof
+            .as_ref()
+            .filter(|proof| proof.tip.height > height)
+        else {
+            continue;
+        };
+        let mut add_statement = |statement: &Arc<SignedStatement>| {
+            let statements = &mut certificate.statements;
+            let index = statements
+                .iter()
+                .position(|other| Arc::ptr_eq(other, statement));
+            index.unwrap_or_else(|| {
+                statements.push(statement.clone());
+                statements.len() - 1
+            }) as u16
+        };
+        let statement_indices = proof.statements.iter().map(&mut add_statement).collect();
+        let mut links = lane.collect_ancestor_links(proof.tip, height);
+        links.extend(&proof.links);
+        certificate.lanes.push(LaneProof {
+            lane: lane.id,
+            tip: proof.tip,
+            statement_indices,
+            links,
+        });
+    }
+    Arc::new(certificate)
+}
+
+/// Learns what `certificate` proves. Signatures are checked only where it proves something new.
+pub fn adopt_cut_certificate(
+    lanes: &mut [Lane],
+    certificate: &CutCertificate,
+    committee: &Committee,
+) -> Result<(), &'static str> {
+    for proof in &certificate.lanes {
+        let lane = lanes
+            .get_mut(proof.lane.index())
+            .ok_or("cut certificate for an unknown lane")?;
+        if proof.tip.height <= lane.store.delivered().height {
+            continue;
+        }
+        if !lane.is_certified(proof.tip) {
+            let is_above_tip = |link: &&Link| link.parent.height >= proof.tip.height;
+            let links: Vec<_> = proof.links.iter().filter(is_above_tip).copied().collect();
+            if links.len() > MAX_LINK_COUNT - MAX_ANCESTOR_COUNT
+                || !certificate.verify_lane(proof, committee)
+            {
+                return Err("invalid cut certificate");
+            }
+            if proof.tip.height > lane.proven_height() {
+                let statements = certificate.get_statements(proof).unwrap_or_default();
+                lane.proof = Some(Proof {
+                    tip: proof.tip,
+                    statements,
+                    links,
+                });
+            }
+            lane.mark_certified(proof.tip);
+        }
+        let mut ancestor = proof.tip;
+        for link in proof.links.iter().rev() {
+            if link.parent.height < ancestor.height && link.compute_tip() == ancestor {
+                lane.store.mark_certified(ancestor, Some(*link));
+                ancestor = link.parent;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,25 @@
+//! The agreement core: lanes, f+1 instances, replacement and recovery, with no clock, socket, disk
+//! or randomness of its own. `docs/protocol.md` gives the rules and the safety argument.
+//!
+//! [`Replica`] composes the parts. `lane` and `instance` hold the state of one hash chain each,
+//! and the modules under `replica` connect them to messages, timers and the disk.
+
+mod api;
+mod chain;
+mod config;
+mod delivery;
+mod instance;
+mod journal;
+mod lane;
+mod outbox;
+mod peers;
+mod repair_timer;
+mod replacement;
+mod replica;
+mod replies;
+mod tally;
+
+pub use api::*;
+pub use config::*;
+pub use journal::JournalRecord;
+pub use replica::{Replica, ReplicaOptions};

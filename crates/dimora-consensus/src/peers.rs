@@ -1,0 +1,149 @@
+//! What this node knows about each node: its newest statement, its progress and its clock.
+
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{Committee, NodeId, Progress, Role, SignedStatement, Timestamp};
+
+use crate::api::Now;
+use crate::tally::find_nth_highest;
+
+/// A peer is responsive for this long after it has announced its progress.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The rate and the burst at which one peer's fetches are answered from memory.
+const FETCH_BYTES_PER_S: f64 = 16e6;
+const FETCH_BURST_BYTES: f64 = 8e6;
+
+#[derive(Debug, Default)]
+pub struct Peer {
+    pub is_connected: bool,
+    pub statement: Option<Arc<SignedStatement>>,
+    /// The newest announcement, and the uptime at which it arrived.
+    progress: Option<(Arc<Progress>, Duration)>,
+    /// The fetches sent since the peer last supplied something useful. Fewer is asked first.
+    pub unanswered_fetch_count: u32,
+    pub invalid_message_count: u64,
+    /// The uptime at which the peer's fetch budget is whole again.
+    fetch_budget_restored_at: Duration,
+}
+
+impl Peer {
+    pub fn record_progress(&mut self, progress: Arc<Progress>, uptime: Duration) {
+        self.progress = Some((progress, uptime));
+    }
+
+    pub fn last_progress(&self) -> Option<&Progress> {
+        self.progress
+            .as_ref()
+            .map(|(progress, _)| progress.as_ref())
+    }
+
+    /// Returns the newest announcement if the peer is responsive.
+    pub fn get_progress(&self, uptime: Duration) -> Option<&Progress> {
+        let (progress, received_at) = self.progress.as_ref()?;
+        (self.is_connected && uptime < *received_at + RESPONSE_TIMEOUT).then_some(progress)
+    }
+
+    pub fn is_voting(&self, uptime: Duration) -> bool {
+        self.get_progress(uptime)
+            .is_some_and(|progress| progress.role == Role::Voting)
+    }
+
+    fn estimate_clock(&self, uptime: Duration) -> Option<Timestamp> {
+        let received_at = self.progress.as_ref()?.1;
+        Some(
+            self.get_progress(uptime)?
+                .clock
+                .saturating_add(uptime.saturating_sub(received_at)),
+        )
+    }
+
+    pub fn has_fetch_budget(&self, uptime: Duration) -> bool {
+        let burst = Duration::from_secs_f64(FETCH_BURST_BYTES / FETCH_BYTES_PER_S);
+        self.fetch_budget_restored_at < uptime + burst
+    }
+
+    pub fn charge_fetch_budget(&mut self, byte_count: usize, uptime: Duration) {
+        let cost = Duration::from_secs_f64(byte_count as f64 / FETCH_BYTES_PER_S);
+        self.fetch_budget_restored_at = self.fetch_budget_restored_at.max(uptime) + cost;
+    }
+}
+
+/// One entry per node. This node's own entry holds only its statement.
+#[derive(Debug)]
+pub struct Peers {
+    peers: Vec<Peer>,
+    /// The median of the responsive nodes' clocks, if they form a quorum. A correct clock lies on
+    /// either side of it, so f nodes can neither advance nor freeze it.
+    pub median_clock: Option<Timestamp>,
+    /// The latest time that f+1 nodes, and so one correct node, have claimed to have reached.
+    pub attested_clock: Timestamp,
+}
+
+impl Peers {
+    pub fn new(committee: &Committee) -> Self {
+        let peers = committee.nodes().map(|_| Peer::default()).collect();
+        Self {
+            peers,
+            median_clock: None,
+            attested_clock: Timestamp::default(),
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Peer)> + Clone {
+        self.peers
+            .iter()
+            .enumerate()
+            .map(|(index, peer)| (NodeId(index as u8), peer))
+    }
+
+    pub fn get_statements(&self) -> impl Iterator<Item = &Arc<SignedStatement>> {
+        self.peers.iter().filter_map(|peer| peer.statement.as_ref())
+    }
+
+    /// Returns the responsive peers, each with its newest announcement.
+    pub fn get_responsive(&self, uptime: Duration) -> impl Iterator<Item = (NodeId, &Progress)> {
+        self.iter()
+            .filter_map(move |(node, peer)| Some((node, peer.get_progress(uptime)?)))
+    }
+
+    pub fn update_clocks(&mut self, committee: &Committee, now: Now) {
+        let estimates = self
+            .peers
+            .iter()
+            .filter_map(|peer| peer.estimate_clock(now.uptime));
+        let clocks = estimates.chain([now.wall]);
+        let count = clocks.clone().count();
+        self.median_clock =
+            find_nth_highest(clocks.clone(), count / 2 + 1).filter(|_| count >= committee.quorum());
+        let attested = find_nth_highest(clocks, committee.weak_quorum());
+        self.attested_clock = self.attested_clock.max(attested.unwrap_or_default());
+    }
+
+    /// Picks the `count` candidates that are most likely to answer, and charges each one fetch.
+    pub fn select_sources(&mut self, mut candidates: Vec<NodeId>, count: usize) -> Vec<NodeId> {
+        candidates.sort_by_key(|node| self[*node].unanswered_fetch_count);
+        candidates.truncate(count);
+        for node in &candidates {
+            let peer = &mut self[*node];
+            peer.unanswered_fetch_count = peer.unanswered_fetch_count.saturating_add(1);
+        }
+        candidates
+    }
+}
+
+impl Index<NodeId> for Peers {
+    type Output = Peer;
+
+    fn index(&self, node: NodeId) -> &Peer {
+        &self.peers[node.index()]
+    }
+}
+
+impl IndexMut<NodeId> for Peers {
+    fn index_mut(&mut self, node: NodeId) -> &mut Peer {
+        &mut self.peers[node.index()]
+    }
+}

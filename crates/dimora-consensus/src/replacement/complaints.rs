@@ -1,0 +1,83 @@
+//! Complaints (R1). A node votes to replace the master's primary when it hears 2f+1 live complaints
+//! directly from their signers.
+//!
+//! A complaint repeats the receiver's own recent uptime, and expires a fixed time after that. One
+//! that was delayed in a queue, or hoarded by another node, therefore never counts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{Complaint, Evidence, Finding, NodeId, PeerMessage, Proof, Signed};
+
+use crate::api::{Event, Recipient};
+use crate::replica::{MessageResult, Replica};
+
+const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
+const LIFETIME: Duration = Duration::from_secs(1);
+
+impl Replica {
+    pub(super) fn send_complaint(&mut self, finding: Finding) {
+        let (view, uptime) = (self.master().view().master, self.now.uptime);
+        match self
+            .replacement
+            .own_complaint
+            .filter(|(rule, _)| *rule == finding.rule)
+        {
+            Some((_, sent_at)) if uptime < sent_at + REPEAT_INTERVAL => return,
+            Some(_) => {}
+            None => self.outbox.report(Event::Complained {
+                view,
+                finding: finding.clone(),
+            }),
+        }
+        self.replacement.own_complaint = Some((finding.rule, uptime));
+        let complaint = self.sign(Complaint {
+            view,
+            issued_at: self.now.wall,
+            finding,
+        });
+        for (node, progress) in self.peers.get_responsive(uptime) {
+            let message = PeerMessage::Complaint {
+                complaint: complaint.clone(),
+                receiver_uptime_ms: progress.uptime_ms,
+            };
+            self.outbox.send_now(Recipient::Node(node), message);
+        }
+        self.record_complaint(complaint, uptime);
+    }
+
+    pub(crate) fn handle_complaint(
+        &mut self,
+        from: NodeId,
+        complaint: Arc<Signed<Complaint>>,
+        receiver_uptime_ms: u64,
+    ) -> MessageResult {
+        let issued_after = Duration::from_millis(receiver_uptime_ms);
+        if complaint.view < self.master().view().master || issued_after > self.now.uptime {
+            return Ok(());
+        }
+        if complaint.signer() != from || !complaint.verify(&self.committee) {
+            return Err("complaint that its sender did not sign");
+        }
+        self.record_complaint(complaint, issued_after);
+        Ok(())
+    }
+
+    fn record_complaint(&mut self, complaint: Arc<Signed<Complaint>>, issued_after: Duration) {
+        let signer = complaint.signer();
+        self.replacement.complaints[signer.index()] = Some((complaint, issued_after + LIFETIME));
+        let view = self.master().view().master;
+        let live: Vec<_> = (self.replacement.complaints.iter().flatten())
+            .filter(|(complaint, expires_at)| {
+                complaint.view == view && self.now.uptime < *expires_at
+            })
+            .map(|(complaint, _)| complaint.clone())
+            .collect();
+        if live.len() >= self.committee.quorum() {
+            self.vote_on_evidence(Evidence {
+                view,
+                proof: Proof::Complaints(live),
+            });
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Decides when to vote against a primary: the master's on the watchdog's findings, and a backup's
+//! when it falls behind the master.
+
+mod backups;
+mod complaints;
+mod proofs;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{Committee, Complaint, Height, InstanceId, Role, Rule, Signed};
+use dimora_watchdog::Conditions;
+
+use crate::replica::Replica;
+
+/// W3: backup votes are suspended while a master proposal has been uncommitted for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub struct Replacement {
+    pub is_master_stalled: bool,
+    /// A master proposal that this node has voted for and that is not committed, and since when.
+    uncommitted: Option<(Height, Duration)>,
+    /// Each node's newest complaint, and the uptime at which it expires.
+    complaints: Vec<Option<(Arc<Signed<Complaint>>, Duration)>>,
+    /// The rule of this node's own last complaint, and the uptime at which it was sent.
+    own_complaint: Option<(Rule, Duration)>,
+    /// For each backup, heights that the master has committed and the backup has not, and since when.
+    backup_lags: Vec<Option<(Vec<Height>, Duration)>>,
+}
+
+impl Replacement {
+    pub fn new(committee: &Committee) -> Self {
+        Self {
+            is_master_stalled: false,
+            uncommitted: None,
+            complaints: vec![None; committee.node_count()],
+            own_complaint: None,
+            backup_lags: vec![None; committee.instance_count()],
+        }
+    }
+
+    /// Forgets what was measured of the instance's previous primary.
+    pub fn reset_instance(&mut self, id: InstanceId) {
+        self.backup_lags[id.index()] = None;
+        if id.is_master() {
+            self.is_master_stalled = false;
+            self.uncommitted = None;
+            self.own_complaint = None;
+        }
+    }
+}
+
+impl Replica {
+    pub(crate) fn monitor_primaries(&mut self) {
+        if self.role == Role::Starting {
+            return;
+        }
+        self.update_master_stall();
+        let (primary, uptime) = (self.master().primary(), self.now.uptime);
+        let is_primary = primary == self.node;
+        let conditions = Conditions {
+            is_primary_connected: is_primary || self.peers[primary].is_connected,
+            is_primary_responsive: is_primary || self.peers[primary].is_voting(uptime),
+            is_quorum_responsive: self.has_quorum(),
+            is_master_stalled: self.replacement.is_master_stalled,
+        };
+        match self.watchdog.poll_finding(conditions, uptime) {
+            Some(finding) => self.send_complaint(finding),
+            None => self.replacement.own_complaint = None,
+        }
+        self.monitor_backups();
+    }
+
+    fn update_master_stall(&mut self) {
+        let (master, uptime) = (self.master(), self.now.uptime);
+        let (voted_height, committed_height) =
+            (master.votes().prepare.height, master.committed_height());
+        let is_uncommitted = |(height, _): &(Height, Duration)| *height > committed_height;
+        let state = &mut self.replacement;
+        state.uncommitted =
+            (state.uncommitted.filter(is_uncommitted))
+                .or(Some((voted_height, uptime)).filter(is_uncommitted));
+        state.is_master_stalled = state
+            .uncommitted
+            .is_some_and(|(_, since)| uptime >= since + STALL_TIMEOUT);
+    }
+}

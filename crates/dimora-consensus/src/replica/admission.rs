@@ -1,0 +1,170 @@
+//! The owner's side of a lane: admits requests and seals them into batches.
+//!
+//! This is the only place where backpressure acts (L4). An admitted request is never dropped while
+//! the process lives, whatever happens to the instances (R4).
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{
+    Batch, Block, Digest, Height, MAX_BATCH_REQUEST_COUNT, PeerMessage, Role, SignedRequest,
+    Timestamp,
+};
+
+use super::Replica;
+use crate::api::{Admission, Recipient};
+use crate::lane::{StoredBatch, Verification};
+
+/// A batch takes no further request beyond this size.
+const TARGET_BATCH_BYTES: usize = 256 << 10;
+
+/// Admission stops while execution is this many committed blocks behind.
+const MAX_EXECUTION_BACKLOG: Height = 128;
+
+#[derive(Debug)]
+pub struct AdmissionQueue {
+    requests: VecDeque<Arc<SignedRequest>>,
+    queued_bytes: usize,
+    sealed_at: Duration,
+    /// The requests in certified batches that are not yet in a block, up to `indexed_heights`. It
+    /// is filled only when a resend arrives, so it costs nothing while banks get prompt answers.
+    certified_requests: HashSet<Digest>,
+    indexed_heights: Vec<Height>,
+    /// The ledger time of the last block, and the uptime at which that block was delivered.
+    ledger_time: (Timestamp, Duration),
+}
+
+impl AdmissionQueue {
+    pub fn new(lane_count: usize) -> Self {
+        Self {
+            requests: VecDeque::new(),
+            queued_bytes: 0,
+            sealed_at: Duration::ZERO,
+            certified_requests: HashSet::new(),
+            indexed_heights: vec![0; lane_count],
+            ledger_time: Default::default(),
+        }
+    }
+
+    pub fn record_block(&mut self, block: &Block, uptime: Duration) {
+        self.ledger_time = (block.compute_time(self.ledger_time.0), uptime);
+        for batch in &block.batches {
+            if batch.height() <= self.indexed_heights[batch.lane().index()] {
+                for request in batch.requests() {
+                    self.certified_requests.remove(&request.digest());
+                }
+            }
+        }
+    }
+
+    fn take_batch_requests(&mut self) -> Vec<Arc<SignedRequest>> {
+        let (mut count, mut bytes) = (0, 0);
+        for request in self.requests.iter().take(MAX_BATCH_REQUEST_COUNT) {
+            if count > 0 && bytes + request.encoded_len() > TARGET_BATCH_BYTES {
+                break;
+            }
+            count += 1;
+            bytes += request.encoded_len();
+        }
+        self.queued_bytes -= bytes;
+        self.requests.drain(..count).collect()
+    }
+}
+
+impl Replica {
+    pub(super) fn admit_request(
+        &mut self,
+        request: Arc<SignedRequest>,
+        is_resend: bool,
+    ) -> Admission {
+        if self.is_halted || self.role != Role::Voting || !self.has_quorum() {
+            let voting_node_count = self.count_voting_nodes(self.now.uptime);
+            return Admission::Unavailable {
+                role: self.role,
+                voting_node_count,
+            };
+        }
+        if is_resend && self.is_request_certified(&request) {
+            return Admission::AlreadyCertified;
+        }
+        let lane_bytes = self.lanes[self.node.index()].store.pending_bytes();
+        let total_bytes = lane_bytes + self.admission.queued_bytes + request.encoded_len();
+        let backlog = self.delivery.committed_height() - self.replies.executed_height();
+        if total_bytes > self.config.lane_budget_bytes || backlog > MAX_EXECUTION_BACKLOG {
+            return Admission::Overloaded;
+        }
+        self.queue_request(request);
+        Admission::Accepted
+    }
+
+    pub(crate) fn queue_request(&mut self, request: Arc<SignedRequest>) {
+        self.admission.queued_bytes += request.encoded_len();
+        self.admission.requests.push_back(request);
+    }
+
+    fn is_request_certified(&mut self, request: &SignedRequest) -> bool {
+        let AdmissionQueue {
+            certified_requests,
+            indexed_heights,
+            ..
+        } = &mut self.admission;
+        for (lane, indexed_height) in self.lanes.iter().zip(indexed_heights) {
+            *indexed_height = lane.store.delivered().height.max(*indexed_height);
+            while let Some(tip) = lane.store.get_certified_tip(*indexed_height + 1)
+                && let Some(batch) = lane.store.find(tip)
+            {
+                certified_requests.extend(batch.requests().iter().map(|request| request.digest()));
+                *indexed_height = tip.height;
+            }
+        }
+        certified_requests.contains(&request.digest())
+    }
+
+    /// Returns the uptime at which this node next seals a batch, if it has a reason to.
+    pub(super) fn get_seal_deadline(&self) -> Option<Duration> {
+        let lane = &self.lanes[self.node.index()];
+        let clock = self.peers.median_clock?;
+        lane.get_batch_parent(&self.config)?;
+        if self.role != Role::Voting || self.now.uptime < self.recovery.lane_resumes_at {
+            return None;
+        }
+        let sealed_at = self.admission.sealed_at;
+        if !self.admission.requests.is_empty() {
+            return Some(sealed_at + self.config.batch_interval);
+        }
+        // An empty batch takes the same path as any other, so it exposes a dead primary (I5) and
+        // keeps ledger time current. The nodes' turns are staggered, so that one usually suffices.
+        let undelivered_count = lane.tip().height - lane.store.delivered().height;
+        if self.announcements.are_heartbeats_requested
+            && undelivered_count < self.config.lane_window
+        {
+            return Some(sealed_at + self.config.proposal_interval);
+        }
+        let interval = self.config.heartbeat_interval;
+        let idle_limit = interval + interval / 4 * u32::from(self.node.0);
+        let (ledger_time, delivered_at) = self.admission.ledger_time;
+        let is_idle = self.now.uptime > delivered_at + idle_limit
+            || clock.duration_since(ledger_time) > idle_limit;
+        (is_idle && undelivered_count == 0).then_some(sealed_at + interval)
+    }
+
+    /// Seals the queued requests into batches, or one empty batch if there are none.
+    pub(super) fn seal_batches(&mut self) {
+        self.admission.sealed_at = self.now.uptime;
+        while let Some(parent) = self.lanes[self.node.index()].get_batch_parent(&self.config)
+            && let Some(timestamp) = self.peers.median_clock
+        {
+            let requests = self.admission.take_batch_requests();
+            let batch = self.sign(Batch::new(self.node, parent, timestamp, requests));
+            let mut stored = StoredBatch::new(batch.clone(), false, Verification::Valid);
+            stored.persist(&mut self.outbox.writes.batches);
+            self.store_batch(stored);
+            self.outbox
+                .send_after_commit(Recipient::All, PeerMessage::Batch(batch));
+            if self.admission.requests.is_empty() {
+                break;
+            }
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Drives the instances: proposes cuts, votes, and acts on certificates.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{
+    Cut, InstanceId, NodeId, PeerMessage, Phase, Proposal, ProposalCertificate, Role,
+    SignedProposal, Tip,
+};
+
+use super::{MessageResult, Replica};
+use crate::api::{CutContext, CutPolicy, Recipient};
+use crate::instance::Instance;
+
+pub struct Proposer {
+    policy: Option<Box<dyn CutPolicy>>,
+    /// When each instance may next propose.
+    ready_at: Vec<Duration>,
+    /// The master proposal that the watchdog last heard of.
+    pub reported_tip: Tip,
+}
+
+impl Proposer {
+    pub fn new(instance_count: usize, policy: Option<Box<dyn CutPolicy>>) -> Self {
+        Self {
+            policy,
+            ready_at: vec![Duration::ZERO; instance_count],
+            reported_tip: Tip::GENESIS,
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn handle_proposal(
+        &mut self,
+        from: NodeId,
+        proposal: Arc<SignedProposal>,
+    ) -> MessageResult {
+        if !proposal.is_authentic(&self.committee) {
+            return Err("invalid proposal");
+        }
+        let (id, is_relayed) = (proposal.instance, from != proposal.signer());
+        let instance = &mut self.instances[id.index()];
+        let progress = instance.get_progress();
+        let contradiction = instance.insert_proposal(proposal, self.config.proposal_window);
+        if is_relayed && instance.get_progress() != progress {
+            self.peers[from].unanswered_fetch_count = 0;
+        }
+        if let Some([first, second]) = contradiction.filter(|_| id.is_master()) {
+            self.report_misbehavior(first, second);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_certificate(
+        &mut self,
+        phase: Phase,
+        certificate: Arc<ProposalCertificate>,
+    ) -> MessageResult {
+        let (id, view) = (certificate.proposal.instance, certificate.proposal.view);
+        let instance = self.instances.get(id.index()).ok_or("unknown instance")?;
+        if !instance.is_new_certificate(phase, &certificate.proposal) {
+            return Ok(());
+        }
+        if !certificate.verify(phase, &self.committee) {
+            return Err("invalid proposal certificate");
+        }
+        // Correct nodes have voted in the certificate's view, so a quorum has voted to enter it.
+        self.enter_view(id, view);
+        let was_awaiting = self.is_awaiting_new_view(id);
+        self.adopt_certificate(phase, certificate);
+        if was_awaiting {
+            self.recount_votes(id);
+        }
+        Ok(())
+    }
+
+    fn adopt_certificate(&mut self, phase: Phase, certificate: Arc<ProposalCertificate>) {
+        let proposal = certificate.proposal.clone();
+        let instance = &mut self.instances[proposal.instance.index()];
+        instance.adopt_certificate(phase, certificate);
+        if phase == Phase::Prepare {
+            return;
+        }
+        if proposal.instance.is_master() {
+            self.record_committed(&proposal);
+        } else {
+            instance.prune_proposals(proposal.height());
+            self.watchdog.record_commit(
+                proposal.instance,
+                &proposal.cut.heights(),
+                self.now.uptime,
+            );
+        }
+    }
+
+    pub(super) fn advance_instances(&mut self) {
+        for id in self.committee.instances() {
+            self.instances[id.index()].validate_proposals(&self.lanes);
+            if id.is_master() {
+                self.report_accepted_proposal();
+            }
+            for phase in [Phase::Prepare, Phase::Commit] {
+                if let Some(certificate) = self.instances[id.index()].form_certificate(phase) {
+                    self.adopt_certificate(phase, certificate);
+                }
+            }
+            // W3: hostile voters must not be able to make the backups outrun a correct master.
+            let is_suspended = !id.is_master() && self.replacement.is_master_stalled;
+            if self.role == Role::Voting && !is_suspended && self.instances[id.index()].cast_votes()
+            {
+                self.commits.has_new_votes = true;
+            }
+        }
+    }
+
+    /// W1: a master proposal counts once this node can vote for it and for every earlier slot.
+    fn report_accepted_proposal(&mut self) {
+        if let Some(proposal) = self.instances[InstanceId::MASTER.index()].get_accepted()
+            && proposal.tip() != self.proposer.reported_tip
+        {
+            self.proposer.reported_tip = proposal.tip();
+            self.watchdog
+                .record_proposal(&proposal.cut.heights(), self.now.uptime);
+        }
+    }
+
+    /// Returns when this node next proposes in `instance`, if it leads it and has something new.
+    pub(super) fn get_proposal_deadline(&self, instance: &Instance) -> Option<Duration> {
+        if self.role != Role::Voting || instance.primary() != self.node {
+            return None;
+        }
+        let (parent, cut) = instance.get_proposal_parent(self.config.proposal_window)?;
+        let mut pairs = self.lanes.iter().zip(&cut.0);
+        let has_work = pairs.any(|(lane, tip)| lane.certified().height > tip.height)
+            || instance.get_required_heights(parent.height).is_some();
+        has_work.then(|| self.proposer.ready_at[instance.id().index()])
+    }
+
+    pub(super) fn propose_cuts(&mut self) {
+        for id in self.committee.instances() {
+            let deadline = self.get_proposal_deadline(&self.instances[id.index()]);
+            if deadline.is_none_or(|deadline| deadline > self.now.uptime) {
+                continue;
+            }
+            self.proposer.ready_at[id.index()] = self.now.uptime + self.config.proposal_interval;
+            if let Some(proposal) = self.build_proposal(id) {
+                let proposal = self.sign(proposal);
+                let instance = &mut self.instances[id.index()];
+                instance.insert_own_proposal(proposal.clone(), self.config.proposal_window);
+                self.outbox
+                    .send_after_commit(Recipient::All, PeerMessage::Proposal(proposal));
+            }
+        }
+    }
+
+    fn build_proposal(&mut self, id: InstanceId) -> Option<Proposal> {
+        let instance = &self.instances[id.index()];
+        let (parent, parent_cut) = instance.get_proposal_parent(self.config.proposal_window)?;
+        let required_heights = instance.get_required_heights(parent.height);
+        let mut heights = self.get_certified_heights();
+        if let Some(policy) = &mut self.proposer.policy {
+            let context = CutContext {
+                instance: id,
+                view: instance.view(),
+                parent: parent_cut,
+                required_heights: required_heights.as_deref(),
+                get_batch: &|lane, height| self.lanes.get(lane.index())?.store.get(height).cloned(),
+                now: self.now,
+            };
+            policy.limit_heights(&context, &mut heights);
+        }
+        let tips =
+            (self.lanes.iter().zip(heights).zip(&parent_cut.0)).map(|((lane, height), old)| {
+                lane.find_certified_tip(height)
+                    .filter(|tip| tip.height > old.height)
+                    .unwrap_or(*old)
+            });
+        let cut = Cut(tips.collect());
+        let is_useful = match required_heights {
+            // After a restart the primary may first have to learn the certificates again.
+            Some(required) => (self.lanes.iter().zip(&parent_cut.0).zip(required))
+                .all(|((lane, old), height)| lane.certified().height.max(old.height) >= height),
+            None => cut != *parent_cut,
+        };
+        is_useful.then(|| Proposal {
+            instance: id,
+            view: instance.view(),
+            parent,
+            cut,
+        })
+    }
+}

@@ -1,0 +1,143 @@
+//! The receivers' side of the lanes: stores, verifies, acks and certifies batches.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{CutCertificate, Height, MAX_BATCH_BYTES, NodeId, Role, SignedBatch};
+
+use super::{MessageResult, Replica};
+use crate::api::Effect;
+use crate::config::VerificationPolicy;
+use crate::lane::{StoredBatch, Verification, adopt_cut_certificate};
+
+/// How long a batch may be stored by a quorum and not certified before every node verifies it.
+const VERIFIER_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// How long every node then keeps verifying that lane, so that a verifier that withholds its work
+/// delays the lane at most once in this time.
+const FALLBACK_DURATION: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, Default)]
+struct LaneDuty {
+    is_verifier: bool,
+    /// A height that a quorum has stored and that is not certified, and since when.
+    unverified: Option<(Height, Duration)>,
+    fallback_until: Duration,
+}
+
+/// Which lanes this node verifies at present.
+#[derive(Debug)]
+pub struct VerificationDuty(Vec<LaneDuty>);
+
+impl VerificationDuty {
+    pub fn new(lane_count: usize) -> Self {
+        Self(vec![LaneDuty::default(); lane_count])
+    }
+}
+
+impl Replica {
+    pub(super) fn handle_batch(&mut self, from: NodeId, batch: Arc<SignedBatch>) -> MessageResult {
+        let lane = self
+            .lanes
+            .get(batch.lane().index())
+            .ok_or("batch for an unknown lane")?;
+        let stored = StoredBatch::new(batch, false, Verification::NotStarted);
+        let batch = &stored.batch;
+        // A node that is far behind needs its byte budget for the blocks that it is fetching.
+        let is_useful = !self.block_sync.is_far_behind || lane.is_certified(batch.tip());
+        if !is_useful || !lane.is_admissible(&stored, &self.config) {
+            return Ok(());
+        }
+        if batch.signer() != batch.lane() || !batch.verify(&self.committee) {
+            return Err("batch without its owner's signature");
+        }
+        if batch.payload_bytes() > MAX_BATCH_BYTES {
+            return Err("batch over the size limit");
+        }
+        if from != batch.lane() {
+            self.peers[from].unanswered_fetch_count = 0;
+        }
+        self.store_batch(stored);
+        Ok(())
+    }
+
+    pub(super) fn store_batch(&mut self, stored: StoredBatch) {
+        let batch = &stored.batch;
+        let requests = batch.requests().iter();
+        let transfer_count = requests
+            .clone()
+            .map(|request| request.transfer_count() as u64)
+            .sum();
+        let banks = requests.flat_map(|request| request.banks());
+        self.watchdog
+            .record_batch(batch.lane(), batch.height(), transfer_count, banks);
+        self.lanes[batch.lane().index()].insert(stored);
+    }
+
+    /// An invalid batch is never counted as verified, so its lane stops there (L3).
+    pub(super) fn handle_verified(&mut self, batch: &SignedBatch, is_valid: bool) {
+        if is_valid {
+            self.lanes[batch.lane().index()].record_valid(batch.tip());
+        } else {
+            self.report_invalid_message(batch.lane(), "batch with an invalid bank signature");
+        }
+    }
+
+    pub(super) fn handle_cut_certificate(&mut self, certificate: &CutCertificate) -> MessageResult {
+        let result = adopt_cut_certificate(&mut self.lanes, certificate, &self.committee);
+        self.report_certified_heights();
+        result
+    }
+
+    pub(super) fn report_certified_heights(&mut self) {
+        self.watchdog
+            .record_certified(&self.get_certified_heights(), self.now.uptime);
+    }
+
+    pub(super) fn advance_lanes(&mut self) {
+        let time_limit = self.now.wall.max(self.peers.attested_clock);
+        let mut has_certified = false;
+        for (lane, duty) in self.lanes.iter_mut().zip(&self.verification.0) {
+            has_certified |= lane.certify(&self.committee);
+            if self.role != Role::Voting {
+                continue;
+            }
+            if duty.is_verifier {
+                for batch in lane.start_verification() {
+                    self.outbox.effects.push_back(Effect::VerifyBatch(batch));
+                }
+            }
+            if lane.advance_ack(time_limit, &mut self.outbox.writes.batches) {
+                self.commits.has_new_votes = true;
+            }
+        }
+        if has_certified {
+            self.report_certified_heights();
+        }
+    }
+
+    /// Decides which lanes this node verifies. Safety does not depend on the choice, since every
+    /// certificate needs f+1 verifiers.
+    pub(super) fn assign_verification(&mut self) {
+        let (uptime, node_count) = (self.now.uptime, self.committee.node_count());
+        for (owner, (lane, duty)) in self.lanes.iter().zip(&mut self.verification.0).enumerate() {
+            let stored_height = lane.find_stored_height(&self.committee);
+            let unverified = duty.unverified.or(Some((stored_height, uptime)));
+            duty.unverified = unverified.filter(|(height, _)| *height > lane.certified().height);
+            if duty
+                .unverified
+                .is_some_and(|(_, since)| uptime >= since + VERIFIER_TIMEOUT)
+            {
+                duty.fallback_until = uptime + FALLBACK_DURATION;
+            }
+            let ring = (owner..owner + node_count).map(|index| NodeId((index % node_count) as u8));
+            let is_designated = ring
+                .filter(|node| *node == self.node || self.peers[*node].is_voting(uptime))
+                .take(self.committee.weak_quorum())
+                .any(|node| node == self.node);
+            duty.is_verifier = self.config.verification == VerificationPolicy::All
+                || is_designated
+                || uptime < duty.fallback_until;
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Catch-up: fetches ranges of blocks from the disks of several peers at once.
+//!
+//! Every block is checked against a certificate or a committed child before it is used, so a hostile
+//! peer can only be slow. A range that times out goes to another peer, and the slow one is avoided.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use dimora_types::{Fetch, Height, NodeId};
+
+use super::Replica;
+use super::serve::MAX_BLOCK_FETCH_COUNT;
+use crate::tally::find_nth_highest;
+
+/// Ranges are fetched in parallel when f+1 peers are this many blocks ahead. Smaller gaps are filled
+/// from the peers' memory.
+const START_DISTANCE: Height = 64;
+
+const MAX_RANGE_COUNT: usize = 8;
+const TARGET_RANGE_BYTES: usize = 2 << 20;
+
+/// How long the oldest range, or without one the next block, may take.
+const RANGE_TIMEOUT: Duration = Duration::from_millis(400);
+
+#[derive(Debug)]
+pub struct BlockSync {
+    /// Set while the node is more than a window behind. It then neither acks nor votes.
+    pub is_far_behind: bool,
+    /// The last height and the source of each outstanding range, in ascending order.
+    ranges: VecDeque<(Height, NodeId)>,
+    /// The height of the last block when the timeout began, and the uptime then.
+    waiting_since: (Height, Duration),
+    timeout_counts: Vec<usize>,
+}
+
+impl BlockSync {
+    pub fn new(node_count: usize) -> Self {
+        Self {
+            is_far_behind: false,
+            ranges: VecDeque::new(),
+            waiting_since: (0, Duration::ZERO),
+            timeout_counts: vec![0; node_count],
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        !self.ranges.is_empty()
+    }
+}
+
+impl Replica {
+    pub(super) fn sync_blocks(&mut self) {
+        let (uptime, height) = (self.now.uptime, self.delivery.height());
+        let claims: Vec<_> = self
+            .peers
+            .get_responsive(uptime)
+            .map(|(_, progress)| progress.block_height)
+            .collect();
+        let target =
+            find_nth_highest(claims.iter().copied(), self.committee.weak_quorum()).unwrap_or(0);
+        let is_waiting = claims.iter().any(|claim| *claim > height) && !self.is_execution_busy();
+        let sync = &mut self.block_sync;
+        sync.is_far_behind =
+            target.max(self.delivery.committed_height()) > height + self.config.proposal_window;
+        let has_advanced = match sync.ranges.front() {
+            Some((last_height, _)) => *last_height <= height,
+            None => sync.waiting_since.0 < height,
+        };
+        sync.ranges.retain(|(last_height, _)| *last_height > height);
+        if has_advanced || !is_waiting {
+            sync.waiting_since = (height, uptime);
+        } else if uptime >= sync.waiting_since.1 + RANGE_TIMEOUT {
+            sync.waiting_since = (height, uptime);
+            self.retry_oldest_range();
+        }
+        if target > height + START_DISTANCE.min(self.config.proposal_window) {
+            self.request_ranges(target);
+        }
+    }
+
+    fn get_range_length(&self) -> Height {
+        let length = TARGET_RANGE_BYTES / self.delivery.mean_block_bytes().max(1);
+        length.clamp(1, usize::from(MAX_BLOCK_FETCH_COUNT)) as Height
+    }
+
+    fn retry_oldest_range(&mut self) {
+        if let Some((_, slow_peer)) = self.block_sync.ranges.front() {
+            self.block_sync.timeout_counts[slow_peer.index()] += 1;
+        }
+        // The range ends as high as it can, because a block without a certificate needs its child.
+        let first_height = self.delivery.height() + 1;
+        let last_height = first_height + Height::from(MAX_BLOCK_FETCH_COUNT) - 1;
+        let Some(peer) = self.request_blocks(first_height, last_height, first_height) else {
+            return;
+        };
+        match self.block_sync.ranges.front_mut() {
+            Some(range) => range.1 = peer,
+            None => self.block_sync.timeout_counts[peer.index()] += 1,
+        }
+    }
+
+    fn request_ranges(&mut self, target: Height) {
+        while self.block_sync.ranges.len() < MAX_RANGE_COUNT {
+            let requested_height = self
+                .block_sync
+                .ranges
+                .back()
+                .map_or(self.delivery.height(), |r| r.0);
+            let last_height = target.min(requested_height + self.get_range_length());
+            // A node that lags only in execution has the data already.
+            if last_height <= requested_height || self.delivery.has_data(last_height, &self.lanes) {
+                return;
+            }
+            let Some(peer) = self.request_blocks(requested_height + 1, last_height, last_height)
+            else {
+                return;
+            };
+            self.block_sync.ranges.push_back((last_height, peer));
+        }
+    }
+
+    /// Asks the most promising peer that claims `required_height`, and returns it.
+    fn request_blocks(
+        &mut self,
+        first_height: Height,
+        last_height: Height,
+        required_height: Height,
+    ) -> Option<NodeId> {
+        let sync = &self.block_sync;
+        let (peer, _) = (self.peers.get_responsive(self.now.uptime))
+            .filter(|(_, progress)| progress.block_height >= required_height)
+            .min_by_key(|(node, _)| {
+                let range_count = sync
+                    .ranges
+                    .iter()
+                    .filter(|(_, source)| source == node)
+                    .count();
+                2 * sync.timeout_counts[node.index()] + range_count
+            })?;
+        let count = (last_height - first_height + 1) as u16;
+        self.send_fetch(
+            peer,
+            Fetch::Blocks {
+                first_height,
+                count,
+            },
+        );
+        Some(peer)
+    }
+}

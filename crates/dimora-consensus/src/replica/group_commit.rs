@@ -1,0 +1,162 @@
+//! The group commit: one write, one statement and one round of messages for all lanes and
+//! instances (I1). At most one is in flight, and the next one fills meanwhile.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{Block, Height, PeerMessage, Statement, convert_to_ms, encode};
+
+use super::Replica;
+use crate::api::{Effect, Recipient};
+use crate::instance::Instance;
+use crate::journal::JournalRecord;
+use crate::lane::Lane;
+
+/// The longest time between two checkpoints, which also save the peers' newest statements.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Default)]
+pub struct CommitState {
+    /// Set when an ack or a vote has changed since the last statement.
+    pub has_new_votes: bool,
+    /// The sequence number of this node's last statement.
+    pub sequence: u64,
+    pub signed_at: Duration,
+    /// The blocks of the group commit that is in flight, if one is.
+    in_flight: Option<Vec<Arc<Block>>>,
+    started_at: Duration,
+    /// The journal's growth since the last checkpoint, and the uptime of that checkpoint.
+    journal_bytes: usize,
+    checkpoint_at: Option<Duration>,
+}
+
+impl CommitState {
+    pub fn new(sequence: u64) -> Self {
+        Self {
+            sequence,
+            ..Self::default()
+        }
+    }
+
+    /// Makes the next group commit a checkpoint.
+    pub fn request_checkpoint(&mut self) {
+        self.checkpoint_at = None;
+    }
+
+    /// Returns for how long the disk has been working on the current group commit.
+    pub fn get_wait(&self, uptime: Duration) -> Duration {
+        self.in_flight
+            .as_ref()
+            .map_or(Duration::ZERO, |_| uptime.saturating_sub(self.started_at))
+    }
+}
+
+impl Replica {
+    pub(super) fn get_durable_height(&self) -> Height {
+        let in_flight_count = self.commits.in_flight.as_ref().map_or(0, Vec::len);
+        self.delivery.height() - (in_flight_count + self.outbox.writes.blocks.len()) as u64
+    }
+
+    pub(super) fn get_commit_deadline(&self) -> Option<Duration> {
+        if self.commits.in_flight.is_some() {
+            return None;
+        }
+        let earliest = self.commits.started_at + self.config.commit_interval;
+        if self.outbox.has_pending_commit()
+            || (self.commits.has_new_votes && self.may_sign_statements())
+        {
+            return Some(earliest);
+        }
+        let proposals = self
+            .instances
+            .iter()
+            .filter_map(|i| self.get_proposal_deadline(i));
+        proposals
+            .chain(self.get_seal_deadline())
+            .min()
+            .map(|deadline| deadline.max(earliest))
+    }
+
+    pub(super) fn start_group_commit(&mut self) {
+        self.commits.started_at = self.now.uptime;
+        if self
+            .get_seal_deadline()
+            .is_some_and(|deadline| deadline <= self.now.uptime)
+        {
+            self.seal_batches();
+        }
+        self.propose_cuts();
+        self.advance();
+        if self.is_halted {
+            return;
+        }
+        let mut records: Vec<_> = self
+            .instances
+            .iter_mut()
+            .flat_map(|instance| instance.journal.drain(..))
+            .collect();
+        if self.commits.has_new_votes && self.may_sign_statements() {
+            records.push(self.sign_statement());
+        }
+        let is_checkpoint = self.commits.journal_bytes > self.config.checkpoint_bytes
+            || self
+                .commits
+                .checkpoint_at
+                .is_none_or(|at| self.now.uptime > at + CHECKPOINT_INTERVAL);
+        if is_checkpoint {
+            records = self.build_checkpoint();
+            self.commits.checkpoint_at = Some(self.now.uptime);
+        }
+        let mut writes = std::mem::take(&mut self.outbox.writes);
+        writes.journal_records = records.iter().map(encode).collect();
+        writes.replaces_journal = is_checkpoint;
+        let appended_bytes: usize = writes.journal_records.iter().map(Vec::len).sum();
+        self.commits.journal_bytes = if is_checkpoint {
+            0
+        } else {
+            self.commits.journal_bytes + appended_bytes
+        };
+        self.commits.in_flight = Some(writes.blocks.clone());
+        let then_send = std::mem::take(&mut self.outbox.after_commit);
+        self.outbox
+            .effects
+            .push_back(Effect::Persist { writes, then_send });
+    }
+
+    fn sign_statement(&mut self) -> JournalRecord {
+        self.commits.has_new_votes = false;
+        self.commits.sequence += 1;
+        self.commits.signed_at = self.now.uptime;
+        let statement = self.sign(Statement {
+            sequence: self.commits.sequence,
+            acks: self.lanes.iter().map(Lane::own_ack).collect(),
+            votes: self.instances.iter().map(Instance::votes).collect(),
+        });
+        self.outbox
+            .send_after_commit(Recipient::All, PeerMessage::Statement(statement.clone()));
+        self.record_statement(statement.clone());
+        JournalRecord::Statement(statement)
+    }
+
+    fn build_checkpoint(&self) -> Vec<JournalRecord> {
+        let remaining_ms = convert_to_ms(self.watchdog.get_cooldown_remaining(self.now.uptime));
+        [
+            self.build_recovery_record(),
+            JournalRecord::Cooldown { remaining_ms },
+        ]
+        .into_iter()
+        .chain(
+            self.peers
+                .get_statements()
+                .cloned()
+                .map(JournalRecord::Statement),
+        )
+        .chain(self.instances.iter().flat_map(Instance::build_checkpoint))
+        .collect()
+    }
+
+    pub(super) fn handle_durable(&mut self) {
+        let blocks = self.commits.in_flight.take().into_iter().flatten();
+        self.outbox.effects.extend(blocks.map(Effect::Execute));
+    }
+}

@@ -1,0 +1,83 @@
+//! Routes each peer message to its handler, and counts the invalid ones.
+
+use std::sync::Arc;
+
+use dimora_types::{NodeId, PeerMessage, Phase, SignedStatement};
+
+use super::{MessageResult, Replica};
+use crate::api::Event;
+
+impl Replica {
+    pub(super) fn handle_message(&mut self, from: NodeId, message: PeerMessage) {
+        if from == self.node || from.index() >= self.committee.node_count() {
+            return;
+        }
+        let result = match message {
+            PeerMessage::Batch(batch) => self.handle_batch(from, batch),
+            PeerMessage::Statement(statement) => self.handle_statement(from, statement),
+            PeerMessage::Proposal(proposal) => self.handle_proposal(from, proposal),
+            PeerMessage::Reply(reply) => self.handle_reply(from, reply),
+            PeerMessage::Progress(progress) => self.handle_progress(from, progress),
+            PeerMessage::CutCertificate(certificate) => self.handle_cut_certificate(&certificate),
+            PeerMessage::PrepareCertificate(certificate) => {
+                self.handle_certificate(Phase::Prepare, certificate)
+            }
+            PeerMessage::CommitCertificate(certificate) => {
+                self.handle_certificate(Phase::Commit, certificate)
+            }
+            PeerMessage::ViewCertificate(certificate) => self.handle_view_certificate(certificate),
+            PeerMessage::ViewChange {
+                view_change,
+                lock,
+                certified,
+            } => self.handle_view_change(from, view_change, lock, &certified),
+            PeerMessage::NewView(new_view) => self.handle_new_view(new_view),
+            PeerMessage::Complaint {
+                complaint,
+                receiver_uptime_ms,
+            } => self.handle_complaint(from, complaint, receiver_uptime_ms),
+            PeerMessage::Evidence(evidence) => self.handle_evidence(evidence),
+            PeerMessage::Block {
+                proposal,
+                certificate,
+            } => self.handle_block(&proposal, certificate),
+            PeerMessage::Fetch(fetch) => self.handle_fetch(from, fetch),
+            PeerMessage::Probe { nonce } => self.handle_probe(from, nonce),
+            PeerMessage::ProbeResponse(response) => self.handle_probe_response(from, &response),
+        };
+        if let Err(cause) = result {
+            self.report_invalid_message(from, cause);
+        }
+    }
+
+    pub(super) fn report_invalid_message(&mut self, peer: NodeId, cause: &'static str) {
+        self.peers[peer].invalid_message_count += 1;
+        self.outbox.report(Event::InvalidMessage { peer, cause });
+    }
+
+    fn handle_statement(&mut self, from: NodeId, statement: Arc<SignedStatement>) -> MessageResult {
+        let newest = self.peers[from].statement.as_ref();
+        if newest.is_some_and(|newest| newest.sequence >= statement.sequence) {
+            return Ok(());
+        }
+        if statement.signer() != from || !statement.is_authentic(&self.committee) {
+            return Err("invalid statement");
+        }
+        self.record_statement(statement);
+        Ok(())
+    }
+
+    /// Counts every ack and vote of a node's newest statement.
+    pub(super) fn record_statement(&mut self, statement: Arc<SignedStatement>) {
+        for lane in &mut self.lanes {
+            lane.record_ack(&statement);
+        }
+        for (instance, votes) in self.instances.iter_mut().zip(&statement.votes) {
+            instance.record_votes(&statement);
+            self.view_changes.has_new_votes |= votes.voted_view > instance.view();
+        }
+        let signer = statement.signer();
+        self.peers[signer].statement = Some(statement);
+        self.needs_advance = true;
+    }
+}

@@ -1,0 +1,196 @@
+//! One node's whole agreement state, and the loop that advances it.
+//!
+//! Handlers only record what arrives. [`Replica::advance`] then derives everything that follows,
+//! in the order of a transfer's path: certify lanes, ack, vote, commit, deliver. The next group
+//! commit makes the results durable and sends them.
+
+mod admission;
+mod agreement;
+mod batches;
+mod block_sync;
+mod execution;
+mod group_commit;
+mod messages;
+mod progress;
+mod recovery;
+mod repair;
+mod restore;
+mod serve;
+mod view_change;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{
+    Committee, Height, InstanceId, NodeId, ReplicaStatus, Role, SecretKey, Signable, Signed,
+    SignedRequest,
+};
+use dimora_watchdog::Watchdog;
+
+use crate::api::{Admission, Core, CutPolicy, Effect, HaltReason, Input, Now};
+use crate::config::Config;
+use crate::delivery::Delivery;
+use crate::instance::Instance;
+use crate::lane::Lane;
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::replacement::Replacement;
+use crate::replies::ReplyCollector;
+
+pub struct ReplicaOptions {
+    pub config: Config,
+    pub committee: Arc<Committee>,
+    pub node: NodeId,
+    pub key: SecretKey,
+    /// A fresh random number, which ties the peers' answers to this start.
+    pub nonce: u128,
+    /// `None` in production.
+    pub cut_policy: Option<Box<dyn CutPolicy>>,
+}
+
+/// `Err` names what is wrong with a peer's message.
+pub(crate) type MessageResult = Result<(), &'static str>;
+
+pub struct Replica {
+    pub(crate) config: Config,
+    pub(crate) committee: Arc<Committee>,
+    pub(crate) node: NodeId,
+    pub(crate) key: SecretKey,
+    pub(crate) now: Now,
+    pub(crate) role: Role,
+    pub(crate) peers: Peers,
+    pub(crate) lanes: Vec<Lane>,
+    pub(crate) instances: Vec<Instance>,
+    pub(crate) watchdog: Watchdog,
+    pub(crate) replacement: Replacement,
+    pub(crate) outbox: Outbox,
+    delivery: Delivery,
+    replies: ReplyCollector,
+    admission: admission::AdmissionQueue,
+    verification: batches::VerificationDuty,
+    proposer: agreement::Proposer,
+    view_changes: view_change::ViewChangeState,
+    commits: group_commit::CommitState,
+    announcements: progress::Announcements,
+    recovery: recovery::Recovery,
+    repair: repair::Repair,
+    block_sync: block_sync::BlockSync,
+    next_tick_at: Duration,
+    /// Set when something was recorded that [`Replica::advance`] has not yet seen.
+    needs_advance: bool,
+    is_halted: bool,
+}
+
+impl Replica {
+    pub(crate) fn master(&self) -> &Instance {
+        &self.instances[InstanceId::MASTER.index()]
+    }
+
+    pub(crate) fn sign<T: Signable>(&self, content: T) -> Arc<Signed<T>> {
+        Arc::new(Signed::sign(
+            content,
+            self.node,
+            &self.key,
+            self.committee.cluster_id(),
+        ))
+    }
+
+    /// Returns true if this node knows that it has forgotten no vote in the master.
+    fn may_sign_statements(&self) -> bool {
+        matches!(self.role, Role::Voting | Role::CatchingUp)
+    }
+
+    fn get_certified_heights(&self) -> Vec<Height> {
+        self.lanes
+            .iter()
+            .map(|lane| lane.certified().height)
+            .collect()
+    }
+
+    fn halt(&mut self, reason: HaltReason) {
+        self.is_halted = true;
+        self.outbox.effects.clear();
+        self.outbox.effects.push_back(Effect::Halt(reason));
+    }
+
+    fn advance(&mut self) {
+        self.needs_advance = false;
+        self.advance_lanes();
+        self.advance_views();
+        self.advance_instances();
+        self.deliver_blocks();
+    }
+
+    fn handle_tick(&mut self) {
+        self.next_tick_at = self.now.uptime + self.config.tick_interval;
+        self.peers.update_clocks(&self.committee, self.now);
+        self.advance_recovery();
+        self.update_role();
+        self.announce_progress();
+        self.assign_verification();
+        self.repeat_view_changes();
+        self.sync_blocks();
+        self.repair_gaps();
+        self.monitor_primaries();
+        self.needs_advance = true;
+    }
+}
+
+impl Core for Replica {
+    fn handle_input(&mut self, input: Input, now: Now) {
+        self.now = now;
+        if self.is_halted {
+            return;
+        }
+        self.needs_advance = true;
+        match input {
+            Input::Message { from, message } => self.handle_message(from, message),
+            Input::Link { peer, is_connected } => self.handle_link(peer, is_connected),
+            Input::Durable => self.handle_durable(),
+            Input::BatchVerified { batch, is_valid } => self.handle_verified(&batch, is_valid),
+            Input::Executed(header) => self.handle_executed(header),
+            Input::Resign => self.resign(),
+        }
+    }
+
+    fn submit_request(
+        &mut self,
+        request: Arc<SignedRequest>,
+        is_resend: bool,
+        now: Now,
+    ) -> Admission {
+        self.now = now;
+        self.admit_request(request, is_resend)
+    }
+
+    fn poll_effect(&mut self, now: Now) -> Option<Effect> {
+        self.now = now;
+        while self.outbox.effects.is_empty() && !self.is_halted {
+            if self.needs_advance {
+                self.advance();
+            } else if now.uptime >= self.next_tick_at {
+                self.handle_tick();
+            } else if self
+                .get_commit_deadline()
+                .is_some_and(|deadline| deadline <= now.uptime)
+            {
+                self.start_group_commit();
+            } else {
+                break;
+            }
+        }
+        self.outbox.effects.pop_front()
+    }
+
+    fn get_deadline(&self) -> Duration {
+        match self.get_commit_deadline() {
+            _ if self.is_halted => Duration::MAX,
+            Some(deadline) => deadline.min(self.next_tick_at),
+            None => self.next_tick_at,
+        }
+    }
+
+    fn get_status(&self, now: Now) -> ReplicaStatus {
+        self.build_status(now)
+    }
+}

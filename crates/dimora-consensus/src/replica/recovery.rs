@@ -1,0 +1,263 @@
+//! Finds out at every start whether the disk is current, and rejoins safely if it is not.
+//!
+//! A node cannot tell an old disk from a current one, so it asks its peers for the newest statement
+//! that it has signed. If it has lost data, it may have forgotten votes. Those lie at most one
+//! window above a certified element, which lies at most one window above the certificates of any
+//! 2f+1 other nodes. The node signs nothing until the cluster has passed that floor.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{
+    Height, NodeId, PeerMessage, Phase, ProbeResponse, Rank, Role, SignedStatement, get_rank,
+};
+
+use super::{MessageResult, Replica};
+use crate::api::{Event, Recipient};
+use crate::journal::JournalRecord;
+use crate::lane::build_cut_certificate;
+use crate::tally::find_nth_highest;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How long the remaining peers may take to answer once 2f have.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(750);
+
+/// After a recovery, the time in which the node fetches the tail of its own lane.
+const LANE_RESUME_DELAY: Duration = Duration::from_secs(1);
+
+/// After a recovery, how long heartbeats are requested for the floors that are still ahead.
+const HEARTBEAT_EXTENSION: Duration = Duration::from_secs(10);
+
+/// Added to the newest known sequence number after a loss of data, to pass any unseen statement.
+const SEQUENCE_GAP: u64 = 1 << 32;
+
+#[derive(Debug, Default)]
+pub struct Recovery {
+    nonce: u128,
+    is_damaged: bool,
+    pub has_lost_data: bool,
+    is_probe_complete: bool,
+    /// Each peer that has answered, with its own statement unless it is recovering too.
+    responses: BTreeMap<NodeId, Option<Arc<SignedStatement>>>,
+    /// The highest sequence number of this node that a peer has shown.
+    peer_sequence: u64,
+    next_probe_at: Duration,
+    enough_responses_at: Option<Duration>,
+    /// The height of each instance's floor, fixed when 2f+1 peers had answered.
+    floor_heights: Option<Vec<Height>>,
+    pub lane_resumes_at: Duration,
+    heartbeats_end_at: Duration,
+}
+
+impl Recovery {
+    pub fn new(nonce: u128, is_damaged: bool) -> Self {
+        Self {
+            nonce,
+            is_damaged,
+            has_lost_data: is_damaged,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the node's role, or `None` once it is free to vote.
+    pub fn get_role(&self) -> Option<Role> {
+        if self.is_probe_complete {
+            self.has_lost_data.then_some(Role::Recovering)
+        } else {
+            Some(Role::Starting)
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn handle_probe(&mut self, from: NodeId, nonce: u128) -> MessageResult {
+        let own_statement = self.peers[self.node].statement.clone();
+        let response = ProbeResponse {
+            nonce,
+            newest_statement: self.peers[from].statement.clone(),
+            own_statement: own_statement.filter(|_| !self.recovery.has_lost_data),
+            certified: build_cut_certificate(&self.lanes, &vec![0; self.lanes.len()]),
+            locks: self
+                .instances
+                .iter()
+                .filter_map(|instance| instance.lock().cloned())
+                .collect(),
+        };
+        self.serve_messages(from, [PeerMessage::ProbeResponse(Arc::new(response))]);
+        Ok(())
+    }
+
+    pub(super) fn handle_probe_response(
+        &mut self,
+        from: NodeId,
+        response: &ProbeResponse,
+    ) -> MessageResult {
+        let is_answered = matches!(self.recovery.responses.get(&from), Some(Some(_)));
+        if response.nonce != self.recovery.nonce
+            || self.recovery.get_role().is_none()
+            || is_answered
+        {
+            return Ok(());
+        }
+        for (statement, signer) in [
+            (&response.newest_statement, self.node),
+            (&response.own_statement, from),
+        ] {
+            if statement
+                .as_ref()
+                .is_some_and(|s| s.signer() != signer || !s.is_authentic(&self.committee))
+            {
+                return Err("probe response with an invalid statement");
+            }
+        }
+        self.handle_cut_certificate(&response.certified)?;
+        for lock in &response.locks {
+            self.handle_certificate(Phase::Prepare, lock.clone())?;
+        }
+        let sequence = response
+            .newest_statement
+            .as_ref()
+            .map_or(0, |statement| statement.sequence);
+        self.recovery.peer_sequence = self.recovery.peer_sequence.max(sequence);
+        self.recovery
+            .responses
+            .insert(from, response.own_statement.clone());
+        Ok(())
+    }
+
+    pub(super) fn advance_recovery(&mut self) {
+        if !self.recovery.is_probe_complete {
+            self.complete_probe();
+        }
+        if self.recovery.get_role() == Some(Role::Recovering) {
+            self.update_floors();
+        }
+        if self.recovery.get_role().is_some() && self.now.uptime >= self.recovery.next_probe_at {
+            self.recovery.next_probe_at = self.now.uptime + PROBE_INTERVAL;
+            for node in self.committee.nodes().filter(|node| *node != self.node) {
+                let response = self.recovery.responses.get(&node);
+                if response
+                    .is_none_or(|statement| statement.is_none() && self.recovery.has_lost_data)
+                {
+                    let probe = PeerMessage::Probe {
+                        nonce: self.recovery.nonce,
+                    };
+                    self.outbox.send_now(Recipient::Node(node), probe);
+                }
+            }
+        }
+    }
+
+    /// Any 2f+1 nodes with intact disks can restart the cluster alone, so 2f answers suffice.
+    fn complete_probe(&mut self) {
+        let (recovery, uptime) = (&mut self.recovery, self.now.uptime);
+        let node_count = recovery.responses.len() + 1;
+        if node_count < self.committee.quorum() {
+            return;
+        }
+        let deadline = *recovery.enough_responses_at.get_or_insert(uptime) + STRAGGLER_TIMEOUT;
+        if node_count < self.committee.node_count() && uptime < deadline {
+            return;
+        }
+        recovery.is_probe_complete = true;
+        let (stored_sequence, peer_sequence) = (self.commits.sequence, recovery.peer_sequence);
+        recovery.has_lost_data |= peer_sequence > stored_sequence;
+        if recovery.has_lost_data {
+            let is_damaged = recovery.is_damaged;
+            self.outbox.report(Event::DiskOutdated {
+                is_damaged,
+                stored_sequence,
+                peer_sequence,
+            });
+            self.commits.request_checkpoint();
+        } else {
+            // A first statement shows the peers that this node has started with this disk.
+            self.commits.has_new_votes = true;
+        }
+    }
+
+    fn update_floors(&mut self) {
+        let statements: Vec<_> = self
+            .recovery
+            .responses
+            .values()
+            .flatten()
+            .cloned()
+            .collect();
+        let Some(spare_count) = statements.len().checked_sub(self.committee.quorum()) else {
+            return;
+        };
+        if self.recovery.floor_heights.is_none() {
+            let margin = 2 * self.config.proposal_window;
+            let heights = self
+                .instances
+                .iter()
+                .map(|instance| get_rank(instance.lock()).1 + margin);
+            self.recovery.floor_heights = Some(heights.collect());
+            for lane in &mut self.lanes {
+                lane.ack_floor = lane.certified().height + 2 * self.config.lane_window;
+            }
+            self.lanes[self.node.index()].ack_floor = 0;
+        }
+        // This node can have entered a view only if 2f others had voted for it, and every 2f+1 peers
+        // include a correct one of those. Further answers lower a bound that a false one has raised.
+        for (instance, height) in self
+            .instances
+            .iter_mut()
+            .zip(self.recovery.floor_heights.iter().flatten())
+        {
+            let views = statements
+                .iter()
+                .map(|s| s.votes[instance.id().index()].voted_view);
+            instance.vote_floor =
+                find_nth_highest(views, spare_count + 1).map(|view| (view, *height));
+        }
+        if self.master().is_memory_complete() {
+            self.recovery.has_lost_data = false;
+            self.recovery.lane_resumes_at = self.now.uptime + LANE_RESUME_DELAY;
+            self.recovery.heartbeats_end_at = self.now.uptime + HEARTBEAT_EXTENSION;
+            self.commits.sequence =
+                self.commits.sequence.max(self.recovery.peer_sequence) + SEQUENCE_GAP;
+            self.commits.has_new_votes = true;
+            self.commits.request_checkpoint();
+        }
+    }
+
+    pub(super) fn needs_heartbeats(&self) -> bool {
+        let has_floor_ahead = self
+            .instances
+            .iter()
+            .any(|instance| !instance.is_memory_complete())
+            || self
+                .lanes
+                .iter()
+                .any(|lane| lane.certified().height < lane.ack_floor);
+        has_floor_ahead
+            && (self.recovery.has_lost_data || self.now.uptime < self.recovery.heartbeats_end_at)
+    }
+
+    pub(super) fn build_recovery_record(&self) -> JournalRecord {
+        if self.recovery.has_lost_data {
+            return JournalRecord::DataLost;
+        }
+        JournalRecord::Floors {
+            lanes: self.lanes.iter().map(|lane| lane.ack_floor).collect(),
+            instances: self
+                .instances
+                .iter()
+                .map(|instance| instance.vote_floor)
+                .collect(),
+        }
+    }
+
+    pub(super) fn set_floors(&mut self, ack_floors: Vec<Height>, vote_floors: Vec<Option<Rank>>) {
+        for (lane, floor) in self.lanes.iter_mut().zip(ack_floors) {
+            lane.ack_floor = floor;
+        }
+        for (instance, floor) in self.instances.iter_mut().zip(vote_floors) {
+            instance.vote_floor = floor;
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Builds a [`Replica`] from what its disk holds.
+
+use std::time::Duration;
+
+use dimora_types::{Cut, DecodeError, Phase, RecoveredState, Role, Tip, decode};
+use dimora_watchdog::Watchdog;
+
+use super::{
+    Replica, ReplicaOptions, admission, agreement, batches, block_sync, group_commit, progress,
+    recovery, repair, view_change,
+};
+use crate::api::Now;
+use crate::delivery::Delivery;
+use crate::instance::Instance;
+use crate::journal::JournalRecord;
+use crate::lane::{Lane, StoredBatch, Verification};
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::replacement::Replacement;
+use crate::replies::ReplyCollector;
+
+impl Replica {
+    /// Starts a node. It signs no vote until its peers have confirmed that `recovered` is current.
+    ///
+    /// # Errors
+    /// If a journal record is not in this version's format.
+    pub fn new(
+        options: ReplicaOptions,
+        recovered: RecoveredState,
+        now: Now,
+    ) -> Result<Self, DecodeError> {
+        let ReplicaOptions {
+            config,
+            committee,
+            node,
+            key,
+            nonce,
+            cut_policy,
+        } = options;
+        let records = (recovered.journal_records.iter().map(|bytes| decode(bytes)))
+            .collect::<Result<Vec<JournalRecord>, _>>()?;
+        let mut peers = Peers::new(&committee);
+        for record in &records {
+            if let JournalRecord::Statement(statement) = record {
+                peers[statement.signer()].statement = Some(statement.clone());
+            }
+        }
+        let node_count = committee.node_count();
+        let own = peers[node].statement.clone();
+        let (tip, cut) = match &recovered.last_proposal {
+            Some(proposal) => (proposal.tip(), proposal.cut.clone()),
+            None => (Tip::GENESIS, Cut::genesis(node_count)),
+        };
+        let lanes = committee.nodes().zip(&cut.0).map(|(id, delivered)| {
+            let own_ack = own.as_ref().map(|statement| statement.acks[id.index()]);
+            Lane::new(id, node_count, *delivered, own_ack.unwrap_or_default())
+        });
+        let instances = committee.instances().map(|id| {
+            let votes = own.as_ref().map(|statement| statement.votes[id.index()]);
+            Instance::new(id, committee.clone(), votes.unwrap_or_default())
+        });
+        let mut replica = Self {
+            lanes: lanes.collect(),
+            instances: instances.collect(),
+            watchdog: Watchdog::new(
+                config.watchdog.clone(),
+                &committee,
+                &cut.heights(),
+                now.uptime,
+            ),
+            replacement: Replacement::new(&committee),
+            outbox: Outbox::default(),
+            delivery: Delivery::new(tip),
+            replies: ReplyCollector::new(tip.height),
+            admission: admission::AdmissionQueue::new(node_count),
+            verification: batches::VerificationDuty::new(node_count),
+            proposer: agreement::Proposer::new(committee.instance_count(), cut_policy),
+            view_changes: view_change::ViewChangeState::new(committee.instance_count()),
+            commits: group_commit::CommitState::new(own.map_or(0, |statement| statement.sequence)),
+            announcements: progress::Announcements::default(),
+            recovery: recovery::Recovery::new(nonce, recovered.is_damaged),
+            repair: repair::Repair::new(&committee),
+            block_sync: block_sync::BlockSync::new(node_count),
+            next_tick_at: now.uptime,
+            needs_advance: true,
+            is_halted: false,
+            role: Role::Starting,
+            config,
+            committee,
+            node,
+            key,
+            now,
+            peers,
+        };
+        for batch in recovered.pending_batches {
+            replica.store_batch(StoredBatch::new(batch, true, Verification::NotStarted));
+        }
+        replica.restore_records(records);
+        Ok(replica)
+    }
+
+    fn restore_records(&mut self, mut records: Vec<JournalRecord>) {
+        // Roots come first, then the proposals that extend them.
+        records.sort_by_key(|record| match record {
+            JournalRecord::Lock(_) => 1,
+            JournalRecord::Proposal(_) => 2,
+            _ => 0,
+        });
+        for record in records {
+            match record {
+                JournalRecord::Statement(_) => {}
+                JournalRecord::Proposal(proposal) => {
+                    self.instances[proposal.instance.index()].restore_proposal(proposal);
+                }
+                JournalRecord::Lock(lock) => {
+                    let instance = &mut self.instances[lock.proposal.instance.index()];
+                    // A node that signs no statements journals its locks without its view.
+                    if lock.proposal.view > instance.view() {
+                        instance.enter_view(lock.proposal.view);
+                    }
+                    if instance.is_new_certificate(Phase::Prepare, &lock.proposal) {
+                        instance.adopt_certificate(Phase::Prepare, lock);
+                    }
+                }
+                JournalRecord::ViewCertificate(certificate) => {
+                    self.instances[certificate.instance.index()].set_view_certificate(certificate);
+                }
+                JournalRecord::NewView(new_view) => {
+                    self.instances[new_view.instance.index()].adopt_new_view(new_view);
+                }
+                JournalRecord::Cooldown { remaining_ms } => {
+                    let remaining = Duration::from_millis(remaining_ms);
+                    self.watchdog.restore_cooldown(remaining, self.now.uptime);
+                }
+                JournalRecord::DataLost => self.recovery.has_lost_data = true,
+                JournalRecord::Floors { lanes, instances } => self.set_floors(lanes, instances),
+            }
+        }
+        for statement in self.peers.get_statements().cloned().collect::<Vec<_>>() {
+            self.record_statement(statement);
+        }
+        if self.master().is_awaiting_new_view() {
+            self.watchdog
+                .record_view(self.master().view().master, self.now.uptime);
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! Moves the instances from view to view.
+//!
+//! Votes to enter a view amplify at f+1 and take effect at 2f+1 (R1). Each node then sends its lock
+//! and its certified heights to the new primary, whose new-view message starts the chain.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{
+    CutCertificate, InstanceId, InstanceView, NewView, NodeId, PeerMessage, Phase,
+    ProposalCertificate, Signed, Tip, ViewCertificate, ViewChange, convert_to_ms, get_rank,
+};
+
+use super::{MessageResult, Replica};
+use crate::api::{Event, Recipient};
+use crate::journal::JournalRecord;
+use crate::lane::{Lane, build_cut_certificate};
+use crate::tally::find_nth_highest;
+
+/// The interval at which a view change is repeated until the new-view message arrives.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Debug)]
+pub struct ViewChangeState {
+    /// Set when a statement has voted for a view beyond this node's.
+    pub has_new_votes: bool,
+    /// When each instance next sends its view change.
+    send_at: Vec<Duration>,
+}
+
+impl ViewChangeState {
+    pub fn new(instance_count: usize) -> Self {
+        Self {
+            has_new_votes: false,
+            send_at: vec![Duration::ZERO; instance_count],
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn is_awaiting_new_view(&self, id: InstanceId) -> bool {
+        self.instances[id.index()].is_awaiting_new_view()
+    }
+
+    /// Votes to enter `view`, and returns whether the vote is new.
+    pub(crate) fn vote_for_view(&mut self, id: InstanceId, view: InstanceView) -> bool {
+        let is_new = self.instances[id.index()].vote_for_view(view);
+        self.commits.has_new_votes |= is_new;
+        is_new
+    }
+
+    pub(super) fn advance_views(&mut self) {
+        if std::mem::take(&mut self.view_changes.has_new_votes) {
+            self.committee
+                .instances()
+                .for_each(|id| self.follow_view_votes(id));
+        }
+        for id in self.committee.instances() {
+            if self.is_awaiting_new_view(id) && self.instances[id.index()].primary() == self.node {
+                self.start_view(id);
+            }
+        }
+    }
+
+    fn follow_view_votes(&mut self, id: InstanceId) {
+        let find_view = |replica: &Self, count| {
+            let votes = replica
+                .peers
+                .get_statements()
+                .map(|s| s.votes[id.index()].voted_view);
+            let view = find_nth_highest(votes, count).unwrap_or_default();
+            // A hostile vote that lies between correct ones must not give the master a rotation.
+            if id.is_master() {
+                view.master.into()
+            } else {
+                view
+            }
+        };
+        let current = self.instances[id.index()].view();
+        if self.vote_for_view(id, find_view(self, self.committee.weak_quorum())) && id.is_master() {
+            self.outbox.report(Event::ReplacementVoted {
+                view: current.master,
+                rule: None,
+            });
+        }
+        let view = find_view(self, self.committee.quorum());
+        if view > current {
+            let statements = self.peers.get_statements();
+            let statements = statements
+                .filter(|s| s.votes[id.index()].voted_view >= view)
+                .cloned();
+            let certificate = ViewCertificate {
+                instance: id,
+                view,
+                statements: statements.collect(),
+            };
+            self.enter_view(id, view);
+            self.instances[id.index()].set_view_certificate(Arc::new(certificate));
+        }
+    }
+
+    pub(super) fn handle_view_certificate(
+        &mut self,
+        certificate: Arc<ViewCertificate>,
+    ) -> MessageResult {
+        let (id, view) = (certificate.instance, certificate.view);
+        if view
+            <= self
+                .instances
+                .get(id.index())
+                .ok_or("unknown instance")?
+                .view()
+        {
+            return Ok(());
+        }
+        if (id.is_master() && view.rotation != 0) || !certificate.verify(&self.committee) {
+            return Err("invalid view certificate");
+        }
+        self.enter_view(id, view);
+        self.instances[id.index()].set_view_certificate(certificate);
+        Ok(())
+    }
+
+    /// Enters `view` unless the instance is in it or beyond. A new master view moves every backup,
+    /// because their primaries depend on it.
+    pub(super) fn enter_view(&mut self, id: InstanceId, view: InstanceView) {
+        let instance = &mut self.instances[id.index()];
+        if view <= instance.view() {
+            return;
+        }
+        instance.enter_view(view);
+        self.commits.has_new_votes = true;
+        self.replacement.reset_instance(id);
+        self.outbox.report(Event::ViewEntered {
+            instance: id,
+            view,
+            primary: instance.primary(),
+        });
+        if id.is_master() {
+            self.watchdog.record_view(view.master, self.now.uptime);
+            let remaining_ms = convert_to_ms(self.watchdog.get_cooldown_remaining(self.now.uptime));
+            instance
+                .journal
+                .push(JournalRecord::Cooldown { remaining_ms });
+            self.proposer.reported_tip = Tip::GENESIS;
+        }
+        self.send_view_change(id);
+        if id.is_master() {
+            self.committee
+                .instances()
+                .for_each(|backup| self.enter_view(backup, view));
+        }
+    }
+
+    pub(super) fn repeat_view_changes(&mut self) {
+        for id in self.committee.instances() {
+            if self.is_awaiting_new_view(id)
+                && self.view_changes.send_at[id.index()] <= self.now.uptime
+            {
+                self.send_view_change(id);
+            }
+        }
+    }
+
+    fn send_view_change(&mut self, id: InstanceId) {
+        let instance = &self.instances[id.index()];
+        if !self.may_sign_statements() || !instance.is_memory_complete() {
+            return;
+        }
+        self.view_changes.send_at[id.index()] = self.now.uptime + REPEAT_INTERVAL;
+        let proven_heights = self.lanes.iter().map(Lane::proven_height).collect();
+        let view_change = self.sign(instance.build_view_change(proven_heights));
+        let primary = instance.primary();
+        if primary == self.node {
+            self.instances[id.index()].record_view_change(view_change);
+        } else {
+            let progress = self.peers[primary].get_progress(self.now.uptime);
+            let unknown = vec![0; self.lanes.len()];
+            let known_heights = progress.map_or(&unknown, |progress| &progress.certified_heights);
+            let certified = build_cut_certificate(&self.lanes, known_heights);
+            let message = PeerMessage::ViewChange {
+                view_change,
+                lock: instance.lock().cloned(),
+                certified,
+            };
+            self.outbox
+                .send_after_commit(Recipient::Node(primary), message);
+        }
+    }
+
+    pub(super) fn handle_view_change(
+        &mut self,
+        from: NodeId,
+        view_change: Arc<Signed<ViewChange>>,
+        lock: Option<Arc<ProposalCertificate>>,
+        certified: &CutCertificate,
+    ) -> MessageResult {
+        let (id, view) = (view_change.instance, view_change.view);
+        let instance = self.instances.get(id.index()).ok_or("unknown instance")?;
+        if view < instance.view() || (view == instance.view() && !instance.is_awaiting_new_view()) {
+            return Ok(());
+        }
+        if view_change.signer() != from
+            || self.committee.get_primary(id, view) != self.node
+            || view_change.certified_heights.len() != self.lanes.len()
+            || !view_change.verify(&self.committee)
+        {
+            return Err("invalid view change");
+        }
+        lock.map_or(Ok(()), |lock| self.handle_certificate(Phase::Prepare, lock))?;
+        self.handle_cut_certificate(certified)?;
+        self.instances[id.index()].record_view_change(view_change);
+        Ok(())
+    }
+
+    /// As the new primary, sends the new-view message once the view changes allow it.
+    fn start_view(&mut self, id: InstanceId) {
+        let instance = &self.instances[id.index()];
+        if self.may_sign_statements()
+            && instance.is_memory_complete()
+            && instance.votes().prepare == Tip::GENESIS
+            && let Some(new_view) = instance.build_new_view(&self.get_certified_heights())
+        {
+            let new_view = self.sign(new_view);
+            self.outbox
+                .send_after_commit(Recipient::All, PeerMessage::NewView(new_view.clone()));
+            self.instances[id.index()].adopt_new_view(new_view);
+            self.recount_votes(id);
+        }
+    }
+
+    pub(super) fn handle_new_view(&mut self, new_view: Arc<Signed<NewView>>) -> MessageResult {
+        let (id, view) = (new_view.instance, new_view.view);
+        let instance = self.instances.get(id.index()).ok_or("unknown instance")?;
+        // A node that has voted in this view and lost its root in a restart waits for a certificate:
+        // a hostile primary could offer it a second new-view message with another base.
+        let is_expected =
+            instance.is_awaiting_new_view() && instance.votes().prepare == Tip::GENESIS;
+        if view < instance.view() || (view == instance.view() && !is_expected) {
+            return Ok(());
+        }
+        if !new_view.is_authentic(&self.committee) {
+            return Err("invalid new view");
+        }
+        self.enter_view(id, view);
+        let instance = &mut self.instances[id.index()];
+        if let Some(base) = &new_view.base
+            && get_rank(Some(base)) > get_rank(instance.lock())
+        {
+            instance.adopt_certificate(Phase::Prepare, base.clone());
+        }
+        instance.adopt_new_view(new_view);
+        self.recount_votes(id);
+        Ok(())
+    }
+
+    /// Counts the votes that arrived before the instance had a chain in its view.
+    pub(super) fn recount_votes(&mut self, id: InstanceId) {
+        for statement in self.peers.get_statements() {
+            self.instances[id.index()].record_votes(statement);
+        }
+    }
+}
