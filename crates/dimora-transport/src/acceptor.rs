@@ -1,0 +1,114 @@
+//! The accepting side of the handshake.
+
+use std::any::Any;
+use std::io;
+use std::sync::Arc;
+
+use dimora_types::{Digest, PublicKey};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+
+use crate::connector::BoxedStream;
+use crate::error::TransportError;
+use crate::frame::Connection;
+use crate::hello::{Channel, Hello, HelloResponse, Refusal, VersionRange};
+use crate::tls::{HandshakeSigner, build_server_config, parse_key};
+
+#[derive(Clone)]
+pub struct Acceptor {
+    cluster_id: Digest,
+    tls: TlsAcceptor,
+}
+
+impl Acceptor {
+    pub fn new(cluster_id: Digest, signer: Arc<dyn HandshakeSigner>) -> Self {
+        Self {
+            cluster_id,
+            tls: build_server_config(signer).into(),
+        }
+    }
+
+    /// Authenticates the dialer, and refuses it if its cluster or wire versions do not match. The
+    /// caller applies a timeout.
+    pub async fn accept(&self, socket: TcpStream) -> Result<Incoming, TransportError> {
+        socket.set_nodelay(true)?;
+        let stream = self.tls.accept(Box::new(socket) as BoxedStream).await?;
+        let key_info = stream
+            .get_ref()
+            .1
+            .peer_certificates()
+            .and_then(<[_]>::first);
+        let key = key_info
+            .ok_or(rustls::Error::NoCertificatesPresented)
+            .and_then(|key_info| parse_key(key_info))
+            .map_err(io::Error::other)?;
+        let mut connection = Connection::new(stream.into());
+        let hello: Hello = connection.reader.read_message().await?;
+        match self.check_hello(&hello) {
+            Ok(version) => Ok(Incoming {
+                key,
+                channel: hello.channel,
+                version,
+                connection,
+            }),
+            Err(refusal) => Err(send_refusal(connection, refusal).await),
+        }
+    }
+
+    fn check_hello(&self, hello: &Hello) -> HelloResponse {
+        let version = VersionRange::SUPPORTED.negotiate(hello.versions)?;
+        if hello.cluster_id != self.cluster_id {
+            let (offered, expected) = (hello.cluster_id, self.cluster_id);
+            return Err(Refusal::WrongCluster { offered, expected });
+        }
+        Ok(version)
+    }
+}
+
+/// An authenticated connection that awaits authorization.
+pub struct Incoming {
+    /// The key whose possession the dialer has proved.
+    pub key: PublicKey,
+    pub channel: Channel,
+    version: u16,
+    connection: Connection,
+}
+
+impl Incoming {
+    /// Completes the handshake. `max_frame_bytes` limits the frames that this side reads.
+    ///
+    /// The socket moves to the calling runtime, so that its traffic does not wake the thread that
+    /// accepted it.
+    pub async fn admit(self, max_frame_bytes: usize) -> Result<Connection, TransportError> {
+        let mut connection = self
+            .connection
+            .replace_socket(register_with_current_runtime)?;
+        connection
+            .writer
+            .write_message(&HelloResponse::Ok(self.version))
+            .await?;
+        Ok(connection.establish(self.version, self.channel, max_frame_bytes)?)
+    }
+
+    /// Sends `refusal`, closes the connection and returns the error to log.
+    pub async fn refuse(self, refusal: Refusal) -> TransportError {
+        send_refusal(self.connection, refusal).await
+    }
+}
+
+async fn send_refusal(mut connection: Connection, refusal: Refusal) -> TransportError {
+    // The refusal is the cause of the failure, whether or not the dialer receives it.
+    let _ = connection
+        .writer
+        .write_message(&HelloResponse::Err(refusal.clone()))
+        .await;
+    TransportError::Refused(refusal)
+}
+
+fn register_with_current_runtime(socket: BoxedStream) -> io::Result<BoxedStream> {
+    let socket: Box<dyn Any> = socket;
+    let socket: Box<TcpStream> = socket
+        .downcast()
+        .expect("`Acceptor::accept` takes a TcpStream");
+    Ok(Box::new(TcpStream::from_std(socket.into_std()?)?))
+}

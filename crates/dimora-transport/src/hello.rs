@@ -1,0 +1,80 @@
+//! The first frame in each direction, after the TLS handshake.
+//!
+//! The dialer sends a [`Hello`] and the acceptor answers with a [`HelloResponse`]. Every wire
+//! version must keep these two encodings, so that an incompatible peer can be refused by name.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_types::Digest;
+
+pub(crate) const MAX_HELLO_BYTES: usize = 256;
+
+/// The purpose of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Channel {
+    /// Votes and other small messages, from the dialing node to the accepting node.
+    Control,
+    /// Batches and blocks, from the dialing node to the accepting node.
+    Bulk,
+    /// Requests of a bank, an operator or an anonymous observer, and their responses.
+    Client,
+}
+
+/// An inclusive range of wire versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VersionRange {
+    pub oldest: u16,
+    pub newest: u16,
+}
+
+impl VersionRange {
+    /// The versions that this build implements.
+    pub const SUPPORTED: Self = Self {
+        oldest: 1,
+        newest: 1,
+    };
+
+    /// Returns the newest version in both ranges.
+    pub(crate) fn negotiate(self, offered: Self) -> Result<u16, Refusal> {
+        let version = self.newest.min(offered.newest);
+        if version < self.oldest.max(offered.oldest) {
+            return Err(Refusal::UnsupportedVersion {
+                offered,
+                supported: self,
+            });
+        }
+        Ok(version)
+    }
+}
+
+impl fmt::Display for VersionRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} to {}", self.oldest, self.newest)
+    }
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Hello {
+    pub versions: VersionRange,
+    pub cluster_id: Digest,
+    pub channel: Channel,
+}
+
+/// The negotiated wire version, or the cause of the refusal.
+pub(crate) type HelloResponse = Result<u16, Refusal>;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the dialer offers wire versions {offered}, and the node supports {supported}")]
+    UnsupportedVersion {
+        offered: VersionRange,
+        supported: VersionRange,
+    },
+    #[error("the dialer's cluster file has id {offered}, and the node's has id {expected}")]
+    WrongCluster { offered: Digest, expected: Digest },
+    #[error("the dialer's key is not the current key of another node")]
+    UnknownNodeKey,
+    #[error("the node has reached its limit of {limit} such connections")]
+    TooManyConnections { limit: u32 },
+}
