@@ -1,0 +1,138 @@
+//! Remembers what one correct node has signed and sent, across restarts, and finds conflicts.
+//!
+//! A conflict is an error even if no quorum happens to form around it, which makes these checks
+//! fire long before two ledgers diverge.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dimora_types::{
+    Digest, Height, InstanceId, InstanceView, NodeId, PeerMessage, Phase, Rank, SignedStatement,
+};
+
+use crate::violation::{CheckResult, require};
+
+/// A position for which a correct node signs at most one value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Slot {
+    Batch(Height),
+    Proposal(InstanceId, InstanceView, Height),
+    /// Prepare and commit votes share a slot, since both name the view's one chain.
+    Vote(InstanceId, InstanceView, Height),
+    NewView(InstanceId, InstanceView),
+}
+
+#[derive(Default)]
+pub struct SignedMessages {
+    values: BTreeMap<Slot, Digest>,
+    newest_statement: Option<Arc<SignedStatement>>,
+    /// The highest commit vote in each instance. Later view changes must report a lock this high.
+    commit_ranks: BTreeMap<InstanceId, Rank>,
+    /// The highest view that a view change has promised in each instance.
+    promised_views: BTreeMap<InstanceId, InstanceView>,
+}
+
+impl SignedMessages {
+    pub fn check_message(&mut self, node: NodeId, message: &PeerMessage) -> CheckResult {
+        match message {
+            PeerMessage::Statement(statement) if statement.signer() == node => {
+                self.check_statement(node, statement)
+            }
+            PeerMessage::Batch(batch) if batch.signer() == node => {
+                self.claim_slot(node, Slot::Batch(batch.height()), batch.digest())
+            }
+            PeerMessage::Proposal(proposal) if proposal.signer() == node => {
+                let slot = Slot::Proposal(proposal.instance, proposal.view, proposal.height());
+                self.claim_slot(node, slot, proposal.digest())
+            }
+            PeerMessage::NewView(new_view) if new_view.signer() == node => {
+                let slot = Slot::NewView(new_view.instance, new_view.view);
+                self.claim_slot(node, slot, new_view.digest())
+            }
+            PeerMessage::ViewChange { view_change, .. } if view_change.signer() == node => {
+                let promised_view = self.promised_views.entry(view_change.instance).or_default();
+                *promised_view = view_change.view.max(*promised_view);
+                let voted = self.commit_ranks.get(&view_change.instance).copied();
+                let voted = voted
+                    .filter(|rank| rank.0 < view_change.view)
+                    .unwrap_or_default();
+                require!(
+                    CorrectMessages,
+                    view_change.lock_rank >= voted,
+                    "node {node} voted to commit {voted:?}, and then signed {:?}",
+                    view_change.content()
+                );
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Forgets the node's own lane, which it may have to fork after losing its disk: a batch that
+    /// no quorum has stored cannot be recovered.
+    pub fn forget_batches(&mut self) {
+        self.values
+            .retain(|slot, _| !matches!(slot, Slot::Batch(_)));
+    }
+
+    fn check_statement(&mut self, node: NodeId, statement: &Arc<SignedStatement>) -> CheckResult {
+        let previous = self.newest_statement.clone();
+        if let Some(previous) = previous
+            .as_ref()
+            .filter(|old| old.sequence >= statement.sequence)
+        {
+            let is_conflict = previous.sequence == statement.sequence && previous != statement;
+            require!(
+                CorrectMessages,
+                !is_conflict,
+                "node {node} reused sequence {}",
+                previous.sequence
+            );
+            if previous == statement {
+                return Ok(());
+            }
+        } else {
+            self.newest_statement = Some(statement.clone());
+        }
+        for (instance, votes) in (0..).map(InstanceId).zip(&statement.votes) {
+            let old_votes = previous
+                .as_ref()
+                .map(|previous| previous.votes[instance.index()]);
+            if old_votes == Some(*votes) {
+                continue;
+            }
+            let mut is_new_vote = false;
+            for phase in [Phase::Prepare, Phase::Commit] {
+                let tip = votes.get_tip(phase);
+                let slot = Slot::Vote(instance, votes.view, tip.height);
+                is_new_vote |= tip.height > 0 && !self.values.contains_key(&slot);
+                self.claim_slot(node, slot, tip.digest)?;
+            }
+            let promised = self
+                .promised_views
+                .get(&instance)
+                .copied()
+                .unwrap_or_default();
+            require!(
+                CorrectMessages,
+                !is_new_vote || votes.view >= promised,
+                "node {node} promised {promised:?} in instance {instance}, and then cast {votes:?}"
+            );
+            if votes.commit.height > 0 {
+                let rank = self.commit_ranks.entry(instance).or_default();
+                *rank = (votes.view, votes.commit.height).max(*rank);
+            }
+        }
+        Ok(())
+    }
+
+    fn claim_slot(&mut self, node: NodeId, slot: Slot, digest: Digest) -> CheckResult {
+        let first = *self.values.entry(slot).or_insert(digest);
+        require!(
+            CorrectMessages,
+            first == digest,
+            "node {node} signed two values for {slot:?}"
+        );
+        Ok(())
+    }
+}

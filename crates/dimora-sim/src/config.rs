@@ -1,0 +1,65 @@
+//! Everything that is fixed for the length of one simulation.
+
+use std::time::Duration;
+
+use dimora_consensus::Config;
+use dimora_storage::StoreOptions;
+use dimora_types::DEFAULT_ID_WINDOW;
+
+use crate::network::Topology;
+
+#[derive(Clone)]
+pub struct SimulationConfig {
+    pub seed: u64,
+    pub topology: Topology,
+    pub bank_count: u32,
+    pub id_window: Duration,
+    pub consensus: Config,
+    pub store: StoreOptions,
+    /// A group commit takes from half to one and a half times this long.
+    pub disk_latency: Duration,
+    /// Verifying a batch, or executing a block, takes up to this long.
+    pub processing_latency: Duration,
+    /// How long a node collects inputs before it polls its core.
+    pub poll_delay: Duration,
+    /// Prints what the nodes report, and every fault, to standard error.
+    pub is_traced: bool,
+}
+
+impl SimulationConfig {
+    /// Returns the production intervals and limits, on the reference network.
+    pub fn new(seed: u64, node_count: usize) -> Self {
+        Self {
+            seed,
+            topology: Topology::build_reference(node_count),
+            bank_count: 8,
+            id_window: DEFAULT_ID_WINDOW,
+            consensus: Config::default(),
+            store: StoreOptions {
+                uses_threads: false,
+                ..StoreOptions::default()
+            },
+            disk_latency: Duration::from_millis(1),
+            processing_latency: Duration::from_millis(1),
+            poll_delay: Duration::ZERO,
+            is_traced: std::env::var_os("DIMORA_SIM_TRACE").is_some(),
+        }
+    }
+
+    /// Sends statements, batches and proposals at most once per `interval`. The cost of a run is
+    /// about proportional to the number of statements.
+    pub fn with_interval(mut self, interval: Duration) -> Self {
+        self.poll_delay = interval / 8;
+        let consensus = &mut self.consensus;
+        consensus.commit_interval = interval;
+        consensus.batch_interval = interval;
+        consensus.proposal_interval = consensus.proposal_interval.max(interval);
+        consensus.tick_interval = consensus.tick_interval.max(interval);
+        consensus.progress_interval = consensus.progress_interval.max(interval * 2);
+        self
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.topology.node_regions.len()
+    }
+}

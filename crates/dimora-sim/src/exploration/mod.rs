@@ -1,0 +1,83 @@
+//! Turns a seed into a whole test: a configuration, a workload and a schedule of faults.
+//!
+//! A run has three stages. Faults are injected under load. Then the benign faults heal, hostile
+//! nodes carry on, and the cluster must make progress. Then f nodes stop, so that every remaining
+//! node, whatever it has been through, must serve in a bare quorum.
+
+mod configuration;
+mod hostility;
+mod injector;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use self::injector::Injector;
+use crate::{CrashKind, Load, Mix, Property, Random, Simulation, Violation};
+
+/// The simulated time within which a healed cluster must make progress.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct SeedRun {
+    pub simulation: Simulation,
+    pub result: Result<(), Violation>,
+}
+
+/// Runs `seed`. A panic anywhere in the production code is reported as a violation.
+pub fn run_seed(seed: u64, is_traced: bool) -> SeedRun {
+    let mut random = Random::new(seed);
+    let mut config = configuration::draw_config(&mut random.fork_stream());
+    config.is_traced = is_traced;
+    if is_traced {
+        eprintln!("{:?}\n{:?}", config.topology, config.consensus);
+    }
+    let mut simulation = Simulation::new(config);
+    let result = catch_unwind(AssertUnwindSafe(|| {
+        run_stages(&mut simulation, &mut random)
+    }));
+    let result = result.unwrap_or_else(|payload| {
+        let text = payload
+            .downcast_ref::<&str>()
+            .map(|text| (*text).to_owned());
+        let text = text
+            .or_else(|| payload.downcast_ref::<String>().cloned())
+            .unwrap_or_default();
+        Err(Violation {
+            property: Property::NoHalt,
+            at: simulation.now(),
+            detail: format!("panic: {text}"),
+        })
+    });
+    SeedRun { simulation, result }
+}
+
+fn run_stages(simulation: &mut Simulation, random: &mut Random) -> Result<(), Violation> {
+    let load = Load {
+        mix: Mix::AllOperations,
+        size: 1..=random.choose_value(&[1, 4, 4, 16]),
+        ..Load::new(random.choose_value(&[0.5, 3.0, 8.0, 8.0, 20.0, 50.0]))
+    };
+    let load_id = simulation.start_load(load);
+    let mut injector = Injector::new(simulation, random.fork_stream());
+    injector.inject_faults(simulation, random.draw_duration(2000..=12_000))?;
+
+    simulation.heal_benign_faults();
+    if random.draw_bool(0.3) {
+        simulation.stop_load(load_id);
+    }
+    simulation.check_progress(PROGRESS_TIMEOUT)?;
+
+    injector.stop_hostile_faults(simulation);
+    let (committee, correct_nodes) = (
+        simulation.committee().clone(),
+        simulation.get_correct_nodes(),
+    );
+    let survivors = random.choose_subset(correct_nodes, committee.quorum());
+    for node in committee.nodes().filter(|node| !survivors.contains(node)) {
+        simulation.crash_node(
+            node,
+            random.choose_value(&[CrashKind::Kill, CrashKind::PowerLoss]),
+        );
+    }
+    simulation.check_progress(PROGRESS_TIMEOUT)?;
+    simulation.audit_stores()
+}

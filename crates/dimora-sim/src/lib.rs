@@ -1,0 +1,41 @@
+//! Seeded simulation of a Dimora cluster, and the behaviours of hostile nodes.
+//!
+//! ```
+//! use std::time::Duration;
+//!
+//! use dimora_sim::{CrashKind, Load, Simulation, SimulationConfig};
+//!
+//! let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
+//! simulation.start_load(Load::new(20.0));
+//! simulation.run_for(Duration::from_secs(2))?;
+//! simulation.crash_node(simulation.get_master_primary(), CrashKind::PowerLoss);
+//! simulation.check_progress(Duration::from_secs(10))?;
+//! assert_eq!(simulation.record().replacements.len(), 1);
+//! # Ok::<(), dimora_sim::Violation>(())
+//! ```
+
+pub mod adversary;
+mod banks;
+mod checker;
+mod config;
+mod disk;
+mod exploration;
+mod fault;
+mod network;
+mod queue;
+mod random;
+mod record;
+mod simulation;
+mod violation;
+
+pub use banks::{Load, LoadId, Mix};
+pub use checker::History;
+pub use config::SimulationConfig;
+pub use disk::{DiskImage, SimulatedDisk};
+pub use exploration::{SeedRun, run_seed};
+pub use fault::{CrashKind, DiskDamage, Fault, FaultId};
+pub use network::{LinkConditions, Topology};
+pub use random::Random;
+pub use record::{Completion, Record, Replacement};
+pub use simulation::Simulation;
+pub use violation::{Property, Violation};

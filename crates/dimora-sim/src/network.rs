@@ -1,0 +1,134 @@
+//! The simulated network: delays between regions, and the faults of each directed link.
+//!
+//! A link has one channel for bulk data and one for the rest. Each keeps order, as TCP does, unless
+//! a fault reorders it.
+
+use std::time::Duration;
+
+use dimora_types::NodeId;
+
+use crate::random::Random;
+
+#[derive(Clone, Debug)]
+pub struct Topology {
+    /// Each node's region, as an index into `rtt_ms`.
+    pub node_regions: Vec<usize>,
+    pub rtt_ms: Vec<Vec<u64>>,
+    /// The most that is added at random to a round trip.
+    pub jitter: Duration,
+    /// Added to the round trip between a bank's region and a node's.
+    pub bank_rtt: Duration,
+}
+
+impl Topology {
+    /// Four regions, 40 to 80 ms apart. 13 nodes are placed 4, 3, 3 and 3, in index order.
+    pub fn build_reference(node_count: usize) -> Self {
+        let rtt_ms = [
+            [2, 40, 60, 80],
+            [40, 2, 50, 70],
+            [60, 50, 2, 40],
+            [80, 70, 40, 2],
+        ];
+        Self {
+            node_regions: (0..node_count)
+                .map(|index| index * 4 / node_count)
+                .collect(),
+            rtt_ms: rtt_ms.map(Vec::from).into(),
+            jitter: Duration::from_millis(2),
+            bank_rtt: Duration::from_millis(6),
+        }
+    }
+
+    /// Returns the one-way delay from `region` to `node`, without jitter.
+    pub fn get_delay(&self, region: usize, node: NodeId) -> Duration {
+        Duration::from_micros(self.rtt_ms[region][self.node_regions[node.index()]] * 500)
+    }
+}
+
+/// What happens to the messages on a link. The default leaves them alone.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkConditions {
+    /// Drops everything silently.
+    pub is_cut: bool,
+    pub delay: Duration,
+    /// Delays each message by up to this much, independently of the others.
+    pub reordering: Duration,
+    pub loss_probability: f64,
+    pub duplication_probability: f64,
+}
+
+#[derive(Clone, Default)]
+struct Link {
+    conditions: LinkConditions,
+    /// The latest arrival time on each channel.
+    last_arrivals: [Duration; 2],
+}
+
+pub struct Network {
+    topology: Topology,
+    /// Indexed by source, then by target.
+    links: Vec<Vec<Link>>,
+    random: Random,
+}
+
+impl Network {
+    pub fn new(topology: Topology, random: Random) -> Self {
+        let node_count = topology.node_regions.len();
+        Self {
+            topology,
+            links: vec![vec![Link::default(); node_count]; node_count],
+            random,
+        }
+    }
+
+    pub fn clear_conditions(&mut self) {
+        self.links
+            .iter_mut()
+            .flatten()
+            .for_each(|link| link.conditions = Default::default());
+    }
+
+    /// Adds `added` to the conditions that the link from `source` to `target` already has.
+    pub fn add_conditions(&mut self, source: NodeId, target: NodeId, added: &LinkConditions) {
+        let conditions = &mut self.links[source.index()][target.index()].conditions;
+        conditions.is_cut |= added.is_cut;
+        conditions.delay += added.delay;
+        conditions.reordering += added.reordering;
+        conditions.loss_probability += added.loss_probability;
+        conditions.duplication_probability += added.duplication_probability;
+    }
+
+    pub fn is_cut(&self, source: NodeId, target: NodeId) -> bool {
+        self.links[source.index()][target.index()].conditions.is_cut
+    }
+
+    /// Returns the arrival times of a message that is sent at `now`, and of its duplicate.
+    pub fn draw_arrivals(
+        &mut self,
+        (source, target): (NodeId, NodeId),
+        is_bulk: bool,
+        now: Duration,
+    ) -> [Option<Duration>; 2] {
+        let link = &mut self.links[source.index()][target.index()];
+        let conditions = link.conditions;
+        if conditions.is_cut || self.random.draw_bool(conditions.loss_probability) {
+            return [None, None];
+        }
+        let delay = self
+            .topology
+            .get_delay(self.topology.node_regions[source.index()], target)
+            + conditions.delay
+            + self.random.draw_up_to(self.topology.jitter / 2);
+        let last_arrival = &mut link.last_arrivals[usize::from(is_bulk)];
+        *last_arrival = (now + delay).max(*last_arrival);
+        let arrival = match conditions.reordering {
+            Duration::ZERO => *last_arrival,
+            limit => *last_arrival + self.random.draw_up_to(limit),
+        };
+        let is_duplicated = self.random.draw_bool(conditions.duplication_probability);
+        [
+            Some(arrival),
+            is_duplicated.then(|| arrival + self.random.draw_duration(0..=5000)),
+        ]
+    }
+}

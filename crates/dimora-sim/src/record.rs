@@ -1,0 +1,54 @@
+//! What a simulation has observed, for tests to assert on.
+
+use std::time::Duration;
+
+use dimora_consensus::Event;
+use dimora_types::{BankId, Height, NodeId, Rule, View};
+
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    /// The events of all correct nodes, except `Event::InvalidMessage`.
+    pub events: Vec<(Duration, NodeId, Event)>,
+    pub replacements: Vec<Replacement>,
+    /// One entry per verified receipt, in order of arrival.
+    pub completions: Vec<Completion>,
+    /// The number of receipts that a bank received and that did not verify.
+    pub invalid_receipt_count: u64,
+    /// The number of messages of faulty nodes that correct nodes reported as invalid.
+    pub invalid_message_count: u64,
+    /// The number of crashes at a disk operation.
+    pub write_crash_count: u64,
+    pub step_count: u64,
+    /// A hash of the times of all steps. Two runs of one seed have the same.
+    pub fingerprint: u64,
+}
+
+/// The first entry of a correct node into a master view.
+#[derive(Clone, Copy, Debug)]
+pub struct Replacement {
+    pub at: Duration,
+    /// The view that began.
+    pub view: View,
+    pub old_primary: NodeId,
+    pub new_primary: NodeId,
+    /// The rule of the first correct node that voted on complaints that it had heard itself.
+    pub rule: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Completion {
+    /// `None` for an operator's request.
+    pub bank: Option<BankId>,
+    pub submitted_at: Duration,
+    pub completed_at: Duration,
+    pub height: Height,
+    /// The master view in which the request's block was proposed.
+    pub view: View,
+    pub lane: NodeId,
+}
+
+impl Completion {
+    pub fn wait(&self) -> Duration {
+        self.completed_at - self.submitted_at
+    }
+}

@@ -1,0 +1,67 @@
+//! Compares what each correct node serves from its disk with the reference ledger.
+
+use dimora_storage::{HistoryPage, StorageError};
+use dimora_types::{HistoryRange, MAX_PAGE_ENTRY_COUNT, NodeId};
+
+use super::Simulation;
+use crate::violation::{CheckResult, Property, Violation, require};
+
+impl Simulation {
+    /// Requires that every running correct node serves its blocks and account entries, and that
+    /// they are the true ones. A node whose disk was damaged may lack some, but may not alter any.
+    pub fn audit_stores(&self) -> Result<(), Violation> {
+        let result = self
+            .get_correct_nodes()
+            .into_iter()
+            .try_for_each(|node| self.audit_store(node));
+        self.convert_result(result)
+    }
+
+    fn audit_store(&self, node: NodeId) -> CheckResult {
+        let host = &self.hosts[node.index()];
+        let Some(process) = &host.process else {
+            return Ok(());
+        };
+        let describe =
+            |error: StorageError| (Property::Durability, format!("node {node}: {error}"));
+        for expected in self.history.blocks().take(host.durable_height as usize) {
+            let height = expected.height();
+            let is_correct = match process.reader.read_block(height).map_err(describe)? {
+                Some(block) => {
+                    block.proposal == expected.proposal && block.batches == expected.batches
+                }
+                None => host.has_lost_data,
+            };
+            require!(
+                Durability,
+                is_correct,
+                "node {node} lacks block {height}, or has another"
+            );
+        }
+        let executed_height = process.executor.ledger().height();
+        for (&(bank, currency), entries) in &self.history.reference().1.entries {
+            let entries =
+                &entries[..entries.partition_point(|entry| entry.height <= executed_height)];
+            for expected in entries.chunks(MAX_PAGE_ENTRY_COUNT) {
+                let (first_sequence, entry_count) = (expected[0].sequence, expected.len() as u32);
+                let range = HistoryRange {
+                    bank,
+                    currency,
+                    first_sequence,
+                    entry_count,
+                };
+                let is_correct = match process.reader.read_history(&range).map_err(describe)? {
+                    HistoryPage::Entries(actual) => actual == expected,
+                    HistoryPage::Unavailable => host.has_lost_data,
+                    HistoryPage::NotReady => false,
+                };
+                require!(
+                    Durability,
+                    is_correct,
+                    "node {node} serves a wrong page for {range:?}"
+                );
+            }
+        }
+        Ok(())
+    }
+}

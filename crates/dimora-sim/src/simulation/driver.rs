@@ -1,0 +1,300 @@
+//! Does for a simulated process what `dimora-node` does for a real one: passes inputs to the core
+//! and carries out its effects.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_consensus::{Core, Effect, Envelope, Event, Input, Recipient, build_block_messages};
+use dimora_types::{Block, GroupCommit, Height, NodeId, SignedBatch, View};
+
+use super::host::{Process, Task};
+use super::{Simulation, Step};
+use crate::record::Replacement;
+use crate::violation::{CheckResult, Property, require};
+
+/// The messages that the sockets of a paused process hold.
+const MAX_DEFERRED_TASK_COUNT: usize = 4096;
+/// A core that emits more effects than this without any input is in an endless loop.
+const MAX_EFFECT_COUNT: usize = 100_000;
+const MAX_SERVED_BLOCK_COUNT: u16 = 256;
+/// The resolution of a timer.
+const MIN_POLL_INTERVAL: Duration = Duration::from_micros(250);
+
+impl Simulation {
+    pub(super) fn schedule_task(&mut self, host: usize, time: Duration, task: Task) {
+        let incarnation = Some(self.hosts[host].incarnation);
+        self.queue.push(
+            time,
+            Step::Task {
+                host,
+                incarnation,
+                task,
+            },
+        );
+    }
+
+    pub(super) fn schedule_poll(&mut self, host: usize, time: Duration) {
+        if let Some(process) = self.hosts[host]
+            .process
+            .as_mut()
+            .filter(|p| time < p.next_poll)
+        {
+            process.next_poll = time;
+            self.schedule_task(host, time, Task::Poll);
+        }
+    }
+
+    /// Panics if the host is down. Only a task of a running process may call it.
+    pub(super) fn get_process(&mut self, host: usize) -> &mut Process {
+        self.hosts[host]
+            .process
+            .as_mut()
+            .expect("a task runs only while its process does")
+    }
+
+    pub(super) fn run_task(&mut self, host: usize, task: Task) -> CheckResult {
+        let (now, is_paused) = (self.now, self.hosts[host].conditions.is_paused);
+        let Some(process) = &mut self.hosts[host].process else {
+            return Ok(());
+        };
+        if is_paused {
+            let is_message = matches!(
+                task,
+                Task::Input(Input::Message { .. }) | Task::Submit { .. }
+            );
+            if !is_message || process.deferred_tasks.len() < MAX_DEFERRED_TASK_COUNT {
+                process.deferred_tasks.push(task);
+            }
+            return Ok(());
+        }
+        match task {
+            // A poll is obsolete if an earlier one has replaced it.
+            Task::Poll if process.next_poll > now => return Ok(()),
+            Task::Poll => return self.poll_core(host),
+            Task::Input(input) => self.deliver_input(host, input),
+            Task::Commit { writes, then_send } => self.commit_writes(host, &writes, then_send)?,
+            Task::Execute(block) => self.execute_block(host, block)?,
+            Task::Submit { request, is_resend } => self.admit_request(host, request, is_resend),
+        }
+        self.schedule_poll(host, now + self.config.poll_delay);
+        Ok(())
+    }
+
+    fn deliver_input(&mut self, host: usize, input: Input) {
+        let now = self.hosts[host].read_clocks(self.now);
+        self.get_process(host).core.handle_input(input, now);
+    }
+
+    fn poll_core(&mut self, host: usize) -> CheckResult {
+        let now = self.hosts[host].read_clocks(self.now);
+        for _ in 0..MAX_EFFECT_COUNT {
+            let Some(process) = &mut self.hosts[host].process else {
+                return Ok(());
+            };
+            let Some(effect) = process.core.poll_effect(now) else {
+                process.next_poll = Duration::MAX;
+                let deadline = process
+                    .started_at
+                    .saturating_add(process.core.get_deadline());
+                self.schedule_poll(host, deadline.max(self.now + MIN_POLL_INTERVAL));
+                return Ok(());
+            };
+            self.apply_effect(host, effect)?;
+        }
+        Err((
+            Property::Progress,
+            format!("the core of node {} never stops", self.hosts[host].node),
+        ))
+    }
+
+    fn apply_effect(&mut self, host: usize, effect: Effect) -> CheckResult {
+        let (node, is_correct) = (self.hosts[host].node, !self.hosts[host].is_faulty);
+        match effect {
+            Effect::Send(envelope) => self.send_envelope(host, envelope)?,
+            Effect::Persist { writes, then_send } => {
+                for block in writes.blocks.iter().filter(|_| is_correct) {
+                    let latest_clock = self.get_latest_clock();
+                    self.history.check_block(block, latest_clock)?;
+                }
+                let latency = self.config.disk_latency;
+                let delay = latency / 2 + self.random.draw_up_to(latency);
+                let time = self.now + delay + self.hosts[host].conditions.disk_delay;
+                self.schedule_task(
+                    host,
+                    time,
+                    Task::Commit {
+                        writes: Box::new(writes),
+                        then_send,
+                    },
+                );
+            }
+            Effect::VerifyBatch(batch) => self.verify_batch(host, batch),
+            Effect::Execute(block) => {
+                let finish_time = self.draw_finish_time(host);
+                let process = self.get_process(host);
+                process.executor_busy_until = process.executor_busy_until.max(finish_time);
+                let time = process.executor_busy_until;
+                self.schedule_task(host, time, Task::Execute(block));
+            }
+            Effect::Certified(certificate) => {
+                if is_correct {
+                    self.history.check_header(node, &certificate.header)?;
+                }
+                self.send_receipts(host, &certificate);
+            }
+            Effect::ServeBlocks {
+                peer,
+                first_height,
+                count,
+            } => {
+                self.serve_blocks(host, peer, first_height, count)?;
+            }
+            Effect::Event(event) if is_correct => self.record_event(node, event)?,
+            Effect::Event(_) => {}
+            Effect::Halt(reason) => {
+                require!(NoHalt, !is_correct, "node {node} halted: {reason}");
+                self.crash_and_restart(host);
+            }
+        }
+        Ok(())
+    }
+
+    fn draw_finish_time(&mut self, host: usize) -> Duration {
+        let latency = self.random.draw_up_to(self.config.processing_latency);
+        self.now + latency + self.hosts[host].conditions.cpu_delay
+    }
+
+    fn verify_batch(&mut self, host: usize, batch: Arc<SignedBatch>) {
+        let is_valid = batch
+            .requests()
+            .iter()
+            .all(|request| self.history.verify_signature(request));
+        let time = self.draw_finish_time(host);
+        self.schedule_task(
+            host,
+            time,
+            Task::Input(Input::BatchVerified { batch, is_valid }),
+        );
+    }
+
+    fn commit_writes(
+        &mut self,
+        host: usize,
+        writes: &GroupCommit,
+        then_send: Vec<Envelope>,
+    ) -> CheckResult {
+        if let Err(error) = self.get_process(host).writer.commit(writes) {
+            return self.handle_storage_error(host, &error);
+        }
+        if let Some(block) = writes.blocks.last() {
+            self.hosts[host].durable_height = block.height();
+        }
+        for envelope in then_send {
+            self.send_envelope(host, envelope)?;
+        }
+        self.deliver_input(host, Input::Durable);
+        Ok(())
+    }
+
+    fn execute_block(&mut self, host: usize, block: Arc<Block>) -> CheckResult {
+        let process = self.get_process(host);
+        let executed = match process.executor.execute(&block) {
+            Ok(executed) => executed,
+            Err(error) => return self.handle_storage_error(host, &error),
+        };
+        let header = executed.header;
+        if block
+            .requests()
+            .any(|request| process.waiting_requests.contains(&request.digest()))
+        {
+            process
+                .uncertified_blocks
+                .insert(header.height, (block, executed));
+        }
+        if !self.hosts[host].is_faulty {
+            self.history.check_header(self.hosts[host].node, &header)?;
+        }
+        self.deliver_input(host, Input::Executed(header));
+        Ok(())
+    }
+
+    fn serve_blocks(
+        &mut self,
+        host: usize,
+        peer: NodeId,
+        first: Height,
+        count: u16,
+    ) -> CheckResult {
+        let end = first.saturating_add(count.min(MAX_SERVED_BLOCK_COUNT).into());
+        for height in (first..end.min(self.hosts[host].durable_height + 1)).rev() {
+            let reader = &self.get_process(host).reader;
+            let (block, certificate) =
+                match (reader.read_block(height), reader.read_certificate(height)) {
+                    (Ok(Some(block)), Ok(certificate)) => (block, certificate),
+                    (Ok(None), _) => continue,
+                    (Err(error), _) | (_, Err(error)) => {
+                        return self.handle_storage_error(host, &error);
+                    }
+                };
+            for message in build_block_messages(&block, certificate) {
+                self.send_envelope(
+                    host,
+                    Envelope {
+                        recipient: Recipient::Node(peer),
+                        message,
+                    },
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    fn record_event(&mut self, node: NodeId, event: Event) -> CheckResult {
+        self.print_trace(format_args!("node {node}: {event:?}"));
+        match event {
+            Event::InvalidMessage { peer, cause } => {
+                let is_faulty = self.hosts[peer.index()].is_faulty;
+                require!(
+                    CorrectMessages,
+                    is_faulty,
+                    "node {node} blames correct node {peer}: {cause}"
+                );
+                self.record.invalid_message_count += 1;
+                return Ok(());
+            }
+            Event::DiskOutdated { .. } => {
+                let has_lost_data = self.hosts[node.index()].has_lost_data;
+                require!(
+                    Durability,
+                    has_lost_data,
+                    "node {node} has an intact disk, but {event:?}"
+                );
+            }
+            Event::ReplacementVoted {
+                view,
+                rule: Some(rule),
+            } => {
+                self.replacement_rules.entry(view).or_insert(rule);
+            }
+            Event::ViewEntered {
+                instance,
+                view,
+                primary,
+            } if instance.is_master() && view.master > self.get_view() => {
+                self.record.replacements.push(Replacement {
+                    at: self.now,
+                    view: view.master,
+                    old_primary: self.get_master_primary(),
+                    new_primary: primary,
+                    rule: self
+                        .replacement_rules
+                        .get(&View(view.master.0 - 1))
+                        .copied(),
+                });
+            }
+            _ => {}
+        }
+        self.record.events.push((self.now, node, event));
+        Ok(())
+    }
+}

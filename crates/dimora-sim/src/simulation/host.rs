@@ -1,0 +1,104 @@
+//! One simulated machine, and the node process on it.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_consensus::{Envelope, Input, Now, Replica};
+use dimora_storage::{ExecutedBlock, Executor, LogWriter, Reader};
+use dimora_types::{Block, Digest, GroupCommit, Height, NodeId, SignedRequest, Timestamp};
+
+use crate::adversary::{Adversary, AdversaryHandle};
+use crate::checker::SignedMessages;
+use crate::disk::{DiskImage, SimulatedDisk};
+use crate::fault::CrashKind;
+
+/// The wall clock at the start of every simulation: 2027-01-15.
+const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
+
+pub fn convert_to_wall_time(time: Duration) -> Timestamp {
+    START_TIME.saturating_add(time)
+}
+
+/// Work for a process. It is dropped if the process is not running when it is due.
+pub enum Task {
+    Input(Input),
+    Poll,
+    Commit {
+        writes: Box<GroupCommit>,
+        then_send: Vec<Envelope>,
+    },
+    Execute(Arc<Block>),
+    Submit {
+        request: Arc<SignedRequest>,
+        is_resend: bool,
+    },
+}
+
+/// The sum of the faults that are active on a host.
+#[derive(Clone, Debug, Default)]
+pub struct HostConditions {
+    pub is_paused: bool,
+    pub disk_delay: Duration,
+    pub cpu_delay: Duration,
+    pub clock_offset_ms: i64,
+    /// For a twin, the peers that it exchanges data and votes with.
+    pub twin_side: Option<Vec<NodeId>>,
+}
+
+#[derive(Default)]
+pub struct Host {
+    pub node: NodeId,
+    pub process: Option<Process>,
+    /// Counts starts and crashes, which invalidate the tasks that were scheduled before.
+    pub incarnation: u64,
+    pub conditions: HostConditions,
+    pub adversary: AdversaryHandle,
+    /// Nothing is checked on a faulty host.
+    pub is_faulty: bool,
+    pub disk: SimulatedDisk,
+    pub saved_image: DiskImage,
+    /// How the process ends when its disk fails, and how long it then stays down.
+    pub planned_crash: Option<(CrashKind, Duration)>,
+    /// Until this time the peers have not noticed that the process is gone.
+    pub appears_alive_until: Duration,
+    /// Set for good once synced data has been damaged.
+    pub has_lost_data: bool,
+    /// The height of the last block that the store has reported durable.
+    pub durable_height: Height,
+    pub signed_messages: SignedMessages,
+}
+
+pub struct Process {
+    pub core: Adversary<Replica>,
+    pub writer: LogWriter,
+    pub executor: Executor,
+    pub reader: Reader,
+    pub started_at: Duration,
+    /// The time of the earliest scheduled [`Task::Poll`].
+    pub next_poll: Duration,
+    /// The time at which the last scheduled block is executed.
+    pub executor_busy_until: Duration,
+    pub connected_peers: Vec<bool>,
+    /// The tasks that became due during a pause.
+    pub deferred_tasks: Vec<Task>,
+    /// Executed blocks that hold a request of `waiting_requests` and lack a certificate.
+    pub uncertified_blocks: BTreeMap<Height, (Arc<Block>, ExecutedBlock)>,
+    pub waiting_requests: HashSet<Digest>,
+}
+
+impl Host {
+    pub fn read_clocks(&self, time: Duration) -> Now {
+        let started_at = self
+            .process
+            .as_ref()
+            .map_or(time, |process| process.started_at);
+        let wall = convert_to_wall_time(time)
+            .0
+            .saturating_add_signed(self.conditions.clock_offset_ms);
+        Now {
+            uptime: time - started_at,
+            wall: Timestamp(wall),
+        }
+    }
+}

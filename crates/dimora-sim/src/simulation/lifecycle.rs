@@ -1,0 +1,232 @@
+//! Starts, crashes and disk damage.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_consensus::{Replica, ReplicaOptions};
+use dimora_ledger::testing::derive_test_key;
+use dimora_storage::{StorageError, Store, StoreOptions};
+use dimora_types::{NodeId, RecoveredState, Submitter};
+
+use super::host::Process;
+use super::messaging::CONNECTION_TIMEOUT;
+use super::{Simulation, Step};
+use crate::adversary::{Adversary, Identity};
+use crate::disk::{DiskImage, SimulatedDisk};
+use crate::fault::{CrashKind, DiskDamage};
+use crate::violation::{CheckResult, Property, require};
+
+/// How long a supervisor waits before it restarts a process that has stopped by itself.
+const RESTART_DELAY: Duration = Duration::from_millis(500);
+
+impl Simulation {
+    /// Starts the node with the next step, unless it is running.
+    pub fn start_node(&mut self, node: NodeId) {
+        self.schedule_start(node.index(), Duration::ZERO);
+    }
+
+    /// The node stays down until [`Self::start_node`].
+    pub fn crash_node(&mut self, node: NodeId, kind: CrashKind) {
+        self.crash_host(node.index(), kind);
+    }
+
+    /// Crashes the node, and starts it again after `downtime`.
+    pub fn restart_node(&mut self, node: NodeId, kind: CrashKind, downtime: Duration) {
+        self.crash_host(node.index(), kind);
+        self.schedule_start(node.index(), downtime);
+    }
+
+    /// Lets `operation_count` more disk operations succeed, and fails the next. The process then
+    /// ends with `kind`, and starts again after `downtime`. If the node is down, the failure hits
+    /// its next recovery.
+    pub fn schedule_disk_failure(
+        &mut self,
+        node: NodeId,
+        operation_count: u64,
+        kind: CrashKind,
+        downtime: Duration,
+    ) {
+        let host = &mut self.hosts[node.index()];
+        host.disk.schedule_failure(operation_count);
+        host.planned_crash = Some((kind, downtime));
+    }
+
+    /// Saves the image that [`DiskDamage::Rollback`] returns to.
+    pub fn copy_disk(&mut self, node: NodeId) {
+        let host = &mut self.hosts[node.index()];
+        host.saved_image = host.disk.copy_image();
+    }
+
+    /// Kills the node and damages its disk. It stays down until [`Self::start_node`].
+    pub fn damage_disk(&mut self, node: NodeId, damage: DiskDamage) {
+        self.crash_node(node, CrashKind::Kill);
+        self.print_trace(format_args!("node {node}: {damage:?}"));
+        let host = &mut self.hosts[node.index()];
+        host.has_lost_data = true;
+        host.durable_height = 0;
+        host.signed_messages.forget_batches();
+        match damage {
+            DiskDamage::Wipe => host.disk.restore_image(DiskImage::default()),
+            DiskDamage::Rollback => host.disk.restore_image(host.saved_image.clone()),
+            DiskDamage::FlipBits { bit_count } => {
+                (0..bit_count).for_each(|_| host.disk.flip_bit(&mut self.random));
+            }
+        }
+    }
+
+    pub fn get_disk(&self, node: NodeId) -> &SimulatedDisk {
+        &self.hosts[node.index()].disk
+    }
+
+    pub(super) fn schedule_start(&mut self, host: usize, delay: Duration) {
+        let incarnation = self.hosts[host].incarnation;
+        self.queue
+            .push(self.now + delay, Step::StartHost { host, incarnation });
+    }
+
+    pub(super) fn crash_host(&mut self, index: usize, kind: CrashKind) {
+        self.print_trace(format_args!("node {}: {kind:?}", self.hosts[index].node));
+        let host = &mut self.hosts[index];
+        host.incarnation += 1;
+        let was_running = host.process.take().is_some();
+        if kind == CrashKind::PowerLoss {
+            host.disk.lose_power(&mut self.random);
+        }
+        if was_running {
+            let timeout = if kind == CrashKind::Kill {
+                Duration::ZERO
+            } else {
+                CONNECTION_TIMEOUT
+            };
+            host.appears_alive_until = self.now + timeout;
+            self.schedule_connection_update();
+        }
+    }
+
+    pub(super) fn crash_and_restart(&mut self, host: usize) {
+        self.restart_host(host, (CrashKind::Kill, RESTART_DELAY));
+    }
+
+    fn restart_host(&mut self, host: usize, (kind, downtime): (CrashKind, Duration)) {
+        self.crash_host(host, kind);
+        self.schedule_start(host, downtime);
+    }
+
+    /// Ends the process, as the real node does. The error must have an injected cause.
+    pub(super) fn handle_storage_error(
+        &mut self,
+        index: usize,
+        error: &StorageError,
+    ) -> CheckResult {
+        let host = &mut self.hosts[index];
+        let (node, has_disk_failed) = (host.node, host.disk.has_failed());
+        let is_expected =
+            has_disk_failed || host.is_faulty || (host.has_lost_data && error.is_damage());
+        require!(
+            NoHalt,
+            is_expected,
+            "the store of node {node} failed: {error}"
+        );
+        let crash = host
+            .planned_crash
+            .take()
+            .unwrap_or((CrashKind::Kill, RESTART_DELAY));
+        host.disk.clear_failure();
+        self.record.write_crash_count += u64::from(has_disk_failed);
+        self.print_trace(format_args!("node {node}: {error}"));
+        self.restart_host(index, crash);
+        Ok(())
+    }
+
+    pub(super) fn start_process(&mut self, index: usize) -> CheckResult {
+        if self.hosts[index].process.is_some() {
+            return Ok(());
+        }
+        let (node, disk) = (
+            self.hosts[index].node,
+            Arc::new(self.hosts[index].disk.clone()),
+        );
+        let options = StoreOptions {
+            seed: self.random.draw_u64().into(),
+            ..self.config.store.clone()
+        };
+        let Store {
+            writer,
+            executor,
+            reader,
+            recovered,
+        } = match Store::open(disk, &self.cluster, options) {
+            Ok(store) => store,
+            Err(error) => return self.handle_storage_error(index, &error),
+        };
+        self.check_recovered_state(index, &recovered)?;
+        let host = &mut self.hosts[index];
+        let (key, committee) = (
+            derive_test_key(Submitter::Node(node)),
+            self.committee.clone(),
+        );
+        let identity = Identity {
+            node,
+            key: key.clone(),
+            committee: committee.clone(),
+        };
+        let options = ReplicaOptions {
+            config: self.config.consensus.clone(),
+            committee,
+            node,
+            key,
+            nonce: self.random.draw_u64().into(),
+            cut_policy: Some(host.adversary.create_cut_policy()),
+        };
+        let now = host.read_clocks(self.now);
+        let replica = Replica::new(options, recovered, now).map_err(|error| {
+            (
+                Property::NoHalt,
+                format!("node {node} cannot start: {error}"),
+            )
+        })?;
+        host.incarnation += 1;
+        host.process = Some(Process {
+            core: Adversary::new(
+                replica,
+                identity,
+                host.adversary.clone(),
+                self.random.draw_u64(),
+                now,
+            ),
+            writer,
+            executor,
+            reader,
+            started_at: self.now,
+            next_poll: Duration::MAX,
+            executor_busy_until: self.now,
+            connected_peers: vec![false; self.committee.node_count()],
+            deferred_tasks: Vec::new(),
+            uncertified_blocks: BTreeMap::new(),
+            waiting_requests: HashSet::new(),
+        });
+        self.schedule_poll(index, self.now);
+        self.schedule_connection_update();
+        Ok(())
+    }
+
+    fn check_recovered_state(&mut self, index: usize, recovered: &RecoveredState) -> CheckResult {
+        let height = recovered
+            .last_proposal
+            .as_ref()
+            .map_or(0, |proposal| proposal.height());
+        let (node, is_damaged) = (self.hosts[index].node, recovered.is_damaged);
+        self.print_trace(format_args!(
+            "node {node}: starts at block {height}, damaged: {is_damaged}"
+        ));
+        let host = &mut self.hosts[index];
+        let expected = std::mem::replace(&mut host.durable_height, height);
+        require!(
+            Durability,
+            host.has_lost_data || (height >= expected && !is_damaged),
+            "node {node} had block {expected} durable, and recovered {height}, damaged: {is_damaged}"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,89 @@
+//! The liveness check, for a cluster whose benign faults have healed.
+
+use std::fmt::Write as _;
+use std::time::Duration;
+
+use dimora_types::{NodeId, Role};
+
+use super::Simulation;
+use crate::violation::{Property, Violation};
+
+impl Simulation {
+    /// Requires that within `timeout` every request sent so far gets a receipt, and that each
+    /// running correct node votes, holds every saved block and carries a request on its own lane.
+    pub fn check_progress(&mut self, timeout: Duration) -> Result<(), Violation> {
+        let deadline = self.now + timeout;
+        self.run_for(Duration::ZERO)?;
+        let mut nodes = self.get_correct_nodes();
+        nodes.retain(|node| self.hosts[node.index()].process.is_some());
+        for node in &nodes {
+            self.submit_probe(*node);
+        }
+        let mut requests: Vec<_> = self.pending_requests.keys().copied().collect();
+        let are_answered = self.run_until(timeout, |simulation| {
+            requests.retain(|request| simulation.is_pending(request));
+            requests.is_empty()
+        })?;
+        if !are_answered {
+            let entry_nodes = requests
+                .iter()
+                .map(|request| self.pending_requests[request].first_node);
+            let entry_nodes: std::collections::BTreeSet<_> = entry_nodes.collect();
+            let count = requests.len();
+            return Err(self.describe_stall(format!(
+                "{count} requests via {entry_nodes:?} lack a receipt"
+            )));
+        }
+        let saved_height = self.saved_height;
+        let is_current = |simulation: &Self, node: &NodeId| {
+            let status = simulation.get_status(*node);
+            status.is_some_and(|status| {
+                status.role == Role::Voting && status.block_height >= saved_height
+            })
+        };
+        self.run_until(deadline.saturating_sub(self.now), |simulation| {
+            nodes.retain(|node| !is_current(simulation, node));
+            nodes.is_empty()
+        })?;
+        if !nodes.is_empty() {
+            return Err(
+                self.describe_stall(format!("{nodes:?} do not vote at block {saved_height}"))
+            );
+        }
+        Ok(())
+    }
+
+    fn describe_stall(&self, mut detail: String) -> Violation {
+        for status in self
+            .committee
+            .nodes()
+            .filter_map(|node| self.get_status(node))
+        {
+            let instances = status.instances.iter();
+            let instances: Vec<_> = instances
+                .map(|instance| {
+                    (
+                        instance.view.master.0,
+                        instance.view.rotation,
+                        instance.committed_height,
+                    )
+                })
+                .collect();
+            let (node, role, height) = (status.node, status.role, status.block_height);
+            let mark = if self.hosts[node.index()].is_faulty {
+                " (faulty)"
+            } else {
+                ""
+            };
+            let _ = write!(
+                detail,
+                "\n  node {node}{mark}: {role:?}, block {height}, instances {instances:?}"
+            );
+        }
+        Violation {
+            property: Property::Progress,
+            at: self.now,
+            detail,
+        }
+    }
+}
