@@ -11,6 +11,7 @@ use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, Record, RecordFile, 
 
 const HEADER_PAYLOAD_BYTES: usize = 24;
 const COMMIT_HEADER_BYTES: usize = RECORD_HEADER_BYTES + HEADER_PAYLOAD_BYTES;
+pub(crate) const FIRST_RECORD_OFFSET: u64 = FILE_HEADER_BYTES + COMMIT_HEADER_BYTES as u64;
 const SEARCH_CHUNK_BYTES: u64 = 1 << 20;
 
 /// The numbers of the last group commits that wrote to the log and to the journal.
@@ -61,6 +62,10 @@ impl CommitWriter {
 
     pub fn written_bytes(&self) -> u64 {
         self.end
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffer.len()
     }
 
     pub fn has_records(&self) -> bool {

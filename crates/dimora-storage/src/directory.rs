@@ -15,6 +15,8 @@ use crate::error::{IoContext, Result};
 use crate::record::{FILE_HEADER_BYTES, RecordFile, RecordKind};
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
+/// A copy is synced in steps of this size, so that it does not delay the syncs of the log.
+const COPY_CHUNK_BYTES: u64 = 4 << 20;
 const DIRECTORY_NAME: &str = "the data directory";
 
 #[derive(Clone)]
@@ -54,6 +56,14 @@ impl DataDirectory {
             cluster_id,
             seed,
             created_file_count: Arc::default(),
+        }
+    }
+
+    /// Returns another directory of the same cluster.
+    pub fn with_disk(&self, disk: Arc<dyn Disk>) -> Self {
+        Self {
+            disk,
+            ..self.clone()
         }
     }
 
@@ -100,6 +110,18 @@ impl DataDirectory {
     pub fn publish_file(&self, file: &RecordFile) -> Result<()> {
         file.sync()?;
         self.rename_file(&format!("{}{TEMPORARY_SUFFIX}", file.name), &file.name)
+    }
+
+    /// Durably copies `source` into this directory, up to its size at the call.
+    pub fn copy_file(&self, source: &RecordFile) -> Result<u64> {
+        let (size, target) = (source.get_size()?, self.create_file(&source.name)?);
+        for offset in (0..size).step_by(COPY_CHUNK_BYTES as usize) {
+            let length = COPY_CHUNK_BYTES.min(size - offset) as usize;
+            target.write_at(offset, &source.read_bytes(offset, length)?)?;
+            target.sync()?;
+        }
+        self.publish_file(&target)?;
+        Ok(size)
     }
 
     /// Renames a file durably.

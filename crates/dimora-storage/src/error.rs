@@ -33,6 +33,10 @@ pub enum StorageError {
     NonConsecutiveBlock { height: Height, last_height: Height },
     #[error("block {0} is not in the log")]
     MissingBlock(Height),
+    #[error("the target directory must be empty, but it holds {0}")]
+    NonEmptyTarget(String),
+    #[error("archiving is configured without an archive directory")]
+    MissingArchive,
     #[error("an earlier write failed, so the store accepts no writes until it is opened again")]
     Stopped,
 }

@@ -5,6 +5,8 @@
 //! serves blocks, history and evidence. All calls are synchronous, and all I/O goes through
 //! [`Disk`], so the simulator runs this code under injected faults.
 
+mod backup;
+mod chain;
 mod commit;
 mod directory;
 mod disk;
@@ -14,21 +16,29 @@ mod executor;
 mod index;
 mod journal;
 mod log;
+mod maintenance;
 mod options;
 mod reader;
 mod record;
 mod recovery;
 mod state;
 mod store;
+mod verify;
 mod worker;
 mod writer;
 
+pub use backup::{BackupReport, BackupScope, copy_store};
+pub use chain::ChainError;
 pub use disk::{Disk, DiskFile, DiskSpace, FileDisk};
 pub use error::StorageError;
 pub use executed_block::{ExecutedBlock, RequestOutcome};
 pub use executor::Executor;
+pub use maintenance::{Maintenance, RepairError, RepairSource, Retention, ScrubStep};
 pub use options::StoreOptions;
 pub use reader::{HistoryPage, Reader};
 pub use record::FORMAT_VERSION;
 pub use store::Store;
+pub use verify::{
+    LedgerReport, VerifyError, VerifyOptions, verify_ledger, verify_ledger_directory,
+};
 pub use writer::LogWriter;

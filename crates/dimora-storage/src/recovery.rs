@@ -38,7 +38,8 @@ pub(crate) fn recover(
     }
     executor.replay_log()?;
     let height = executor.ledger().height();
-    let intact_scan = scan.filter(|scan| !scan.has_damage && scan.last_height() == height);
+    let intact_scan =
+        scan.filter(|scan| scan.damage_offset.is_none() && scan.last_height() == height);
     let resumed = intact_scan.map(|scan| tolerate_damage(resume_files(log, &scan)));
     let (mut files, journal_records) = match resumed.transpose()?.flatten() {
         Some(resumed) => resumed,

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use dimora_types::{ClusterFile, RecoveredState};
 
-use crate::directory::DataDirectory;
 use crate::disk::{Disk, FileDisk};
 use crate::error::{IoContext, Result};
 use crate::executor::Executor;
@@ -27,18 +26,18 @@ impl Store {
     /// Opens `disk`, which may be empty, and recovers from any crash or damage. Everything that
     /// it returns is durable.
     pub fn open(disk: Arc<dyn Disk>, cluster: &ClusterFile, options: StoreOptions) -> Result<Self> {
-        let open = |disk| DataDirectory::new(disk, *cluster.cluster_id(), options.seed);
-        let directory = open(disk);
-        let log = Arc::new(LogReader::open(
-            directory.clone(),
-            options.archive.clone().map(open),
+        let log = Arc::new(LogReader::open_disks(
+            disk,
+            options.archive.clone(),
+            cluster,
+            options.seed,
         )?);
         for directory in log.list_directories() {
             directory.remove_temporary_files()?;
             // A process that crashed may have renamed a file without syncing the directory.
             directory.sync()?;
         }
-        let mut executor = Executor::open(log.clone(), directory, cluster, &options)?;
+        let mut executor = Executor::open(log.clone(), log.directory.clone(), cluster, &options)?;
         let (files, recovered) = recover(&log, &mut executor)?;
         let reader = Reader {
             log: log.clone(),

@@ -43,7 +43,7 @@ pub(crate) struct RunDescriptor {
 #[derive(Clone)]
 pub(crate) struct Run {
     pub descriptor: RunDescriptor,
-    pub(super) file: RecordFile,
+    pub file: RecordFile,
     /// All buckets, if they are held in memory.
     pub(super) buckets: Option<Arc<[Bucket]>>,
 }

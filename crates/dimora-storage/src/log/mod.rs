@@ -10,5 +10,5 @@ mod reader;
 mod segment;
 
 pub(crate) use appender::LogAppender;
-pub(crate) use reader::LogReader;
-pub(crate) use segment::{SEGMENT_NAMES, SegmentScan, StoredBlock};
+pub(crate) use reader::{LogReader, read_table};
+pub(crate) use segment::{SEGMENT_NAMES, Segment, SegmentScan, StoredBlock, TABLE_NAMES};

@@ -6,11 +6,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use dimora_types::{Block, BlockCertificate, Height};
+use dimora_types::{Block, BlockCertificate, ClusterFile, Height, SignedProposal};
 use parking_lot::Mutex;
 
 use super::segment::{SEGMENT_NAMES, Segment, SegmentScan, SegmentTable, StoredBlock, TABLE_NAMES};
+use crate::commit::FIRST_RECORD_OFFSET;
 use crate::directory::DataDirectory;
+use crate::disk::Disk;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::record::{RecordFile, RecordKind};
 
@@ -43,7 +45,14 @@ impl LogState {
 }
 
 impl LogReader {
-    pub fn open(directory: DataDirectory, archive: Option<DataDirectory>) -> Result<Self> {
+    pub fn open_disks(
+        disk: Arc<dyn Disk>,
+        archive: Option<Arc<dyn Disk>>,
+        cluster: &ClusterFile,
+        seed: u128,
+    ) -> Result<Self> {
+        let directory = DataDirectory::new(disk, *cluster.cluster_id(), seed);
+        let archive = archive.map(|disk| directory.with_disk(disk));
         let mut state = LogState::default();
         for directory in archive.iter().chain([&directory]) {
             state
@@ -63,7 +72,6 @@ impl LogReader {
     }
 
     /// Returns the heights for which each sealed segment is responsible.
-    #[expect(dead_code)]
     pub fn list_sealed_ranges(&self) -> Vec<Range<Height>> {
         self.list_segments()
             .windows(2)
@@ -98,14 +106,22 @@ impl LogReader {
     /// if its file header is damaged; the newest readable segment is then the active one.
     pub fn activate_last_segment(&self) -> Result<Option<SegmentScan>> {
         for (age, first_height) in self.list_segments().into_iter().rev().enumerate() {
-            let opened = self.open_segment_file(first_height);
-            let scan = opened.and_then(|(_, file)| SegmentScan::scan_file(file, first_height));
-            if let Some(scan) = tolerate_damage(scan)? {
+            if let Some(scan) = tolerate_damage(self.scan_segment(first_height))? {
                 self.activate_segment(scan.segment.clone());
                 return Ok((age == 0).then_some(scan));
             }
         }
         Ok(None)
+    }
+
+    pub fn scan_segment(&self, first_height: Height) -> Result<SegmentScan> {
+        SegmentScan::scan_file(self.open_segment_file(first_height)?.1, first_height)
+    }
+
+    /// Returns the proposal of the block before the segment at `first_height`.
+    pub fn read_segment_start(&self, first_height: Height) -> Result<Option<Arc<SignedProposal>>> {
+        let (_, file) = self.open_segment_file(first_height)?;
+        file.read_value(FIRST_RECORD_OFFSET, RecordKind::SegmentStart)
     }
 
     /// Makes `segment` the active one and seals the previous one.
@@ -118,7 +134,6 @@ impl LogReader {
     }
 
     /// Adds or replaces a sealed segment.
-    #[expect(dead_code)]
     pub fn insert_segment(&self, segment: Segment) {
         let mut state = self.state.lock();
         state.first_heights.insert(segment.first_height);
@@ -195,6 +210,16 @@ impl LogReader {
         Ok(None)
     }
 
+    /// Returns the table of a sealed segment if it is in memory.
+    pub fn get_cached_segment(&self, first_height: Height) -> Option<Arc<Segment>> {
+        let state = self.state.lock();
+        state
+            .open_segments
+            .iter()
+            .find(|segment| segment.first_height == first_height)
+            .cloned()
+    }
+
     fn find_record(
         &self,
         first_height: Height,
@@ -244,7 +269,7 @@ impl LogReader {
 
 /// Returns the stored table of `file`, unless it is absent, damaged or for an earlier file of
 /// the same name.
-pub(super) fn read_table(
+pub(crate) fn read_table(
     directory: &DataDirectory,
     file: &RecordFile,
     first_height: Height,

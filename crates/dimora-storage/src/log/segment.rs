@@ -102,8 +102,8 @@ pub(crate) struct SegmentScan {
     pub last_proposal: Option<Arc<SignedProposal>>,
     pub sequences: Sequences,
     pub valid_bytes: u64,
-    /// Set if a commit that had been durable is invalid.
-    pub has_damage: bool,
+    /// Of the first commit that had been durable and is invalid.
+    pub damage_offset: Option<u64>,
     /// The offsets of the batches that no block points at.
     unreferenced_batches: BTreeSet<u64>,
 }
@@ -121,7 +121,7 @@ impl SegmentScan {
             last_proposal: None,
             sequences: Sequences::default(),
             valid_bytes: 0,
-            has_damage: false,
+            damage_offset: None,
             unreferenced_batches: BTreeSet::new(),
         };
         loop {
@@ -133,7 +133,9 @@ impl SegmentScan {
                     .try_for_each(|record| scan.add_record(record))?;
             }
             scan.valid_bytes = scanner.valid_bytes();
-            scan.has_damage |= scanner.has_stopped_at_damage()?;
+            if scanner.has_stopped_at_damage()? {
+                scan.damage_offset.get_or_insert(scan.valid_bytes);
+            }
             if !scanner.skip_damage()? {
                 return Ok(scan);
             }

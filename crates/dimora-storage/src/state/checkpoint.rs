@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_ledger::Ledger;
-use dimora_types::{ClusterFile, Evidence, SignedProposal, TransferId, View};
+use dimora_types::{ClusterFile, Evidence, Height, SignedProposal, TransferId, View};
 
 use super::evidence::EVIDENCE_NAMES;
 use super::history_chunk::AccountTail;
 use crate::directory::DataDirectory;
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::index::{IndexFlush, RUN_NAMES, Run, RunDescriptor};
 
 pub(crate) const CHECKPOINT_NAME: &str = "checkpoint";
@@ -43,6 +43,26 @@ impl Checkpoint {
         }
     }
 
+    /// Reads the checkpoint and opens its runs. A running node may replace the checkpoint and
+    /// remove runs in between, so a failure is final only if it repeats.
+    pub fn read_with_runs(directory: &DataDirectory) -> Result<(Self, Vec<Run>)> {
+        let read = || {
+            let checkpoint: Self = directory.read_value(CHECKPOINT_NAME)?;
+            let descriptors = checkpoint.id_runs.iter().chain(&checkpoint.history_runs);
+            let runs = descriptors
+                .map(|run| Run::open(directory, *run))
+                .collect::<Result<_>>()?;
+            Ok((checkpoint, runs))
+        };
+        read().or_else(|_: StorageError| read()).or_else(|_| read())
+    }
+
+    pub fn height(&self) -> Height {
+        self.last_proposal
+            .as_ref()
+            .map_or(0, |proposal| proposal.height())
+    }
+
     pub fn list_run_numbers(&self) -> Vec<u64> {
         self.id_runs
             .iter()
@@ -63,6 +83,7 @@ pub(crate) struct CheckpointJob {
 
 /// What a [`CheckpointJob`] has written.
 pub(crate) struct FlushedRuns {
+    pub(super) height: Height,
     pub(super) ids: Option<Run>,
     pub(super) history: Option<Run>,
     pub(super) evidence_views: Vec<View>,
@@ -90,6 +111,7 @@ impl CheckpointJob {
         }
         let evidence_views = self.evidence.iter().map(|(view, _)| *view).collect();
         Ok(FlushedRuns {
+            height: self.checkpoint.height(),
             ids,
             history,
             evidence_views,

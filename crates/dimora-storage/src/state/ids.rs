@@ -22,12 +22,7 @@ impl IdIndex {
         runs: &[RunDescriptor],
         greatest_ids: Vec<Option<TransferId>>,
     ) -> Result<Self> {
-        let policy = IndexPolicy {
-            filter_bytes: options.id_filter_bytes,
-            // Expired records then take about a third of the window's space at most.
-            max_merged_span: convert_to_ms(cluster.id_window()) / 4,
-            tolerates_loss: false,
-        };
+        let policy = create_id_policy(cluster, options);
         Ok(Self {
             index: Index::open(context, policy, runs)?,
             greatest_ids,
@@ -47,7 +42,7 @@ impl IdIndex {
         }
         let record = self
             .index
-            .get(&encode_key(key))?
+            .get(&encode_id_key(key))?
             .map(|value| decode(&value))
             .transpose();
         record.map_err(|_| StorageError::Damaged {
@@ -68,11 +63,20 @@ impl IdIndex {
             .serialize(&mut self.buffer)
             .expect("writing to a Vec cannot fail");
         self.index
-            .insert(&encode_key(&key), &self.buffer, record.retain_until.0);
+            .insert(&encode_id_key(&key), &self.buffer, record.retain_until.0);
     }
 }
 
-fn encode_key(key: &TransferKey) -> Key {
+pub(crate) fn create_id_policy(cluster: &ClusterFile, options: &StoreOptions) -> IndexPolicy {
+    IndexPolicy {
+        filter_bytes: options.id_filter_bytes,
+        // Expired records then take about a third of the window's space at most.
+        max_merged_span: convert_to_ms(cluster.id_window()) / 4,
+        tolerates_loss: false,
+    }
+}
+
+pub(crate) fn encode_id_key(key: &TransferKey) -> Key {
     let mut bytes = Key::default();
     bytes[..4].copy_from_slice(&key.payer.0.to_le_bytes());
     bytes[4..].copy_from_slice(&key.id.0);

@@ -19,6 +19,7 @@ pub(crate) use evidence::{EVIDENCE_NAMES, EvidenceSet};
 pub(crate) use history::History;
 pub(crate) use history_chunk::{CHUNK_ENTRY_COUNT, ChunkEntry, EntryContent, decode_chunk};
 use ids::IdIndex;
+pub(crate) use ids::{create_id_policy, encode_id_key};
 use parking_lot::Mutex;
 
 use crate::directory::DataDirectory;
@@ -30,6 +31,8 @@ use crate::options::StoreOptions;
 pub(crate) struct ReadableState {
     pub history: History,
     pub evidence: EvidenceSet,
+    /// The height of the durable checkpoint. A restart needs no block up to it.
+    pub checkpoint_height: Height,
 }
 
 pub(crate) struct State {
@@ -61,6 +64,7 @@ impl State {
             uses_threads: options.uses_threads,
         };
         let readable = ReadableState {
+            checkpoint_height: checkpoint.height(),
             history: History::open(context.clone(), &checkpoint.history_runs, checkpoint.tails)?,
             evidence: EvidenceSet::open(directory)?,
         };
@@ -129,6 +133,7 @@ impl State {
         let mut readable = self.readable.lock();
         self.ids.index.finish_flush(flushed.ids);
         readable.history.index.finish_flush(flushed.history);
+        readable.checkpoint_height = flushed.height;
         readable.evidence.mark_saved(&flushed.evidence_views);
     }
 

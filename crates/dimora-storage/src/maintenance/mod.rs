@@ -1,0 +1,206 @@
+//! Background work on sealed segments: tables, scrub, repair, archiving and pruning.
+//!
+//! It has no clock or thread of its own. The caller runs one step at a time and sets the pace.
+
+mod repair;
+
+use std::ops::Range;
+
+use dimora_types::Height;
+pub use repair::{RepairError, RepairSource};
+
+use crate::directory::DataDirectory;
+use crate::disk::DiskSpace;
+use crate::error::{IoContext, Result, StorageError, tolerate_damage};
+use crate::log::{SEGMENT_NAMES, Segment, TABLE_NAMES, read_table};
+use crate::reader::Reader;
+
+/// A gap in the log is fetched from its end in segments of this many blocks.
+const MAX_FETCHED_BLOCK_COUNT: u64 = 1024;
+
+/// What happens to sealed segments, oldest first, once more than `local_segment_count` are in
+/// the data directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Retention {
+    #[default]
+    KeepAll,
+    /// They move to the archive, and stay readable.
+    Archive { local_segment_count: usize },
+    /// They are deleted, with the account history that points into them.
+    Prune { local_segment_count: usize },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ScrubStep {
+    Intact {
+        size_bytes: u64,
+    },
+    /// These blocks need [`Maintenance::repair_blocks`].
+    Damaged(Range<Height>),
+    /// Every sealed segment has been visited. The next step starts another pass.
+    PassComplete,
+}
+
+pub struct Maintenance {
+    reader: Reader,
+    retention: Retention,
+    /// The pass goes from new to old, and has visited the blocks from this height on.
+    scrubbed_from: Height,
+    /// The segments below this height need no table from memory.
+    tables_saved_below: Height,
+}
+
+impl Maintenance {
+    /// A store must have at most one.
+    pub fn new(reader: Reader, retention: Retention) -> Result<Self> {
+        if matches!(retention, Retention::Archive { .. }) && reader.log.archive.is_none() {
+            return Err(StorageError::MissingArchive);
+        }
+        let tables_saved_below = reader.log.list_segments().pop().unwrap_or(0);
+        Ok(Self {
+            reader,
+            retention,
+            scrubbed_from: Height::MAX,
+            tables_saved_below,
+        })
+    }
+
+    pub fn get_disk_space(&self) -> Result<Option<DiskSpace>> {
+        self.reader
+            .log
+            .directory
+            .disk
+            .get_space()
+            .add_context("measure", "the data directory")
+    }
+
+    /// Saves the tables of newly sealed segments and applies the retention to at most one segment.
+    /// Returns true if it moved or deleted one.
+    pub fn process_sealed_segments(&mut self) -> Result<bool> {
+        let log = &self.reader.log;
+        let ranges = log.list_sealed_ranges();
+        for heights in ranges
+            .iter()
+            .filter(|heights| heights.start >= self.tables_saved_below)
+        {
+            if let Some(segment) = log.get_cached_segment(heights.start) {
+                save_table(&log.directory, &segment)?;
+            }
+        }
+        self.tables_saved_below = ranges
+            .last()
+            .map_or(self.tables_saved_below, |last| last.end);
+        let (Retention::Archive {
+            local_segment_count,
+        }
+        | Retention::Prune {
+            local_segment_count,
+        }) = self.retention
+        else {
+            return Ok(false);
+        };
+        let local_heights = log.directory.list_numbers(SEGMENT_NAMES)?;
+        let is_local =
+            |heights: &&Range<Height>| local_heights.binary_search(&heights.start).is_ok();
+        let local_ranges: Vec<_> = ranges.iter().filter(is_local).collect();
+        let Some(&oldest) = local_ranges
+            .first()
+            .filter(|_| local_ranges.len() > local_segment_count)
+        else {
+            return Ok(false);
+        };
+        match (self.retention, &log.archive) {
+            (Retention::Archive { .. }, Some(archive)) => {
+                self.archive_segment(oldest.start, archive)
+            }
+            _ => self.prune_segment(oldest),
+        }
+    }
+
+    fn archive_segment(&self, first_height: Height, archive: &DataDirectory) -> Result<bool> {
+        let log = &self.reader.log;
+        let name = SEGMENT_NAMES.format_name(first_height);
+        // A segment with a damaged file header stays until it is repaired.
+        let Some(file) = tolerate_damage(log.directory.open_file(&name))? else {
+            return Ok(false);
+        };
+        archive.copy_file(&file)?;
+        let segment =
+            crate::log::SegmentScan::scan_file(archive.open_file(&name)?, first_height)?.segment;
+        save_table(archive, &segment)?;
+        // This closes the local file, so that removing it frees its space.
+        log.insert_segment(segment);
+        remove_segment(&log.directory, first_height)?;
+        Ok(true)
+    }
+
+    fn prune_segment(&self, heights: &Range<Height>) -> Result<bool> {
+        if heights.end > self.reader.state.lock().checkpoint_height {
+            return Ok(false);
+        }
+        self.reader.log.forget_segment(heights.start);
+        remove_segment(&self.reader.log.directory, heights.start)?;
+        Ok(true)
+    }
+
+    /// Verifies every checksum of the next sealed segment. Unless the store prunes, blocks before
+    /// the first segment count as damaged, so a node that joined from a snapshot fetches them.
+    pub fn scrub_next_segment(&mut self) -> Result<ScrubStep> {
+        let log = &self.reader.log;
+        let ranges = log.list_sealed_ranges();
+        let Some(heights) = ranges
+            .into_iter()
+            .rfind(|range| range.start < self.scrubbed_from)
+        else {
+            let first_height = log.get_first_height();
+            let keeps_history = !matches!(self.retention, Retention::Prune { .. });
+            if keeps_history && first_height > 1 && self.scrubbed_from >= first_height {
+                return Ok(self.report_gap(1..first_height));
+            }
+            self.scrubbed_from = Height::MAX;
+            return Ok(ScrubStep::PassComplete);
+        };
+        self.scrubbed_from = heights.start;
+        let Some(scan) = tolerate_damage(log.scan_segment(heights.start))? else {
+            return Ok(ScrubStep::Damaged(heights));
+        };
+        let (size_bytes, blocks) = (scan.segment.file.get_size()?, &scan.segment.table.blocks);
+        let stored_end = blocks
+            .last_key_value()
+            .map_or(heights.start, |(height, _)| height + 1);
+        if heights.end.saturating_sub(stored_end) > MAX_FETCHED_BLOCK_COUNT {
+            return Ok(self.report_gap(stored_end..heights.end));
+        }
+        if scan.damage_offset.is_some()
+            || scan.valid_bytes != size_bytes
+            || stored_end < heights.end
+        {
+            return Ok(ScrubStep::Damaged(heights));
+        }
+        let (directory, file) = log.open_segment_file(heights.start)?;
+        if read_table(directory, &file, heights.start)?.as_ref() != Some(&scan.segment.table) {
+            save_table(directory, &scan.segment)?;
+        }
+        Ok(ScrubStep::Intact { size_bytes })
+    }
+
+    /// Reports the end of `gap`. The pass returns to the rest only if the repair succeeds.
+    fn report_gap(&mut self, gap: Range<Height>) -> ScrubStep {
+        let start = gap
+            .start
+            .max(gap.end.saturating_sub(MAX_FETCHED_BLOCK_COUNT));
+        self.scrubbed_from = self.scrubbed_from.min(start);
+        ScrubStep::Damaged(start..gap.end)
+    }
+}
+
+fn save_table(directory: &DataDirectory, segment: &Segment) -> Result<()> {
+    let name = TABLE_NAMES.format_name(segment.first_height);
+    directory.write_value(&name, &(segment.file.salt, &segment.table))
+}
+
+fn remove_segment(directory: &DataDirectory, first_height: Height) -> Result<()> {
+    directory.remove_file(&TABLE_NAMES.format_name(first_height))?;
+    directory.remove_file(&SEGMENT_NAMES.format_name(first_height))?;
+    directory.sync()
+}

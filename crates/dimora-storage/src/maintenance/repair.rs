@@ -1,0 +1,133 @@
+//! Rewrites a sealed segment from its intact blocks and those that a peer supplies.
+//!
+//! The peer is not trusted. The new segment replaces the old one only if its hash chain ends in
+//! the proposal with which the next segment starts.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use dimora_types::{
+    Block, BlockCertificate, Committee, Digest, Height, SignedBatch, SignedProposal,
+};
+
+use super::{Maintenance, save_table};
+use crate::chain::{ChainError, assemble_block};
+use crate::commit::Sequences;
+use crate::error::StorageError;
+use crate::log::LogAppender;
+
+const COMMIT_BYTES: usize = 4 << 20;
+
+/// One peer's blocks. A method returns `None` if the peer does not answer in time.
+pub trait RepairSource {
+    fn fetch_proposal(
+        &mut self,
+        height: Height,
+    ) -> Option<(Arc<SignedProposal>, Option<Arc<BlockCertificate>>)>;
+
+    /// Returns a batch of the block whose proposal was fetched last.
+    fn fetch_batch(&mut self, digest: &Digest) -> Option<Arc<SignedBatch>>;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RepairError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("the peer did not supply block {0}")]
+    Unavailable(Height),
+    #[error("block {height} from the peer is invalid: {cause}")]
+    Chain { height: Height, cause: ChainError },
+}
+
+impl Maintenance {
+    /// Repairs the `heights` that the scrub has reported. On failure nothing has changed, and the
+    /// caller may try another source.
+    pub fn repair_blocks(
+        &mut self,
+        heights: Range<Height>,
+        committee: &Committee,
+        source: &mut dyn RepairSource,
+    ) -> Result<(), RepairError> {
+        let log = &self.reader.log;
+        let expected_last = log.read_segment_start(heights.end)?;
+        let mut parent = self.find_parent(heights.start, committee, source)?;
+        let opened = log.open_segment_file(heights.start);
+        let directory = opened.map_or(&log.directory, |(directory, _)| directory);
+        let mut appender = LogAppender::create(directory, parent.clone())?;
+        for height in heights.clone() {
+            let (block, certificate) = match self.reader.read_block(height)? {
+                Some(block) => (block, log.read_certificate(height)?),
+                None => fetch_block(height, parent.as_deref(), committee, source)?,
+            };
+            if parent
+                .as_ref()
+                .is_some_and(|parent| parent.tip() != block.proposal.parent)
+            {
+                return Err(RepairError::Chain {
+                    height,
+                    cause: ChainError::WrongParent,
+                });
+            }
+            appender.add_block(&block)?;
+            certificate.inspect(|certificate| appender.add_certificate(certificate));
+            parent = Some(block.proposal);
+            if appender.commits.buffered_bytes() >= COMMIT_BYTES {
+                appender.commits.write_commit(Sequences::default())?;
+                appender.commits.file.sync()?;
+            }
+        }
+        if parent.map(|last| last.tip()) != expected_last.map(|last| last.tip()) {
+            return Err(RepairError::Chain {
+                height: heights.end - 1,
+                cause: ChainError::WrongParent,
+            });
+        }
+        let segment = appender.publish(directory, Sequences::default())?;
+        save_table(directory, &segment)?;
+        log.insert_segment(segment);
+        // The pass continues here, so it checks the new segment and returns to the rest of a gap.
+        self.scrubbed_from = heights.end;
+        Ok(())
+    }
+
+    fn find_parent(
+        &self,
+        first_height: Height,
+        committee: &Committee,
+        source: &mut dyn RepairSource,
+    ) -> Result<Option<Arc<SignedProposal>>, RepairError> {
+        let (log, height) = (&self.reader.log, first_height.saturating_sub(1));
+        if height == 0 {
+            return Ok(None);
+        }
+        if let Ok(Some(proposal)) = log.read_segment_start(first_height) {
+            return Ok(Some(proposal));
+        }
+        if let Ok(block) = log.find_block(height) {
+            return Ok(Some(block.record.proposal));
+        }
+        let fetched = source.fetch_proposal(height).map(|(proposal, _)| proposal);
+        let proposal = fetched.filter(|p| p.height() == height && p.is_authentic(committee));
+        proposal.map(Some).ok_or(RepairError::Unavailable(height))
+    }
+}
+
+fn fetch_block(
+    height: Height,
+    parent: Option<&SignedProposal>,
+    committee: &Committee,
+    source: &mut dyn RepairSource,
+) -> Result<(Block, Option<Arc<BlockCertificate>>), RepairError> {
+    let (proposal, certificate) = source
+        .fetch_proposal(height)
+        .ok_or(RepairError::Unavailable(height))?;
+    let block = assemble_block(committee, parent, proposal, |digest| {
+        source.fetch_batch(digest)
+    });
+    let block = block.map_err(|cause| RepairError::Chain { height, cause })?;
+    let certificate = certificate.filter(|certificate| {
+        certificate.header.chain_hash == block.proposal.digest()
+            && certificate.verify(committee).is_ok()
+    });
+    Ok((block, certificate))
+}

@@ -1,0 +1,69 @@
+//! Verifies the checksums of a directory's files.
+
+use super::VerifyError;
+use crate::commit::CommitScanner;
+use crate::directory::DataDirectory;
+use crate::error::Result;
+use crate::index::Run;
+use crate::journal::JOURNAL_NAME;
+use crate::log::{LogReader, SegmentScan};
+use crate::state::{CHECKPOINT_NAME, Checkpoint, EVIDENCE_NAMES};
+
+/// Returns the checkpoint, if there is one. Without `checks_files` a damaged one is ignored.
+pub(super) fn read_checkpoint(
+    directory: &DataDirectory,
+    checks_files: bool,
+) -> Result<Option<Checkpoint>> {
+    if !directory.contains_file(CHECKPOINT_NAME)? {
+        return Ok(None);
+    }
+    if !checks_files {
+        return crate::error::tolerate_damage(directory.read_value(CHECKPOINT_NAME));
+    }
+    let (checkpoint, runs) = Checkpoint::read_with_runs(directory)?;
+    runs.iter().try_for_each(Run::verify_checksums)?;
+    for view in directory.list_numbers(EVIDENCE_NAMES)? {
+        directory.read_value::<dimora_types::Evidence>(&EVIDENCE_NAMES.format_name(view))?;
+    }
+    Ok(Some(checkpoint))
+}
+
+/// Activates the last segment and returns the length of its torn tail.
+pub(super) fn open_log(log: &LogReader, checks_files: bool) -> Result<u64, VerifyError> {
+    let first_height = log.list_segments().pop().ok_or(VerifyError::NoLog)?;
+    let scan = log.scan_segment(first_height)?;
+    let torn_tail_bytes = scan
+        .segment
+        .file
+        .get_size()?
+        .saturating_sub(scan.valid_bytes);
+    check_scan(&scan)?;
+    log.activate_segment(scan.segment);
+    if checks_files {
+        for heights in log.list_sealed_ranges() {
+            check_scan(&log.scan_segment(heights.start)?)?;
+        }
+        check_journal(&log.directory)?;
+    }
+    Ok(torn_tail_bytes)
+}
+
+fn check_scan(scan: &SegmentScan) -> Result<()> {
+    scan.damage_offset.map_or(Ok(()), |offset| {
+        Err(scan.segment.file.report_damage(offset))
+    })
+}
+
+/// A backup has no journal.
+fn check_journal(directory: &DataDirectory) -> Result<()> {
+    if !directory.contains_file(JOURNAL_NAME)? {
+        return Ok(());
+    }
+    let file = directory.open_file(JOURNAL_NAME)?;
+    let mut scanner = CommitScanner::new(&file)?;
+    while scanner.read_commit()?.is_some() {}
+    if scanner.has_stopped_at_damage()? {
+        return Err(file.report_damage(scanner.valid_bytes()));
+    }
+    Ok(())
+}
