@@ -4,8 +4,14 @@
 //! may drop, alter or add inputs, messages and effects. With no active behaviour the node is
 //! correct. An [`AdversaryHandle`] starts and stops behaviours at run time, from any thread.
 
+mod accuse;
+mod backlog;
 mod behavior;
+mod censor;
+mod censor_entry;
+mod delay;
 mod equivocate;
+mod favor_backups;
 mod flood;
 mod forge;
 mod frame;
@@ -14,9 +20,14 @@ mod invalid_requests;
 mod mutate;
 mod mutation;
 mod spec;
+mod stall;
+mod starve;
+mod throttle;
+mod unvotable;
 mod withhold;
 
 pub use behavior::{Behavior, Context, Identity, Verdict};
+pub use censor::Targets;
 pub use frame::Adversary;
 pub use handle::{AdversaryHandle, BehaviorId};
 pub use spec::BehaviorSpec;

@@ -1,14 +1,14 @@
 //! Draws the faults of a Byzantine node.
 
-use dimora_types::{Committee, NodeId};
+use dimora_types::{BankId, Committee, NodeId};
 
-use crate::adversary::BehaviorSpec;
+use crate::adversary::{BehaviorSpec, Targets};
 use crate::{Fault, Random};
 
 pub fn draw_hostile_fault(node: NodeId, committee: &Committee, random: &mut Random) -> Fault {
     let peer_count = random.draw_range(1..=committee.node_count() as u64 - 1) as usize;
     let peers = random.choose_subset(committee.nodes().filter(|peer| *peer != node), peer_count);
-    let behavior = match random.draw_index(12) {
+    let behavior = match random.draw_index(14) {
         0..=1 => return Fault::Twin { node, side: peers },
         2..=4 => BehaviorSpec::Equivocate,
         5..=6 => BehaviorSpec::Withhold { to: peers },
@@ -17,9 +17,32 @@ pub fn draw_hostile_fault(node: NodeId, committee: &Committee, random: &mut Rand
             messages_per_s: random.draw_range(5..=50),
         },
         9 => BehaviorSpec::InvalidRequests,
+        10..=11 => draw_watchdog_attack(peer_count, random),
         _ => BehaviorSpec::Mutate {
             probability: random.choose_value(&[0.02, 0.1, 0.3]),
         },
     };
     Fault::Hostile { node, behavior }
+}
+
+fn draw_watchdog_attack(content_count: usize, random: &mut Random) -> BehaviorSpec {
+    let targets = Targets {
+        payers: vec![BankId(1)],
+        payees: Vec::new(),
+    };
+    random.choose_value(&[
+        BehaviorSpec::Throttle { ratio: 0.6 },
+        BehaviorSpec::Stall {
+            stall_ms: 1000,
+            period_ms: 1500,
+        },
+        BehaviorSpec::Censor {
+            targets,
+            delay_ms: None,
+        },
+        BehaviorSpec::Accuse,
+        BehaviorSpec::FavorBackups,
+        BehaviorSpec::Starve { content_count },
+        BehaviorSpec::Unvotable,
+    ])
 }

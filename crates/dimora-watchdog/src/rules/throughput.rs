@@ -102,7 +102,7 @@ impl ThroughputRule {
         let counts = self.count_transfers_since(start);
         counts
             .into_iter()
-            .map(|count| count.saturating_mul(1000) / elapsed_ms)
+            .map(|count| count.saturating_mul(1000).div_ceil(elapsed_ms))
             .collect()
     }
 
