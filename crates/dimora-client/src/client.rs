@@ -1,0 +1,215 @@
+//! The client handle, and the submission of signed requests.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use dimora_types::{
+    BankId, ClusterFile, Digest, Height, Operation, Outcome, Receipt, ReceiptFile, SecretKey,
+    SignedRequest, Submitter, Timestamp, convert_to_ms,
+};
+use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
+
+use crate::config::ClientConfig;
+use crate::context::ClusterContext;
+use crate::dispatch::Dispatcher;
+use crate::error::ClientError;
+use crate::session::Session;
+use crate::signer::{Identity, Signer};
+use crate::statistics::ClientStatistics;
+
+/// One party's connection to a cluster. Clones share it.
+///
+/// It connects on first use and closes idle connections. When the last clone is dropped, pending
+/// requests fail with [`ClientError::Closed`].
+#[derive(Clone)]
+pub struct Client(Arc<SessionOwner>);
+
+struct SessionOwner {
+    session: Arc<Session>,
+    timeout: Duration,
+    resend_delay: Duration,
+    timer: AbortHandle,
+}
+
+impl Drop for SessionOwner {
+    fn drop(&mut self) {
+        self.timer.abort();
+        self.session.update(|dispatcher, _| dispatcher.shut_down());
+    }
+}
+
+/// An answer of the ledger, with the receipt that proves it.
+#[derive(Clone, Debug)]
+pub struct Verified<T> {
+    pub value: T,
+    pub request: Arc<SignedRequest>,
+    pub receipt: Receipt,
+    cluster_id: Digest,
+}
+
+impl<T> Verified<T> {
+    pub fn height(&self) -> Height {
+        self.receipt.height()
+    }
+
+    /// Returns the form to archive. It serializes to JSON, and verifies offline.
+    pub fn to_receipt_file(&self) -> ReceiptFile {
+        ReceiptFile::new(self.cluster_id, self.request.clone(), &self.receipt)
+    }
+}
+
+/// Returns the wall clock, for a transfer's `created_at`.
+pub fn read_wall_clock() -> Timestamp {
+    Timestamp(convert_to_ms(
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+    ))
+}
+
+impl Client {
+    /// Returns a client for the bank, operator or node that owns `signer`'s key.
+    ///
+    /// # Errors
+    /// [`ClientError::UnknownKey`] if the cluster file does not list the key and
+    /// [`ClientConfig::submitter`] is `None`.
+    ///
+    /// # Panics
+    /// Outside a Tokio runtime. The methods may be called from any thread.
+    pub fn new(
+        context: Arc<ClusterContext>,
+        signer: impl Signer,
+        config: ClientConfig,
+    ) -> Result<Self, ClientError> {
+        let key = signer.public_key();
+        let submitter = config
+            .submitter
+            .or_else(|| context.cluster().directory().identify(&key));
+        let submitter = submitter.ok_or(ClientError::UnknownKey(key))?;
+        Ok(Self::start(
+            context,
+            Arc::new(signer),
+            Some(submitter),
+            config,
+        ))
+    }
+
+    /// Returns a client without a key, which can read status and evidence, and can submit requests
+    /// that others have signed.
+    pub fn new_observer(context: Arc<ClusterContext>, config: ClientConfig) -> Self {
+        Self::start(context, Arc::new(SecretKey::generate()), None, config)
+    }
+
+    fn start(
+        context: Arc<ClusterContext>,
+        signer: Arc<dyn Signer>,
+        submitter: Option<Submitter>,
+        config: ClientConfig,
+    ) -> Self {
+        let (cluster_id, public_key) = (*context.cluster().cluster_id(), signer.public_key());
+        let identity = Identity {
+            cluster_id,
+            signer,
+            public_key,
+            submitter,
+        };
+        let (timeout, resend_delay) = (config.timeout, config.resend_delay);
+        let session = Arc::new(Session::new(context, identity, config));
+        let timer = tokio::spawn(session.clone().run_timer()).abort_handle();
+        Self(Arc::new(SessionOwner {
+            session,
+            timeout,
+            resend_delay,
+            timer,
+        }))
+    }
+
+    pub(crate) fn session(&self) -> &Arc<Session> {
+        &self.0.session
+    }
+
+    pub fn timeout(&self) -> Duration {
+        self.0.timeout
+    }
+
+    pub(crate) fn resend_delay(&self) -> Duration {
+        self.0.resend_delay
+    }
+
+    pub fn cluster(&self) -> &ClusterFile {
+        self.session().context.cluster()
+    }
+
+    /// `None` for an observer.
+    pub fn submitter(&self) -> Option<Submitter> {
+        self.session().identity.submitter
+    }
+
+    pub fn bank(&self) -> Result<BankId, ClientError> {
+        self.submitter()
+            .and_then(Submitter::as_bank)
+            .ok_or(ClientError::NotABank)
+    }
+
+    pub fn get_statistics(&self) -> ClientStatistics {
+        self.session().inspect(Dispatcher::get_statistics)
+    }
+
+    /// Starts to connect to the entry node, so that the first request does not wait for it.
+    pub fn connect(&self) {
+        self.session().update(Dispatcher::connect_entry_node);
+    }
+
+    pub fn sign(&self, operation: &Operation) -> Result<Arc<SignedRequest>, ClientError> {
+        self.session().identity.sign(operation)
+    }
+
+    /// Sends `request` now, and calls `callback` exactly once, with its verified receipt or an
+    /// error. The callback runs on one of the client's tasks, or inside this call, so it must not
+    /// block.
+    pub fn submit_with_callback(
+        &self,
+        request: Arc<SignedRequest>,
+        callback: impl FnOnce(Result<Receipt, ClientError>) + Send + 'static,
+    ) {
+        self.session()
+            .update(|dispatcher, now| dispatcher.submit(request, Box::new(callback), now));
+    }
+
+    /// Sends `request` now, and returns the future of its verified receipt. Dropping the future
+    /// does not withdraw the request.
+    pub fn submit(
+        &self,
+        request: Arc<SignedRequest>,
+    ) -> impl Future<Output = Result<Receipt, ClientError>> + Send + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit_with_callback(request, move |result| drop(sender.send(result)));
+        async { receiver.await.unwrap_or(Err(ClientError::Closed)) }
+    }
+
+    /// Signs and submits any operation, and returns its outcome, which is never `Outcome::Failed`.
+    pub async fn execute(&self, operation: &Operation) -> Result<Verified<Outcome>, ClientError> {
+        self.submit_and_extract(self.sign(operation)?, |outcome| Some(outcome.clone()))
+            .await
+    }
+
+    /// `extract` returns `None` if the outcome does not fit the request.
+    pub(crate) async fn submit_and_extract<T>(
+        &self,
+        request: Arc<SignedRequest>,
+        extract: impl FnOnce(&Outcome) -> Option<T>,
+    ) -> Result<Verified<T>, ClientError> {
+        let receipt = self.submit(request.clone()).await?;
+        if let Outcome::Failed(failure) = receipt.outcome() {
+            return Err(ClientError::Failed(*failure));
+        }
+        let value = extract(receipt.outcome()).ok_or(ClientError::InvalidAnswer(
+            "the outcome does not fit the request",
+        ))?;
+        Ok(Verified {
+            value,
+            request,
+            receipt,
+            cluster_id: *self.cluster().cluster_id(),
+        })
+    }
+}

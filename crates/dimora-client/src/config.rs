@@ -1,0 +1,54 @@
+//! The settings of one client.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_transport::{Connector, TcpConnector};
+use dimora_types::{NodeId, Submitter};
+
+/// The defaults suit round trips of up to about 100 ms between nodes.
+#[derive(Clone)]
+pub struct ClientConfig {
+    /// The key's owner, for a key that was registered after the cluster file was written.
+    pub submitter: Option<Submitter>,
+    /// The bank's region, as the cluster file spells it. Its nodes are tried first.
+    pub region: Option<String>,
+    /// The node to try first, whatever its region.
+    pub entry_node: Option<NodeId>,
+    /// The time after which a request fails with [`ClientError::Timeout`](crate::ClientError).
+    pub timeout: Duration,
+    /// The time after which a request fails early if f+1 nodes are down or have no quorum.
+    /// `None` keeps retrying until `timeout`.
+    pub unavailable_timeout: Option<Duration>,
+    /// An unanswered request goes to a second node after this time, and to f+1 after 1.5 times it.
+    pub resend_delay: Duration,
+    /// The limit on the TCP connection and the TLS handshake together.
+    pub connect_timeout: Duration,
+    /// The time after which an unused connection to the entry node is closed.
+    pub idle_timeout: Duration,
+    /// The mean time between comparisons of the entry node with another node, while the client is
+    /// in use. Each costs one signed read. `None` turns them off.
+    pub probe_interval: Option<Duration>,
+    /// The limit on unanswered requests. Further ones fail at once, and are not sent.
+    pub max_pending_count: usize,
+    /// Opens the byte streams that TLS runs over. Replace it to go through a proxy.
+    pub connector: Arc<dyn Connector>,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self {
+            submitter: None,
+            region: None,
+            entry_node: None,
+            timeout: Duration::from_secs(10),
+            unavailable_timeout: Some(Duration::from_secs(3)),
+            resend_delay: Duration::from_millis(500),
+            connect_timeout: Duration::from_secs(2),
+            idle_timeout: Duration::from_secs(60),
+            probe_interval: Some(Duration::from_secs(20)),
+            max_pending_count: 1 << 17,
+            connector: Arc::new(TcpConnector),
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! The task that serves one connection. It verifies receipts before the dispatcher sees them.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use dimora_transport::{Channel, Connection, FrameReader, FrameWriter, TransportError};
+use dimora_types::{ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeId, NodeMessage};
+use tokio::sync::mpsc;
+
+use crate::error::NodeFailure;
+use crate::session::Session;
+
+/// The size at which queued frames are written, even if more are waiting.
+const MAX_WRITE_BYTES: usize = 64 << 10;
+
+/// Tells a connection from earlier ones to the same node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ConnectionId {
+    pub node: NodeId,
+    pub serial: u64,
+}
+
+pub(crate) async fn run_connection(
+    session: Arc<Session>,
+    id: ConnectionId,
+    messages: mpsc::Receiver<ClientMessage>,
+) {
+    let Err(failure) = serve_connection(&session, id, messages).await;
+    tracing::debug!(node = %id.node, %failure, "connection ended");
+    session.update_from(id, |dispatcher, now| {
+        dispatcher.handle_disconnected(id.node, failure, now)
+    });
+}
+
+async fn serve_connection(
+    session: &Arc<Session>,
+    id: ConnectionId,
+    messages: mpsc::Receiver<ClientMessage>,
+) -> Result<Infallible, NodeFailure> {
+    let endpoint = session.context.get_endpoint(id.node);
+    let timeout = session.connect_timeout;
+    // The handshake's state is large and short-lived, so it stays out of the task's allocation.
+    let handshake = session
+        .dialer
+        .connect(endpoint, Channel::Client, MAX_CLIENT_MESSAGE_BYTES);
+    let Connection { reader, writer, .. } = tokio::time::timeout(timeout, Box::pin(handshake))
+        .await
+        .map_err(|_| NodeFailure::Unreachable(format!("no handshake within {timeout:?}")))??;
+    session.update_from(id, |dispatcher, now| {
+        dispatcher.handle_connected(id.node, now)
+    });
+    tokio::select! {
+        result = read_messages(session, id, reader) => result,
+        result = write_messages(writer, messages) => result,
+    }
+}
+
+async fn write_messages(
+    mut writer: FrameWriter,
+    mut messages: mpsc::Receiver<ClientMessage>,
+) -> Result<Infallible, NodeFailure> {
+    loop {
+        writer.queue_message(&messages.recv().await.ok_or(TransportError::Closed)?);
+        while writer.queued_bytes() < MAX_WRITE_BYTES
+            && let Ok(message) = messages.try_recv()
+        {
+            writer.queue_message(&message);
+        }
+        writer.flush().await?;
+    }
+}
+
+async fn read_messages(
+    session: &Arc<Session>,
+    id: ConnectionId,
+    mut reader: FrameReader,
+) -> Result<Infallible, NodeFailure> {
+    let node = id.node;
+    loop {
+        match reader.read_message().await? {
+            NodeMessage::Receipts {
+                certificate,
+                proofs,
+            } => {
+                let receipts = session
+                    .context
+                    .verify_receipts(certificate, proofs)
+                    .map_err(|error| NodeFailure::Misbehaving(error.to_string()))?;
+                session.update_from(id, |state, now| state.handle_receipts(node, receipts, now));
+            }
+            NodeMessage::Refusal {
+                request_digest,
+                refusal,
+            } => {
+                session.update_from(id, |state, now| {
+                    state.handle_refusal(node, request_digest, refusal, now);
+                });
+            }
+            NodeMessage::Answer {
+                id: query_id,
+                result,
+            } => {
+                session.update_from(id, |state, now| {
+                    state.handle_answer(node, query_id, result, now);
+                });
+            }
+            NodeMessage::Pong { refusal } => {
+                session.update_from(id, |state, now| state.handle_pong(node, refusal, now));
+            }
+            NodeMessage::ProtocolError { cause } => {
+                let cause = format!("it closed the connection: {}", sanitize_text(&cause));
+                return Err(NodeFailure::Unreachable(cause));
+            }
+        }
+    }
+}
+
+/// Makes text from a node safe to log and to print on a terminal.
+pub(crate) fn sanitize_text(text: &str) -> String {
+    const MAX_CHARACTER_COUNT: usize = 200;
+    text.chars()
+        .filter(|character| !character.is_control())
+        .take(MAX_CHARACTER_COUNT)
+        .collect()
+}

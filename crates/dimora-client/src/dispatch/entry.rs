@@ -1,0 +1,251 @@
+//! Moves away from an entry node that censors or delays the bank.
+//!
+//! A late receipt alone proves nothing, since the whole cluster may have stalled. Three things do:
+//!
+//! - The receipt names the lane that carried the request. If that is the lane of a node that got
+//!   the request later, the earlier holders did not pass it on.
+//! - A holder ordered the request, but does not deliver the receipt that another node delivered.
+//! - A read through another node is clearly faster than recent requests.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{ClientMessage, Digest, NodeId, Receipt, SignedRequest};
+use rand::RngExt;
+
+use super::health::ConnectionState;
+use super::{Dispatcher, Effect, PendingRequest};
+use crate::statistics::SlowNodeReport;
+
+const SAMPLE_COUNT: usize = 9;
+const MIN_SAMPLE_COUNT: usize = 3;
+/// The latency of a larger request is not comparable with that of a probe.
+const MAX_SAMPLED_REQUEST_BYTES: usize = 16 << 10;
+/// A probe must beat the median latency by this time and by a fifth.
+const PROBE_MARGIN: Duration = Duration::from_millis(25);
+const MAX_REPORT_COUNT: usize = 16;
+
+#[derive(Default)]
+pub(super) struct EntryMonitor {
+    latencies: VecDeque<Duration>,
+    missing_receipt: Option<MissingReceipt>,
+    probe: Option<Probe>,
+    next_probe_at: Option<Duration>,
+    probe_count: usize,
+}
+
+/// A receipt that `sender` has delivered, and that `carrier` must deliver by `deadline`.
+struct MissingReceipt {
+    digest: Digest,
+    carrier: NodeId,
+    sender: NodeId,
+    deadline: Duration,
+}
+
+struct Probe {
+    node: NodeId,
+    /// When the probe started, and later when it was sent.
+    started_at: Duration,
+    request: Option<Arc<SignedRequest>>,
+    is_sent: bool,
+}
+
+impl Dispatcher {
+    /// Judges the nodes that were sent a request, once `sender` has delivered its receipt.
+    pub(super) fn judge_holders(
+        &mut self,
+        pending: &PendingRequest,
+        sender: NodeId,
+        receipt: &Receipt,
+        now: Duration,
+    ) {
+        if pending.request.encoded_len() <= MAX_SAMPLED_REQUEST_BYTES {
+            if self.monitor.latencies.len() == SAMPLE_COUNT {
+                self.monitor.latencies.pop_front();
+            }
+            self.monitor
+                .latencies
+                .push_back(now.saturating_sub(pending.submitted_at));
+        }
+        if pending.refusers.count() > 0 {
+            let nodes = self.router.ranking().to_vec();
+            for node in nodes
+                .into_iter()
+                .filter(|node| pending.refusers.contains(*node))
+            {
+                self.demote(node, "it refused a request that the ledger executed", now);
+            }
+        }
+        let lane = receipt.lane();
+        let carried_at = match pending.holders.iter().find(|holder| holder.node == lane) {
+            Some(carrier) => carrier.sent_at,
+            // An earlier holder ordered the request and then failed.
+            None if pending.recipients.contains(lane) => return,
+            None => now,
+        };
+        let allowance = self.config.resend_delay / 2;
+        for holder in &pending.holders {
+            if holder.sent_at + allowance <= carried_at && pending.holders.len() > 1 {
+                // The carrier is the one node that is known to serve this bank.
+                if pending.recipients.contains(lane) {
+                    self.router.promote(lane);
+                }
+                self.demote(
+                    holder.node,
+                    "a request sent later to another node overtook it",
+                    now,
+                );
+            } else if holder.node == lane && lane != sender {
+                let (digest, deadline) = (receipt.request_digest(), now + allowance);
+                self.monitor.missing_receipt.get_or_insert(MissingReceipt {
+                    digest,
+                    carrier: lane,
+                    sender,
+                    deadline,
+                });
+            }
+        }
+    }
+
+    /// Notes a receipt from `node`, whether or not its request is still pending.
+    pub(super) fn monitor_receipt(&mut self, node: NodeId, receipt: &Receipt, now: Duration) {
+        let digest = receipt.request_digest();
+        self.monitor
+            .missing_receipt
+            .take_if(|missing| (missing.carrier, missing.digest) == (node, digest));
+        let is_answered = |probe: &mut Probe| {
+            let probe_digest = probe.request.as_ref().map(|request| request.digest());
+            probe.is_sent && probe.node == node && probe_digest == Some(digest)
+        };
+        if let Some(probe) = self.monitor.probe.take_if(is_answered) {
+            self.router.release(node);
+            let latency = now.saturating_sub(probe.started_at);
+            let mut latencies = Vec::from(self.monitor.latencies.clone());
+            latencies.sort();
+            if let Some(&median) = latencies.get(latencies.len() / 2)
+                && latency + latency / 5 + PROBE_MARGIN < median
+            {
+                let reason =
+                    format!("its latency is {median:.0?}, and node {node}'s {latency:.0?}");
+                self.report_slow_node(self.router.get_entry_node(), reason);
+                self.router.promote(node);
+            }
+        }
+    }
+
+    pub(super) fn monitor_entry_node(&mut self, now: Duration) {
+        if let Some(missing) = self
+            .monitor
+            .missing_receipt
+            .take_if(|missing| now >= missing.deadline)
+        {
+            self.router.promote(missing.sender);
+            self.demote(
+                missing.carrier,
+                "it withheld a receipt that another node delivered",
+                now,
+            );
+        }
+        match &self.monitor.probe {
+            Some(probe) if now.saturating_sub(probe.started_at) >= self.config.timeout => {
+                self.cancel_probe(probe.node);
+            }
+            Some(_) => {}
+            None => self.start_probe(now),
+        }
+    }
+
+    /// Ranks `node` last, and moves the requests that it holds to the next node.
+    pub(super) fn demote(&mut self, node: NodeId, reason: &str, now: Duration) {
+        self.report_slow_node(node, reason.to_owned());
+        self.router.demote(node, now);
+        self.release_requests(node);
+        // Its open connection would otherwise be preferred to that of a better node.
+        if !self.queries.values().any(|query| query.node == node) {
+            self.cancel_probe(node);
+            self.router.close(node);
+        }
+    }
+
+    fn report_slow_node(&mut self, node: NodeId, reason: String) {
+        tracing::warn!(%node, reason, "moving away from an entry node");
+        self.monitor.latencies.clear();
+        self.statistics.move_count += 1;
+        if self.statistics.slow_nodes.len() == MAX_REPORT_COUNT {
+            self.statistics.slow_nodes.remove(0);
+        }
+        self.statistics
+            .slow_nodes
+            .push(SlowNodeReport { node, reason });
+    }
+
+    fn start_probe(&mut self, now: Duration) {
+        let Some(interval) = self.config.probe_interval else {
+            return;
+        };
+        if self.monitor.next_probe_at.is_some_and(|time| now < time) {
+            return;
+        }
+        let next_probe_at = now + interval.mul_f64(self.router.rng.random_range(0.5..1.5));
+        let is_first_call = self.monitor.next_probe_at.replace(next_probe_at).is_none();
+        let is_active = now < self.last_receipt_at + interval;
+        if is_first_call || !is_active || self.monitor.latencies.len() < MIN_SAMPLE_COUNT {
+            return;
+        }
+        let entry_node = self.router.get_entry_node();
+        let mut candidates = self.router.ranking().to_vec();
+        candidates.retain(|node| {
+            let health = self.router.health(*node);
+            *node != entry_node && health.has_capacity(now) && now >= health.demoted_until
+        });
+        if let Some(index) = self.monitor.probe_count.checked_rem(candidates.len()) {
+            let node = candidates[index];
+            self.monitor.probe_count += 1;
+            self.monitor.probe = Some(Probe {
+                node,
+                started_at: now,
+                request: None,
+                is_sent: false,
+            });
+            self.router.connect(node, now);
+            self.router.effects.push(Effect::SignProbe);
+        }
+    }
+
+    pub fn submit_probe(&mut self, request: Arc<SignedRequest>, now: Duration) {
+        if let Some(probe) = &mut self.monitor.probe {
+            probe.request.get_or_insert(request);
+            self.send_probe(now);
+        }
+    }
+
+    /// Sends the probe once it is signed and its connection is open, so that it times neither.
+    pub(super) fn send_probe(&mut self, now: Duration) {
+        if let Some(probe) = self.monitor.probe.as_mut().filter(|probe| !probe.is_sent)
+            && let Some(request) = probe.request.clone()
+            && self.router.health(probe.node).connection == ConnectionState::Open
+        {
+            (probe.started_at, probe.is_sent) = (now, true);
+            self.router.send(
+                probe.node,
+                ClientMessage::Submit {
+                    request,
+                    is_resend: false,
+                },
+                now,
+            );
+        }
+    }
+
+    pub(super) fn cancel_probe(&mut self, node: NodeId) {
+        if self
+            .monitor
+            .probe
+            .take_if(|probe| probe.node == node)
+            .is_some_and(|probe| probe.is_sent)
+        {
+            self.router.release(node);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The timer: timeouts, and resends of overdue requests.
+//!
+//! At most [`RESEND_WINDOW`] requests have more than one holder, so a stalled cluster gets a
+//! constant number of resends from a client, whatever its load. They are samples: if one shows that
+//! the entry node is at fault, every other request moves with it (see `entry`).
+
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::Dispatcher;
+use super::router::SILENCE_TIMEOUT;
+use crate::error::{ClientError, NodeFailure};
+
+pub(super) const RESEND_WINDOW: usize = 4;
+/// The time after which a holder of a resent request gets it again, in case it has dropped it.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
+
+impl Dispatcher {
+    pub fn handle_tick(&mut self, now: Duration) {
+        self.last_tick_at = now;
+        for node in self.router.check_connections(self.config.idle_timeout, now) {
+            let cause = format!("no message for {SILENCE_TIMEOUT:?}");
+            self.handle_disconnected(node, NodeFailure::Unreachable(cause), now);
+        }
+        self.expire_requests(now);
+        self.expire_queries(now);
+        self.monitor_entry_node(now);
+        self.select_overdue_requests(now);
+        for sequence in self.resent.clone() {
+            self.resend_request(sequence, now);
+        }
+        self.send_parked(now);
+    }
+
+    fn expire_requests(&mut self, now: Duration) {
+        let is_quorum_lost = self.router.is_quorum_lost(now);
+        while let Some((&sequence, oldest)) = self.pending.first_key_value() {
+            let age = now.saturating_sub(oldest.submitted_at);
+            let stall = age.min(now.saturating_sub(self.last_receipt_at));
+            let is_timed_out = age >= self.config.timeout;
+            let is_stalled = self
+                .config
+                .unavailable_timeout
+                .is_some_and(|limit| stall >= limit);
+            let error = if is_quorum_lost && (is_timed_out || is_stalled) {
+                ClientError::NoQuorum {
+                    failures: self.router.get_failures(now),
+                }
+            } else if is_timed_out {
+                let failures = self.router.get_failures(now);
+                ClientError::Timeout {
+                    timeout: self.config.timeout,
+                    failures,
+                }
+            } else {
+                return;
+            };
+            self.fail_request(sequence, error);
+        }
+    }
+
+    /// Fills the window with the oldest request and with random ones. A hostile entry node that
+    /// could predict the choice would order just those requests in time.
+    fn select_overdue_requests(&mut self, now: Duration) {
+        let Some((&oldest, _)) = self.pending.first_key_value() else {
+            return;
+        };
+        let mut start = oldest;
+        for _ in 0..2 * RESEND_WINDOW {
+            let candidate = self
+                .pending
+                .range(start..)
+                .find(|(s, _)| !self.resent.contains(s));
+            if let Some((&sequence, pending)) = candidate
+                && self.resent.len() < RESEND_WINDOW
+                && now >= pending.submitted_at + self.config.resend_delay
+            {
+                self.resent.push(sequence);
+            }
+            start = self.router.rng.random_range(oldest..=self.next_sequence);
+        }
+    }
+
+    fn resend_request(&mut self, sequence: u64, now: Duration) {
+        while let Some(holder) = self.pending[&sequence].holders.first().copied()
+            && now >= holder.sent_at + REPEAT_INTERVAL
+        {
+            self.remove_holder(sequence, holder.node);
+        }
+        let age = now.saturating_sub(self.pending[&sequence].submitted_at);
+        let is_late = age >= self.config.resend_delay * 3 / 2;
+        let holder_count = if is_late { self.router.weak_quorum } else { 2 };
+        while self.pending[&sequence].holders.len() < holder_count && self.add_holder(sequence, now)
+        {
+            self.parked.remove(&sequence);
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! Chooses the node for each message, and opens, checks and closes connections.
+//!
+//! Nodes are ranked, and the first one that can take a request is the entry node. Requests open
+//! connections from a token bucket, so no pattern of failures causes a reconnect storm.
+
+use std::time::Duration;
+
+use dimora_types::{ClientMessage, Committee, NodeId, Refusal};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::Effect;
+use super::health::{ConnectionState, NodeHealth};
+use crate::error::{NodeFailure, NodeFailures};
+
+/// The bucket gains one connection per interval, and holds one per node.
+const CONNECT_INTERVAL: Duration = Duration::from_millis(500);
+/// The idle timeout of every connection but the entry node's.
+const SECONDARY_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The silence after which a node that holds requests is pinged.
+const PING_DELAY: Duration = Duration::from_secs(1);
+/// The silence after which the connection counts as lost.
+pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(3500);
+const DEMOTION_DURATION: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct NodeSet(u32);
+
+impl NodeSet {
+    pub fn insert(&mut self, node: NodeId) {
+        self.0 |= 1 << node.0;
+    }
+
+    pub fn contains(self, node: NodeId) -> bool {
+        1u32.checked_shl(node.0.into())
+            .is_some_and(|bit| self.0 & bit != 0)
+    }
+
+    pub fn count(self) -> usize {
+        self.0.count_ones() as usize
+    }
+}
+
+pub(super) struct Router {
+    /// Every node once, best first.
+    ranking: Vec<NodeId>,
+    nodes: Vec<NodeHealth>,
+    pub weak_quorum: usize,
+    /// The time at which the token bucket is full again.
+    bucket_full_at: Duration,
+    pub rng: StdRng,
+    pub effects: Vec<Effect>,
+}
+
+impl Router {
+    pub fn new(committee: &Committee, ranking: Vec<NodeId>, seed: u64) -> Self {
+        Self {
+            nodes: committee.nodes().map(|_| NodeHealth::new()).collect(),
+            ranking,
+            weak_quorum: committee.weak_quorum(),
+            bucket_full_at: Duration::ZERO,
+            rng: StdRng::seed_from_u64(seed),
+            effects: Vec::new(),
+        }
+    }
+
+    pub fn ranking(&self) -> &[NodeId] {
+        &self.ranking
+    }
+
+    pub fn health(&self, node: NodeId) -> &NodeHealth {
+        &self.nodes[node.index()]
+    }
+
+    pub fn health_mut(&mut self, node: NodeId) -> &mut NodeHealth {
+        &mut self.nodes[node.index()]
+    }
+
+    /// Returns the best node with an open connection, or else the best node.
+    pub fn get_entry_node(&self) -> NodeId {
+        let is_open = |node: &&NodeId| self.health(**node).connection == ConnectionState::Open;
+        *self
+            .ranking
+            .iter()
+            .find(is_open)
+            .unwrap_or(&self.ranking[0])
+    }
+
+    pub fn has_connections(&self) -> bool {
+        self.nodes
+            .iter()
+            .any(|health| health.connection != ConnectionState::Closed)
+    }
+
+    /// Returns the node for a request, or `None` if the request has to wait.
+    ///
+    /// An open connection is preferred, while one to a better node is opened in the background.
+    /// The search ends one node after f+1 have pushed back: f hostile nodes and one overloaded
+    /// correct node must not exclude a bank.
+    pub fn select_node(&mut self, excluded: NodeSet, now: Duration) -> Option<NodeId> {
+        let token_count = self.count_tokens(now);
+        let (mut open, mut unopened) = (None, None::<NodeId>);
+        let mut push_back_count = 0;
+        for &node in &self.ranking {
+            let health = self.health(node);
+            if excluded.contains(node) || !health.has_capacity(now) {
+                push_back_count += usize::from(health.is_pushing_back());
+                if push_back_count > self.weak_quorum {
+                    break;
+                }
+            } else if health.connection == ConnectionState::Open {
+                open = Some(node);
+                break;
+            } else if (health.connection == ConnectionState::Connecting || token_count > 0)
+                // The oldest failure goes first, or dead nodes could use up every token.
+                && unopened.is_none_or(|best| health.failed_at() < self.health(best).failed_at())
+            {
+                unopened = Some(node);
+            }
+        }
+        if let Some(node) = unopened
+            && (open.is_none() || token_count > self.weak_quorum)
+        {
+            self.connect(node, now);
+        }
+        open.or(unopened)
+    }
+
+    fn count_tokens(&self, now: Duration) -> usize {
+        let debt = self.bucket_full_at.saturating_sub(now);
+        let spent_count = debt.as_millis().div_ceil(CONNECT_INTERVAL.as_millis());
+        self.nodes.len().saturating_sub(spent_count as usize)
+    }
+
+    pub fn connect(&mut self, node: NodeId, now: Duration) {
+        if self.health(node).connection == ConnectionState::Closed {
+            let max_debt = CONNECT_INTERVAL * self.nodes.len() as u32;
+            let full_at = self.bucket_full_at.max(now) + CONNECT_INTERVAL;
+            self.bucket_full_at = full_at.min(now + max_debt);
+            let health = self.health_mut(node);
+            health.connection = ConnectionState::Connecting;
+            health.last_used_at = now;
+            self.effects.push(Effect::Connect(node));
+        }
+    }
+
+    /// Sends a message that `node` holds until [`Self::release`].
+    pub fn send(&mut self, node: NodeId, message: ClientMessage, now: Duration) {
+        self.connect(node, now);
+        self.health_mut(node).record_send(now);
+        self.effects.push(Effect::Send(node, message));
+    }
+
+    pub fn release(&mut self, node: NodeId) {
+        self.health_mut(node).outstanding_count -= 1;
+    }
+
+    pub fn close(&mut self, node: NodeId) {
+        let health = self.health_mut(node);
+        health.connection = ConnectionState::Closed;
+        health.is_ping_outstanding = false;
+        self.effects.push(Effect::Close(node));
+    }
+
+    pub fn record_failure(&mut self, node: NodeId, failure: NodeFailure, now: Duration) {
+        let jitter = self.rng.random_range(0.7..1.3);
+        self.health_mut(node).record_failure(failure, jitter, now);
+    }
+
+    pub fn promote(&mut self, node: NodeId) {
+        self.ranking.retain(|other| *other != node);
+        self.ranking.insert(0, node);
+    }
+
+    pub fn demote(&mut self, node: NodeId, now: Duration) {
+        self.ranking.retain(|other| *other != node);
+        self.ranking.push(node);
+        self.health_mut(node).demoted_until = now + DEMOTION_DURATION;
+    }
+
+    /// Pings silent nodes and closes idle connections. Returns the nodes that stayed silent.
+    pub fn check_connections(&mut self, idle_timeout: Duration, now: Duration) -> Vec<NodeId> {
+        let entry_node = self.get_entry_node();
+        let mut silent_nodes = Vec::new();
+        for index in 0..self.ranking.len() {
+            let node = self.ranking[index];
+            let health = self.health_mut(node);
+            let silence = now.saturating_sub(health.silent_since);
+            if health.connection != ConnectionState::Open {
+                continue;
+            } else if health.outstanding_count == 0 {
+                let limit = if node == entry_node {
+                    idle_timeout
+                } else {
+                    SECONDARY_IDLE_TIMEOUT
+                };
+                if now >= health.last_used_at + limit {
+                    self.close(node);
+                }
+            } else if health.is_ping_outstanding {
+                silent_nodes.extend((silence >= SILENCE_TIMEOUT).then_some(node));
+            } else if silence >= PING_DELAY {
+                // The node gets its full time to answer even if this process was paused.
+                health.silent_since = now - PING_DELAY;
+                health.is_ping_outstanding = true;
+                self.effects.push(Effect::Send(node, ClientMessage::Ping));
+            }
+        }
+        silent_nodes
+    }
+
+    pub fn get_failures(&self, now: Duration) -> NodeFailures {
+        let failures =
+            self.nodes.iter().zip(0..).filter_map(|(health, index)| {
+                Some((NodeId(index), health.get_failure(now)?.clone()))
+            });
+        NodeFailures(failures.collect())
+    }
+
+    /// Returns true if f+1 nodes are down, not ready or without a quorum.
+    pub fn is_quorum_lost(&self, now: Duration) -> bool {
+        let failures = self
+            .nodes
+            .iter()
+            .filter_map(|health| health.get_failure(now));
+        let overloaded = NodeFailure::Refused(Refusal::Overloaded);
+        failures.filter(|failure| **failure != overloaded).count() >= self.weak_quorum
+    }
+}

@@ -1,0 +1,118 @@
+//! Typed payments and ordered reads. Each is one signed request, and returns with its receipt.
+//!
+//! A read is ordered like a write, so it reflects every transfer that had a receipt when it began.
+
+use dimora_types::{
+    AccountState, Bank, BankId, Decision, Label, Operation, Outcome, Query, Resolution, Transfer,
+    TransferKey, TransferRecord, TransferResult,
+};
+
+use crate::client::{Client, Verified, read_wall_clock};
+use crate::error::ClientError;
+
+impl Client {
+    /// Pays one transfer. After an error, send the same transfer again: it executes at most once.
+    pub async fn send_transfer(
+        &self,
+        transfer: Transfer,
+    ) -> Result<Verified<TransferResult>, ClientError> {
+        let request = self.sign(&Operation::Transfers(vec![transfer]))?;
+        self.submit_and_extract(request, |outcome| Some(extract_results(outcome, 1)?[0]))
+            .await
+    }
+
+    /// Pays 1 to 8,192 transfers under one signature, and returns their results in order.
+    pub async fn send_transfers(
+        &self,
+        transfers: Vec<Transfer>,
+    ) -> Result<Verified<Vec<TransferResult>>, ClientError> {
+        let count = transfers.len();
+        let request = self.sign(&Operation::Transfers(transfers))?;
+        self.submit_and_extract(request, |outcome| extract_results(outcome, count))
+            .await
+    }
+
+    /// Accepts or rejects a pending two-phase transfer whose payee is this bank.
+    pub async fn resolve_transfer(
+        &self,
+        key: TransferKey,
+        decision: Decision,
+    ) -> Result<Verified<TransferResult>, ClientError> {
+        let resolution = Resolution {
+            key,
+            decision,
+            created_at: read_wall_clock(),
+        };
+        let request = self.sign(&Operation::Resolve(vec![resolution]))?;
+        self.submit_and_extract(request, |outcome| Some(extract_results(outcome, 1)?[0]))
+            .await
+    }
+
+    /// Reads every account of this bank.
+    pub async fn get_accounts(&self) -> Result<Verified<Vec<AccountState>>, ClientError> {
+        self.read(Query::Accounts, |outcome| match outcome {
+            Outcome::Accounts(accounts) => Some(accounts.clone()),
+            _ => None,
+        })
+        .await
+    }
+
+    /// Reads a transfer from or to this bank. `None` means that the id window holds no such
+    /// transfer at the receipt's height. One that was sent and not answered may still execute.
+    pub async fn get_transfer(
+        &self,
+        key: TransferKey,
+    ) -> Result<Verified<Option<TransferRecord>>, ClientError> {
+        self.read(Query::Transfer(key), |outcome| match outcome {
+            Outcome::Transfer(record) => Some(*record),
+            _ => None,
+        })
+        .await
+    }
+
+    /// Finds a bank by name, BIC or member id. It asks the ledger only if the cluster file has no
+    /// such bank: an alias never changes its bank, but the other fields may be out of date.
+    pub async fn find_bank(&self, alias: &str) -> Result<Option<Bank>, ClientError> {
+        match (
+            self.cluster().directory().find_bank(alias),
+            alias.parse::<Label>(),
+        ) {
+            (Some(bank), _) => Ok(Some(bank.clone())),
+            (None, Ok(alias)) => self.read_bank(Query::FindBank(alias)).await,
+            (None, Err(_)) => Ok(None),
+        }
+    }
+
+    /// Finds a bank by id, in the same way as [`Self::find_bank`].
+    pub async fn get_bank(&self, bank: BankId) -> Result<Option<Bank>, ClientError> {
+        match self.cluster().directory().get_bank(bank) {
+            Some(bank) => Ok(Some(bank.clone())),
+            None => self.read_bank(Query::GetBank(bank)).await,
+        }
+    }
+
+    async fn read_bank(&self, query: Query) -> Result<Option<Bank>, ClientError> {
+        let answer = self.read(query, |outcome| match outcome {
+            Outcome::Bank(bank) => Some(bank.as_deref().cloned()),
+            _ => None,
+        });
+        Ok(answer.await?.value)
+    }
+
+    /// Makes any ordered read. `extract` returns `None` if the outcome does not fit `query`.
+    pub async fn read<T>(
+        &self,
+        query: Query,
+        extract: impl FnOnce(&Outcome) -> Option<T>,
+    ) -> Result<Verified<T>, ClientError> {
+        self.submit_and_extract(self.session().identity.sign_query(query)?, extract)
+            .await
+    }
+}
+
+fn extract_results(outcome: &Outcome, count: usize) -> Option<Vec<TransferResult>> {
+    match outcome {
+        Outcome::Transfers(results) if results.len() == count => Some(results.clone()),
+        _ => None,
+    }
+}

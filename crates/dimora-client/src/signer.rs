@@ -1,0 +1,102 @@
+//! Signing, with a key in memory or in a hardware module.
+
+use std::io;
+use std::sync::Arc;
+
+use dimora_transport::HandshakeSigner;
+use dimora_types::{
+    Digest, Operation, PublicKey, Query, SecretKey, Signature, SignedRequest, Submitter,
+    UnsignedRequest,
+};
+
+use crate::error::ClientError;
+
+/// An Ed25519 key that signs requests (32-byte digests) and TLS handshakes (130 bytes or more).
+///
+/// [`Signer::sign`] runs on the calling task. If it takes more than about a millisecond, put many
+/// transfers in each request, and wrap the call in [`tokio::task::block_in_place`].
+///
+/// ```
+/// use dimora_client::Signer;
+/// use dimora_types::{PublicKey, SecretKey, Signature};
+///
+/// /// Stands for a PKCS #11 session whose key signs with `CKM_EDDSA`.
+/// struct HardwareKey(SecretKey);
+///
+/// impl Signer for HardwareKey {
+///     fn public_key(&self) -> PublicKey {
+///         self.0.public_key()
+///     }
+///
+///     fn sign(&self, message: &[u8]) -> std::io::Result<Signature> {
+///         Ok(self.0.sign_bytes(message))
+///     }
+/// }
+/// ```
+pub trait Signer: Send + Sync + 'static {
+    fn public_key(&self) -> PublicKey;
+
+    /// Returns the Ed25519 signature (RFC 8032, no pre-hash, no context) of `message`.
+    fn sign(&self, message: &[u8]) -> io::Result<Signature>;
+}
+
+impl Signer for SecretKey {
+    fn public_key(&self) -> PublicKey {
+        SecretKey::public_key(self)
+    }
+
+    fn sign(&self, message: &[u8]) -> io::Result<Signature> {
+        Ok(self.sign_bytes(message))
+    }
+}
+
+impl<T: Signer + ?Sized> Signer for Arc<T> {
+    fn public_key(&self) -> PublicKey {
+        T::public_key(self)
+    }
+
+    fn sign(&self, message: &[u8]) -> io::Result<Signature> {
+        T::sign(self, message)
+    }
+}
+
+/// A signer and its role in one cluster.
+#[derive(Clone)]
+pub(crate) struct Identity {
+    pub cluster_id: Digest,
+    pub signer: Arc<dyn Signer>,
+    pub public_key: PublicKey,
+    /// `None` for an observer, whose key only serves the handshake.
+    pub submitter: Option<Submitter>,
+}
+
+impl Identity {
+    pub fn sign(&self, operation: &Operation) -> Result<Arc<SignedRequest>, ClientError> {
+        let submitter = self.submitter.ok_or(ClientError::NoSigner)?;
+        let request = UnsignedRequest::new(submitter, self.public_key, operation)
+            .map_err(|error| ClientError::InvalidRequest(Arc::new(error)))?;
+        let signature = self
+            .signer
+            .sign(&request.signing_digest(&self.cluster_id).0)
+            .map_err(|error| ClientError::Signer(Arc::new(error)))?;
+        Ok(Arc::new(request.with_signature(signature)))
+    }
+
+    /// The fresh nonce keeps an old receipt from answering the query.
+    pub fn sign_query(&self, query: Query) -> Result<Arc<SignedRequest>, ClientError> {
+        self.sign(&Operation::Query {
+            nonce: rand::random(),
+            query,
+        })
+    }
+}
+
+impl HandshakeSigner for Identity {
+    fn public_key(&self) -> PublicKey {
+        self.public_key
+    }
+
+    fn sign_handshake(&self, message: &[u8]) -> io::Result<Signature> {
+        self.signer.sign(message)
+    }
+}

@@ -1,0 +1,193 @@
+//! Verified account statements.
+//!
+//! An ordered read fixes the account's entry count and balance at one height. Entries up to that
+//! count never change, so they are fetched unordered, and f+1 nodes must send the same page. The
+//! reader also checks that the sequence numbers have no gap and that the balances add up.
+
+use dimora_types::{
+    AccountEntry, AccountState, Balance, Currency, Height, HistoryRange, MAX_PAGE_ENTRY_COUNT,
+    Timestamp,
+};
+
+use crate::client::{Client, Verified};
+use crate::error::ClientError;
+
+/// Consecutive entries: the opening balance plus the entries is the closing balance.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StatementPage {
+    pub opening_balance: Balance,
+    pub closing_balance: Balance,
+    pub entries: Vec<AccountEntry>,
+}
+
+/// Reads one account's history as of one block, oldest entry first.
+///
+/// ```no_run
+/// # async fn run(client: dimora_client::Client) -> Result<(), dimora_client::ClientError> {
+/// let mut statement = client.open_statement(dimora_types::Currency::EUR).await?;
+/// while !statement.is_finished() {
+///     for entry in statement.read_page(1000).await?.entries {
+///         println!("{} {}", entry.id, entry.balance.format(entry.currency));
+///     }
+/// }
+/// # Ok(()) }
+/// ```
+#[derive(Clone)]
+pub struct StatementReader {
+    client: Client,
+    account: AccountState,
+    height: Height,
+    time: Timestamp,
+    /// The sequence number of the last entry that was read or skipped.
+    position: u64,
+    /// The balance after that entry, if it was read.
+    balance: Option<Balance>,
+}
+
+impl Client {
+    /// Starts a statement that reflects every transfer that has a receipt by now.
+    pub async fn open_statement(&self, currency: Currency) -> Result<StatementReader, ClientError> {
+        Ok(StatementReader::new(
+            self.clone(),
+            &self.get_accounts().await?,
+            currency,
+        ))
+    }
+}
+
+impl StatementReader {
+    pub(crate) fn new(
+        client: Client,
+        accounts: &Verified<Vec<AccountState>>,
+        currency: Currency,
+    ) -> Self {
+        let account = accounts
+            .value
+            .iter()
+            .find(|account| account.currency == currency);
+        let account = account.copied().unwrap_or(AccountState::new(currency));
+        let (height, time) = (accounts.height(), accounts.receipt.time());
+        Self {
+            client,
+            account,
+            height,
+            time,
+            position: 0,
+            balance: None,
+        }
+    }
+
+    /// The account at [`Self::height`].
+    pub fn account(&self) -> &AccountState {
+        &self.account
+    }
+
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// The ledger time at [`Self::height`].
+    pub fn time(&self) -> Timestamp {
+        self.time
+    }
+
+    /// The sequence number after which the next page starts.
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.position == self.account.entry_count
+    }
+
+    /// Continues after entry `sequence`. Entries are numbered from 1, so 0 is the start.
+    pub fn seek_after(&mut self, sequence: u64) -> Result<(), ClientError> {
+        let (bank, entry_count) = (self.client.bank()?, self.account.entry_count);
+        if sequence > entry_count {
+            return Err(ClientError::CursorBeyondEnd {
+                bank,
+                sequence,
+                entry_count,
+            });
+        }
+        (self.position, self.balance) = (sequence, None);
+        Ok(())
+    }
+
+    /// Returns the number of entries whose ledger time is before `time`, by binary search.
+    pub async fn count_entries_before(&self, time: Timestamp) -> Result<u64, ClientError> {
+        let (mut low, mut high) = (0, self.account.entry_count);
+        while low < high {
+            let middle = low + (high - low) / 2;
+            if self.fetch_entries(middle, 1).await?[0].time < time {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        Ok(low)
+    }
+
+    /// Reads the next 1 to `max_entry_count` entries, and at most 1,000. At the end it returns a
+    /// page without entries. After an error or a cancellation the position is unchanged.
+    pub async fn read_page(
+        &mut self,
+        max_entry_count: usize,
+    ) -> Result<StatementPage, ClientError> {
+        let remaining_count = self.account.entry_count - self.position;
+        let count = remaining_count.min(max_entry_count.clamp(1, MAX_PAGE_ENTRY_COUNT) as u64);
+        let entries = self.fetch_entries(self.position, count).await?;
+        let imbalance = || ClientError::InvalidAnswer("the balances of a statement do not add up");
+        let opening_balance = match (self.balance, entries.first()) {
+            (Some(balance), _) => balance,
+            (None, None) => self.account.balance,
+            (None, Some(first)) => first
+                .balance
+                .checked_add(-first.balance_change())
+                .ok_or_else(imbalance)?,
+        };
+        let closing_balance = entries
+            .iter()
+            .try_fold(opening_balance, |balance, entry| {
+                balance
+                    .checked_add(entry.balance_change())
+                    .filter(|sum| *sum == entry.balance)
+            })
+            .filter(|balance| count < remaining_count || *balance == self.account.balance)
+            .ok_or_else(imbalance)?;
+        (self.position, self.balance) = (self.position + count, Some(closing_balance));
+        Ok(StatementPage {
+            opening_balance,
+            closing_balance,
+            entries,
+        })
+    }
+
+    /// Returns exactly the `count` entries that follow entry `position`.
+    async fn fetch_entries(
+        &self,
+        position: u64,
+        count: u64,
+    ) -> Result<Vec<AccountEntry>, ClientError> {
+        if count == 0 {
+            return Ok(Vec::new());
+        }
+        let range = HistoryRange {
+            bank: self.client.bank()?,
+            currency: self.account.currency,
+            first_sequence: position + 1,
+            entry_count: count as u32,
+        };
+        let entries = self.client.fetch_agreed_entries(range).await?;
+        if !entries
+            .iter()
+            .map(|entry| entry.sequence)
+            .eq(position + 1..=position + count)
+        {
+            return Err(ClientError::InvalidAnswer(
+                "a statement has a gap in its sequence numbers",
+            ));
+        }
+        Ok(entries)
+    }
+}

@@ -1,0 +1,5 @@
+//! The client against mock nodes that lie.
+
+mod mock;
+mod receipts;
+mod statements;

@@ -1,0 +1,228 @@
+//! Four nodes over real TLS on loopback that share one in-memory ledger, and lie on request.
+
+use std::sync::{Arc, Mutex};
+
+use dimora_client::{Client, ClientConfig, ClusterContext, read_wall_clock};
+use dimora_ledger::testing::{TestCluster, derive_test_key};
+use dimora_ledger::{Ledger, MemoryStore};
+use dimora_transport::{Acceptor, TransportError};
+use dimora_types::*;
+use tokio::net::{TcpListener, TcpStream};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Lie {
+    /// A rejection, under the certificate of the true outcome.
+    AlteredOutcome,
+    /// A rejection, under a certificate with f+1 signatures of the liar alone.
+    SelfCertified,
+    /// The true outcome, under a certificate with invalid signatures.
+    BrokenSignatures,
+    /// The valid receipt of the previous request.
+    StaleReceipt,
+    /// History with another reference, which no balance reveals.
+    AlteredHistory,
+    /// A refusal of every history query.
+    ConcealedHistory,
+}
+
+struct State {
+    ledger: Ledger,
+    store: MemoryStore,
+    last_block: Option<Block>,
+    receipts: Vec<Receipt>,
+    lies: [Option<Lie>; 4],
+}
+
+pub struct MockCluster {
+    pub cluster: TestCluster,
+    state: Mutex<State>,
+}
+
+impl MockCluster {
+    pub async fn start() -> Arc<Self> {
+        let mut spec = TestCluster::build_spec(4, 3);
+        let mut listeners = Vec::new();
+        for node in &mut spec.nodes {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            node.address = listener.local_addr().unwrap().to_string();
+            listeners.push(listener);
+        }
+        let cluster = TestCluster::from_spec(spec);
+        let state = Mutex::new(State {
+            ledger: Ledger::new(&cluster.file),
+            store: MemoryStore::default(),
+            last_block: None,
+            receipts: Vec::new(),
+            lies: [None; 4],
+        });
+        let mock = Arc::new(Self { cluster, state });
+        for (listener, node) in listeners.into_iter().zip((0..).map(NodeId)) {
+            let mock = mock.clone();
+            tokio::spawn(async move {
+                while let Ok((socket, _)) = listener.accept().await {
+                    socket.set_nodelay(true).unwrap();
+                    tokio::spawn(mock.clone().serve(node, socket));
+                }
+            });
+        }
+        mock
+    }
+
+    pub fn set_lie(&self, node_index: usize, lie: Lie) {
+        self.state.lock().unwrap().lies[node_index] = Some(lie);
+    }
+
+    /// Returns a client whose entry node is node 0.
+    pub fn create_client(&self, bank: u32) -> Client {
+        let key = derive_test_key(Submitter::Bank(BankId(bank)));
+        let config = ClientConfig {
+            entry_node: Some(NodeId(0)),
+            ..ClientConfig::default()
+        };
+        Client::new(ClusterContext::new(self.cluster.file.clone()), key, config).unwrap()
+    }
+
+    async fn serve(self: Arc<Self>, node: NodeId, socket: TcpStream) -> Result<(), TransportError> {
+        let key = Arc::new(derive_test_key(Submitter::Node(node)));
+        let acceptor = Acceptor::new(*self.cluster.file.cluster_id(), key);
+        let incoming = acceptor.accept(socket).await?;
+        let mut connection = incoming.admit(MAX_CLIENT_MESSAGE_BYTES).await?;
+        loop {
+            let response = match connection.reader.read_message().await? {
+                ClientMessage::Submit { request, .. } => self.answer_request(node, request),
+                ClientMessage::Query {
+                    id,
+                    query: NodeQuery::History(range),
+                } => NodeMessage::Answer {
+                    id,
+                    result: self.read_history(node, range),
+                },
+                _ => NodeMessage::Pong { refusal: None },
+            };
+            connection.writer.write_message(&response).await?;
+        }
+    }
+
+    fn answer_request(&self, node: NodeId, request: Arc<SignedRequest>) -> NodeMessage {
+        let state = &mut *self.state.lock().unwrap();
+        let known = state
+            .receipts
+            .iter()
+            .find(|it| it.request_digest() == request.digest());
+        let Receipt {
+            mut certificate,
+            mut proof,
+        } = known
+            .cloned()
+            .unwrap_or_else(|| self.execute_request(state, node, request));
+        let status = TransferStatus::Rejected(RejectReason::InsufficientFunds);
+        let rejection = TransferResult {
+            status,
+            height: 1,
+            is_duplicate: false,
+        };
+        match state.lies[node.index()] {
+            Some(Lie::AlteredOutcome) => proof.outcome = Outcome::Transfers(vec![rejection]),
+            Some(Lie::SelfCertified) => {
+                proof.outcome = Outcome::Transfers(vec![rejection]);
+                certificate = self.certify(certificate.header.height, &proof, [node, node]);
+            }
+            Some(Lie::BrokenSignatures) => {
+                Arc::make_mut(&mut certificate).replies[0].signature.0[0] ^= 1;
+            }
+            Some(Lie::StaleReceipt) => Receipt { certificate, proof } = state.receipts[0].clone(),
+            _ => {}
+        }
+        NodeMessage::Receipts {
+            certificate,
+            proofs: vec![proof],
+        }
+    }
+
+    fn execute_request(
+        &self,
+        state: &mut State,
+        lane: NodeId,
+        request: Arc<SignedRequest>,
+    ) -> Receipt {
+        let request_digest = request.digest();
+        let block =
+            self.cluster
+                .build_block(state.last_block.as_ref(), read_wall_clock(), vec![request]);
+        let outcome = state
+            .ledger
+            .execute_block(&mut state.store, &block)
+            .unwrap()
+            .remove(0);
+        let path = MerklePath {
+            index: 0,
+            siblings: Vec::new(),
+        };
+        let proof = OutcomeProof {
+            request_digest,
+            lane,
+            outcome,
+            path,
+        };
+        let certificate = self.certify(block.height(), &proof, [NodeId(2), NodeId(3)]);
+        let receipt = Receipt { certificate, proof };
+        state.last_block = Some(block);
+        state.receipts.push(receipt.clone());
+        receipt
+    }
+
+    fn certify(
+        &self,
+        height: Height,
+        proof: &OutcomeProof,
+        signers: [NodeId; 2],
+    ) -> Arc<BlockCertificate> {
+        let header = BlockHeader {
+            height,
+            time: read_wall_clock(),
+            chain_hash: Digest([1; 32]),
+            state_hash: Digest([2; 32]),
+            outcome_root: hash_outcome(&proof.request_digest, proof.lane, &proof.outcome),
+        };
+        let replies = signers.map(|node| {
+            let key = derive_test_key(Submitter::Node(node));
+            let reply = Signed::sign(header, node, &key, self.cluster.file.cluster_id());
+            ReplySignature {
+                node,
+                signature: *reply.signature(),
+            }
+        });
+        Arc::new(BlockCertificate {
+            header,
+            replies: replies.into(),
+        })
+    }
+
+    fn read_history(&self, node: NodeId, range: HistoryRange) -> Result<Answer, Refusal> {
+        let state = self.state.lock().unwrap();
+        let all_entries = state
+            .store
+            .entries
+            .get(&(range.bank, range.currency))
+            .ok_or(Refusal::NotReady)?;
+        let start = range.first_sequence as usize - 1;
+        let entries = all_entries.get(start..start + range.entry_count as usize);
+        let mut entries = entries.ok_or(Refusal::NotReady)?.to_vec();
+        match state.lies[node.index()] {
+            Some(Lie::AlteredHistory) => entries[0].reference = "forged".parse().unwrap(),
+            Some(Lie::ConcealedHistory) => return Err(Refusal::NotAuthorized),
+            _ => {}
+        }
+        Ok(Answer::History(entries))
+    }
+}
+
+pub fn create_transfer(id: u128, payee: u32, amount: u64) -> Transfer {
+    Transfer::new(
+        id.into(),
+        BankId(payee),
+        Amount(amount),
+        Currency::EUR,
+        read_wall_clock(),
+    )
+}

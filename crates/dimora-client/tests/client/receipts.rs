@@ -1,0 +1,159 @@
+use dimora_client::{Client, ClientConfig, ClientError, ClusterContext};
+use dimora_ledger::testing::{TEST_BALANCE, TestCluster, derive_test_key};
+use dimora_types::*;
+use serde_json::Value;
+
+use crate::mock::{Lie, MockCluster, create_transfer};
+
+#[tokio::test]
+async fn forged_receipt_is_never_reported_and_its_sender_is_left() {
+    for lie in [
+        Lie::AlteredOutcome,
+        Lie::SelfCertified,
+        Lie::BrokenSignatures,
+    ] {
+        let mock = MockCluster::start().await;
+        mock.set_lie(0, lie);
+        let client = mock.create_client(1);
+        let result = client
+            .send_transfer(create_transfer(1, 2, 100))
+            .await
+            .unwrap();
+        assert_eq!(result.value.status, TransferStatus::Settled, "{lie:?}");
+        result
+            .receipt
+            .verify(mock.cluster.file.committee())
+            .unwrap();
+        assert_eq!(
+            client.get_statistics().slow_nodes[0].node,
+            NodeId(0),
+            "{lie:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn cached_certificate_replaces_unchecked_signatures() {
+    let mock = MockCluster::start().await;
+    let client = mock.create_client(1);
+    let request = client
+        .send_transfer(create_transfer(1, 2, 100))
+        .await
+        .unwrap()
+        .request;
+    mock.set_lie(0, Lie::BrokenSignatures);
+    client
+        .submit(request)
+        .await
+        .unwrap()
+        .verify(mock.cluster.file.committee())
+        .unwrap();
+}
+
+#[tokio::test]
+async fn old_receipt_does_not_answer_a_new_read() {
+    let mock = MockCluster::start().await;
+    let client = mock.create_client(1);
+    client.get_accounts().await.unwrap();
+    client
+        .send_transfer(create_transfer(1, 2, 100))
+        .await
+        .unwrap();
+    mock.set_lie(0, Lie::StaleReceipt);
+    let accounts = client.get_accounts().await.unwrap().value;
+    assert_eq!(
+        accounts[0].balance.magnitude().0,
+        TEST_BALANCE.amount.0 - 100
+    );
+}
+
+#[tokio::test]
+async fn ignored_request_is_an_error_and_not_a_rejection() {
+    let mock = MockCluster::start().await;
+    let context = ClusterContext::new(mock.cluster.file.clone());
+    let key = derive_test_key(Submitter::Bank(BankId(99)));
+    let unlisted = Client::new(context.clone(), key.clone(), ClientConfig::default());
+    assert!(matches!(unlisted, Err(ClientError::UnknownKey(_))));
+
+    let submitter = Some(Submitter::Bank(BankId(1)));
+    let client = Client::new(
+        context,
+        key,
+        ClientConfig {
+            submitter,
+            ..Default::default()
+        },
+    );
+    let error = client
+        .unwrap()
+        .send_transfer(create_transfer(1, 2, 100))
+        .await
+        .unwrap_err();
+    assert!(
+        matches!(error, ClientError::Failed(RequestFailure::WrongKey)),
+        "{error}"
+    );
+}
+
+#[tokio::test]
+async fn dropping_the_client_fails_its_pending_requests() {
+    let client = MockCluster::start().await.create_client(1);
+    let request = client
+        .sign(&Operation::Transfers(vec![create_transfer(1, 2, 100)]))
+        .unwrap();
+    let receipt = client.submit(request);
+    drop(client);
+    assert!(matches!(receipt.await, Err(ClientError::Closed)));
+}
+
+/// Returns one copy of `value` per scalar in it, with that scalar altered.
+fn alter_each_scalar(value: &Value) -> Vec<Value> {
+    let replace_child = |key: &dyn Fn(&mut Value) -> &mut Value, child: &Value| {
+        let replace = |altered| {
+            let mut copy = value.clone();
+            *key(&mut copy) = altered;
+            copy
+        };
+        alter_each_scalar(child)
+            .into_iter()
+            .map(replace)
+            .collect::<Vec<_>>()
+    };
+    match value {
+        Value::Object(fields) => (fields.iter())
+            .flat_map(|(name, child)| replace_child(&|copy| &mut copy[name], child))
+            .collect(),
+        Value::Array(items) => (items.iter().enumerate())
+            .flat_map(|(index, child)| replace_child(&|copy| &mut copy[index], child))
+            .collect(),
+        Value::Number(number) => vec![(number.as_u64().unwrap() ^ 1).into()],
+        Value::String(text) if !text.is_empty() => {
+            let digit = if text.ends_with('0') { '1' } else { '0' };
+            vec![format!("{}{digit}", &text[..text.len() - 1]).into()]
+        }
+        _ => vec!["altered".into()],
+    }
+}
+
+#[tokio::test]
+async fn receipt_file_verifies_offline_and_fails_if_any_field_is_altered() {
+    let mock = MockCluster::start().await;
+    let result = mock
+        .create_client(1)
+        .send_transfer(create_transfer(1, 2, 1250))
+        .await
+        .unwrap();
+    let document = serde_json::to_value(result.to_receipt_file()).unwrap();
+    assert_eq!(document["transfers"][0]["amount"], "12.50");
+    let is_valid = |document: Value, cluster: &ClusterFile| {
+        serde_json::from_value::<ReceiptFile>(document).is_ok_and(|it| it.verify(cluster).is_ok())
+    };
+    assert!(is_valid(document.clone(), &mock.cluster.file));
+    assert!(!is_valid(document.clone(), &TestCluster::new(4, 4).file));
+
+    let copies = alter_each_scalar(&document);
+    assert!(copies.len() > 20);
+    for copy in copies {
+        assert!(!is_valid(copy.clone(), &mock.cluster.file), "{copy}");
+    }
+}

@@ -1,0 +1,137 @@
+use dimora_client::{ClientError, Cursor};
+use dimora_types::*;
+
+use crate::mock::{Lie, MockCluster, create_transfer};
+
+#[tokio::test]
+async fn statement_is_complete_and_pinned_while_a_node_lies() {
+    for lie in [Lie::AlteredHistory, Lie::ConcealedHistory] {
+        let mock = MockCluster::start().await;
+        mock.set_lie(0, lie);
+        let client = mock.create_client(1);
+        client
+            .send_transfers((1..=1500).map(|id| create_transfer(id, 2, 1)).collect())
+            .await
+            .unwrap();
+        let mut statement = client.open_statement(Currency::EUR).await.unwrap();
+        client
+            .send_transfer(create_transfer(2000, 2, 1))
+            .await
+            .unwrap();
+
+        let first = statement.read_page(usize::MAX).await.unwrap();
+        let second = statement.read_page(usize::MAX).await.unwrap();
+        assert!(statement.is_finished());
+        assert_eq!(first.closing_balance, second.opening_balance);
+        assert_eq!(first.opening_balance.0 - second.closing_balance.0, 1500);
+        let entries = [first.entries, second.entries].concat();
+        assert!(
+            entries
+                .iter()
+                .map(|entry| entry.id)
+                .eq((1..=1500).map(TransferId::from))
+        );
+        assert!(
+            entries.iter().all(|entry| entry.reference.is_empty()),
+            "{lie:?}"
+        );
+
+        let time = entries[0].time;
+        assert_eq!(statement.count_entries_before(time).await.unwrap(), 0);
+        assert_eq!(
+            statement
+                .count_entries_before(Timestamp(time.0 + 1))
+                .await
+                .unwrap(),
+            1500
+        );
+    }
+}
+
+#[tokio::test]
+async fn history_that_the_nodes_refuse_is_an_error() {
+    let mock = MockCluster::start().await;
+    (0..3).for_each(|index| mock.set_lie(index, Lie::ConcealedHistory));
+    let client = mock.create_client(1);
+    client
+        .send_transfer(create_transfer(1, 2, 1))
+        .await
+        .unwrap();
+    let page = client
+        .open_statement(Currency::EUR)
+        .await
+        .unwrap()
+        .read_page(1)
+        .await;
+    assert!(
+        matches!(page, Err(ClientError::Refused(Refusal::NotAuthorized))),
+        "{page:?}"
+    );
+}
+
+#[tokio::test]
+async fn feed_resumes_from_each_cursor_without_gap_or_repeat() {
+    let mock = MockCluster::start().await;
+    mock.set_lie(0, Lie::AlteredHistory);
+    let (payer, payee) = (mock.create_client(1), mock.create_client(2));
+    for id in 1..=5 {
+        payer
+            .send_transfer(create_transfer(id, 2, 10))
+            .await
+            .unwrap();
+        payee
+            .send_transfer(create_transfer(100 + id, 3, 1))
+            .await
+            .unwrap();
+    }
+    let mut cursor = Cursor::default().to_string();
+    for id in 1..=5 {
+        let credit = payee
+            .watch_credits(cursor.parse().unwrap())
+            .read_credit()
+            .await
+            .unwrap();
+        assert_eq!(
+            (credit.entry.id, credit.entry.reference),
+            (id.into(), Reference::EMPTY)
+        );
+        cursor = credit.cursor.to_string();
+    }
+    assert_eq!(cursor, "EUR:9");
+}
+
+#[tokio::test]
+async fn entry_node_cannot_conceal_a_credit_from_a_waiting_feed() {
+    let mock = MockCluster::start().await;
+    mock.set_lie(0, Lie::ConcealedHistory);
+    let payee = mock.create_client(2);
+    let mut feed = payee.watch_credits(payee.get_latest_cursor().await.unwrap());
+    let wait = tokio::time::timeout(std::time::Duration::from_millis(300), feed.read_credit());
+    assert!(wait.await.is_err());
+    mock.create_client(1)
+        .send_transfer(create_transfer(7, 2, 10))
+        .await
+        .unwrap();
+    assert_eq!(feed.read_credit().await.unwrap().entry.id, 7.into());
+}
+
+#[tokio::test]
+async fn invalid_cursor_is_refused() {
+    for text in ["", "EUR", "EUR:-1", "EUR:1,EUR:2", "XYZ:1", "EUR:1,"] {
+        assert!(text.parse::<Cursor>().is_err(), "{text:?}");
+    }
+    let client = MockCluster::start().await.create_client(1);
+    for text in ["EUR:1", "USD:1"] {
+        let credit = client
+            .watch_credits(text.parse().unwrap())
+            .read_credit()
+            .await;
+        assert!(
+            matches!(
+                credit,
+                Err(ClientError::CursorBeyondEnd { sequence: 1, .. })
+            ),
+            "{text}"
+        );
+    }
+}
