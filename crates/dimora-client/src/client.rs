@@ -93,8 +93,7 @@ impl Client {
         ))
     }
 
-    /// Returns a client without a key, which can read status and evidence, and can submit requests
-    /// that others have signed.
+    /// Returns a client without a key, which can read status and evidence.
     pub fn new_observer(context: Arc<ClusterContext>, config: ClientConfig) -> Self {
         Self::start(context, Arc::new(SecretKey::generate()), None, config)
     }
@@ -163,9 +162,9 @@ impl Client {
         self.session().identity.sign(operation)
     }
 
-    /// Sends `request` now, and calls `callback` exactly once, with its verified receipt or an
-    /// error. The callback runs on one of the client's tasks, or inside this call, so it must not
-    /// block.
+    /// Sends `request`, which this client's key must have signed. It calls `callback` exactly once,
+    /// with the verified receipt or an error. The callback runs on one of the client's tasks, or
+    /// inside this call, so it must not block.
     pub fn submit_with_callback(
         &self,
         request: Arc<SignedRequest>,

@@ -1,0 +1,50 @@
+//! `dimora keygen`.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use clap::Args;
+use dimora_types::SecretKey;
+use serde_json::json;
+
+use crate::exit::{CommandResult, ExitStatus};
+use crate::files::{OutputFile, write_key_file};
+use crate::output::Output;
+
+/// Create the key of a node, a bank or an operator
+///
+/// Writes the secret key to FILE, readable by its owner alone, and the public key to FILE.pub.
+/// Share only the public key. An existing key is never replaced.
+#[derive(Args)]
+#[command(after_help = "Example:\n  dimora keygen --output node.key")]
+pub struct Command {
+    /// The secret key file to create
+    #[arg(long, short, visible_alias = "out", value_name = "FILE")]
+    output: PathBuf,
+}
+
+impl Command {
+    pub fn run(self, output: Output) -> CommandResult {
+        let (key_path, public_path) = (&self.output, self.output.with_added_extension("pub"));
+        ensure!(
+            !key_path.exists(),
+            "{} exists, and a key is never replaced",
+            key_path.display()
+        );
+        let public_file = OutputFile::create(&public_path)?;
+        let key = SecretKey::generate();
+        let public_key = key.public_key();
+        write_key_file(key_path, &key)?;
+        public_file.commit(format!("{public_key}\n").as_bytes())?;
+
+        let (key_path, public_path) = (key_path.display(), public_path.display());
+        let report = json!({
+            "public_key": public_key,
+            "key_file": key_path.to_string(),
+            "public_key_file": public_path.to_string(),
+        });
+        let text = format!("Secret key: {key_path}\nPublic key: {public_path}\n{public_key}");
+        output.print(&report, text)?;
+        Ok(ExitStatus::Success)
+    }
+}

@@ -1,0 +1,127 @@
+//! The `dimora` command. Each command group has a module with a `Command` and its `run`.
+
+mod account;
+mod cluster;
+mod exit;
+mod files;
+mod keygen;
+mod local;
+mod node;
+mod options;
+mod output;
+mod signals;
+mod status;
+mod transfer;
+mod verify;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::exit::{CommandResult, ExitStatus};
+use crate::output::Output;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A settlement ledger that tolerates slow and hostile nodes.
+#[derive(Parser)]
+#[command(
+    name = "dimora",
+    version,
+    after_help = "\
+Example:
+  dimora local start --dir demo
+  dimora transfer send --cluster demo/cluster.toml --key demo/banks/bank-1.key --to bank-2 --amount 12.50
+
+Exit codes:
+  0 success, 1 rejected or verification failed, 2 bad usage or input,
+  3 outcome unknown or cluster unavailable"
+)]
+struct Arguments {
+    /// Print the result as JSON
+    #[arg(long, global = true, display_order = 100)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "there is one value per process")]
+enum Command {
+    /// Run a whole cluster on this machine
+    #[command(subcommand, after_help = "Example:\n  dimora local start --dir demo")]
+    Local(local::Command),
+    /// Send, look up and resolve transfers
+    #[command(subcommand, after_help = transfer::SEND_EXAMPLE)]
+    Transfer(transfer::Command),
+    /// Read a bank's balances, statements and incoming credits
+    #[command(subcommand, after_help = account::BALANCE_EXAMPLE)]
+    Account(account::Command),
+    Status(status::Command),
+    /// Check a file offline, against the cluster file
+    #[command(subcommand, after_help = verify::RECEIPT_EXAMPLE)]
+    Verify(verify::Command),
+    Keygen(keygen::Command),
+    /// Assemble and inspect a cluster file
+    #[command(subcommand, after_help = cluster::INIT_EXAMPLE)]
+    Cluster(cluster::Command),
+    /// Configure and run one node
+    #[command(subcommand, after_help = node::RUN_EXAMPLE)]
+    Node(node::Command),
+}
+
+impl Command {
+    async fn run(self, output: Output) -> CommandResult {
+        match self {
+            Self::Local(command) => command.run(output).await,
+            Self::Transfer(command) => command.run(output).await,
+            Self::Account(command) => command.run(output).await,
+            Self::Status(command) => command.run(output).await,
+            Self::Verify(command) => command.run(output),
+            Self::Keygen(command) => command.run(output),
+            Self::Cluster(command) => command.run(output),
+            Self::Node(command) => command.run(output).await,
+        }
+    }
+}
+
+/// A command that needs more than one thread builds a runtime of its own.
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> ExitCode {
+    let Arguments { json, command } = Arguments::parse();
+    let status = command
+        .run(Output { is_json: json })
+        .await
+        .unwrap_or_else(|error| {
+            output::print_diagnostic(format_args!("error: {error:#}"));
+            ExitStatus::from_error(&error)
+        });
+    ExitCode::from(status as u8)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    fn assert_has_examples(command: &clap::Command) {
+        let help = command
+            .get_after_help()
+            .map(ToString::to_string)
+            .unwrap_or_default();
+        assert!(
+            help.contains("dimora "),
+            "`{}` has no example",
+            command.get_name()
+        );
+        command.get_subcommands().for_each(assert_has_examples);
+    }
+
+    #[test]
+    fn every_command_has_an_example_in_its_help() {
+        assert_has_examples(&Arguments::command());
+        Arguments::command().debug_assert();
+    }
+}

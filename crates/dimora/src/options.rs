@@ -1,0 +1,101 @@
+//! The options that several commands share, and the client that they describe.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use clap::Args;
+use dimora_client::{Client, ClientConfig, ClusterContext};
+use dimora_types::{Bank, BankId, ClusterFile, Submitter};
+
+use crate::files::{read_cluster_file, read_key_file};
+
+const MAX_DURATION: Duration = Duration::from_secs(366 * 24 * 60 * 60);
+
+#[derive(Args)]
+pub struct ClusterOptions {
+    /// The cluster file
+    #[arg(long, value_name = "FILE", env = "DIMORA_CLUSTER", display_order = 90)]
+    pub cluster: PathBuf,
+}
+
+impl ClusterOptions {
+    pub fn load(&self) -> Result<ClusterFile> {
+        read_cluster_file(&self.cluster)
+    }
+}
+
+/// The options of a command that signs requests.
+#[derive(Args)]
+pub struct ClientOptions {
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+    /// The secret key file
+    #[arg(long, value_name = "FILE", env = "DIMORA_KEY", display_order = 91)]
+    pub key: PathBuf,
+    /// The longest wait for an answer
+    #[arg(
+        long,
+        value_name = "DURATION",
+        default_value = "10s",
+        display_order = 92
+    )]
+    #[arg(value_parser = parse_duration)]
+    pub timeout: Duration,
+    /// Try this region's nodes first
+    #[arg(long, env = "DIMORA_REGION", display_order = 93)]
+    pub region: Option<String>,
+    /// The bank's id, if its key was registered after the cluster file was written
+    #[arg(long, value_name = "ID", env = "DIMORA_BANK_ID", display_order = 94)]
+    pub bank_id: Option<u32>,
+}
+
+impl ClientOptions {
+    pub fn create_client(&self) -> Result<Client> {
+        let (cluster, key) = (self.cluster.load()?, read_key_file(&self.key)?);
+        if let Some(region) = &self.region {
+            let is_known = cluster.nodes().iter().any(|node| node.region == *region);
+            ensure!(
+                is_known,
+                "no node of the cluster file is in region {region:?}"
+            );
+        }
+        let config = ClientConfig {
+            submitter: self.bank_id.map(|id| Submitter::Bank(BankId(id))),
+            region: self.region.clone(),
+            timeout: self.timeout,
+            ..ClientConfig::default()
+        };
+        Client::new(ClusterContext::new(cluster), key, config)
+            .with_context(|| format!("unknown key {}", self.key.display()))
+    }
+
+    /// Returns a client whose key belongs to a bank, and that bank.
+    pub fn create_bank_client(&self) -> Result<(Client, BankId)> {
+        let client = self.create_client()?;
+        let bank = client
+            .bank()
+            .with_context(|| format!("wrong key {}", self.key.display()))?;
+        Ok((client, bank))
+    }
+}
+
+/// Finds a bank in the cluster file or in the ledger.
+pub async fn resolve_bank(client: &Client, alias: &str) -> Result<Bank> {
+    let lookup = client.find_bank(alias).await;
+    lookup
+        .with_context(|| {
+            format!("bank {alias:?} is not in the cluster file, and the lookup failed")
+        })?
+        .with_context(|| format!("unknown bank {alias:?}: no member has that name, BIC or id"))
+}
+
+/// Parses a positive duration with a unit, such as `10s` or `500ms`.
+pub fn parse_duration(text: &str) -> Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    ensure!(
+        !duration.is_zero() && duration <= MAX_DURATION,
+        "it must be over 0 and at most a year"
+    );
+    Ok(duration)
+}

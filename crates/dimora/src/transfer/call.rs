@@ -1,0 +1,162 @@
+//! Waits for the answer about one transfer, prints it and saves its receipt.
+
+use std::fmt;
+
+use anyhow::Result;
+use dimora_client::{Client, ClientError, Verified};
+use dimora_types::{BankId, Currency, Height, Money, TransferId, TransferResult, TransferStatus};
+use serde::Serialize;
+
+use super::CommonOptions;
+use crate::exit::{CommandResult, ExitStatus};
+use crate::files::OutputFile;
+use crate::output::{Output, format_bank, print_diagnostic};
+use crate::signals::wait_for_termination;
+
+/// One request about one transfer, from its preparation to its report.
+pub(super) struct Call {
+    pub client: Client,
+    pub bank: BankId,
+    receipt_file: Option<OutputFile>,
+    report: Report,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    id: TransferId,
+    status: &'static str,
+    reason: Option<&'static str>,
+    /// The reason in words.
+    message: Option<String>,
+    /// The block in which the transfer reached `status`.
+    height: Option<Height>,
+    is_duplicate: bool,
+    #[serde(flatten)]
+    details: Option<Details>,
+}
+
+#[derive(Serialize)]
+struct Details {
+    payer: String,
+    payee: String,
+    amount: String,
+    currency: Currency,
+}
+
+impl Call {
+    pub fn prepare(options: &CommonOptions, id: TransferId) -> Result<Self> {
+        let (client, bank) = options.client.create_bank_client()?;
+        let receipt_file = options
+            .receipt
+            .as_deref()
+            .map(OutputFile::create)
+            .transpose()?;
+        Ok(Self {
+            client,
+            bank,
+            receipt_file,
+            report: Report {
+                id,
+                ..Report::default()
+            },
+        })
+    }
+
+    pub fn describe(&mut self, payer: BankId, payee: BankId, Money { amount, currency }: Money) {
+        let [payer, payee] = [payer, payee].map(|bank| format_bank(self.client.cluster(), bank));
+        let amount = amount.format(currency);
+        self.report.details = Some(Details {
+            payer,
+            payee,
+            amount,
+            currency,
+        });
+    }
+
+    /// A signal ends the wait like a timeout, so that the id is still printed.
+    pub async fn wait_for<T>(
+        &self,
+        answer: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        tokio::select! {
+            biased;
+            Ok(()) = wait_for_termination() => Err(ClientError::Closed),
+            answer = answer => answer,
+        }
+    }
+
+    pub fn finish<T>(
+        self,
+        answer: Result<Verified<T>, ClientError>,
+        get_result: impl FnOnce(&T) -> TransferResult,
+        output: Output,
+    ) -> CommandResult {
+        let Self {
+            mut report,
+            receipt_file,
+            ..
+        } = self;
+        let verified = match answer {
+            Ok(verified) => verified,
+            Err(error) => {
+                (report.status, report.reason) = ("unknown", Some(error.reason()));
+                report.message = output.is_json.then(|| error.to_string());
+                output.print(&report, &report)?;
+                print_diagnostic(format_args!("error: {error}"));
+                return Ok((&error).into());
+            }
+        };
+        let TransferResult {
+            status,
+            height,
+            is_duplicate,
+        } = get_result(&verified.value);
+        (report.status, report.reason) = (status.as_str(), status.reason());
+        (report.height, report.is_duplicate) = (Some(height), is_duplicate);
+        report.message = match status {
+            TransferStatus::Settled | TransferStatus::Pending => None,
+            TransferStatus::Rejected(reason) => Some(reason.description().to_owned()),
+            TransferStatus::Unknown(reason) => Some(reason.description().to_owned()),
+        };
+        let receipt = serde_json::to_string_pretty(&verified.to_receipt_file())? + "\n";
+        let saved = receipt_file
+            .map(|file| file.commit(receipt.as_bytes()))
+            .transpose();
+        // The request was sent, so a local failure must not look like bad input.
+        saved
+            .and(output.print(&report, &report))
+            .map_err(|error| ExitStatus::Unknown.into_error(format!("{error:#}")))?;
+        Ok(status.into())
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} {}", self.status, self.id)?;
+        if let Some(Details {
+            payer,
+            payee,
+            amount,
+            currency,
+        }) = &self.details
+        {
+            write!(formatter, ": {amount} {currency} from {payer} to {payee}")?;
+        }
+        if let Some(height) = self.height {
+            write!(formatter, " (block {height})")?;
+        }
+        if let Some(reason) = self.reason {
+            write!(formatter, "\nreason: {reason}")?;
+        }
+        if let Some(message) = &self.message {
+            write!(formatter, ": {message}")?;
+        }
+        if self.is_duplicate {
+            write!(
+                formatter,
+                "\nAn earlier request decided this, and this one had no effect."
+            )?;
+        }
+        Ok(())
+    }
+}
