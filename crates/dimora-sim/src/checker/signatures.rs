@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dimora_types::{
-    Digest, Height, InstanceId, InstanceView, NodeId, PeerMessage, Phase, Rank, SignedStatement,
+    Digest, Height, InstanceId, InstanceView, NodeId, PeerMessage, Rank, SignedStatement,
 };
 
 use crate::violation::{CheckResult, require};
@@ -17,8 +17,8 @@ use crate::violation::{CheckResult, require};
 enum Slot {
     Batch(Height),
     Proposal(InstanceId, InstanceView, Height),
-    /// Prepare and commit votes share a slot, since both name the view's one chain.
-    Vote(InstanceId, InstanceView, Height),
+    Prepare(InstanceId, InstanceView, Height),
+    Commit(InstanceId, InstanceView, Height),
     NewView(InstanceId, InstanceView),
 }
 
@@ -102,9 +102,9 @@ impl SignedMessages {
                 continue;
             }
             let mut is_new_vote = false;
-            for phase in [Phase::Prepare, Phase::Commit] {
-                let tip = votes.get_tip(phase);
-                let slot = Slot::Vote(instance, votes.view, tip.height);
+            let prepare_slot = Slot::Prepare(instance, votes.view, votes.prepare.height);
+            let commit_slot = Slot::Commit(instance, votes.view, votes.commit.height);
+            for (slot, tip) in [(prepare_slot, votes.prepare), (commit_slot, votes.commit)] {
                 is_new_vote |= tip.height > 0 && !self.values.contains_key(&slot);
                 self.claim_slot(node, slot, tip.digest)?;
             }
