@@ -1,6 +1,9 @@
-//! Software that runs at a member bank: payment file import, reports and statements.
+//! Software that runs at a member bank, on top of `dimora-client`: the HTTP gateway, payment file
+//! import, and the export of status reports and statements.
 
+pub mod banks;
 pub mod export;
+pub mod http;
 pub mod import;
 pub mod report;
 pub mod time;

@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use dimora_types::{TransferId, TransferResult, TransferStatus};
+use dimora_client::{Client, Verified};
+use dimora_types::{Transfer, TransferId, TransferResult, TransferStatus};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -107,5 +108,25 @@ impl StatusCounts {
             Status::Unknown => &mut self.unknown,
         } += 1;
         self.duplicate += u64::from(report.is_duplicate);
+    }
+}
+
+/// Sends `transfers` as one request. Returns one report each, and the receipt if there is one.
+pub(crate) async fn send_and_report(
+    client: &Client,
+    transfers: Vec<Transfer>,
+) -> (Vec<TransferReport>, Option<Verified<Vec<TransferResult>>>) {
+    let ids: Vec<_> = transfers.iter().map(|transfer| transfer.id).collect();
+    match client.send_transfers(transfers).await {
+        Ok(answer) => {
+            let results = ids.into_iter().zip(&answer.value);
+            let reports = results.map(|(id, result)| TransferReport::from_result(id, result));
+            (reports.collect(), Some(answer))
+        }
+        Err(error) => {
+            let message: Arc<str> = error.to_string().into();
+            let report = |id| TransferReport::from_failure(id, error.reason(), message.clone());
+            (ids.into_iter().map(report).collect(), None)
+        }
     }
 }

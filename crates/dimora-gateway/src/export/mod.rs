@@ -2,8 +2,10 @@
 
 mod csv;
 mod statement;
+mod statement_range;
 mod status_report;
 mod xml;
 
 pub use statement::{StatementBuilder, StatementFormat, StatementSummary};
 pub use status_report::{ReportBuilder, ReportFormat};
+pub use statement_range::{EntrySelection, StatementExport, StatementRange};

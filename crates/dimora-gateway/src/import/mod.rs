@@ -12,10 +12,11 @@ mod pacs;
 mod pacs_fields;
 mod pacs_message;
 mod payment_file;
+mod submission;
 mod xml_events;
 
-pub use encoding_rs::Encoding;
 pub use error::{ImportError, Location, Problem};
 pub use instruction::{Instruction, OriginalIds, derive_text_id};
 pub use number::{DecimalSeparator, NumberError};
-pub use payment_file::{FileFormat, ImportOptions, MAX_FILE_TRANSFER_COUNT, PaymentFile};
+pub use payment_file::{Encoding, FileFormat, ImportOptions, MAX_FILE_TRANSFER_COUNT, PaymentFile};
+pub use submission::{Submission, SubmissionError};

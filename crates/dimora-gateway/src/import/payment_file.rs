@@ -9,7 +9,6 @@ use std::io::{self, BufReader, BufWriter, Read, Seek};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{Currency, Label, MAX_BANK_COUNT};
-use encoding_rs::Encoding;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use tempfile::SpooledTempFile;
 
@@ -29,10 +28,23 @@ const MAX_MEMORY_SPOOL_BYTES: usize = 1 << 20;
 /// The expected number of ids in memory during one pass of the duplicate check.
 const IDS_PER_PASS: u64 = 400_000;
 
+/// A character encoding. Its text is a WHATWG label, such as `windows-1252`.
+#[derive(Clone, Copy, Debug)]
+pub struct Encoding(&'static encoding_rs::Encoding);
+
+impl std::str::FromStr for Encoding {
+    type Err = String;
+
+    fn from_str(label: &str) -> Result<Self, String> {
+        let encoding = encoding_rs::Encoding::for_label_no_replacement(label.as_bytes());
+        encoding.map(Self).ok_or_else(|| format!("{label:?} is not an encoding, such as windows-1252"))
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct ImportOptions {
     /// The encoding of a file without a byte order mark. The default is UTF-8.
-    pub encoding: Option<&'static Encoding>,
+    pub encoding: Option<Encoding>,
     /// The decimal separator of CSV amounts. Without it, an ambiguous amount is refused.
     pub decimal_separator: Option<DecimalSeparator>,
     /// The currency of CSV rows that have none.
@@ -66,7 +78,7 @@ impl PaymentFile {
     /// Reads and checks CSV, pacs.008 or pacs.009. The content determines the format.
     pub fn read(input: impl Read, options: &ImportOptions) -> Result<Self, ImportError> {
         let mut input = DecodeReaderBytesBuilder::new()
-            .encoding(options.encoding)
+            .encoding(options.encoding.map(|encoding| encoding.0))
             .bom_override(true)
             .utf8_passthru(true)
             .strip_bom(true)
@@ -137,12 +149,8 @@ impl PaymentFile {
     }
 
     /// Iterates over the instructions in file order.
-    pub fn read_instructions(
-        &mut self,
-    ) -> io::Result<impl Iterator<Item = io::Result<Instruction>>> {
-        self.spool.rewind()?;
-        let mut reader = BufReader::new(&mut self.spool);
-        Ok((0..self.transfer_count).map(move |_| Instruction::deserialize_reader(&mut reader)))
+    pub fn into_instructions(self) -> io::Result<impl Iterator<Item = io::Result<Instruction>>> {
+        read_spool(self.spool, self.transfer_count)
     }
 
     /// Each pass over the spool checks one hash partition of the ids, which bounds memory.
@@ -151,7 +159,7 @@ impl PaymentFile {
         let mut positions = HashMap::new();
         for pass in 0..pass_count {
             positions.clear();
-            for instruction in self.read_instructions()? {
+            for instruction in read_spool(&mut self.spool, self.transfer_count)? {
                 let Instruction { id, position, .. } = instruction?;
                 if hasher.hash_one(id) % pass_count == pass
                     && let Some(first_position) = positions.insert(id, position)
@@ -165,6 +173,15 @@ impl PaymentFile {
         }
         Ok(())
     }
+}
+
+fn read_spool(
+    mut spool: impl Read + Seek,
+    count: u64,
+) -> io::Result<impl Iterator<Item = io::Result<Instruction>>> {
+    spool.rewind()?;
+    let mut reader = BufReader::new(spool);
+    Ok((0..count).map(move |_| Instruction::deserialize_reader(&mut reader)))
 }
 
 fn check_limit(items: &'static str, count: u64, max_count: u64) -> Result<(), ImportError> {

@@ -1,4 +1,4 @@
-use dimora_gateway::import::{DecimalSeparator, Encoding, ImportOptions, derive_text_id};
+use dimora_gateway::import::{DecimalSeparator, ImportOptions, derive_text_id};
 use dimora_types::Currency;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -66,7 +66,7 @@ fn spreadsheet_forms_equal_the_clean_file() {
 fn options_resolve_what_the_file_leaves_open() {
     let input = b"id;payee;amount;reference\nINV-1;bank-2;1.250;Caf\xe9\n";
     let options = ImportOptions {
-        encoding: Encoding::for_label(b"windows-1252"),
+        encoding: "windows-1252".parse().ok(),
         decimal_separator: Some(DecimalSeparator::Comma),
         currency: Some(Currency::EUR),
     };

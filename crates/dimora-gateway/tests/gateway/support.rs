@@ -6,8 +6,8 @@ pub fn import_with_options(
     input: impl AsRef<[u8]>,
     options: &ImportOptions,
 ) -> Result<Vec<Instruction>, ImportError> {
-    let mut file = PaymentFile::read(input.as_ref(), options)?;
-    Ok(file.read_instructions()?.collect::<Result<_, _>>()?)
+    let file = PaymentFile::read(input.as_ref(), options)?;
+    Ok(file.into_instructions()?.collect::<Result<_, _>>()?)
 }
 
 pub fn import_file(input: impl AsRef<[u8]>) -> Vec<Instruction> {

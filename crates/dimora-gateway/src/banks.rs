@@ -1,0 +1,69 @@
+//! Looks up banks. One that is not in the cluster file costs an ordered read, once.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use dimora_client::{Client, ClientError};
+use dimora_types::{AccountEntry, Bank, BankId, MAX_BANK_COUNT};
+
+/// A full cache is cleared.
+const MAX_CACHED_COUNT: usize = MAX_BANK_COUNT;
+
+/// A client with a cache of the banks registered after genesis. Clones share both.
+#[derive(Clone)]
+pub struct BankResolver {
+    client: Client,
+    ids: Arc<Mutex<HashMap<String, BankId>>>,
+    banks: Arc<Mutex<HashMap<BankId, Bank>>>,
+}
+
+impl BankResolver {
+    pub fn new(client: Client) -> Self {
+        Self { client, ids: Arc::default(), banks: Arc::default() }
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Finds a bank by name, BIC or member id.
+    pub async fn find_bank_id(&self, alias: &str) -> Result<Option<BankId>, ClientError> {
+        let listed = self.client.cluster().directory().find_bank(alias).map(|bank| bank.id);
+        if let Some(id) = listed.or_else(|| lock_cache(&self.ids).get(alias).copied()) {
+            return Ok(Some(id));
+        }
+        let id = self.client.find_bank(alias).await?.map(|bank| bank.id);
+        Ok(id.inspect(|id| insert_bounded(&self.ids, alias.to_owned(), *id)))
+    }
+
+    /// `id` must come from the ledger. Only the bank's aliases are certain to be current.
+    pub async fn get_bank(&self, id: BankId) -> Result<Bank, ClientError> {
+        if let Some(bank) = lock_cache(&self.banks).get(&id) {
+            return Ok(bank.clone());
+        }
+        let bank = self.client.get_bank(id).await?;
+        let bank = bank.ok_or(ClientError::InvalidAnswer("the ledger names an unregistered bank"))?;
+        insert_bounded(&self.banks, id, bank.clone());
+        Ok(bank)
+    }
+
+    pub async fn get_counterparty(&self, entry: &AccountEntry) -> Result<Option<Bank>, ClientError> {
+        match entry.counterparty {
+            Some(id) => self.get_bank(id).await.map(Some),
+            None => Ok(None),
+        }
+    }
+}
+
+fn lock_cache<T>(cache: &Mutex<T>) -> MutexGuard<'_, T> {
+    cache.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn insert_bounded<K: Eq + Hash, V>(cache: &Mutex<HashMap<K, V>>, key: K, value: V) {
+    let mut cache = lock_cache(cache);
+    if cache.len() >= MAX_CACHED_COUNT {
+        cache.clear();
+    }
+    cache.insert(key, value);
+}

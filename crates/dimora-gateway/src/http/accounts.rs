@@ -1,0 +1,207 @@
+//! Balances and statements.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use dimora_client::ClientError;
+use dimora_types::{AccountEntry, AccountState, Currency, Direction, MAX_PAGE_ENTRY_COUNT, ReceiptFile, TransferId};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::error::ApiError;
+use super::extract::{Path, Query, parse_optional_time};
+use super::state::SharedGateway;
+use super::transfers::ReceiptOption;
+use crate::banks::BankResolver;
+use crate::export::{EntrySelection, StatementExport, StatementFormat, StatementRange};
+use crate::time::format_time;
+
+const DEFAULT_PAGE_ENTRY_COUNT: usize = 100;
+
+#[derive(Serialize, ToSchema)]
+pub struct Account {
+    currency: String,
+    /// Includes `reserved`.
+    balance: String,
+    /// The sum of the pending outgoing two-phase transfers.
+    reserved: String,
+    credit_limit: String,
+    /// The largest amount that the bank can pay now.
+    available: String,
+    /// The sequence number of the newest entry.
+    entry_count: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct AccountsResponse {
+    accounts: Vec<Account>,
+    height: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    receipt: Option<ReceiptFile>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Entry {
+    sequence: u64,
+    height: u64,
+    time: String,
+    /// `transfer`, `funding` or `withdrawal`; or `reservation` or `release`, which change no balance.
+    kind: &'static str,
+    /// `debit` or `credit`.
+    direction: &'static str,
+    #[schema(value_type = String, format = "uuid")]
+    id: TransferId,
+    counterparty: Option<String>,
+    amount: String,
+    currency: String,
+    /// The balance after this entry.
+    balance: String,
+    reference: String,
+}
+
+impl Entry {
+    pub async fn build(entry: &AccountEntry, banks: &BankResolver) -> Result<Self, ClientError> {
+        Ok(Self {
+            sequence: entry.sequence,
+            height: entry.height,
+            time: format_time(entry.time),
+            kind: entry.kind.as_str(),
+            direction: if entry.direction == Direction::Debit { "debit" } else { "credit" },
+            id: entry.id,
+            counterparty: banks.get_counterparty(entry).await?.map(|bank| bank.name.to_string()),
+            amount: entry.amount.format(entry.currency),
+            currency: entry.currency.to_string(),
+            balance: entry.balance.format(entry.currency),
+            reference: entry.reference.to_string(),
+        })
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct StatementPage {
+    opening_balance: String,
+    closing_balance: String,
+    entries: Vec<Entry>,
+    /// The value of `after` for the next page, or null if this is the last.
+    next_after: Option<u64>,
+    height: u64,
+}
+
+#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Format {
+    #[default]
+    Json,
+    Csv,
+    Camt053,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct StatementOptions {
+    /// Entries with a greater sequence number.
+    #[serde(default)]
+    after: u64,
+    /// Entries at or after this date (UTC) or RFC 3339 time.
+    from: Option<String>,
+    /// Entries before this date (UTC) or RFC 3339 time.
+    to: Option<String>,
+    /// The size of a JSON page; default 100.
+    #[param(minimum = 1, maximum = 1000)]
+    limit: Option<usize>,
+    /// `json` returns one page. `csv` and `camt053` return every selected entry.
+    #[serde(default)]
+    #[param(inline)]
+    format: Format,
+}
+
+/// Read the bank's balances
+#[utoipa::path(get, path = "/v1/accounts", params(ReceiptOption), responses(
+    (status = 200, description = "One account per currency", body = AccountsResponse),
+))]
+pub async fn get_accounts(
+    State(gateway): SharedGateway,
+    Query(option): Query<ReceiptOption>,
+) -> Result<Json<AccountsResponse>, ApiError> {
+    let answer = gateway.client().get_accounts().await?;
+    let convert = |account: &AccountState| Account {
+        currency: account.currency.to_string(),
+        balance: account.balance.format(account.currency),
+        reserved: account.reserved.format(account.currency),
+        credit_limit: account.credit_limit.format(account.currency),
+        available: account.compute_available().format(account.currency),
+        entry_count: account.entry_count,
+    };
+    Ok(Json(AccountsResponse {
+        accounts: answer.value.iter().map(convert).collect(),
+        height: answer.height(),
+        receipt: option.select_receipt(Some(&answer)),
+    }))
+}
+
+/// Read a statement
+///
+/// The opening balance plus the entries is the closing balance. A CSV or camt.053 response is
+/// streamed, and the connection is aborted if it cannot be completed.
+#[utoipa::path(get, path = "/v1/accounts/{currency}/statement",
+    params(("currency" = String, Path, pattern = "^[A-Z]{3}$", example = "EUR"), StatementOptions),
+    responses((status = 200, description = "Entries, oldest first", content(
+        (StatementPage = "application/json"), (String = "text/csv"), (String = "application/xml"),
+    )))
+)]
+pub async fn get_statement(
+    State(gateway): SharedGateway,
+    Path(currency): Path<Currency>,
+    Query(options): Query<StatementOptions>,
+) -> Result<Response, ApiError> {
+    let selection = EntrySelection {
+        after: options.after,
+        from: parse_optional_time("from", options.from.as_deref())?,
+        to: parse_optional_time("to", options.to.as_deref())?,
+    };
+    let limit = options.limit.unwrap_or(DEFAULT_PAGE_ENTRY_COUNT);
+    if !(1..=MAX_PAGE_ENTRY_COUNT).contains(&limit) {
+        let cause = format!("expected 1 to {MAX_PAGE_ENTRY_COUNT}, found {limit}");
+        return Err(ApiError::from_field("limit", cause));
+    }
+    let (format, content_type) = match options.format {
+        Format::Csv => (StatementFormat::Csv, "text/csv; charset=utf-8"),
+        Format::Camt053 => (StatementFormat::Camt053, "application/xml"),
+        Format::Json => {
+            let page = read_page(&gateway.banks, currency, selection, limit).await?;
+            return Ok(Json(page).into_response());
+        }
+    };
+    let permit = gateway.streams.acquire(1)?;
+    let export = StatementExport::open(&gateway.banks, currency, selection, format).await?;
+    let pieces = futures::stream::try_unfold((export, permit), |mut state| async {
+        Ok::<_, ClientError>(state.0.read_text().await?.map(|text| (text, state)))
+    });
+    Ok(([(header::CONTENT_TYPE, content_type)], Body::from_stream(pieces)).into_response())
+}
+
+async fn read_page(
+    banks: &BankResolver,
+    currency: Currency,
+    selection: EntrySelection,
+    limit: usize,
+) -> Result<StatementPage, ClientError> {
+    let mut range = StatementRange::open(banks.client(), currency, selection).await?;
+    let (opening_balance, ledger_entries) = range.read_entries(limit).await?;
+    let closing_balance = ledger_entries.last().map_or(opening_balance, |entry| entry.balance);
+    let mut entries = Vec::with_capacity(ledger_entries.len());
+    for entry in &ledger_entries {
+        entries.push(Entry::build(entry, banks).await?);
+    }
+    Ok(StatementPage {
+        opening_balance: opening_balance.format(currency),
+        closing_balance: closing_balance.format(currency),
+        entries,
+        next_after: (!range.is_finished()).then(|| range.reader.position()),
+        height: range.reader.height(),
+    })
+}

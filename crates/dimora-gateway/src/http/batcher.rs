@@ -1,0 +1,66 @@
+//! Groups concurrent single transfers under one signature.
+//!
+//! A transfer is sent at once unless a request was sent within the last `BATCH_INTERVAL`, so an
+//! idle gateway adds no delay, and a busy one signs at a bounded rate whatever the load.
+
+use std::time::Duration;
+
+use dimora_client::Client;
+use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, Transfer};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::time::Instant;
+
+use crate::report::{TransferReport, send_and_report};
+
+/// See `journal/gateway-batching.md`.
+const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+
+/// A report, and the time from signing its request to verifying the receipt.
+pub type TimedReport = (TransferReport, Duration);
+
+struct QueuedTransfer {
+    transfer: Transfer,
+    sender: oneshot::Sender<TimedReport>,
+    /// Bounds the queue. It is held until the answer, even if the caller disconnects.
+    _permit: OwnedSemaphorePermit,
+}
+
+pub struct Batcher(mpsc::UnboundedSender<QueuedTransfer>);
+
+impl Batcher {
+    pub fn start(client: Client) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(run_batcher(client, receiver));
+        Self(sender)
+    }
+
+    /// `transfer` must not be linked, because its neighbours in the request are unrelated.
+    pub async fn send_transfer(&self, transfer: Transfer, permit: OwnedSemaphorePermit) -> TimedReport {
+        let id = transfer.id;
+        let (sender, receiver) = oneshot::channel();
+        // If the queue is closed, `sender` is dropped and `receiver` fails.
+        let _ = self.0.send(QueuedTransfer { transfer, sender, _permit: permit });
+        receiver.await.unwrap_or_else(|_| {
+            (TransferReport::from_failure(id, "closed", "the gateway has stopped".into()), Duration::ZERO)
+        })
+    }
+}
+
+async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<QueuedTransfer>) {
+    let mut batch = Vec::new();
+    while queue.recv_many(&mut batch, MAX_REQUEST_TRANSFER_COUNT).await > 0 {
+        tokio::spawn(send_batch(client.clone(), std::mem::take(&mut batch)));
+        tokio::time::sleep(BATCH_INTERVAL).await;
+    }
+}
+
+async fn send_batch(client: Client, batch: Vec<QueuedTransfer>) {
+    let transfers = batch.iter().map(|queued| queued.transfer.clone()).collect();
+    let start = Instant::now();
+    let (reports, _) = send_and_report(&client, transfers).await;
+    let ledger_time = start.elapsed();
+    for (queued, report) in batch.into_iter().zip(reports) {
+        // The caller may have disconnected.
+        let _ = queued.sender.send((report, ledger_time));
+    }
+}

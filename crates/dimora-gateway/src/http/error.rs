@@ -1,0 +1,102 @@
+//! Responses that carry no outcome.
+
+use std::fmt::Display;
+
+use axum::Json;
+use axum::extract::rejection::BytesRejection;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use dimora_client::ClientError;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::import::{ImportError, SubmissionError};
+
+/// The request was not carried out. This says nothing about an earlier request with the same ids.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct ApiError {
+    #[serde(skip)]
+    status: StatusCode,
+    /// A stable code, such as `invalid_request`, `unknown_bank` or `no_quorum`.
+    error: &'static str,
+    message: String,
+}
+
+impl ApiError {
+    pub fn new(status: StatusCode, error: &'static str, message: impl Display) -> Self {
+        Self { status, error, message: message.to_string() }
+    }
+
+    pub fn from_invalid(message: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
+    }
+
+    pub fn from_field(field: &str, cause: impl Display) -> Self {
+        Self::from_invalid(format_args!("{field}: {cause}"))
+    }
+
+    pub fn from_unknown_bank(field: &str, alias: &str) -> Self {
+        let message = format!("{field}: {alias:?} is not the name, BIC or member id of a bank");
+        Self::new(StatusCode::BAD_REQUEST, "unknown_bank", message)
+    }
+
+    pub fn from_limit(name: &str, max_count: usize) -> Self {
+        let message = format!("the gateway is at its limit of {max_count} {name}");
+        Self::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", message)
+    }
+
+    /// Prefixes the message with the path of the object that holds the invalid field.
+    pub fn within(mut self, path: impl Display) -> Self {
+        if self.status == StatusCode::BAD_REQUEST {
+            self.message = format!("{path}.{}", self.message);
+        }
+        self
+    }
+}
+
+impl From<ClientError> for ApiError {
+    fn from(error: ClientError) -> Self {
+        let status = match error {
+            ClientError::CursorBeyondEnd { .. } => StatusCode::BAD_REQUEST,
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Self::new(status, error.reason(), error)
+    }
+}
+
+impl From<ImportError> for ApiError {
+    fn from(error: ImportError) -> Self {
+        match error {
+            ImportError::Invalid { .. } => Self::new(StatusCode::BAD_REQUEST, "invalid_file", error),
+            ImportError::Io(_) => Self::new(StatusCode::INTERNAL_SERVER_ERROR, "io_error", error),
+        }
+    }
+}
+
+impl From<SubmissionError> for ApiError {
+    fn from(error: SubmissionError) -> Self {
+        match error {
+            SubmissionError::File(error) => error.into(),
+            SubmissionError::Client(error) => error.into(),
+        }
+    }
+}
+
+impl From<BytesRejection> for ApiError {
+    fn from(rejection: BytesRejection) -> Self {
+        Self::new(rejection.status(), "invalid_body", rejection.body_text())
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, Json(&self)).into_response();
+        let (name, value) = match self.status {
+            StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
+            StatusCode::TOO_MANY_REQUESTS => (header::RETRY_AFTER, "1"),
+            _ => return response,
+        };
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        response
+    }
+}

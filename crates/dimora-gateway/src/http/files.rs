@@ -1,0 +1,87 @@
+//! Imports a payment file and streams its status report.
+
+use std::io;
+
+use axum::body::{Body, Bytes};
+use axum::extract::{FromRequest, Request, State};
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use dimora_client::read_wall_clock;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::error::ApiError;
+use super::extract::{Query, parse_optional, parse_optional_time};
+use super::state::SharedGateway;
+use crate::export::{ReportBuilder, ReportFormat};
+use crate::import::{ImportError, ImportOptions, PaymentFile, Submission};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct FileOptions {
+    /// The currency of CSV rows that have none.
+    currency: Option<String>,
+    /// `point` or `comma`. Without it, an ambiguous CSV amount is refused.
+    decimal_separator: Option<String>,
+    /// The encoding of a file without a byte order mark, such as `windows-1252`; default UTF-8.
+    encoding: Option<String>,
+    /// When the file was first sent (RFC 3339; default now). If it is set, sending the file after
+    /// the id window pays nothing.
+    created_at: Option<String>,
+}
+
+/// Pay a file of transfers
+///
+/// The body is pacs.008, pacs.009 or CSV, up to 64 MiB. It is checked completely before anything is
+/// sent. The answer is pacs.002 for XML and CSV for CSV, or JSON with `Accept: application/json`.
+/// If the answer is incomplete or has an unknown status (`PDNG`), send the same file again.
+#[utoipa::path(post, path = "/v1/files", params(FileOptions),
+    request_body(content(
+        (String = "text/csv", example = "id,payee,amount,currency,reference\nINV-1002,bank-2,12.50,EUR,Invoice 1002\n"),
+        (String = "application/xml"),
+    )),
+    responses((status = 200, description = "The status of each transfer, in file order", content(
+        (String = "application/xml"), (String = "text/csv"), (super::transfers::BulkResponse = "application/json"),
+    )))
+)]
+pub async fn import_file(
+    State(gateway): SharedGateway,
+    Query(options): Query<FileOptions>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let created_at = parse_optional_time("created_at", options.created_at.as_deref())?;
+    let options = ImportOptions {
+        encoding: parse_optional("encoding", options.encoding.as_deref())?,
+        decimal_separator: parse_optional("decimal_separator", options.decimal_separator.as_deref())?,
+        currency: parse_optional("currency", options.currency.as_deref())?,
+    };
+    let accept = request.headers().get(header::ACCEPT);
+    let is_json = accept.is_some_and(|value| value.as_bytes().starts_with(b"application/json"));
+    let permit = gateway.files.acquire(1)?;
+    let body = Bytes::from_request(request, &()).await?;
+    // The permit moves into the task, which outlives this handler if the caller disconnects.
+    let task = tokio::task::spawn_blocking(move || (PaymentFile::read(&*body, &options), permit));
+    let (file, permit) = task.await.map_err(|error| ImportError::Io(error.into()))?;
+    let file = file?;
+
+    let format = if is_json { ReportFormat::Json } else { file.format().into() };
+    let now = read_wall_clock();
+    let submission = Submission::prepare(&gateway.banks, file, created_at.unwrap_or(now)).await?;
+    let state = Some((submission, ReportBuilder::new(format, now), permit));
+    let pieces = futures::stream::try_unfold(state, |state| async {
+        let Some((mut submission, mut builder, permit)) = state else { return Ok(None) };
+        let Some(results) = submission.advance().await? else {
+            builder.finish_report(submission.counts());
+            return Ok(Some((builder.take_output(), None)));
+        };
+        results.iter().for_each(|(instruction, report)| builder.add_transfer(instruction, report));
+        io::Result::Ok(Some((builder.take_output(), Some((submission, builder, permit)))))
+    });
+    let content_type = match format {
+        ReportFormat::Csv => "text/csv; charset=utf-8",
+        ReportFormat::Pacs002 => "application/xml",
+        ReportFormat::Json => "application/json",
+    };
+    Ok(([(header::CONTENT_TYPE, content_type)], Body::from_stream(pieces)).into_response())
+}

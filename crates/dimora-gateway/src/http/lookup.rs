@@ -1,0 +1,76 @@
+//! Reads the status of a transfer by its id.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use dimora_types::{ReceiptFile, TransferKey, TransferResult, TransferStatus, UnknownReason};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::error::ApiError;
+use super::extract::{Path, Query};
+use super::state::SharedGateway;
+use super::transfer_body::parse_id;
+use crate::report::TransferReport;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct LookupOptions {
+    /// The payer of an incoming transfer. The default is this bank.
+    payer: Option<String>,
+    /// Includes the receipt of this read.
+    #[serde(default)]
+    receipt: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct LookupResponse {
+    #[serde(flatten)]
+    report: TransferReport,
+    payee: Option<String>,
+    amount: Option<String>,
+    currency: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    receipt: Option<ReceiptFile>,
+}
+
+/// Read a transfer's status
+#[utoipa::path(get, path = "/v1/transfers/{id}",
+    params(("id" = String, Path, description = "The id that was sent, or its UUID", example = "INV-1001"), LookupOptions),
+    responses(
+        (status = 200, description = "`settled`, `pending` or `rejected`", body = LookupResponse),
+        (status = 404, description = "`unknown`: not in the id window now; one in flight may still settle", body = LookupResponse),
+    )
+)]
+pub async fn get_transfer(
+    State(gateway): SharedGateway,
+    Path(id): Path<String>,
+    Query(options): Query<LookupOptions>,
+) -> Result<(StatusCode, Json<LookupResponse>), ApiError> {
+    let id = parse_id(&id)?;
+    let payer = match &options.payer {
+        Some(alias) => gateway.resolve_bank("payer", alias).await?,
+        None => gateway.client().bank()?,
+    };
+    let answer = gateway.client().get_transfer(TransferKey { payer, id }).await?;
+    let (status_code, status, height) = match answer.value {
+        Some(record) => (StatusCode::OK, record.status, record.height),
+        None => (StatusCode::NOT_FOUND, TransferStatus::Unknown(UnknownReason::NotFound), 0),
+    };
+    let details = answer.value.map(|record| record.details);
+    let payee = match details {
+        // A transfer that was rejected as `unknown_payee` has no bank to name.
+        Some(details) => gateway.client().get_bank(details.payee).await?,
+        None => None,
+    };
+    let response = LookupResponse {
+        report: TransferReport::from_result(id, &TransferResult { status, height, is_duplicate: false }),
+        payee: payee.map(|bank| bank.name.to_string()),
+        amount: details.map(|details| details.amount.format(details.currency)),
+        currency: details.map(|details| details.currency.to_string()),
+        receipt: options.receipt.then(|| answer.to_receipt_file()),
+    };
+    Ok((status_code, Json(response)))
+}

@@ -1,0 +1,96 @@
+//! The routing table and the OpenAPI document, which are generated from the same handlers.
+//!
+//! Invariant: every route under `/v1` requires the token, and it is checked before a body is read.
+
+use std::sync::Arc;
+
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use axum::routing::get;
+use axum::{Json, Router};
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::error::ApiError;
+use super::state::{Gateway, SharedGateway};
+use super::{accounts, credits, files, lookup, transfers};
+
+const MAX_JSON_BYTES: usize = 8 << 20;
+const MAX_FILE_BYTES: usize = 64 << 20;
+
+const ERROR_RESPONSES: [(&str, &str); 5] = [
+    ("400", "The request is invalid, and nothing was sent"),
+    ("401", "The bearer token is missing or wrong"),
+    ("413", "The body is too large, and nothing was sent"),
+    ("429", "The gateway is at a limit, and nothing was sent"),
+    ("503", "A read from the cluster failed, and nothing was sent"),
+];
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Dimora gateway",
+        description = "A member bank's API to the ledger. Amounts are decimal strings in major units."
+    ),
+    components(schemas(ApiError)),
+    security(("token" = []))
+)]
+struct Document;
+
+fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
+    let file_routes = OpenApiRouter::new().routes(routes!(files::import_file));
+    OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(transfers::send_transfer))
+        .routes(routes!(transfers::send_bulk_transfers))
+        .routes(routes!(transfers::resolve_transfer))
+        .routes(routes!(lookup::get_transfer))
+        .routes(routes!(accounts::get_accounts))
+        .routes(routes!(accounts::get_statement))
+        .routes(routes!(credits::watch_credits))
+        .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
+        .merge(file_routes.layer(DefaultBodyLimit::max(MAX_FILE_BYTES)))
+}
+
+pub fn build_openapi() -> utoipa::openapi::OpenApi {
+    let mut document = list_routes().into_openapi();
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    let paths = document.paths.paths.values_mut();
+    for operation in paths.flat_map(|path| path.get.iter_mut().chain(&mut path.post)) {
+        for (status, description) in ERROR_RESPONSES {
+            let content = Content::new(Some(Ref::from_schema_name("ApiError")));
+            let response = ResponseBuilder::new().description(description);
+            let response = response.content("application/json", content).build();
+            operation.responses.responses.insert(status.to_owned(), response.into());
+        }
+    }
+    document
+}
+
+pub fn build_router(gateway: Arc<Gateway>) -> Router {
+    let unknown_path = "no such path; /openapi.json describes the API";
+    Router::from(list_routes())
+        .route_layer(middleware::from_fn_with_state(gateway.clone(), check_token))
+        .route("/openapi.json", get(async || Json(build_openapi())))
+        .route("/health", get(async || "ok\n"))
+        .fallback(async move || ApiError::new(StatusCode::NOT_FOUND, "unknown_path", unknown_path))
+        .with_state(gateway)
+}
+
+async fn check_token(
+    State(gateway): SharedGateway,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let value = request.headers().get(header::AUTHORIZATION);
+    if !value.is_some_and(|value| gateway.token.is_presented_in(value.as_bytes())) {
+        let message = "send the content of the token file as `Authorization: Bearer <token>`";
+        return Err(ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message));
+    }
+    Ok(next.run(request).await)
+}

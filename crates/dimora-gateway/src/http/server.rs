@@ -1,0 +1,81 @@
+//! Accepts HTTP/1.1 connections, within limits, and drains them on shutdown.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_client::Client;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::GracefulShutdown;
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::{Semaphore, watch};
+
+use super::routes::build_router;
+use super::state::Gateway;
+use super::token::Token;
+
+/// Further connections wait in the listen backlog.
+const MAX_CONNECTION_COUNT: usize = 16_384;
+const LISTEN_BACKLOG: u32 = 4096;
+/// A connection that sends no complete request header for this long is closed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+const MAX_CONNECTION_BUFFER_BYTES: usize = 64 * 1024;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Serves until `shutdown` completes, and then gives the requests in progress the client's timeout
+/// to finish.
+pub async fn serve(
+    listener: TcpListener,
+    client: Client,
+    token: Token,
+    shutdown: impl Future<Output = ()>,
+) {
+    let drain_timeout = client.timeout() + Duration::from_secs(1);
+    let (shutdown_sender, shutdown_receiver) = watch::channel(());
+    let router = build_router(Arc::new(Gateway::new(client, token, shutdown_receiver)));
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+    builder.max_buf_size(MAX_CONNECTION_BUFFER_BYTES);
+    let connections = GracefulShutdown::new();
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    let mut shutdown = pin!(shutdown);
+    loop {
+        let (permit, accepted) = tokio::select! {
+            () = &mut shutdown => break,
+            pair = async { (permits.clone().acquire_owned().await, listener.accept().await) } => pair,
+        };
+        match accepted {
+            Ok((stream, _)) => {
+                let service = TowerToHyperService::new(router.clone());
+                let connection = builder.serve_connection(TokioIo::new(stream), service);
+                let connection = connections.watch(connection);
+                tokio::spawn(async move {
+                    if let Err(error) = connection.await {
+                        tracing::debug!(%error, "connection failed");
+                    }
+                    drop(permit);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+    drop((listener, shutdown_sender));
+    if tokio::time::timeout(drain_timeout, connections.shutdown()).await.is_err() {
+        tracing::warn!(?drain_timeout, "closing connections whose requests have not finished");
+    }
+}

@@ -1,0 +1,73 @@
+//! A transfer as JSON, and its conversion to what the bank signs.
+
+use dimora_client::read_wall_clock;
+use dimora_types::{Amount, Currency, Reference, Transfer, TransferId};
+use serde::Deserialize;
+use utoipa::ToSchema;
+
+use super::error::ApiError;
+use super::extract::parse_optional_time;
+use super::state::Gateway;
+use crate::import::derive_text_id;
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TransferBody {
+    /// The payer's key for this payment: a UUID, or any other text, which maps to one. Sending the
+    /// same id again returns the first outcome and pays nothing.
+    #[schema(min_length = 1, example = "INV-1001")]
+    id: String,
+    /// The payee's name, BIC or clearing member id.
+    #[schema(min_length = 1, example = "bank-2")]
+    payee: String,
+    /// Major units, as a string, with no more decimals than the currency has.
+    #[schema(pattern = r"^[0-9]+(\.[0-9]+)?$", example = "12.50")]
+    amount: String,
+    #[schema(value_type = String, pattern = "^[A-Z]{3}$", example = "EUR")]
+    currency: Currency,
+    /// Up to 140 bytes of UTF-8 without control characters.
+    #[serde(default)]
+    #[schema(value_type = String, max_length = 140, required = false, example = "Invoice 1001")]
+    reference: Reference,
+    /// When the payment was first attempted (RFC 3339; default now). If it is set, a retry after
+    /// the id window is `unknown` instead of a second payment.
+    created_at: Option<String>,
+    /// The ledger time from which the transfer no longer settles (RFC 3339).
+    expires_at: Option<String>,
+    /// Reserves the amount until the payee accepts or rejects the transfer, or it expires.
+    #[serde(default)]
+    is_two_phase: bool,
+    /// In a bulk request, chains the transfer to the next: all of a chain succeed, or none.
+    #[serde(default)]
+    is_linked: bool,
+}
+
+impl TransferBody {
+    /// `is_last` says that no transfer follows this one in its request.
+    pub async fn convert(&self, gateway: &Gateway, is_last: bool) -> Result<Transfer, ApiError> {
+        if self.is_linked && is_last {
+            return Err(ApiError::from_field("is_linked", "no transfer follows this one"));
+        }
+        let amount = Amount::parse_positive(&self.amount, self.currency);
+        let created_at = parse_optional_time("created_at", self.created_at.as_deref())?;
+        Ok(Transfer {
+            id: parse_id(&self.id)?,
+            amount: amount.map_err(|cause| ApiError::from_field("amount", cause))?,
+            currency: self.currency,
+            created_at: created_at.unwrap_or_else(read_wall_clock),
+            expires_at: parse_optional_time("expires_at", self.expires_at.as_deref())?,
+            reference: self.reference,
+            is_two_phase: self.is_two_phase,
+            is_linked: self.is_linked,
+            payee: gateway.resolve_bank("payee", &self.payee).await?,
+        })
+    }
+}
+
+/// Maps text to an id exactly as the `id` column of a CSV file does.
+pub fn parse_id(text: &str) -> Result<TransferId, ApiError> {
+    match text.trim() {
+        "" => Err(ApiError::from_field("id", "the value is empty")),
+        text => Ok(derive_text_id(text)),
+    }
+}

@@ -1,0 +1,122 @@
+//! Sends a checked payment file, a bounded window at a time.
+//!
+//! It keeps no state between runs: the ids are a function of the file, so the ledger answers a
+//! second run with the outcomes of the first and executes only what is new.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use dimora_client::{Client, ClientError};
+use dimora_types::{BankId, Label, Timestamp, Transfer};
+use tokio::task::JoinHandle;
+
+use super::error::{ImportError, Problem};
+use super::instruction::Instruction;
+use super::payment_file::PaymentFile;
+use crate::banks::BankResolver;
+use crate::report::{StatusCounts, TransferReport, send_and_report};
+
+const REQUEST_TRANSFER_COUNT: usize = 1000;
+const MAX_PENDING_REQUEST_COUNT: usize = 8;
+
+#[derive(Debug, thiserror::Error)]
+pub enum SubmissionError {
+    #[error(transparent)]
+    File(#[from] ImportError),
+    #[error("cannot look up a payee: {0}")]
+    Client(#[from] ClientError),
+}
+
+struct PendingRequest {
+    instructions: Vec<Instruction>,
+    /// The task returns the reports, and whether they come from a receipt.
+    task: JoinHandle<(Vec<TransferReport>, bool)>,
+}
+
+pub struct Submission {
+    client: Client,
+    instructions: Box<dyn Iterator<Item = io::Result<Instruction>> + Send>,
+    payees: HashMap<Label, BankId>,
+    created_at: Timestamp,
+    pending_requests: VecDeque<PendingRequest>,
+    /// Set once a request gets no receipt. The rest of the file is then reported as not sent.
+    has_failed: bool,
+    counts: StatusCounts,
+}
+
+impl Submission {
+    /// Resolves every payee, and sends nothing yet.
+    pub async fn prepare(
+        banks: &BankResolver,
+        file: PaymentFile,
+        created_at: Timestamp,
+    ) -> Result<Self, SubmissionError> {
+        let mut payees = HashMap::new();
+        for (payee, location) in file.list_payees() {
+            let bank = banks.find_bank_id(payee.as_str()).await?;
+            let bank = bank.ok_or_else(|| Problem::UnknownPayee(payee.to_string()).at(location))?;
+            payees.insert(payee, bank);
+        }
+        Ok(Self {
+            client: banks.client().clone(),
+            instructions: Box::new(file.into_instructions().map_err(ImportError::from)?),
+            payees,
+            created_at,
+            pending_requests: VecDeque::new(),
+            has_failed: false,
+            counts: StatusCounts::default(),
+        })
+    }
+
+    /// The totals of the reports returned so far.
+    pub fn counts(&self) -> &StatusCounts {
+        &self.counts
+    }
+
+    /// Sends more of the file and returns the next reports, in file order, or `None` at its end.
+    pub async fn advance(&mut self) -> io::Result<Option<Vec<(Instruction, TransferReport)>>> {
+        while !self.has_failed
+            && self.pending_requests.len() < MAX_PENDING_REQUEST_COUNT
+            && let Some(instructions) = self.read_instructions()?
+        {
+            self.send_request(instructions);
+        }
+        let (instructions, reports) = if let Some(request) = self.pending_requests.pop_front() {
+            let (reports, has_receipt) = request.task.await?;
+            self.has_failed |= !has_receipt;
+            (request.instructions, reports)
+        } else if let Some(instructions) = self.read_instructions()? {
+            let message: Arc<str> = "not sent, because an earlier request got no receipt".into();
+            let report = |item: &Instruction| {
+                TransferReport::from_failure(item.id, "not_sent", message.clone())
+            };
+            let reports = instructions.iter().map(report).collect();
+            (instructions, reports)
+        } else {
+            return Ok(None);
+        };
+        reports.iter().for_each(|report| self.counts.add_report(report));
+        Ok(Some(instructions.into_iter().zip(reports).collect()))
+    }
+
+    fn read_instructions(&mut self) -> io::Result<Option<Vec<Instruction>>> {
+        let instructions = self.instructions.by_ref().take(REQUEST_TRANSFER_COUNT);
+        let instructions = instructions.collect::<io::Result<Vec<_>>>()?;
+        Ok((!instructions.is_empty()).then_some(instructions))
+    }
+
+    fn send_request(&mut self, instructions: Vec<Instruction>) {
+        let build_transfer = |item: &Instruction| Transfer {
+            reference: item.reference,
+            ..Transfer::new(item.id, self.payees[&item.payee], item.amount, item.currency, self.created_at)
+        };
+        let transfers = instructions.iter().map(build_transfer).collect();
+        let client = self.client.clone();
+        let task = tokio::spawn(async move {
+            let (reports, answer) = send_and_report(&client, transfers).await;
+            (reports, answer.is_some())
+        });
+        self.pending_requests.push_back(PendingRequest { instructions, task });
+    }
+}
