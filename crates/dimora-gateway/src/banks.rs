@@ -20,7 +20,11 @@ pub struct BankResolver {
 
 impl BankResolver {
     pub fn new(client: Client) -> Self {
-        Self { client, ids: Arc::default(), banks: Arc::default() }
+        Self {
+            client,
+            ids: Arc::default(),
+            banks: Arc::default(),
+        }
     }
 
     pub fn client(&self) -> &Client {
@@ -29,7 +33,12 @@ impl BankResolver {
 
     /// Finds a bank by name, BIC or member id.
     pub async fn find_bank_id(&self, alias: &str) -> Result<Option<BankId>, ClientError> {
-        let listed = self.client.cluster().directory().find_bank(alias).map(|bank| bank.id);
+        let listed = self
+            .client
+            .cluster()
+            .directory()
+            .find_bank(alias)
+            .map(|bank| bank.id);
         if let Some(id) = listed.or_else(|| lock_cache(&self.ids).get(alias).copied()) {
             return Ok(Some(id));
         }
@@ -43,12 +52,17 @@ impl BankResolver {
             return Ok(bank.clone());
         }
         let bank = self.client.get_bank(id).await?;
-        let bank = bank.ok_or(ClientError::InvalidAnswer("the ledger names an unregistered bank"))?;
+        let bank = bank.ok_or(ClientError::InvalidAnswer(
+            "the ledger names an unregistered bank",
+        ))?;
         insert_bounded(&self.banks, id, bank.clone());
         Ok(bank)
     }
 
-    pub async fn get_counterparty(&self, entry: &AccountEntry) -> Result<Option<Bank>, ClientError> {
+    pub async fn get_counterparty(
+        &self,
+        entry: &AccountEntry,
+    ) -> Result<Option<Bank>, ClientError> {
         match entry.counterparty {
             Some(id) => self.get_bank(id).await.map(Some),
             None => Ok(None),

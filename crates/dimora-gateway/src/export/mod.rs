@@ -7,5 +7,5 @@ mod status_report;
 mod xml;
 
 pub use statement::{StatementBuilder, StatementFormat, StatementSummary};
-pub use status_report::{ReportBuilder, ReportFormat};
 pub use statement_range::{EntrySelection, StatementExport, StatementRange};
+pub use status_report::{ReportBuilder, ReportFormat};

@@ -39,7 +39,10 @@ impl StatementRange {
             count_before(selection.to, reader.account().entry_count)
         )?;
         reader.seek_after(skipped_count.max(selection.after))?;
-        Ok(Self { last_sequence: last_sequence.max(reader.position()), reader })
+        Ok(Self {
+            last_sequence: last_sequence.max(reader.position()),
+            reader,
+        })
     }
 
     pub fn is_finished(&self) -> bool {
@@ -64,7 +67,12 @@ impl StatementRange {
         let mut reader = self.reader.clone();
         reader.seek_after(sequence)?;
         let page = reader.read_page(1).await?;
-        Ok((page.opening_balance, page.entries.first().map_or(reader.time(), |entry| entry.time)))
+        Ok((
+            page.opening_balance,
+            page.entries
+                .first()
+                .map_or(reader.time(), |entry| entry.time),
+        ))
     }
 }
 
@@ -89,8 +97,12 @@ impl StatementExport {
             range.read_boundary(position),
             range.read_boundary(range.last_sequence)
         )?;
-        let closing_time = selection.to.map_or(ledger_time, |time| time.min(ledger_time));
-        let opening_time = selection.from.filter(|_| position > selection.after || position == 0);
+        let closing_time = selection
+            .to
+            .map_or(ledger_time, |time| time.min(ledger_time));
+        let opening_time = selection
+            .from
+            .filter(|_| position > selection.after || position == 0);
         let summary = StatementSummary {
             owner: banks.get_bank(banks.client().bank()?).await?,
             currency,
@@ -103,12 +115,18 @@ impl StatementExport {
             created_at: read_wall_clock(),
         };
         let builder = Some(StatementBuilder::new(format, &summary));
-        Ok(Self { banks: banks.clone(), range, builder })
+        Ok(Self {
+            banks: banks.clone(),
+            range,
+            builder,
+        })
     }
 
     /// Returns the next piece of the file, or `None` after the last. An error ends the export.
     pub async fn read_text(&mut self) -> Result<Option<String>, ClientError> {
-        let Some(mut builder) = self.builder.take() else { return Ok(None) };
+        let Some(mut builder) = self.builder.take() else {
+            return Ok(None);
+        };
         if self.range.is_finished() {
             builder.finish_statement();
             return Ok(Some(builder.take_output()));

@@ -6,7 +6,9 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use dimora_client::ClientError;
-use dimora_types::{AccountEntry, AccountState, Currency, Direction, MAX_PAGE_ENTRY_COUNT, ReceiptFile, TransferId};
+use dimora_types::{
+    AccountEntry, AccountState, Currency, Direction, MAX_PAGE_ENTRY_COUNT, ReceiptFile, TransferId,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -69,9 +71,16 @@ impl Entry {
             height: entry.height,
             time: format_time(entry.time),
             kind: entry.kind.as_str(),
-            direction: if entry.direction == Direction::Debit { "debit" } else { "credit" },
+            direction: if entry.direction == Direction::Debit {
+                "debit"
+            } else {
+                "credit"
+            },
             id: entry.id,
-            counterparty: banks.get_counterparty(entry).await?.map(|bank| bank.name.to_string()),
+            counterparty: banks
+                .get_counterparty(entry)
+                .await?
+                .map(|bank| bank.name.to_string()),
             amount: entry.amount.format(entry.currency),
             currency: entry.currency.to_string(),
             balance: entry.balance.format(entry.currency),
@@ -181,7 +190,11 @@ pub async fn get_statement(
     let pieces = futures::stream::try_unfold((export, permit), |mut state| async {
         Ok::<_, ClientError>(state.0.read_text().await?.map(|text| (text, state)))
     });
-    Ok(([(header::CONTENT_TYPE, content_type)], Body::from_stream(pieces)).into_response())
+    Ok((
+        [(header::CONTENT_TYPE, content_type)],
+        Body::from_stream(pieces),
+    )
+        .into_response())
 }
 
 async fn read_page(
@@ -192,7 +205,9 @@ async fn read_page(
 ) -> Result<StatementPage, ClientError> {
     let mut range = StatementRange::open(banks.client(), currency, selection).await?;
     let (opening_balance, ledger_entries) = range.read_entries(limit).await?;
-    let closing_balance = ledger_entries.last().map_or(opening_balance, |entry| entry.balance);
+    let closing_balance = ledger_entries
+        .last()
+        .map_or(opening_balance, |entry| entry.balance);
     let mut entries = Vec::with_capacity(ledger_entries.len());
     for entry in &ledger_entries {
         entries.push(Entry::build(entry, banks).await?);

@@ -35,20 +35,35 @@ impl Batcher {
     }
 
     /// `transfer` must not be linked, because its neighbours in the request are unrelated.
-    pub async fn send_transfer(&self, transfer: Transfer, permit: OwnedSemaphorePermit) -> TimedReport {
+    pub async fn send_transfer(
+        &self,
+        transfer: Transfer,
+        permit: OwnedSemaphorePermit,
+    ) -> TimedReport {
         let id = transfer.id;
         let (sender, receiver) = oneshot::channel();
         // If the queue is closed, `sender` is dropped and `receiver` fails.
-        let _ = self.0.send(QueuedTransfer { transfer, sender, _permit: permit });
+        let _ = self.0.send(QueuedTransfer {
+            transfer,
+            sender,
+            _permit: permit,
+        });
         receiver.await.unwrap_or_else(|_| {
-            (TransferReport::from_failure(id, "closed", "the gateway has stopped".into()), Duration::ZERO)
+            (
+                TransferReport::from_failure(id, "closed", "the gateway has stopped".into()),
+                Duration::ZERO,
+            )
         })
     }
 }
 
 async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<QueuedTransfer>) {
     let mut batch = Vec::new();
-    while queue.recv_many(&mut batch, MAX_REQUEST_TRANSFER_COUNT).await > 0 {
+    while queue
+        .recv_many(&mut batch, MAX_REQUEST_TRANSFER_COUNT)
+        .await
+        > 0
+    {
         tokio::spawn(send_batch(client.clone(), std::mem::take(&mut batch)));
         tokio::time::sleep(BATCH_INTERVAL).await;
     }

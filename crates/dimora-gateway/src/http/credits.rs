@@ -53,13 +53,18 @@ pub async fn watch_credits(
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
     let permit = gateway.streams.acquire(1)?;
-    let header = headers.get("last-event-id").map(|value| String::from_utf8_lossy(value.as_bytes()));
+    let header = headers
+        .get("last-event-id")
+        .map(|value| String::from_utf8_lossy(value.as_bytes()));
     let cursor: Cursor = match header.as_deref().or(options.cursor.as_deref()) {
         Some("now") => gateway.client().get_latest_cursor().await?,
         text => parse_optional("cursor", text)?.unwrap_or_default(),
     };
     // Without this id, a caller that reconnects before the first credit would skip to a later `now`.
-    let ready = Event::default().event("ready").id(cursor.to_string()).data("{}");
+    let ready = Event::default()
+        .event("ready")
+        .id(cursor.to_string())
+        .data("{}");
     let source = EventSource {
         banks: gateway.banks.clone(),
         feed: gateway.client().watch_credits(cursor),
@@ -86,13 +91,26 @@ impl EventSource {
         Some(match self.read_credit().await {
             Ok((credit, entry)) => {
                 let kind = credit.entry.kind;
-                let name = if kind.is_booked() { "credit" } else { kind.as_str() };
-                Event::default().event(name).id(credit.cursor.to_string()).json_data(entry)
+                let name = if kind.is_booked() {
+                    "credit"
+                } else {
+                    kind.as_str()
+                };
+                Event::default()
+                    .event(name)
+                    .id(credit.cursor.to_string())
+                    .json_data(entry)
             }
             Err(error) => {
-                let name = if error.is_retryable() { "unavailable" } else { "failure" };
+                let name = if error.is_retryable() {
+                    "unavailable"
+                } else {
+                    "failure"
+                };
                 self.last_error = Some(error.clone());
-                Event::default().event(name).json_data(ApiError::from(error))
+                Event::default()
+                    .event(name)
+                    .json_data(ApiError::from(error))
             }
         })
     }

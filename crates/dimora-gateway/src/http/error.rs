@@ -24,7 +24,11 @@ pub struct ApiError {
 
 impl ApiError {
     pub fn new(status: StatusCode, error: &'static str, message: impl Display) -> Self {
-        Self { status, error, message: message.to_string() }
+        Self {
+            status,
+            error,
+            message: message.to_string(),
+        }
     }
 
     pub fn from_invalid(message: impl Display) -> Self {
@@ -67,7 +71,9 @@ impl From<ClientError> for ApiError {
 impl From<ImportError> for ApiError {
     fn from(error: ImportError) -> Self {
         match error {
-            ImportError::Invalid { .. } => Self::new(StatusCode::BAD_REQUEST, "invalid_file", error),
+            ImportError::Invalid { .. } => {
+                Self::new(StatusCode::BAD_REQUEST, "invalid_file", error)
+            }
             ImportError::Io(_) => Self::new(StatusCode::INTERNAL_SERVER_ERROR, "io_error", error),
         }
     }
@@ -96,7 +102,9 @@ impl IntoResponse for ApiError {
             StatusCode::TOO_MANY_REQUESTS => (header::RETRY_AFTER, "1"),
             _ => return response,
         };
-        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        response
+            .headers_mut()
+            .insert(name, HeaderValue::from_static(value));
         response
     }
 }

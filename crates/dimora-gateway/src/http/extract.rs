@@ -38,7 +38,11 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
         let query = axum::extract::Query::try_from_uri(&parts.uri);
-        Ok(Self(query.map_err(|rejection| ApiError::from_invalid(rejection.body_text()))?.0))
+        Ok(Self(
+            query
+                .map_err(|rejection| ApiError::from_invalid(rejection.body_text()))?
+                .0,
+        ))
     }
 }
 
@@ -47,7 +51,10 @@ impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for Path<T>
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
         let path = axum::extract::Path::from_request_parts(parts, state).await;
-        Ok(Self(path.map_err(|rejection| ApiError::from_invalid(rejection.body_text()))?.0))
+        Ok(Self(
+            path.map_err(|rejection| ApiError::from_invalid(rejection.body_text()))?
+                .0,
+        ))
     }
 }
 
@@ -55,9 +62,13 @@ pub fn parse_optional<T: FromStr<Err: Display>>(
     field: &str,
     text: Option<&str>,
 ) -> Result<Option<T>, ApiError> {
-    text.map(str::parse).transpose().map_err(|cause| ApiError::from_field(field, cause))
+    text.map(str::parse)
+        .transpose()
+        .map_err(|cause| ApiError::from_field(field, cause))
 }
 
 pub fn parse_optional_time(field: &str, text: Option<&str>) -> Result<Option<Timestamp>, ApiError> {
-    text.map(parse_time).transpose().map_err(|cause| ApiError::from_field(field, cause))
+    text.map(parse_time)
+        .transpose()
+        .map_err(|cause| ApiError::from_field(field, cause))
 }

@@ -53,7 +53,10 @@ pub async fn import_file(
     let created_at = parse_optional_time("created_at", options.created_at.as_deref())?;
     let options = ImportOptions {
         encoding: parse_optional("encoding", options.encoding.as_deref())?,
-        decimal_separator: parse_optional("decimal_separator", options.decimal_separator.as_deref())?,
+        decimal_separator: parse_optional(
+            "decimal_separator",
+            options.decimal_separator.as_deref(),
+        )?,
         currency: parse_optional("currency", options.currency.as_deref())?,
     };
     let accept = request.headers().get(header::ACCEPT);
@@ -65,23 +68,38 @@ pub async fn import_file(
     let (file, permit) = task.await.map_err(|error| ImportError::Io(error.into()))?;
     let file = file?;
 
-    let format = if is_json { ReportFormat::Json } else { file.format().into() };
+    let format = if is_json {
+        ReportFormat::Json
+    } else {
+        file.format().into()
+    };
     let now = read_wall_clock();
     let submission = Submission::prepare(&gateway.banks, file, created_at.unwrap_or(now)).await?;
     let state = Some((submission, ReportBuilder::new(format, now), permit));
     let pieces = futures::stream::try_unfold(state, |state| async {
-        let Some((mut submission, mut builder, permit)) = state else { return Ok(None) };
+        let Some((mut submission, mut builder, permit)) = state else {
+            return Ok(None);
+        };
         let Some(results) = submission.advance().await? else {
             builder.finish_report(submission.counts());
             return Ok(Some((builder.take_output(), None)));
         };
-        results.iter().for_each(|(instruction, report)| builder.add_transfer(instruction, report));
-        io::Result::Ok(Some((builder.take_output(), Some((submission, builder, permit)))))
+        results
+            .iter()
+            .for_each(|(instruction, report)| builder.add_transfer(instruction, report));
+        io::Result::Ok(Some((
+            builder.take_output(),
+            Some((submission, builder, permit)),
+        )))
     });
     let content_type = match format {
         ReportFormat::Csv => "text/csv; charset=utf-8",
         ReportFormat::Pacs002 => "application/xml",
         ReportFormat::Json => "application/json",
     };
-    Ok(([(header::CONTENT_TYPE, content_type)], Body::from_stream(pieces)).into_response())
+    Ok((
+        [(header::CONTENT_TYPE, content_type)],
+        Body::from_stream(pieces),
+    )
+        .into_response())
 }

@@ -54,10 +54,17 @@ pub async fn get_transfer(
         Some(alias) => gateway.resolve_bank("payer", alias).await?,
         None => gateway.client().bank()?,
     };
-    let answer = gateway.client().get_transfer(TransferKey { payer, id }).await?;
+    let answer = gateway
+        .client()
+        .get_transfer(TransferKey { payer, id })
+        .await?;
     let (status_code, status, height) = match answer.value {
         Some(record) => (StatusCode::OK, record.status, record.height),
-        None => (StatusCode::NOT_FOUND, TransferStatus::Unknown(UnknownReason::NotFound), 0),
+        None => (
+            StatusCode::NOT_FOUND,
+            TransferStatus::Unknown(UnknownReason::NotFound),
+            0,
+        ),
     };
     let details = answer.value.map(|record| record.details);
     let payee = match details {
@@ -66,7 +73,14 @@ pub async fn get_transfer(
         None => None,
     };
     let response = LookupResponse {
-        report: TransferReport::from_result(id, &TransferResult { status, height, is_duplicate: false }),
+        report: TransferReport::from_result(
+            id,
+            &TransferResult {
+                status,
+                height,
+                is_duplicate: false,
+            },
+        ),
         payee: payee.map(|bank| bank.name.to_string()),
         amount: details.map(|details| details.amount.format(details.currency)),
         currency: details.map(|details| details.currency.to_string()),

@@ -28,7 +28,10 @@ const ERROR_RESPONSES: [(&str, &str); 5] = [
     ("401", "The bearer token is missing or wrong"),
     ("413", "The body is too large, and nothing was sent"),
     ("429", "The gateway is at a limit, and nothing was sent"),
-    ("503", "A read from the cluster failed, and nothing was sent"),
+    (
+        "503",
+        "A read from the cluster failed, and nothing was sent",
+    ),
 ];
 
 #[derive(OpenApi)]
@@ -59,14 +62,20 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
 pub fn build_openapi() -> utoipa::openapi::OpenApi {
     let mut document = list_routes().into_openapi();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    document
+        .components
+        .get_or_insert_default()
+        .add_security_scheme("token", scheme);
     let paths = document.paths.paths.values_mut();
     for operation in paths.flat_map(|path| path.get.iter_mut().chain(&mut path.post)) {
         for (status, description) in ERROR_RESPONSES {
             let content = Content::new(Some(Ref::from_schema_name("ApiError")));
             let response = ResponseBuilder::new().description(description);
             let response = response.content("application/json", content).build();
-            operation.responses.responses.insert(status.to_owned(), response.into());
+            operation
+                .responses
+                .responses
+                .insert(status.to_owned(), response.into());
         }
     }
     document
@@ -90,7 +99,11 @@ async fn check_token(
     let value = request.headers().get(header::AUTHORIZATION);
     if !value.is_some_and(|value| gateway.token.is_presented_in(value.as_bytes())) {
         let message = "send the content of the token file as `Authorization: Bearer <token>`";
-        return Err(ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message));
+        return Err(ApiError::new(
+            StatusCode::UNAUTHORIZED,
+            "unauthorized",
+            message,
+        ));
     }
     Ok(next.run(request).await)
 }

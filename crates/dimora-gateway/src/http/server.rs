@@ -27,7 +27,11 @@ const MAX_CONNECTION_BUFFER_BYTES: usize = 64 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
     socket.bind(address)?;
@@ -46,7 +50,9 @@ pub async fn serve(
     let (shutdown_sender, shutdown_receiver) = watch::channel(());
     let router = build_router(Arc::new(Gateway::new(client, token, shutdown_receiver)));
     let mut builder = http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+    builder
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT);
     builder.max_buf_size(MAX_CONNECTION_BUFFER_BYTES);
     let connections = GracefulShutdown::new();
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
@@ -75,7 +81,13 @@ pub async fn serve(
         }
     }
     drop((listener, shutdown_sender));
-    if tokio::time::timeout(drain_timeout, connections.shutdown()).await.is_err() {
-        tracing::warn!(?drain_timeout, "closing connections whose requests have not finished");
+    if tokio::time::timeout(drain_timeout, connections.shutdown())
+        .await
+        .is_err()
+    {
+        tracing::warn!(
+            ?drain_timeout,
+            "closing connections whose requests have not finished"
+        );
     }
 }

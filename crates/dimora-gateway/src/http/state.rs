@@ -62,7 +62,11 @@ pub struct Limit {
 
 impl Limit {
     fn new(name: &'static str, max_count: usize) -> Self {
-        Self { name, max_count, permits: Arc::new(Semaphore::new(max_count)) }
+        Self {
+            name,
+            max_count,
+            permits: Arc::new(Semaphore::new(max_count)),
+        }
     }
 
     pub fn acquire(&self, count: usize) -> Result<OwnedSemaphorePermit, ApiError> {

@@ -24,13 +24,24 @@ pub enum TokenError {
 impl Token {
     /// Reads the token in `path`. If the file does not exist, creates it with a random token.
     pub fn load_or_create(path: &Path) -> Result<Self, TokenError> {
-        let convert_error = |cause| TokenError::Io { path: path.to_owned(), cause };
+        let convert_error = |cause| TokenError::Io {
+            path: path.to_owned(),
+            cause,
+        };
         if !path.exists() {
-            let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
+            let file = OpenOptions::new()
+                .write(true)
+                .create_new(true)
+                .mode(0o600)
+                .open(path);
             let token = hex::encode(rand::random::<[u8; 32]>());
-            file.and_then(|mut file| writeln!(file, "{token}")).map_err(convert_error)?;
+            file.and_then(|mut file| writeln!(file, "{token}"))
+                .map_err(convert_error)?;
         }
-        let token = std::fs::read_to_string(path).map_err(convert_error)?.trim().to_owned();
+        let token = std::fs::read_to_string(path)
+            .map_err(convert_error)?
+            .trim()
+            .to_owned();
         if path.metadata().map_err(convert_error)?.permissions().mode() & 0o077 != 0 {
             return Err(TokenError::Exposed(path.to_owned()));
         }
@@ -42,8 +53,10 @@ impl Token {
 
     /// Checks the value of an `Authorization` header, in constant time.
     pub(super) fn is_presented_in(&self, header: &[u8]) -> bool {
-        header.split_at_checked("Bearer ".len()).is_some_and(|(scheme, token)| {
-            scheme.eq_ignore_ascii_case(b"Bearer ") && token.ct_eq(self.0.as_bytes()).into()
-        })
+        header
+            .split_at_checked("Bearer ".len())
+            .is_some_and(|(scheme, token)| {
+                scheme.eq_ignore_ascii_case(b"Bearer ") && token.ct_eq(self.0.as_bytes()).into()
+            })
     }
 }

@@ -46,7 +46,10 @@ impl TransferBody {
     /// `is_last` says that no transfer follows this one in its request.
     pub async fn convert(&self, gateway: &Gateway, is_last: bool) -> Result<Transfer, ApiError> {
         if self.is_linked && is_last {
-            return Err(ApiError::from_field("is_linked", "no transfer follows this one"));
+            return Err(ApiError::from_field(
+                "is_linked",
+                "no transfer follows this one",
+            ));
         }
         let amount = Amount::parse_positive(&self.amount, self.currency);
         let created_at = parse_optional_time("created_at", self.created_at.as_deref())?;

@@ -28,7 +28,9 @@ pub struct ReceiptOption {
 
 impl ReceiptOption {
     pub fn select_receipt<T>(&self, answer: Option<&Verified<T>>) -> Option<ReceiptFile> {
-        answer.filter(|_| self.receipt).map(Verified::to_receipt_file)
+        answer
+            .filter(|_| self.receipt)
+            .map(Verified::to_receipt_file)
     }
 }
 
@@ -98,12 +100,20 @@ pub async fn send_transfer(
         // A receipt discloses its whole request, so this transfer is not batched with others.
         let start = Instant::now();
         let (mut reports, answer) = send_and_report(gateway.client(), vec![transfer]).await;
-        (reports.remove(0), option.select_receipt(answer.as_ref()), start.elapsed())
+        (
+            reports.remove(0),
+            option.select_receipt(answer.as_ref()),
+            start.elapsed(),
+        )
     } else {
         let (report, ledger_time) = gateway.batcher.send_transfer(transfer, permit).await;
         (report, None, ledger_time)
     };
-    Ok(build_response(get_status_code(&report), &TransferResponse { report, receipt }, ledger_time))
+    Ok(build_response(
+        get_status_code(&report),
+        &TransferResponse { report, receipt },
+        ledger_time,
+    ))
 }
 
 /// Pay up to 8,192 transfers
@@ -134,10 +144,24 @@ pub async fn send_bulk_transfers(
     let (transfers, answer) = send_and_report(gateway.client(), transfers).await;
     let ledger_time = start.elapsed();
     let mut counts = StatusCounts::default();
-    transfers.iter().for_each(|report| counts.add_report(report));
-    let status = if answer.is_some() { StatusCode::OK } else { StatusCode::GATEWAY_TIMEOUT };
+    transfers
+        .iter()
+        .for_each(|report| counts.add_report(report));
+    let status = if answer.is_some() {
+        StatusCode::OK
+    } else {
+        StatusCode::GATEWAY_TIMEOUT
+    };
     let receipt = option.select_receipt(answer.as_ref());
-    Ok(build_response(status, &BulkResponse { transfers, counts, receipt }, ledger_time))
+    Ok(build_response(
+        status,
+        &BulkResponse {
+            transfers,
+            counts,
+            receipt,
+        },
+        ledger_time,
+    ))
 }
 
 /// Accept or reject an incoming two-phase transfer
@@ -154,7 +178,10 @@ pub async fn resolve_transfer(
     JsonBody(body): JsonBody<ResolutionBody>,
 ) -> Result<Response, ApiError> {
     let id = parse_id(&body.id)?;
-    let key = TransferKey { payer: gateway.resolve_bank("payer", &body.payer).await?, id };
+    let key = TransferKey {
+        payer: gateway.resolve_bank("payer", &body.payer).await?,
+        id,
+    };
     let (decision, expected_status) = match body.decision {
         DecisionBody::Accept => (Decision::Accept, Status::Settled),
         DecisionBody::Reject => (Decision::Reject, Status::Rejected),
@@ -171,7 +198,11 @@ pub async fn resolve_transfer(
         Err(_) => StatusCode::GATEWAY_TIMEOUT,
     };
     let receipt = option.select_receipt(answer.as_ref().ok());
-    Ok(build_response(status, &TransferResponse { report, receipt }, start.elapsed()))
+    Ok(build_response(
+        status,
+        &TransferResponse { report, receipt },
+        start.elapsed(),
+    ))
 }
 
 fn get_status_code(report: &TransferReport) -> StatusCode {

@@ -37,7 +37,9 @@ impl std::str::FromStr for Encoding {
 
     fn from_str(label: &str) -> Result<Self, String> {
         let encoding = encoding_rs::Encoding::for_label_no_replacement(label.as_bytes());
-        encoding.map(Self).ok_or_else(|| format!("{label:?} is not an encoding, such as windows-1252"))
+        encoding
+            .map(Self)
+            .ok_or_else(|| format!("{label:?} is not an encoding, such as windows-1252"))
     }
 }
 

@@ -96,7 +96,9 @@ impl Submission {
         } else {
             return Ok(None);
         };
-        reports.iter().for_each(|report| self.counts.add_report(report));
+        reports
+            .iter()
+            .for_each(|report| self.counts.add_report(report));
         Ok(Some(instructions.into_iter().zip(reports).collect()))
     }
 
@@ -109,7 +111,13 @@ impl Submission {
     fn send_request(&mut self, instructions: Vec<Instruction>) {
         let build_transfer = |item: &Instruction| Transfer {
             reference: item.reference,
-            ..Transfer::new(item.id, self.payees[&item.payee], item.amount, item.currency, self.created_at)
+            ..Transfer::new(
+                item.id,
+                self.payees[&item.payee],
+                item.amount,
+                item.currency,
+                self.created_at,
+            )
         };
         let transfers = instructions.iter().map(build_transfer).collect();
         let client = self.client.clone();
@@ -117,6 +125,7 @@ impl Submission {
             let (reports, answer) = send_and_report(&client, transfers).await;
             (reports, answer.is_some())
         });
-        self.pending_requests.push_back(PendingRequest { instructions, task });
+        self.pending_requests
+            .push_back(PendingRequest { instructions, task });
     }
 }
