@@ -76,8 +76,10 @@ pub struct Progress {
     pub uptime_ms: u64,
     pub clock: Timestamp,
     pub role: Role,
-    /// Asks for frequent empty batches, so that a recovery ends quickly on an idle cluster.
-    pub requests_heartbeats: bool,
+    /// The lanes in which the sender asks for frequent empty batches, so that its recovery ends
+    /// quickly on an idle cluster.
+    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
+    pub heartbeat_lanes: Vec<NodeId>,
     #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
     pub certified_heights: Vec<Height>,
     #[borsh(deserialize_with = "decode_list::<MAX_INSTANCE_COUNT, _>")]

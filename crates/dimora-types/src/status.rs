@@ -18,6 +18,9 @@ pub struct ReplicaStatus {
     /// The number of nodes, this one included, that are responsive and voting.
     pub voting_node_count: u32,
     pub quorum: u32,
+    /// The lanes that this node does not ack yet after a loss of data. For those it still counts
+    /// as one of the f faults.
+    pub recovering_lanes: Vec<NodeId>,
     pub instances: Vec<InstanceStatus>,
     /// Every node, this one included.
     pub nodes: Vec<NodeStatus>,

@@ -90,7 +90,7 @@ impl Replica {
         self.announcements.are_heartbeats_requested = self
             .peers
             .get_responsive(uptime)
-            .any(|(_, progress)| progress.requests_heartbeats);
+            .any(|(_, progress)| progress.heartbeat_lanes.contains(&self.node));
     }
 
     pub(super) fn announce_progress(&mut self) {
@@ -101,7 +101,7 @@ impl Replica {
                 uptime_ms: convert_to_ms(uptime),
                 clock: self.now.wall,
                 role: self.role,
-                requests_heartbeats: self.needs_heartbeats(),
+                heartbeat_lanes: self.list_heartbeat_lanes(),
                 certified_heights: self.get_certified_heights(),
                 instances: self.instances.iter().map(Instance::get_progress).collect(),
                 block_height: self.get_durable_height(),
@@ -151,6 +151,7 @@ impl Replica {
             ledger_time: self.announcements.ledger_time,
             voting_node_count: self.count_voting_nodes(now.uptime) as u32,
             quorum: self.committee.quorum() as u32,
+            recovering_lanes: self.list_recovering_lanes(),
             instances: instances.collect(),
             nodes,
             watchdog: self.watchdog.get_status(now.uptime),

@@ -15,6 +15,7 @@ use dimora_types::{
 
 use super::{MessageResult, Replica};
 use crate::api::{Event, Recipient};
+use crate::instance::Instance;
 use crate::journal::JournalRecord;
 use crate::lane::build_cut_certificate;
 use crate::tally::find_nth_highest;
@@ -27,11 +28,8 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(750);
 /// After a recovery, the time in which the node fetches the tail of its own lane.
 const LANE_RESUME_DELAY: Duration = Duration::from_secs(1);
 
-/// After a recovery, how long heartbeats are requested for the floors that are still ahead.
-const HEARTBEAT_EXTENSION: Duration = Duration::from_secs(10);
-
-/// Added to the newest known sequence number after a loss of data, to pass any unseen statement.
-const SEQUENCE_GAP: u64 = 1 << 32;
+/// Sequence numbers follow the cluster's clock at this rate. No node signs statements that fast.
+const SEQUENCES_PER_MS: u64 = 1 << 10;
 
 #[derive(Debug, Default)]
 pub struct Recovery {
@@ -48,7 +46,6 @@ pub struct Recovery {
     /// The height of each instance's floor, fixed when 2f+1 peers had answered.
     floor_heights: Option<Vec<Height>>,
     pub lane_resumes_at: Duration,
-    heartbeats_end_at: Duration,
 }
 
 impl Recovery {
@@ -116,11 +113,17 @@ impl Replica {
         for lock in &response.locks {
             self.handle_certificate(Phase::Prepare, lock.clone())?;
         }
-        let sequence = response
-            .newest_statement
-            .as_ref()
-            .map_or(0, |statement| statement.sequence);
-        self.recovery.peer_sequence = self.recovery.peer_sequence.max(sequence);
+        // A peer journals its locks at once, but the newest statements only at a checkpoint, so
+        // after a restart its certificates may show more.
+        let statements = (response.newest_statement.iter())
+            .chain(&response.certified.statements)
+            .chain(response.locks.iter().flat_map(|lock| &lock.statements));
+        for statement in statements.filter(|statement| statement.signer() == self.node) {
+            if statement.sequence > self.recovery.peer_sequence && statement.verify(&self.committee)
+            {
+                self.recovery.peer_sequence = statement.sequence;
+            }
+        }
         self.recovery
             .responses
             .insert(from, response.own_statement.clone());
@@ -173,8 +176,7 @@ impl Replica {
             });
             self.commits.request_checkpoint();
         } else {
-            // A first statement shows the peers that this node has started with this disk.
-            self.commits.has_new_votes = true;
+            self.resume_statements();
         }
     }
 
@@ -217,25 +219,36 @@ impl Replica {
         if self.master().is_memory_complete() {
             self.recovery.has_lost_data = false;
             self.recovery.lane_resumes_at = self.now.uptime + LANE_RESUME_DELAY;
-            self.recovery.heartbeats_end_at = self.now.uptime + HEARTBEAT_EXTENSION;
-            self.commits.sequence =
-                self.commits.sequence.max(self.recovery.peer_sequence) + SEQUENCE_GAP;
-            self.commits.has_new_votes = true;
+            self.resume_statements();
             self.commits.request_checkpoint();
         }
     }
 
-    pub(super) fn needs_heartbeats(&self) -> bool {
-        let has_floor_ahead = self
-            .instances
-            .iter()
-            .any(|instance| !instance.is_memory_complete())
-            || self
-                .lanes
-                .iter()
-                .any(|lane| lane.certified().height < lane.ack_floor);
-        has_floor_ahead
-            && (self.recovery.has_lost_data || self.now.uptime < self.recovery.heartbeats_end_at)
+    /// Schedules a statement, which shows the peers that this node has started with this disk.
+    /// Its sequence number passes those of lost statements, even ones that no peer has shown:
+    /// a peer that holds a higher one would ignore this node.
+    fn resume_statements(&mut self) {
+        let known_sequence = self.commits.sequence.max(self.recovery.peer_sequence);
+        let clock_sequence = self.peers.attested_clock.0.saturating_mul(SEQUENCES_PER_MS);
+        self.commits.sequence = known_sequence.max(clock_sequence.min(u64::MAX / 2));
+        self.commits.has_new_votes = true;
+    }
+
+    /// Returns the lanes whose floor is still ahead.
+    pub(super) fn list_recovering_lanes(&self) -> Vec<NodeId> {
+        let lanes = self.committee.nodes().zip(&self.lanes);
+        let recovering = lanes.filter(|(_, lane)| lane.certified().height < lane.ack_floor);
+        recovering.map(|(owner, _)| owner).collect()
+    }
+
+    /// An instance advances with any lane. A lane whose owner is down stays on the list until the
+    /// owner is back, which costs the other lanes nothing.
+    pub(super) fn list_heartbeat_lanes(&self) -> Vec<NodeId> {
+        if self.instances.iter().all(Instance::is_memory_complete) {
+            self.list_recovering_lanes()
+        } else {
+            self.committee.nodes().collect()
+        }
     }
 
     pub(super) fn build_recovery_record(&self) -> JournalRecord {

@@ -100,15 +100,13 @@ impl Forge {
 fn inflate_progress(progress: &Progress) -> Progress {
     let mut progress = progress.clone();
     progress.clock = progress.clock.saturating_add(Duration::from_secs(86_400));
-    progress.block_height += 1000;
-    progress
-        .certified_heights
-        .iter_mut()
-        .for_each(|height| *height += 1000);
+    let inflate = |height: &mut Height| *height = height.saturating_add(1000);
+    inflate(&mut progress.block_height);
+    progress.certified_heights.iter_mut().for_each(inflate);
     for instance in &mut progress.instances {
-        instance.proposed_height = Some(instance.committed_height + 1000);
-        instance.prepared_height += 1000;
-        instance.committed_height += 1000;
+        inflate(&mut instance.prepared_height);
+        inflate(&mut instance.committed_height);
+        instance.proposed_height = Some(instance.prepared_height);
     }
     progress
 }

@@ -25,7 +25,7 @@ pub fn draw_config(random: &mut Random) -> SimulationConfig {
     vary_topology(&mut config.topology, random);
 
     let consensus = &mut config.consensus;
-    consensus.lane_window = random.choose_value(&[4, 16, consensus.lane_window]);
+    consensus.lane_window = random.choose_value(&[4, 16, 2560 / interval_ms.max(10)]);
     consensus.proposal_window = random.choose_value(&[8, 16, 32, 5120 / interval_ms.max(10)]);
     consensus.lane_budget_bytes = random.choose_value(&[16 << 10, consensus.lane_budget_bytes]);
     consensus.checkpoint_bytes =

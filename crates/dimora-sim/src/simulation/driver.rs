@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::{Core, Effect, Envelope, Event, Input, Recipient, build_block_messages};
-use dimora_types::{Block, GroupCommit, Height, NodeId, SignedBatch, View};
+use dimora_types::{Block, GroupCommit, Height, NodeId, Role, SignedBatch, View};
 
 use super::host::{Process, Task};
 use super::{Simulation, Step};
@@ -262,7 +262,15 @@ impl Simulation {
                 self.record.invalid_message_count += 1;
                 return Ok(());
             }
+            // The promises count a rollback that no peer can see as one of the f faults.
+            Event::RoleChanged(Role::Voting | Role::CatchingUp)
+                if self.hosts[node.index()].is_loss_unnoticed =>
+            {
+                let host = &mut self.hosts[node.index()];
+                (host.is_loss_unnoticed, host.signed_messages) = Default::default();
+            }
             Event::DiskOutdated { .. } => {
+                self.hosts[node.index()].is_loss_unnoticed = false;
                 let has_lost_data = self.hosts[node.index()].has_lost_data;
                 require!(
                     Durability,

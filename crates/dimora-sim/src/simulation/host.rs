@@ -64,6 +64,8 @@ pub struct Host {
     pub appears_alive_until: Duration,
     /// Set for good once synced data has been damaged.
     pub has_lost_data: bool,
+    /// Set from the damage until the node reports it, or votes without having noticed.
+    pub is_loss_unnoticed: bool,
     /// The height of the last block that the store has reported durable.
     pub durable_height: Height,
     pub signed_messages: SignedMessages,

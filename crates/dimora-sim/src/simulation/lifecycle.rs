@@ -64,6 +64,7 @@ impl Simulation {
         self.print_trace(format_args!("node {node}: {damage:?}"));
         let host = &mut self.hosts[node.index()];
         host.has_lost_data = true;
+        host.is_loss_unnoticed = true;
         host.durable_height = 0;
         host.signed_messages.forget_batches();
         match damage {

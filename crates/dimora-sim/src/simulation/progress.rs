@@ -34,11 +34,16 @@ impl Simulation {
                 "{count} requests via {entry_nodes:?} lack a receipt"
             )));
         }
-        let saved_height = self.saved_height;
+        let (saved_height, owners) = (self.saved_height, nodes.clone());
         let is_current = |simulation: &Self, node: &NodeId| {
             let status = simulation.get_status(*node);
             status.is_some_and(|status| {
-                status.role == Role::Voting && status.block_height >= saved_height
+                status.role == Role::Voting
+                    && !status
+                        .recovering_lanes
+                        .iter()
+                        .any(|lane| owners.contains(lane))
+                    && status.block_height >= saved_height
             })
         };
         self.run_until(deadline.saturating_sub(self.now), |simulation| {
@@ -77,7 +82,8 @@ impl Simulation {
             };
             let _ = write!(
                 detail,
-                "\n  node {node}{mark}: {role:?}, block {height}, instances {instances:?}"
+                "\n  node {node}{mark}: {role:?}, block {height}, instances {instances:?}, recovering lanes {:?}",
+                status.recovering_lanes
             );
         }
         Violation {
