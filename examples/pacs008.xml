@@ -16,8 +16,8 @@
       <IntrBkSttlmAmt Ccy="EUR">1250.50</IntrBkSttlmAmt>
       <ChrgBr>SLEV</ChrgBr>
       <Dbtr><Nm>Rossi Bakery</Nm></Dbtr>
-      <DbtrAgt><FinInstnId><Nm>bank-1</Nm></FinInstnId></DbtrAgt>
-      <CdtrAgt><FinInstnId><Nm>bank-2</Nm></FinInstnId></CdtrAgt>
+      <DbtrAgt><FinInstnId><BICFI>DIMOZZ01</BICFI></FinInstnId></DbtrAgt>
+      <CdtrAgt><FinInstnId><BICFI>DIMOZZ02</BICFI></FinInstnId></CdtrAgt>
       <Cdtr><Nm>Harbour Estates</Nm></Cdtr>
       <RmtInf><Ustrd>Rent for January</Ustrd></RmtInf>
     </CdtTrfTxInf>
@@ -29,8 +29,8 @@
       <IntrBkSttlmAmt Ccy="EUR">80.00</IntrBkSttlmAmt>
       <ChrgBr>SLEV</ChrgBr>
       <Dbtr><Nm>Rossi Bakery</Nm></Dbtr>
-      <DbtrAgt><FinInstnId><Nm>bank-1</Nm></FinInstnId></DbtrAgt>
-      <CdtrAgt><FinInstnId><Nm>bank-3</Nm></FinInstnId></CdtrAgt>
+      <DbtrAgt><FinInstnId><BICFI>DIMOZZ01</BICFI></FinInstnId></DbtrAgt>
+      <CdtrAgt><FinInstnId><BICFI>DIMOZZ03</BICFI></FinInstnId></CdtrAgt>
       <Cdtr><Nm>Valley Mills</Nm></Cdtr>
     </CdtTrfTxInf>
   </FIToFICstmrCdtTrf>

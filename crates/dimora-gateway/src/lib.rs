@@ -1,6 +1,7 @@
 //! Software that runs at a member bank, on top of `dimora-client`: the HTTP gateway, payment file
 //! import, and the export of status reports and statements.
 
+pub mod account;
 pub mod banks;
 pub mod export;
 pub mod http;

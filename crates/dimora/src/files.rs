@@ -91,6 +91,12 @@ impl OutputFile {
         })
     }
 
+    /// Writes a part of the content, which appears only on commit.
+    pub fn append(&mut self, content: &[u8]) -> Result<()> {
+        let result = self.temporary.write_all(content);
+        result.with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
     /// Replaces the file if it exists.
     pub fn commit(self, content: &[u8]) -> Result<()> {
         self.persist(content, true)

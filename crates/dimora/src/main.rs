@@ -4,12 +4,14 @@ mod account;
 mod cluster;
 mod exit;
 mod files;
+mod gateway;
 mod keygen;
 mod local;
 mod node;
 mod options;
 mod output;
 mod signals;
+mod statement;
 mod status;
 mod transfer;
 mod verify;
@@ -58,6 +60,7 @@ enum Command {
     /// Read a bank's balances, statements and incoming credits
     #[command(subcommand, after_help = account::BALANCE_EXAMPLE)]
     Account(account::Command),
+    Gateway(gateway::Command),
     Status(status::Command),
     /// Check a file offline, against the cluster file
     #[command(subcommand, after_help = verify::RECEIPT_EXAMPLE)]
@@ -77,6 +80,7 @@ impl Command {
             Self::Local(command) => command.run(output).await,
             Self::Transfer(command) => command.run(output).await,
             Self::Account(command) => command.run(output).await,
+            Self::Gateway(command) => command.run(output).await,
             Self::Status(command) => command.run(output).await,
             Self::Verify(command) => command.run(output),
             Self::Keygen(command) => command.run(output),

@@ -99,3 +99,35 @@ pub fn parse_duration(text: &str) -> Result<Duration> {
     );
     Ok(duration)
 }
+
+/// [`ClientOptions`] for a command whose `--dry-run` flag needs no cluster. `None` in a dry run.
+pub struct DryRunClientOptions(pub Option<ClientOptions>);
+
+impl Args for DryRunClientOptions {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        let relax =
+            |argument: clap::Arg| argument.required(false).required_unless_present("dry_run");
+        let dry_run =
+            clap::arg!(dry_run: --"dry-run" "Check and print the input, without a cluster");
+        ClientOptions::augment_args(command)
+            .arg(dry_run)
+            .mut_arg("cluster", relax)
+            .mut_arg("key", relax)
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        Self::augment_args(command)
+    }
+}
+
+impl clap::FromArgMatches for DryRunClientOptions {
+    fn from_arg_matches(matches: &clap::ArgMatches) -> Result<Self, clap::Error> {
+        let options =
+            (!matches.get_flag("dry_run")).then(|| ClientOptions::from_arg_matches(matches));
+        options.transpose().map(Self)
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &clap::ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|options| *self = options)
+    }
+}

@@ -2,9 +2,9 @@
 
 use std::fmt::Display;
 use std::io::{self, Write as _};
-use std::time::{Duration, SystemTime};
 
-use dimora_types::{BankId, ClusterFile, Timestamp};
+pub use dimora_gateway::time::format_time;
+use dimora_types::{BankId, ClusterFile};
 use serde::Serialize;
 
 /// The exit code of a process that SIGPIPE ends.
@@ -28,7 +28,11 @@ impl Output {
 
 /// Unlike `println!`, it does not panic when the reader has gone, as after `| head`.
 pub fn print_line(text: impl Display) -> anyhow::Result<()> {
-    match writeln!(io::stdout().lock(), "{text}") {
+    print_text(format_args!("{text}\n"))
+}
+
+pub fn print_text(text: impl Display) -> anyhow::Result<()> {
+    match write!(io::stdout().lock(), "{text}") {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
             std::process::exit(BROKEN_PIPE_EXIT_CODE)
         }
@@ -39,14 +43,6 @@ pub fn print_line(text: impl Display) -> anyhow::Result<()> {
 pub fn print_diagnostic(text: impl Display) {
     // There is no other stream on which to report a failure of standard error.
     let _ = writeln!(io::stderr().lock(), "{text}");
-}
-
-/// Returns RFC 3339 in UTC, with milliseconds.
-pub fn format_time(time: Timestamp) -> String {
-    /// The end of the year 9999, which is the limit of RFC 3339.
-    const MAX_TIME_MS: u64 = 253_402_300_799_999;
-    let time = SystemTime::UNIX_EPOCH + Duration::from_millis(time.0.min(MAX_TIME_MS));
-    humantime::format_rfc3339_millis(time).to_string()
 }
 
 /// Returns the bank's name in the cluster file, or else `#` and its id.

@@ -6,9 +6,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use dimora_client::ClientError;
-use dimora_types::{
-    AccountEntry, AccountState, Currency, Direction, MAX_PAGE_ENTRY_COUNT, ReceiptFile, TransferId,
-};
+use dimora_types::{Currency, MAX_PAGE_ENTRY_COUNT, ReceiptFile};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -16,25 +14,10 @@ use super::error::ApiError;
 use super::extract::{Path, Query, parse_optional_time};
 use super::state::SharedGateway;
 use super::transfers::ReceiptOption;
-use crate::banks::BankResolver;
-use crate::export::{EntrySelection, StatementExport, StatementFormat, StatementRange};
-use crate::time::format_time;
+use crate::account::{Account, StatementPage};
+use crate::export::{EntrySelection, StatementExport, StatementFormat};
 
 const DEFAULT_PAGE_ENTRY_COUNT: usize = 100;
-
-#[derive(Serialize, ToSchema)]
-pub struct Account {
-    currency: String,
-    /// Includes `reserved`.
-    balance: String,
-    /// The sum of the pending outgoing two-phase transfers.
-    reserved: String,
-    credit_limit: String,
-    /// The largest amount that the bank can pay now.
-    available: String,
-    /// The sequence number of the newest entry.
-    entry_count: u64,
-}
 
 #[derive(Serialize, ToSchema)]
 pub struct AccountsResponse {
@@ -43,60 +26,6 @@ pub struct AccountsResponse {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     receipt: Option<ReceiptFile>,
-}
-
-#[derive(Serialize, ToSchema)]
-pub struct Entry {
-    sequence: u64,
-    height: u64,
-    time: String,
-    /// `transfer`, `funding` or `withdrawal`; or `reservation` or `release`, which change no balance.
-    kind: &'static str,
-    /// `debit` or `credit`.
-    direction: &'static str,
-    #[schema(value_type = String, format = "uuid")]
-    id: TransferId,
-    counterparty: Option<String>,
-    amount: String,
-    currency: String,
-    /// The balance after this entry.
-    balance: String,
-    reference: String,
-}
-
-impl Entry {
-    pub async fn build(entry: &AccountEntry, banks: &BankResolver) -> Result<Self, ClientError> {
-        Ok(Self {
-            sequence: entry.sequence,
-            height: entry.height,
-            time: format_time(entry.time),
-            kind: entry.kind.as_str(),
-            direction: if entry.direction == Direction::Debit {
-                "debit"
-            } else {
-                "credit"
-            },
-            id: entry.id,
-            counterparty: banks
-                .get_counterparty(entry)
-                .await?
-                .map(|bank| bank.name.to_string()),
-            amount: entry.amount.format(entry.currency),
-            currency: entry.currency.to_string(),
-            balance: entry.balance.format(entry.currency),
-            reference: entry.reference.to_string(),
-        })
-    }
-}
-
-#[derive(Serialize, ToSchema)]
-pub struct StatementPage {
-    opening_balance: String,
-    closing_balance: String,
-    entries: Vec<Entry>,
-    /// The value of `after` for the next page, or null if this is the last.
-    next_after: Option<u64>,
-    height: u64,
 }
 
 #[derive(Clone, Copy, Default, Deserialize, ToSchema)]
@@ -137,16 +66,8 @@ pub async fn get_accounts(
     Query(option): Query<ReceiptOption>,
 ) -> Result<Json<AccountsResponse>, ApiError> {
     let answer = gateway.client().get_accounts().await?;
-    let convert = |account: &AccountState| Account {
-        currency: account.currency.to_string(),
-        balance: account.balance.format(account.currency),
-        reserved: account.reserved.format(account.currency),
-        credit_limit: account.credit_limit.format(account.currency),
-        available: account.compute_available().format(account.currency),
-        entry_count: account.entry_count,
-    };
     Ok(Json(AccountsResponse {
-        accounts: answer.value.iter().map(convert).collect(),
+        accounts: answer.value.iter().map(Account::from).collect(),
         height: answer.height(),
         receipt: option.select_receipt(Some(&answer)),
     }))
@@ -181,7 +102,7 @@ pub async fn get_statement(
         Format::Csv => (StatementFormat::Csv, "text/csv; charset=utf-8"),
         Format::Camt053 => (StatementFormat::Camt053, "application/xml"),
         Format::Json => {
-            let page = read_page(&gateway.banks, currency, selection, limit).await?;
+            let page = StatementPage::read(&gateway.banks, currency, selection, limit).await?;
             return Ok(Json(page).into_response());
         }
     };
@@ -195,28 +116,4 @@ pub async fn get_statement(
         Body::from_stream(pieces),
     )
         .into_response())
-}
-
-async fn read_page(
-    banks: &BankResolver,
-    currency: Currency,
-    selection: EntrySelection,
-    limit: usize,
-) -> Result<StatementPage, ClientError> {
-    let mut range = StatementRange::open(banks.client(), currency, selection).await?;
-    let (opening_balance, ledger_entries) = range.read_entries(limit).await?;
-    let closing_balance = ledger_entries
-        .last()
-        .map_or(opening_balance, |entry| entry.balance);
-    let mut entries = Vec::with_capacity(ledger_entries.len());
-    for entry in &ledger_entries {
-        entries.push(Entry::build(entry, banks).await?);
-    }
-    Ok(StatementPage {
-        opening_balance: opening_balance.format(currency),
-        closing_balance: closing_balance.format(currency),
-        entries,
-        next_after: (!range.is_finished()).then(|| range.reader.position()),
-        height: range.reader.height(),
-    })
 }

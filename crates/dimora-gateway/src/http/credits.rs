@@ -12,10 +12,10 @@ use serde::Deserialize;
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::IntoParams;
 
-use super::accounts::Entry;
 use super::error::ApiError;
 use super::extract::{Query, parse_optional};
 use super::state::SharedGateway;
+use crate::account::Entry;
 use crate::banks::BankResolver;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);

@@ -83,7 +83,7 @@ impl From<SubmissionError> for ApiError {
     fn from(error: SubmissionError) -> Self {
         match error {
             SubmissionError::File(error) => error.into(),
-            SubmissionError::Client(error) => error.into(),
+            SubmissionError::Lookup { source, .. } => source.into(),
         }
     }
 }

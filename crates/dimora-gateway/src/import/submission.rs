@@ -11,7 +11,7 @@ use dimora_client::{Client, ClientError};
 use dimora_types::{BankId, Label, Timestamp, Transfer};
 use tokio::task::JoinHandle;
 
-use super::error::{ImportError, Problem};
+use super::error::{ImportError, Location, Problem};
 use super::instruction::Instruction;
 use super::payment_file::PaymentFile;
 use crate::banks::BankResolver;
@@ -24,8 +24,12 @@ const MAX_PENDING_REQUEST_COUNT: usize = 8;
 pub enum SubmissionError {
     #[error(transparent)]
     File(#[from] ImportError),
-    #[error("cannot look up a payee: {0}")]
-    Client(#[from] ClientError),
+    #[error("{location}: payee {payee:?} is not in the cluster file, and the lookup failed")]
+    Lookup {
+        location: Location,
+        payee: String,
+        source: ClientError,
+    },
 }
 
 struct PendingRequest {
@@ -54,7 +58,13 @@ impl Submission {
     ) -> Result<Self, SubmissionError> {
         let mut payees = HashMap::new();
         for (payee, location) in file.list_payees() {
-            let bank = banks.find_bank_id(payee.as_str()).await?;
+            let bank = banks.find_bank_id(payee.as_str()).await.map_err(|source| {
+                SubmissionError::Lookup {
+                    location: location.clone(),
+                    payee: payee.to_string(),
+                    source,
+                }
+            })?;
             let bank = bank.ok_or_else(|| Problem::UnknownPayee(payee.to_string()).at(location))?;
             payees.insert(payee, bank);
         }

@@ -4,6 +4,8 @@
 //! left, every failure prints the id with status `unknown`, so that the caller can ask again.
 
 mod call;
+mod import;
+mod import_report;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -30,6 +32,7 @@ pub enum Command {
     /// Pay another bank, and wait for the receipt
     #[command(after_help = SEND_EXAMPLE)]
     Send(SendOptions),
+    Import(import::Command),
     /// Look up a transfer by its id
     #[command(after_help = "Example:
   dimora transfer show 0b1c7a52-6f0e-4d4b-9a55-3d6f1f2f8c11 \\
@@ -107,6 +110,7 @@ impl Command {
     pub async fn run(self, output: Output) -> CommandResult {
         match self {
             Self::Send(options) => send_transfer(options, output).await,
+            Self::Import(command) => command.run(output).await,
             Self::Show(options) => show_transfer(options, output).await,
             Self::Accept(options) => resolve_transfer(options, Decision::Accept, output).await,
             Self::Reject(options) => resolve_transfer(options, Decision::Reject, output).await,

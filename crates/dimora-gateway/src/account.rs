@@ -1,0 +1,126 @@
+//! Balances and statement pages in the JSON form that the gateway and the command line share.
+
+use dimora_client::ClientError;
+use dimora_types::{AccountEntry, AccountState, Currency, Direction, TransferId};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::banks::BankResolver;
+use crate::export::{EntrySelection, StatementRange};
+use crate::time::format_time;
+
+#[derive(Serialize, ToSchema)]
+pub struct Account {
+    pub currency: String,
+    /// Includes `reserved`.
+    pub balance: String,
+    /// The sum of the pending outgoing two-phase transfers.
+    pub reserved: String,
+    pub credit_limit: String,
+    /// The largest amount that the bank can pay now.
+    pub available: String,
+    /// The sequence number of the newest entry.
+    pub entry_count: u64,
+}
+
+impl From<&AccountState> for Account {
+    fn from(account: &AccountState) -> Self {
+        let currency = account.currency;
+        Self {
+            currency: currency.to_string(),
+            balance: account.balance.format(currency),
+            reserved: account.reserved.format(currency),
+            credit_limit: account.credit_limit.format(currency),
+            available: account.compute_available().format(currency),
+            entry_count: account.entry_count,
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Entry {
+    pub sequence: u64,
+    pub height: u64,
+    pub time: String,
+    /// `transfer`, `funding` or `withdrawal`; or `reservation` or `release`, which change no balance.
+    pub kind: &'static str,
+    /// `debit` or `credit`.
+    pub direction: &'static str,
+    #[schema(value_type = String, format = "uuid")]
+    pub id: TransferId,
+    pub counterparty: Option<String>,
+    pub amount: String,
+    pub currency: String,
+    /// The balance after this entry.
+    pub balance: String,
+    pub reference: String,
+}
+
+impl Entry {
+    pub async fn build(entry: &AccountEntry, banks: &BankResolver) -> Result<Self, ClientError> {
+        Ok(Self {
+            sequence: entry.sequence,
+            height: entry.height,
+            time: format_time(entry.time),
+            kind: entry.kind.as_str(),
+            direction: if entry.direction == Direction::Debit {
+                "debit"
+            } else {
+                "credit"
+            },
+            id: entry.id,
+            counterparty: banks
+                .get_counterparty(entry)
+                .await?
+                .map(|bank| bank.name.to_string()),
+            amount: entry.amount.format(entry.currency),
+            currency: entry.currency.to_string(),
+            balance: entry.balance.format(entry.currency),
+            reference: entry.reference.to_string(),
+        })
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct StatementPage {
+    pub currency: String,
+    pub opening_balance: String,
+    pub closing_balance: String,
+    pub entries: Vec<Entry>,
+    /// The value of `after` for the next page, or null if this is the last.
+    pub next_after: Option<u64>,
+    pub height: u64,
+}
+
+impl StatementPage {
+    /// Reads the first `max_count` entries of `selection`.
+    pub async fn read(
+        banks: &BankResolver,
+        currency: Currency,
+        selection: EntrySelection,
+        max_count: usize,
+    ) -> Result<Self, ClientError> {
+        let mut range = StatementRange::open(banks.client(), currency, selection).await?;
+        let (opening_balance, mut unconverted) = range.read_entries(max_count).await?;
+        let mut closing_balance = opening_balance;
+        let mut entries = Vec::new();
+        loop {
+            for entry in &unconverted {
+                closing_balance = entry.balance;
+                entries.push(Entry::build(entry, banks).await?);
+            }
+            if range.is_finished() || entries.len() >= max_count {
+                break;
+            }
+            unconverted = range.read_entries(max_count - entries.len()).await?.1;
+        }
+        Ok(Self {
+            currency: currency.to_string(),
+            opening_balance: opening_balance.format(currency),
+            closing_balance: closing_balance.format(currency),
+            entries,
+            next_after: (!range.is_finished()).then(|| range.reader.position()),
+            height: range.reader.height(),
+        })
+    }
+}

@@ -1,0 +1,97 @@
+//! `dimora gateway`: serves the bank's HTTP API until SIGTERM or SIGINT.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Context as _, ensure};
+use clap::Args;
+use dimora_gateway::http::{Token, bind_listener, serve};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::json;
+
+use crate::exit::{CommandResult, ExitStatus};
+use crate::options::ClientOptions;
+use crate::output::{Output, print_diagnostic};
+use crate::signals::wait_for_termination;
+
+/// Serve a bank's HTTP API, with its key
+#[derive(Args)]
+#[command(after_help = "Example:
+  dimora gateway --cluster demo/cluster.toml --key demo/banks/bank-1.key
+  curl -H \"Authorization: Bearer $(cat demo/banks/bank-1.token)\" http://127.0.0.1:8420/v1/accounts")]
+pub struct Command {
+    /// The address to listen on; port 0 selects a free port
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8420")]
+    listen: SocketAddr,
+    /// Allow an address other than loopback, although the gateway does not encrypt
+    #[arg(long)]
+    allow_remote: bool,
+    /// The bearer token, created if missing [default: the key file with the extension .token]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The number of worker threads
+    #[arg(long, value_name = "COUNT", default_value = "2")]
+    threads: NonZeroUsize,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+impl Command {
+    pub async fn run(self, output: Output) -> CommandResult {
+        ensure!(
+            self.listen.ip().is_loopback() || self.allow_remote,
+            "{} is not a loopback address, so the token would cross the network unencrypted; \
+             put a TLS proxy in front of the gateway, or pass --allow-remote",
+            self.listen
+        );
+        raise_open_file_limit();
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder
+            .worker_threads(self.threads.get())
+            .enable_all()
+            .build()?;
+        let result = runtime.spawn(self.run_server(output)).await;
+        runtime.shutdown_background();
+        result?
+    }
+
+    async fn run_server(self, output: Output) -> CommandResult {
+        let (client, _) = self.client.create_bank_client()?;
+        let token_file = self
+            .token_file
+            .unwrap_or(self.client.key.with_extension("token"));
+        let token = Token::load_or_create(&token_file)?;
+        let listener = bind_listener(self.listen)
+            .with_context(|| format!("cannot listen on {}", self.listen))?;
+        let url = format!("http://{}", listener.local_addr()?);
+        let token_file = token_file.display().to_string();
+        output.print(
+            &json!({ "url": url, "token_file": token_file }),
+            format_args!("Listening on {url}\nToken: {token_file}\nAPI: {url}/openapi.json"),
+        )?;
+        let shutdown = async {
+            if let Err(error) = wait_for_termination().await {
+                print_diagnostic(format_args!("error: cannot handle signals: {error}"));
+            }
+        };
+        serve(listener, client, token, shutdown).await;
+        Ok(ExitStatus::Success)
+    }
+}
+
+/// Each unanswered transfer holds a connection, and the usual soft limit of 1,024 is too few.
+fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    ) {
+        print_diagnostic(format_args!(
+            "warning: cannot raise the open file limit: {error}"
+        ));
+    }
+}

@@ -1,0 +1,95 @@
+//! Writes the results of an import to the report file, standard output and standard error.
+
+use anyhow::Result;
+use dimora_gateway::export::{ReportBuilder, ReportFormat};
+use dimora_gateway::import::{FileFormat, Instruction};
+use dimora_gateway::report::{StatusCounts, TransferReport};
+
+use crate::exit::{CommandResult, ExitStatus};
+use crate::files::OutputFile;
+use crate::output::{Output, print_diagnostic, print_line, print_text};
+
+/// Further transfers that have not settled appear only in the reports.
+const MAX_DIAGNOSTIC_COUNT: usize = 10;
+
+pub struct Reporter {
+    format: FileFormat,
+    file: Option<(ReportBuilder, OutputFile)>,
+    stdout: Option<ReportBuilder>,
+    diagnostic_count: usize,
+}
+
+impl Reporter {
+    pub fn new(format: FileFormat, file: Option<OutputFile>, output: Output) -> Self {
+        let start_report = |format| ReportBuilder::new(format, dimora_client::read_wall_clock());
+        let stdout_format = match (format, &file) {
+            _ if output.is_json => Some(ReportFormat::Json),
+            (FileFormat::Iso20022, None) => Some(ReportFormat::Pacs002),
+            _ => None,
+        };
+        Self {
+            format,
+            file: file.map(|file| (start_report(format.into()), file)),
+            stdout: stdout_format.map(start_report),
+            diagnostic_count: 0,
+        }
+    }
+
+    pub fn add_results(&mut self, results: &[(Instruction, TransferReport)]) -> Result<()> {
+        for (instruction, report) in results {
+            if let (Some(reason), Some(message)) = (report.reason, &report.message)
+                && self.diagnostic_count < MAX_DIAGNOSTIC_COUNT
+            {
+                self.diagnostic_count += 1;
+                let (location, status) = (
+                    self.format.get_location(instruction.position),
+                    report.status.as_str(),
+                );
+                print_diagnostic(format_args!("{location}: {status} ({reason}): {message}"));
+            }
+        }
+        self.write_reports(|builder| {
+            results
+                .iter()
+                .for_each(|(instruction, report)| builder.add_transfer(instruction, report));
+        })
+    }
+
+    pub fn finish_report(mut self, counts: &StatusCounts) -> CommandResult {
+        self.write_reports(|builder| builder.finish_report(counts))?;
+        self.file.map_or(Ok(()), |(_, file)| file.commit(&[]))?;
+        let StatusCounts {
+            settled,
+            rejected,
+            unknown,
+            duplicate,
+            ..
+        } = *counts;
+        let mut summary = format!("{settled} settled, {rejected} rejected, {unknown} unknown");
+        if duplicate > 0 {
+            summary += &format!("; {duplicate} had been submitted before and were not paid again");
+        }
+        if self.stdout.is_some() {
+            print_diagnostic(summary);
+        } else {
+            print_line(summary)?;
+        }
+        Ok(match (rejected, unknown) {
+            (0, 0) => ExitStatus::Success,
+            (_, 0) => ExitStatus::Rejected,
+            _ => ExitStatus::Unknown,
+        })
+    }
+
+    fn write_reports(&mut self, extend: impl Fn(&mut ReportBuilder)) -> Result<()> {
+        if let Some((builder, file)) = &mut self.file {
+            extend(builder);
+            file.append(builder.take_output().as_bytes())?;
+        }
+        if let Some(builder) = &mut self.stdout {
+            extend(builder);
+            print_text(builder.take_output())?;
+        }
+        Ok(())
+    }
+}
