@@ -96,8 +96,12 @@ impl Replica {
     }
 
     /// Returns true if this node knows that it has forgotten no vote in the master.
-    fn may_sign_statements(&self) -> bool {
+    fn may_sign_view_changes(&self) -> bool {
         matches!(self.role, Role::Voting | Role::CatchingUp)
+    }
+
+    fn may_sign_statements(&self) -> bool {
+        self.may_sign_view_changes() || self.recovery.has_voted_for_floor
     }
 
     fn get_certified_heights(&self) -> Vec<Height> {

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Height, NodeId, PeerMessage, Phase, ProbeResponse, Rank, Role, SignedStatement, get_rank,
+    Height, InstanceView, NodeId, PeerMessage, Phase, ProbeResponse, Rank, Role, SignedStatement,
+    get_rank,
 };
 
 use super::{MessageResult, Replica};
@@ -45,6 +46,9 @@ pub struct Recovery {
     enough_responses_at: Option<Duration>,
     /// The height of each instance's floor, fixed when 2f+1 peers had answered.
     floor_heights: Option<Vec<Height>>,
+    /// Set once this node has voted for the view of its master floor. Its statements then carry
+    /// that vote, and no new ack or vote on a proposal.
+    pub has_voted_for_floor: bool,
     pub lane_resumes_at: Duration,
 }
 
@@ -137,6 +141,9 @@ impl Replica {
         if self.recovery.get_role() == Some(Role::Recovering) {
             self.update_floors();
         }
+        if self.recovery.is_probe_complete {
+            self.vote_for_floor_views();
+        }
         if self.recovery.get_role().is_some() && self.now.uptime >= self.recovery.next_probe_at {
             self.recovery.next_probe_at = self.now.uptime + PROBE_INTERVAL;
             for node in self.committee.nodes().filter(|node| *node != self.node) {
@@ -224,6 +231,31 @@ impl Replica {
         }
     }
 
+    /// A floor can lie in a view that too few nodes have voted for, and that the cluster would never
+    /// enter. This node's vote makes f+1 once every peer has answered. It is cast for the next view
+    /// only, so that false answers cost at most one view change.
+    fn vote_for_floor_views(&mut self) {
+        for id in self.committee.instances() {
+            let view = self.instances[id.index()].view();
+            let next_view = match id.is_master() {
+                true => view.master.next().into(),
+                false => InstanceView {
+                    rotation: view.rotation.saturating_add(1),
+                    ..view
+                },
+            };
+            let floor = self.instances[id.index()].vote_floor;
+            if floor.is_some_and(|floor| floor.0 == next_view) {
+                self.vote_for_view(id, next_view);
+                if id.is_master()
+                    && !std::mem::replace(&mut self.recovery.has_voted_for_floor, true)
+                {
+                    self.resume_statements();
+                }
+            }
+        }
+    }
+
     /// Schedules a statement, which shows the peers that this node has started with this disk.
     /// Its sequence number passes those of lost statements, even ones that no peer has shown:
     /// a peer that holds a higher one would ignore this node.
@@ -244,10 +276,16 @@ impl Replica {
     /// An instance advances with any lane. A lane whose owner is down stays on the list until the
     /// owner is back, which costs the other lanes nothing.
     pub(super) fn list_heartbeat_lanes(&self) -> Vec<NodeId> {
-        if self.instances.iter().all(Instance::is_memory_complete) {
-            self.list_recovering_lanes()
-        } else {
+        let is_floor_in_view = |instance: &Instance| {
+            !instance.is_memory_complete()
+                && instance
+                    .vote_floor
+                    .is_some_and(|floor| floor.0 <= instance.view())
+        };
+        if self.instances.iter().any(is_floor_in_view) {
             self.committee.nodes().collect()
+        } else {
+            self.list_recovering_lanes()
         }
     }
 

@@ -164,7 +164,7 @@ impl Replica {
 
     fn send_view_change(&mut self, id: InstanceId) {
         let instance = &self.instances[id.index()];
-        if !self.may_sign_statements() || !instance.is_memory_complete() {
+        if !self.may_sign_view_changes() || !instance.is_memory_complete() {
             return;
         }
         self.view_changes.send_at[id.index()] = self.now.uptime + REPEAT_INTERVAL;
@@ -216,7 +216,7 @@ impl Replica {
     /// As the new primary, sends the new-view message once the view changes allow it.
     fn start_view(&mut self, id: InstanceId) {
         let instance = &self.instances[id.index()];
-        if self.may_sign_statements()
+        if self.may_sign_view_changes()
             && instance.is_memory_complete()
             && instance.votes().prepare == Tip::GENESIS
             && let Some(new_view) = instance.build_new_view(&self.get_certified_heights())

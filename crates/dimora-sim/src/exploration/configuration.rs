@@ -27,7 +27,10 @@ pub fn draw_config(random: &mut Random) -> SimulationConfig {
     let consensus = &mut config.consensus;
     consensus.lane_window = random.choose_value(&[4, 16, 2560 / interval_ms.max(10)]);
     consensus.proposal_window = random.choose_value(&[8, 16, 32, 5120 / interval_ms.max(10)]);
-    consensus.lane_budget_bytes = random.choose_value(&[16 << 10, consensus.lane_budget_bytes]);
+    // Room for a window of empty batches and a few requests.
+    let small_budget_bytes = (8 << 10) + 512 * consensus.lane_window as usize;
+    consensus.lane_budget_bytes =
+        random.choose_value(&[small_budget_bytes, consensus.lane_budget_bytes]);
     consensus.checkpoint_bytes =
         random.choose_value(&[8 << 10, 64 << 10, consensus.checkpoint_bytes]);
     consensus.verification =
