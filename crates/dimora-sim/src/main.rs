@@ -12,6 +12,9 @@ use clap::{Args, Parser};
 use dimora_consensus::Event;
 use dimora_sim::{SeedRun, Violation, run_seed};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Tests Dimora's core, storage and ledger under seeded faults. Exits with 1 on any violation.
 #[derive(Parser)]
 #[command(after_help = "Example: dimora-sim run --first 0 --count 1000")]

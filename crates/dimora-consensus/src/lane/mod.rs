@@ -92,8 +92,7 @@ impl Lane {
         }
         let total_bytes = self.store.pending_bytes() + stored.size_bytes();
         if let Some(certified) = self.store.get_certified_tip(height) {
-            let has_room = total_bytes <= 4 * config.lane_budget_bytes;
-            return certified == batch.tip() && (has_room || height <= self.next_block_height);
+            return certified == batch.tip();
         }
         // A batch that does not link to the chain gives way to one that does, unless it is acked.
         let is_height_free = self.store.get(height).is_none()
@@ -103,8 +102,13 @@ impl Lane {
             && total_bytes <= 2 * config.lane_budget_bytes
     }
 
-    pub fn insert(&mut self, stored: StoredBatch) {
+    /// A certified batch is taken even if the lane is full, because it identifies its parent. The
+    /// highest ones then give way, so that a node that catches up keeps what it needs next.
+    pub fn insert(&mut self, stored: StoredBatch, config: &Config) {
         self.store.insert(stored);
+        let evictable = self.next_block_height + 1..self.certified().height + 1;
+        self.store
+            .evict_batches(evictable, 4 * config.lane_budget_bytes);
         self.extend_chain();
     }
 

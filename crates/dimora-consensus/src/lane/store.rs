@@ -5,6 +5,7 @@
 //! another digest is certified at its height.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use dimora_types::{Digest, Height, Link, SignedBatch, Tip};
@@ -128,6 +129,20 @@ impl BatchStore {
         self.pending.insert(tip.height, stored);
         if self.get_certified_tip(tip.height) == Some(tip) {
             self.mark_certified(parent, None);
+        }
+    }
+
+    /// Drops the highest batches in `heights` that this node has not acked, until at most
+    /// `limit_bytes` are pending.
+    pub fn evict_batches(&mut self, heights: Range<Height>, limit_bytes: usize) {
+        while self.pending_bytes > limit_bytes
+            && !heights.is_empty()
+            && let Some((&height, _)) = self
+                .pending
+                .range(heights.clone())
+                .rfind(|(_, stored)| !stored.is_persisted)
+        {
+            self.remove(height);
         }
     }
 

@@ -71,7 +71,7 @@ impl Replica {
         let banks = requests.flat_map(|request| request.banks());
         self.watchdog
             .record_batch(batch.lane(), batch.height(), transfer_count, banks);
-        self.lanes[batch.lane().index()].insert(stored);
+        self.lanes[batch.lane().index()].insert(stored, &self.config);
     }
 
     /// An invalid batch is never counted as verified, so its lane stops there (L3).
