@@ -143,7 +143,7 @@ impl Executor {
     /// Waits for the previous checkpoint first, which bounds the memory when the disk is slow.
     fn start_checkpoint(&mut self) -> Result<()> {
         self.wait_for_checkpoint()?;
-        let job = self.state.start_checkpoint(self.log.get_first_height());
+        let job = self.state.start_checkpoint();
         self.running_checkpoint = Some(self.checkpoint_worker.submit(move || job.write_files()));
         (self.checkpoint_height, self.transfers_since_checkpoint) = (self.state.ledger.height(), 0);
         Ok(())

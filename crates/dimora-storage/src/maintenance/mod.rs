@@ -139,6 +139,7 @@ impl Maintenance {
             return Ok(false);
         }
         self.reader.log.forget_segment(heights.start);
+        self.reader.state.lock().pruned_below = self.reader.log.get_first_height();
         remove_segment(&self.reader.log.directory, heights.start)?;
         Ok(true)
     }

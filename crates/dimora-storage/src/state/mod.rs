@@ -33,6 +33,8 @@ pub(crate) struct ReadableState {
     pub evidence: EvidenceSet,
     /// The height of the durable checkpoint. A restart needs no block up to it.
     pub checkpoint_height: Height,
+    /// The blocks below this height are pruned, so history that points at them can go too.
+    pub pruned_below: Height,
 }
 
 pub(crate) struct State {
@@ -65,6 +67,7 @@ impl State {
         };
         let readable = ReadableState {
             checkpoint_height: checkpoint.height(),
+            pruned_below: 0,
             history: History::open(context.clone(), &checkpoint.history_runs, checkpoint.tails)?,
             evidence: EvidenceSet::open(directory)?,
         };
@@ -101,11 +104,12 @@ impl State {
         Ok(outcomes)
     }
 
-    /// Captures the state. History that points below `first_log_height` is dropped.
-    pub fn start_checkpoint(&mut self, first_log_height: Height) -> CheckpointJob {
+    /// Captures the state, and drops the runs that have expired.
+    pub fn start_checkpoint(&mut self) -> CheckpointJob {
         let mut readable = self.readable.lock();
         let ids = self.ids.index.start_flush(self.ledger.time().0);
-        let history = readable.history.index.start_flush(first_log_height);
+        let pruned_below = readable.pruned_below;
+        let history = readable.history.index.start_flush(pruned_below);
         let checkpoint = Checkpoint {
             last_proposal: self.last_proposal.clone(),
             ledger: self.ledger.encode_snapshot(),

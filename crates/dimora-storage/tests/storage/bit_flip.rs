@@ -1,0 +1,139 @@
+//! Damages every part of every file. Damage may cost time, never a right answer.
+
+use dimora_sim::SimulatedDisk;
+use dimora_storage::{Disk, Store, StoreOptions};
+use dimora_types::GroupCommit;
+
+use crate::script::{Script, create_options, flip_bit, list_files, read_file};
+
+/// Smaller than every header and record, and coprime to 8, so that all bit positions occur.
+const OFFSET_STEP: usize = 7;
+
+/// The final commits that `close` writes, which hold no data and may be taken for a torn tail.
+const FINAL_COMMIT_BYTES: usize = 46;
+
+/// Checks that the store reports any loss, and that it becomes whole again.
+fn check_healing(script: &Script, disk: &SimulatedDisk, stored_height: u64, context: &str) -> bool {
+    let mut store = script.open_store(disk).unwrap();
+    let is_damaged = store.recovered.is_damaged;
+    if !is_damaged {
+        assert_eq!(store.executor.ledger().height(), stored_height, "{context}");
+        let last_record = store.recovered.journal_records.last().unwrap();
+        assert_eq!(last_record, &stored_height.to_le_bytes(), "{context}");
+    }
+    script.advance_store(&mut store, script.last_height());
+    script.repair_store(&store.reader);
+    for step in &script.steps {
+        let block = store
+            .reader
+            .read_block(step.block.height())
+            .unwrap()
+            .expect(context);
+        assert_eq!(
+            (&block.proposal, &block.batches),
+            (&step.block.proposal, &step.block.batches)
+        );
+    }
+    if !context.starts_with("evidence") {
+        script.check_reads(&store.reader);
+    }
+    is_damaged
+}
+
+fn write_prefix(script: &Script, height: u64) -> SimulatedDisk {
+    let disk = SimulatedDisk::default();
+    let mut store = script.open_store(&disk).unwrap();
+    script.advance_store(&mut store, height);
+    script.repair_store(&store.reader);
+    store.writer.close().unwrap();
+    disk
+}
+
+#[test]
+fn a_flipped_bit_anywhere_heals() {
+    let (script, stored_height) = (Script::new(16), 13);
+    let disk = write_prefix(&script, stored_height);
+    let (image, last_segment) = (disk.copy_image(), list_files(&disk, ".log").pop().unwrap());
+    for name in list_files(&disk, "") {
+        disk.restore_image(image.clone());
+        let size = read_file(&disk, &name).len();
+        for offset in (0..size).step_by(OFFSET_STEP) {
+            disk.restore_image(image.clone());
+            flip_bit(&disk, &name, offset);
+            let context = format!("{name} at offset {offset}");
+            let is_damaged = check_healing(&script, &disk, stored_height, &context);
+            let holds_votes = name == "journal" || name == last_segment;
+            if holds_votes && offset < size - FINAL_COMMIT_BYTES {
+                assert!(is_damaged, "{context} was not reported");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_missing_or_truncated_file_heals() {
+    let (script, stored_height) = (Script::new(16), 13);
+    let disk = write_prefix(&script, stored_height);
+    let image = disk.copy_image();
+    for name in list_files(&disk, "") {
+        disk.restore_image(image.clone());
+        let size = read_file(&disk, &name).len() as u64;
+        for new_size in [None, Some(0), Some(size / 2)] {
+            disk.restore_image(image.clone());
+            match new_size {
+                None => disk.remove_file(&name).unwrap(),
+                Some(size) => disk.open_file(&name).unwrap().set_size(size).unwrap(),
+            }
+            check_healing(
+                &script,
+                &disk,
+                stored_height,
+                &format!("{name} with size {new_size:?}"),
+            );
+        }
+    }
+}
+
+#[test]
+fn damage_is_reported_until_the_journal_is_replaced() {
+    let script = Script::new(4);
+    let disk = script.write_disk();
+    flip_bit(&disk, "journal", 100);
+    for replaces_journal in [false, false, true] {
+        let mut store = script.open_store(&disk).unwrap();
+        assert!(store.recovered.is_damaged);
+        let journal_records = vec![vec![1]];
+        let group = GroupCommit {
+            journal_records,
+            replaces_journal,
+            ..GroupCommit::default()
+        };
+        store.writer.commit(&group).unwrap();
+    }
+    let recovered = script.open_store(&disk).unwrap().recovered;
+    assert_eq!(
+        (recovered.is_damaged, recovered.journal_records),
+        (false, vec![vec![1]])
+    );
+}
+
+#[test]
+fn id_runs_that_are_damaged_while_running_are_rebuilt() {
+    let (script, disk) = (Script::new(40), SimulatedDisk::default());
+    let options = StoreOptions {
+        id_filter_bytes: 0,
+        ..create_options()
+    };
+    let mut store = Store::open(
+        std::sync::Arc::new(disk.clone()),
+        &script.cluster.file,
+        options,
+    )
+    .unwrap();
+    script.advance_store(&mut store, 20);
+    for name in list_files(&disk, ".run") {
+        flip_bit(&disk, &name, 70);
+    }
+    script.advance_store(&mut store, 40);
+    script.check_reads(&store.reader);
+}

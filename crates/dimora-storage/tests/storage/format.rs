@@ -1,0 +1,106 @@
+//! What a directory must be in order to be opened.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use dimora_ledger::testing::TestCluster;
+use dimora_storage::*;
+use dimora_types::ClusterFile;
+
+use crate::script::{Script, create_options, list_files, read_file};
+
+const FIXTURE_HEIGHT: u64 = 24;
+
+fn get_fixture_path() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1")
+}
+
+#[test]
+fn the_fixture_of_format_1_opens_and_continues() {
+    let text = std::fs::read_to_string(get_fixture_path().join("cluster.toml")).unwrap();
+    let cluster = ClusterFile::from_toml(&text).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    for entry in std::fs::read_dir(get_fixture_path().join("data"))
+        .unwrap()
+        .map(Result::unwrap)
+    {
+        std::fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+    }
+    let report = verify_ledger_directory(
+        directory.path(),
+        &cluster,
+        VerifyOptions::default(),
+        |_, _| {},
+    );
+    assert_eq!(report.unwrap().certified_height, FIXTURE_HEIGHT - 1);
+    let mut store = Store::open_directory(directory.path(), &cluster, create_options()).unwrap();
+    assert!(!store.recovered.is_damaged);
+    assert_eq!(store.executor.ledger().height(), FIXTURE_HEIGHT);
+    let script = Script::new(FIXTURE_HEIGHT + 8);
+    script.advance_store(&mut store, script.last_height());
+    script.check_reads(&store.reader);
+}
+
+#[test]
+#[ignore = "run once for each new format version, with a new fixture path"]
+fn write_fixture() {
+    let (script, path) = (Script::new(FIXTURE_HEIGHT), get_fixture_path());
+    let mut store =
+        Store::open_directory(&path.join("data"), &script.cluster.file, create_options()).unwrap();
+    assert_eq!(
+        store.executor.ledger().height(),
+        0,
+        "the fixture exists already"
+    );
+    script.advance_store(&mut store, FIXTURE_HEIGHT);
+    script.repair_store(&store.reader);
+    store.writer.close().unwrap();
+    std::fs::write(path.join("cluster.toml"), script.cluster.file.to_toml()).unwrap();
+}
+
+#[test]
+fn an_unknown_version_is_refused_by_name() {
+    let script = Script::new(2);
+    for suffix in ["checkpoint", "journal", ".log"] {
+        let disk = script.write_disk();
+        let name = list_files(&disk, suffix).remove(0);
+        let mut header = read_file(&disk, &name)[..52].to_vec();
+        header[8] = 99;
+        header.extend(crc32fast::hash(&header).to_le_bytes());
+        disk.open_file(&name).unwrap().write_at(0, &header).unwrap();
+        let message = script.open_store(&disk).err().unwrap().to_string();
+        assert_eq!(
+            message,
+            format!("{name} has disk format version 99; this program reads 1")
+        );
+    }
+}
+
+#[test]
+fn another_cluster_is_refused_and_changes_nothing() {
+    let disk = Script::new(4).write_disk();
+    let names = list_files(&disk, "");
+    let result = Store::open(
+        Arc::new(disk.clone()),
+        &TestCluster::new(7, 1).file,
+        create_options(),
+    );
+    assert!(matches!(result, Err(StorageError::ForeignCluster { .. })));
+    assert_eq!(list_files(&disk, ""), names);
+}
+
+#[test]
+fn a_directory_is_locked_while_it_is_open() {
+    let (directory, cluster) = (tempfile::tempdir().unwrap(), TestCluster::new(4, 1).file);
+    let open = || Store::open_directory(directory.path(), &cluster, StoreOptions::default());
+    let store = open().unwrap();
+    assert!(
+        open()
+            .err()
+            .unwrap()
+            .to_string()
+            .contains("in use by another process")
+    );
+    drop(store);
+    open().unwrap();
+}

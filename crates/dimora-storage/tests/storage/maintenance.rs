@@ -1,0 +1,147 @@
+//! Repair, archiving and pruning.
+
+use std::sync::Arc;
+
+use dimora_sim::{Random, SimulatedDisk};
+use dimora_storage::*;
+use dimora_types::{BankId, Currency, HistoryRange};
+
+use crate::script::{Script, ScriptSource, create_options, flip_bit, list_files, read_file};
+
+fn apply_retention(reader: &Reader, retention: Retention) -> Result<(), StorageError> {
+    let mut maintenance = Maintenance::new(reader.clone(), retention)?;
+    while maintenance.process_sealed_segments()? {}
+    Ok(())
+}
+
+#[test]
+fn a_peer_with_another_chain_cannot_replace_a_segment() {
+    let (script, fork) = (Script::new(16), Script::generate(16, 3, 3600));
+    let (disk, name) = (script.write_disk(), "segment-000000000001.log");
+    flip_bit(&disk, name, 0);
+    let (damaged_bytes, reader) = (
+        read_file(&disk, name),
+        script.open_store(&disk).unwrap().reader,
+    );
+    let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    let heights = loop {
+        if let ScrubStep::Damaged(heights) = maintenance.scrub_next_segment().unwrap() {
+            break heights;
+        }
+    };
+    let committee = script.cluster.file.committee();
+    let result = maintenance.repair_blocks(heights, committee, &mut ScriptSource(&fork));
+    assert!(matches!(
+        result,
+        Err(RepairError::Chain {
+            cause: ChainError::WrongParent,
+            ..
+        })
+    ));
+    assert_eq!(read_file(&disk, name), damaged_bytes);
+    assert_eq!(
+        (script.repair_store(&reader), script.repair_store(&reader)),
+        (1, 0)
+    );
+    assert_eq!(script.verify_disk(&disk).unwrap().last_height, 16);
+}
+
+#[test]
+fn archiving_keeps_every_block_readable_through_any_crash() {
+    let script = Script::new(20);
+    let image = script.write_disk().copy_image();
+    let retention = Retention::Archive {
+        local_segment_count: 1,
+    };
+    for (operation_count, fails_archive) in
+        (0..40).flat_map(|count| [(count, false), (count, true)])
+    {
+        let (disk, archive) = (SimulatedDisk::default(), SimulatedDisk::default());
+        disk.restore_image(image.clone());
+        let archive_disk = Some(Arc::new(archive.clone()) as Arc<dyn Disk>);
+        let options = StoreOptions {
+            archive: archive_disk.clone(),
+            ..create_options()
+        };
+        let open = || {
+            Store::open(
+                Arc::new(disk.clone()),
+                &script.cluster.file,
+                options.clone(),
+            )
+        };
+        let reader = open().unwrap().reader;
+        let failing_disk = if fails_archive { &archive } else { &disk };
+        failing_disk.schedule_failure(operation_count);
+        assert_eq!(
+            apply_retention(&reader, retention).is_err(),
+            failing_disk.has_failed()
+        );
+        for disk in [&disk, &archive] {
+            disk.clear_failure();
+            disk.lose_power(&mut Random::new(operation_count));
+        }
+        let reader = open().unwrap().reader;
+        apply_retention(&reader, retention).unwrap();
+        assert_eq!(list_files(&disk, ".log").len(), 2);
+        script.check_reads(&reader);
+        let options = VerifyOptions {
+            archive: archive_disk,
+            checks_signatures: false,
+            ..Default::default()
+        };
+        let report =
+            verify_ledger(Arc::new(disk), &script.cluster.file, options, |_, _| {}).unwrap();
+        assert_eq!((report.first_height, report.last_height), (1, 20));
+    }
+}
+
+#[test]
+fn a_pruned_store_restarts_and_still_knows_its_ids() {
+    let (script, disk) = (Script::new(60), SimulatedDisk::default());
+    let mut store = script.open_store(&disk).unwrap();
+    script.advance_store(&mut store, 40);
+    apply_retention(
+        &store.reader,
+        Retention::Prune {
+            local_segment_count: 0,
+        },
+    )
+    .unwrap();
+    assert!(store.reader.get_first_height() > 30);
+    let range = HistoryRange {
+        bank: BankId(1),
+        currency: Currency::EUR,
+        first_sequence: 1,
+        entry_count: 9,
+    };
+    assert_eq!(
+        store.reader.read_history(&range).unwrap(),
+        HistoryPage::Unavailable
+    );
+    drop(store);
+    let mut store = script.open_store(&disk).unwrap();
+    assert!(!store.recovered.is_damaged);
+    script.advance_store(&mut store, 60);
+    let report = script.verify_disk(&disk).unwrap();
+    assert_eq!((report.last_height, report.state_hash), (60, None));
+}
+
+#[test]
+fn pruning_keeps_the_blocks_that_a_restart_replays() {
+    let (script, disk) = (Script::new(20), SimulatedDisk::default());
+    let options = StoreOptions {
+        checkpoint_transfer_count: 1000,
+        ..create_options()
+    };
+    let mut store = Store::open(Arc::new(disk), &script.cluster.file, options).unwrap();
+    script.advance_store(&mut store, 20);
+    apply_retention(
+        &store.reader,
+        Retention::Prune {
+            local_segment_count: 0,
+        },
+    )
+    .unwrap();
+    assert_eq!(store.reader.get_first_height(), 1);
+}
