@@ -1,6 +1,7 @@
 //! The `dimora` command. Each command group has a module with a `Command` and its `run`.
 
 mod account;
+mod backup;
 mod cluster;
 mod exit;
 mod files;
@@ -15,6 +16,7 @@ mod statement;
 mod status;
 mod transfer;
 mod verify;
+mod verify_ledger;
 
 use std::process::ExitCode;
 
@@ -72,6 +74,9 @@ enum Command {
     /// Configure and run one node
     #[command(subcommand, after_help = node::RUN_EXAMPLE)]
     Node(node::Command),
+    /// Back up and restore a node's ledger
+    #[command(subcommand, after_help = backup::CREATE_EXAMPLE)]
+    Backup(backup::Command),
 }
 
 impl Command {
@@ -83,6 +88,7 @@ impl Command {
             Self::Gateway(command) => command.run(output).await,
             Self::Status(command) => command.run(output).await,
             Self::Verify(command) => command.run(output),
+            Self::Backup(command) => command.run(output),
             Self::Keygen(command) => command.run(output),
             Self::Cluster(command) => command.run(output),
             Self::Node(command) => command.run(output).await,

@@ -21,6 +21,7 @@ pub enum Command {
     /// Check that f+1 nodes signed a receipt, and print what it proves
     #[command(after_help = RECEIPT_EXAMPLE)]
     Receipt(ReceiptOptions),
+    Ledger(crate::verify_ledger::Command),
 }
 
 #[derive(Args)]
@@ -35,6 +36,7 @@ impl Command {
     pub fn run(self, output: Output) -> CommandResult {
         match self {
             Self::Receipt(options) => verify_receipt(&options, output),
+            Self::Ledger(command) => command.run(output),
         }
     }
 }

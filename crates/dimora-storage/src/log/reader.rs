@@ -55,9 +55,10 @@ impl LogReader {
         let archive = archive.map(|disk| directory.with_disk(disk));
         let mut state = LogState::default();
         for directory in archive.iter().chain([&directory]) {
+            let numbers = directory.list_numbers(SEGMENT_NAMES)?.into_iter();
             state
                 .first_heights
-                .extend(directory.list_numbers(SEGMENT_NAMES)?);
+                .extend(numbers.filter(|first_height| *first_height > 0));
         }
         Ok(Self {
             directory,

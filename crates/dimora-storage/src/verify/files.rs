@@ -1,7 +1,7 @@
 //! Verifies the checksums of a directory's files.
 
 use super::VerifyError;
-use crate::commit::CommitScanner;
+use crate::commit::{Commit, CommitScanner};
 use crate::directory::DataDirectory;
 use crate::error::Result;
 use crate::index::Run;
@@ -29,7 +29,11 @@ pub(super) fn read_checkpoint(
 }
 
 /// Activates the last segment and returns the length of its torn tail.
-pub(super) fn open_log(log: &LogReader, checks_files: bool) -> Result<u64, VerifyError> {
+pub(super) fn open_log(
+    log: &LogReader,
+    durable_sequence: u64,
+    checks_files: bool,
+) -> Result<u64, VerifyError> {
     let first_height = log.list_segments().pop().ok_or(VerifyError::NoLog)?;
     let scan = log.scan_segment(first_height)?;
     let torn_tail_bytes = scan
@@ -38,12 +42,14 @@ pub(super) fn open_log(log: &LogReader, checks_files: bool) -> Result<u64, Verif
         .get_size()?
         .saturating_sub(scan.valid_bytes);
     check_scan(&scan)?;
+    if scan.sequences.log < durable_sequence {
+        return Err(scan.segment.file.report_damage(scan.valid_bytes).into());
+    }
     log.activate_segment(scan.segment);
     if checks_files {
         for heights in log.list_sealed_ranges() {
             check_scan(&log.scan_segment(heights.start)?)?;
         }
-        check_journal(&log.directory)?;
     }
     Ok(torn_tail_bytes)
 }
@@ -54,16 +60,26 @@ fn check_scan(scan: &SegmentScan) -> Result<()> {
     })
 }
 
-/// A backup has no journal.
-fn check_journal(directory: &DataDirectory) -> Result<()> {
+/// Returns the last log commit that the journal proves to have been durable. A backup has no
+/// journal.
+pub(super) fn check_journal(directory: &DataDirectory) -> Result<u64> {
     if !directory.contains_file(JOURNAL_NAME)? {
-        return Ok(());
+        return Ok(0);
     }
     let file = directory.open_file(JOURNAL_NAME)?;
     let mut scanner = CommitScanner::new(&file)?;
-    while scanner.read_commit()?.is_some() {}
+    let (mut durable_sequence, mut previous_sequence) = (0, 0);
+    while let Some(Commit { sequences, .. }) = scanner.read_commit()? {
+        let is_concurrent = sequences.log == sequences.journal;
+        durable_sequence = if is_concurrent {
+            previous_sequence
+        } else {
+            sequences.log
+        };
+        previous_sequence = sequences.log;
+    }
     if scanner.has_stopped_at_damage()? {
         return Err(file.report_damage(scanner.valid_bytes()));
     }
-    Ok(())
+    Ok(durable_sequence)
 }

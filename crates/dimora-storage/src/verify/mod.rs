@@ -113,15 +113,22 @@ pub fn verify_ledger(
     options: VerifyOptions,
     mut visit: impl FnMut(&Block, &ExecutedBlock),
 ) -> Result<LedgerReport, VerifyError> {
+    // A running node keeps writing, so the files that refer to the log are read before it.
+    let directory = DataDirectory::new(disk.clone(), *cluster.cluster_id(), 0);
+    let checkpoint = files::read_checkpoint(&directory, options.checks_files)?;
+    let durable_sequence = if options.checks_files {
+        files::check_journal(&directory)?
+    } else {
+        0
+    };
     let log = Arc::new(LogReader::open_disks(
         disk,
         options.archive.clone(),
         cluster,
         0,
     )?);
-    let checkpoint = files::read_checkpoint(&log.directory, options.checks_files)?;
     let mut report = LedgerReport {
-        torn_tail_bytes: files::open_log(&log, options.checks_files)?,
+        torn_tail_bytes: files::open_log(&log, durable_sequence, options.checks_files)?,
         first_height: log.get_first_height(),
         last_height: log.get_last_height(),
         ..LedgerReport::default()
@@ -130,11 +137,10 @@ pub fn verify_ledger(
         .as_ref()
         .map(|checkpoint| decode_ledger(checkpoint, cluster))
         .transpose()?;
-    if let Some(ledger) = snapshot
-        .as_ref()
-        .filter(|ledger| ledger.height() > report.last_height)
-    {
-        return Err(StorageError::MissingBlock(ledger.height()).into());
+    let checkpoint_height = snapshot.as_ref().map_or(0, Ledger::height);
+    if !(report.first_height - 1..=report.last_height).contains(&checkpoint_height) {
+        let missing_height = checkpoint_height.min(report.last_height) + 1;
+        return Err(StorageError::MissingBlock(missing_height).into());
     }
     let mut replay = (report.first_height == 1)
         .then(|| Replay::start(&log, cluster, &options))
