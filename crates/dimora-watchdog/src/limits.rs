@@ -16,7 +16,7 @@ pub struct LagLimits {
 
 /// Tolerates a pause of 1 s once a minute.
 pub const LAG: LagLimits = LagLimits {
-    margin: Duration::from_millis(250),
+    margin: Duration::from_millis(200),
     budget: Duration::from_millis(1000),
     leak_divisor: 50,
 };
@@ -51,10 +51,10 @@ pub const OVERTAKE_PERSISTENCE: Duration = Duration::from_millis(500);
 /// `throughput` (P3): in this window the master commits less than this share of the backups' mean.
 pub const THROUGHPUT_WINDOW: Duration = Duration::from_secs(10);
 pub const THROUGHPUT_PERCENT: u64 = 80;
-/// `throughput` also requires commits to lag by `LAG.margin` for this much of the window.
-pub const THROUGHPUT_LATE_TIME: Duration = Duration::from_secs(7);
-/// `throughput` also requires commits to lag by this much at the end of the window.
-pub const THROUGHPUT_LAG: Duration = Duration::from_secs(1);
+/// `throughput` also requires the lag to grow by this much in each segment of the window. At 0.8x
+/// it grows by 400 ms.
+pub const THROUGHPUT_LAG_GROWTH: Duration = Duration::from_millis(250);
+pub const THROUGHPUT_SEGMENT_COUNT: usize = 5;
 
 /// `request_age` (P3): a batch that a backup has committed stays uncommitted for this long.
 pub const REQUEST_AGE: Duration = Duration::from_secs(5);
@@ -76,7 +76,7 @@ pub fn get_threshold(rule: Rule) -> Option<Duration> {
         Rule::Lag => Some(LAG.budget),
         Rule::BankLatency => Some(BANK_OVERTAKE),
         Rule::Overtake => Some(OVERTAKE),
-        Rule::Throughput => Some(THROUGHPUT_LAG),
+        Rule::Throughput => Some(THROUGHPUT_LAG_GROWTH * (THROUGHPUT_SEGMENT_COUNT as u32 - 1)),
         Rule::RequestAge => Some(REQUEST_AGE),
         Rule::Unreachable => Some(Duration::ZERO),
         Rule::NoProgress => Some(NEW_VIEW_TIMEOUT),

@@ -15,7 +15,7 @@ use crate::clock::ObservationClock;
 use crate::config::WatchdogConfig;
 use crate::findings::{Findings, Violation};
 use crate::lane::Lane;
-use crate::limits::{LAG, LAG_IN_COOLDOWN, REQUEST_AGE, THROUGHPUT_LAG, THROUGHPUT_WINDOW};
+use crate::limits::{LAG, LAG_IN_COOLDOWN, REQUEST_AGE, THROUGHPUT_WINDOW};
 use crate::rules::lag::LagRule;
 use crate::rules::liveness::LivenessRules;
 use crate::rules::overtake::judge_proposal;
@@ -23,6 +23,8 @@ use crate::rules::throughput::ThroughputRule;
 use crate::suspects::{Hold, Suspects};
 
 const RATE_WINDOW: Duration = Duration::from_secs(1);
+/// A batch that is proposed but uncommitted counts as held after this long.
+const HELD_COMMIT_DELAY: Duration = Duration::from_secs(1);
 const WORST_BANK_COUNT: usize = 10;
 
 /// What the node knows about its peers at the moment of a poll.
@@ -165,7 +167,6 @@ impl Watchdog {
         self.liveness_rules
             .record_view(self.lanes.iter().map(Lane::backup_height).collect(), time);
         self.lag_rule.reset();
-        self.throughput_rule.reset();
         self.banks.reset_view();
         self.suspects = Suspects::default();
     }
@@ -258,8 +259,10 @@ impl Watchdog {
             let commit_delay = lane.get_age_since_backup(uncommitted, time);
             proposal_lag = proposal_lag.max(proposal_delay);
             commit_lag = commit_lag.max(commit_delay);
-            let (height, delay) = match (proposal_delay > LAG.margin, commit_delay > THROUGHPUT_LAG)
-            {
+            let (height, delay) = match (
+                proposal_delay > LAG.margin,
+                commit_delay > HELD_COMMIT_DELAY,
+            ) {
                 (true, _) => (unproposed, proposal_delay),
                 (false, true) => (uncommitted, commit_delay),
                 (false, false) => continue,

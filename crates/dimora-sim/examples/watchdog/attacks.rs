@@ -71,7 +71,7 @@ const fn define_series(name: &'static str, attack: Attack) -> Case {
     Case {
         max_wait_ms: 5000,
         replacement_count: 4,
-        ..define_case(name, attack, 3000)
+        ..define_case(name, attack, 5000)
     }
 }
 

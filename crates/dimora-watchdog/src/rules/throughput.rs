@@ -1,7 +1,9 @@
 //! The `throughput` rule (P3), and each instance's rate and lag for operators.
 //!
 //! A ratio alone fires on bursts, at night and when a backup catches up. A master that really is
-//! below the ratio for the whole window also falls behind, so the rule requires a lag as well.
+//! below the ratio for the whole window falls further behind all the time, whereas one that waits for a
+//! slow voter keeps a constant distance. So the rule also requires the least lag to grow from each
+//! segment of the window to the next.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,16 +11,16 @@ use std::time::Duration;
 use dimora_types::{Height, InstanceId, convert_to_ms};
 
 use crate::limits::{
-    LAG, THROUGHPUT_LAG, THROUGHPUT_LATE_TIME, THROUGHPUT_PERCENT, THROUGHPUT_WINDOW,
+    THROUGHPUT_LAG_GROWTH, THROUGHPUT_PERCENT, THROUGHPUT_SEGMENT_COUNT, THROUGHPUT_WINDOW,
 };
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The cumulative counters at one moment.
+/// The state at one moment.
 #[derive(Clone)]
 struct Sample {
     time: Duration,
-    late_time: Duration,
+    commit_lag: Duration,
     /// Per instance. They wrap, and only differences are used.
     transfer_counts: Vec<u64>,
     /// Per lane, the greatest height that any instance has committed.
@@ -29,21 +31,19 @@ pub struct ThroughputRule {
     current: Sample,
     /// Oldest first, reaching back just beyond `THROUGHPUT_WINDOW`.
     samples: VecDeque<Sample>,
-    late_time_at_reset: Duration,
 }
 
 impl ThroughputRule {
     pub fn new(instance_count: usize, heights: Vec<Height>) -> Self {
         let current = Sample {
             time: Duration::ZERO,
-            late_time: Duration::ZERO,
+            commit_lag: Duration::ZERO,
             transfer_counts: vec![0; instance_count],
             heights,
         };
         Self {
             samples: [current.clone()].into(),
             current,
-            late_time_at_reset: Duration::ZERO,
         }
     }
 
@@ -58,9 +58,7 @@ impl ThroughputRule {
     /// Returns true if the rule fires. `commit_lag` is the age of the oldest batch that a backup
     /// has committed and the master has not.
     pub fn record_sample(&mut self, commit_lag: Duration, time: Duration) -> bool {
-        if commit_lag > LAG.margin {
-            self.current.late_time += time - self.current.time;
-        }
+        self.current.commit_lag = commit_lag;
         self.current.time = time;
         if self
             .samples
@@ -76,20 +74,13 @@ impl ThroughputRule {
         {
             self.samples.pop_front();
         }
-        let late_time =
-            self.current.late_time - self.samples[0].late_time.max(self.late_time_at_reset);
-        if commit_lag < THROUGHPUT_LAG || late_time < THROUGHPUT_LATE_TIME {
+        if commit_lag.is_zero() || !self.is_lag_growing() {
             return false;
         }
         let counts = self.count_transfers_since(&self.samples[0]);
         let backup_total: u128 = counts[1..].iter().map(|count| u128::from(*count)).sum();
         let backup_count = counts.len() as u128 - 1;
         u128::from(counts[0]) * backup_count * 100 < backup_total * u128::from(THROUGHPUT_PERCENT)
-    }
-
-    /// Forgets the late time, which describes the previous primary.
-    pub fn reset(&mut self) {
-        self.late_time_at_reset = self.current.late_time;
     }
 
     /// Returns each instance's transfers per second over about the last `window`.
@@ -113,6 +104,24 @@ impl ThroughputRule {
             .iter()
             .find(is_ahead)
             .map_or(Duration::ZERO, |first| self.current.time - first.time)
+    }
+
+    /// A view change restarts the lag at zero, so growth never spans two primaries.
+    fn is_lag_growing(&self) -> bool {
+        let segment_length = THROUGHPUT_WINDOW / THROUGHPUT_SEGMENT_COUNT as u32;
+        // Newest first.
+        let mut least_lags = [None; THROUGHPUT_SEGMENT_COUNT];
+        for sample in &self.samples {
+            let index = (self.current.time - sample.time).as_millis() / segment_length.as_millis();
+            if let Some(least) = least_lags.get_mut(index as usize) {
+                *least = Some(sample.commit_lag.min(least.unwrap_or(Duration::MAX)));
+            }
+        }
+        least_lags.is_sorted_by(|newer, older| {
+            newer
+                .zip(*older)
+                .is_some_and(|(newer, older)| newer >= older + THROUGHPUT_LAG_GROWTH)
+        })
     }
 
     fn count_transfers_since(&self, start: &Sample) -> Vec<u64> {

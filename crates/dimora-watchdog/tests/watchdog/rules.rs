@@ -13,7 +13,7 @@ fn create_observer_in_cooldown() -> Observer {
 
 #[test]
 fn lag_detects_every_speed_below_the_load() {
-    for (percent, limit_ms) in [(0, 1400), (60, 2050), (75, 2650), (95, 9050)] {
+    for (percent, limit_ms) in [(0, 1350), (60, 1900), (75, 2450), (95, 8050)] {
         let (_, finding) = Observer::new().run(limit_ms, throttle_to(percent)).unwrap();
         assert_eq!(finding.rule, Rule::Lag);
         let rates = &finding.transfers_per_s;
@@ -164,4 +164,17 @@ fn a_returning_backup_does_not_unseat_the_master() {
     assert_eq!(observer.run(300_000, propose_all), None);
     observer.backup_count = 4;
     assert_eq!(observer.run(20_000, propose_all), None);
+}
+
+#[test]
+fn commits_at_a_constant_distance_are_not_a_low_throughput() {
+    let mut observer = Observer::new();
+    observer.is_master_committing = false;
+    for _ in 0..30_000 / STEP_MS {
+        let heights = [observer.height - 3000 / STEP_MS; LANE_COUNT];
+        observer
+            .watchdog
+            .record_commit(Default::default(), &heights, observer.now);
+        assert_eq!(observer.run(STEP_MS, propose_all), None);
+    }
 }
