@@ -3,12 +3,13 @@
 //! Format: each record is the Borsh encoding of [`JournalRecord`], inside storage's versioned and
 //! checksummed frames. A checkpoint replaces the journal with the records that still matter.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{
-    Height, NewView, ProposalCertificate, Rank, Signed, SignedProposal, SignedStatement,
-    ViewCertificate,
+    Committee, DecodeError, Height, InstanceId, NewView, ProposalCertificate, Rank, Signed,
+    SignedProposal, SignedStatement, ViewCertificate, decode,
 };
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -32,4 +33,42 @@ pub enum JournalRecord {
         lanes: Vec<Height>,
         instances: Vec<Option<Rank>>,
     },
+}
+
+impl JournalRecord {
+    /// Refuses a record that would index a node, a lane or an instance that `committee` lacks.
+    pub(crate) fn decode(bytes: &[u8], committee: &Committee) -> Result<Self, DecodeError> {
+        let record = decode(bytes)?;
+        let (node_count, instance_count) = (committee.node_count(), committee.instance_count());
+        let has_instance = |instance: InstanceId| instance.index() < instance_count;
+        let fits_statement = |statement: &SignedStatement| {
+            statement.signer().index() < node_count
+                && (statement.acks.len(), statement.votes.len()) == (node_count, instance_count)
+        };
+        let fits_proposal = |proposal: &SignedProposal| {
+            has_instance(proposal.instance) && proposal.cut.0.len() == node_count
+        };
+        let fits_committee = match &record {
+            Self::Statement(statement) => fits_statement(statement),
+            Self::Proposal(proposal) => fits_proposal(proposal),
+            Self::Lock(lock) => fits_proposal(&lock.proposal),
+            Self::ViewCertificate(certificate) => has_instance(certificate.instance),
+            Self::NewView(new_view) => {
+                has_instance(new_view.instance)
+                    && new_view
+                        .base
+                        .iter()
+                        .all(|base| fits_proposal(&base.proposal))
+            }
+            Self::Floors { lanes, instances } => {
+                (lanes.len(), instances.len()) == (node_count, instance_count)
+            }
+            Self::Cooldown { .. } | Self::DataLost => true,
+        };
+        if !fits_committee {
+            let message = format!("a journal record does not fit a cluster of {node_count} nodes");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message).into());
+        }
+        Ok(record)
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dimora_types::{Cut, DecodeError, Phase, RecoveredState, Role, Tip, decode};
+use dimora_types::{Cut, DecodeError, Phase, RecoveredState, Role, Tip};
 use dimora_watchdog::Watchdog;
 
 use super::{
@@ -23,7 +23,7 @@ impl Replica {
     /// Starts a node. It signs no vote until its peers have confirmed that `recovered` is current.
     ///
     /// # Errors
-    /// If a journal record is not in this version's format.
+    /// If a journal record is not in this version's format, or does not fit the committee.
     pub fn new(
         options: ReplicaOptions,
         recovered: RecoveredState,
@@ -37,8 +37,11 @@ impl Replica {
             nonce,
             cut_policy,
         } = options;
-        let records = (recovered.journal_records.iter().map(|bytes| decode(bytes)))
-            .collect::<Result<Vec<JournalRecord>, _>>()?;
+        let records = (recovered
+            .journal_records
+            .iter()
+            .map(|bytes| JournalRecord::decode(bytes, &committee)))
+        .collect::<Result<Vec<JournalRecord>, _>>()?;
         let mut peers = Peers::new(&committee);
         for record in &records {
             if let JournalRecord::Statement(statement) = record {
