@@ -1,0 +1,123 @@
+//! The ledger, on arbitrary operations that carry valid signatures, and on arbitrary snapshots.
+
+use std::sync::{Arc, LazyLock};
+
+use dimora_ledger::testing::derive_test_key;
+use dimora_ledger::{Ledger, MemoryStore};
+use dimora_types::*;
+
+use crate::Target;
+use crate::samples::*;
+
+/// The input is a list of [`Step`]s.
+pub const OPERATIONS: Target = Target {
+    name: "operations",
+    check_input: check_operations,
+    build_seeds: build_operation_seeds,
+};
+
+pub const SNAPSHOT: Target = Target {
+    name: "snapshot",
+    check_input: check_snapshot,
+    build_seeds: || vec![build_history().ledger.encode_snapshot()],
+};
+
+/// A block's time and its one request.
+type Step = (Timestamp, Submitter, Operation);
+
+static GENESIS: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(&CLUSTER.file));
+
+fn build_operation_seeds() -> Vec<Vec<u8>> {
+    let convert = |request: Arc<SignedRequest>| {
+        let mut operation = request.decode_operation();
+        if let Operation::Admin(command) = &mut operation {
+            command.signatures.clear();
+        }
+        (TIME, request.submitter(), operation)
+    };
+    let steps: Vec<Step> = build_requests().into_iter().map(convert).collect();
+    let (evidence, others): (Vec<_>, Vec<_>) = steps
+        .into_iter()
+        .partition(|step| matches!(step.2, Operation::RecordEvidence(_)));
+    let repeated_transfers = [&others[..2], &others[..2]].concat();
+    evidence
+        .chunks(1)
+        .chain([&others[..], &repeated_transfers])
+        .map(encode)
+        .collect()
+}
+
+fn sign_again<T: Signable + Clone>(signed: &mut Arc<Signed<T>>) {
+    *signed = sign_as_node(signed.signer().0, signed.content().clone());
+}
+
+fn sign_operation(submitter: Submitter, mut operation: Operation) -> Option<Arc<SignedRequest>> {
+    let cluster_id = CLUSTER.file.cluster_id();
+    match &mut operation {
+        Operation::Admin(command) => {
+            for operator in [0, 1].map(Submitter::Operator) {
+                command.add_signature(cluster_id, &derive_test_key(operator));
+            }
+        }
+        Operation::RecordEvidence(evidence) => match &mut evidence.proof {
+            Proof::Complaints(complaints) => complaints.iter_mut().for_each(sign_again),
+            Proof::Misbehavior { first, second } => {
+                [first, second].into_iter().for_each(sign_again)
+            }
+            Proof::Handover(resignation) => sign_again(resignation),
+        },
+        _ => {}
+    }
+    SignedRequest::sign(
+        cluster_id,
+        submitter,
+        &derive_test_key(submitter),
+        &operation,
+    )
+    .ok()
+    .map(Arc::new)
+}
+
+fn check_operations(input: &[u8]) -> bool {
+    let Some(steps) = decode_canonical::<Vec<Step>>(input) else {
+        return false;
+    };
+    let (mut ledger, mut store, mut parent) = (GENESIS.clone(), MemoryStore::default(), None);
+    for (time, submitter, operation) in steps {
+        let requests = sign_operation(submitter, operation).into_iter().collect();
+        let block = CLUSTER.build_block(parent.as_ref(), time, requests);
+        for outcome in ledger
+            .execute_block(&mut store, &block)
+            .expect("the height is the next")
+        {
+            assert_eq!(
+                decode::<Outcome>(&encode(&outcome)).expect("a client can decode it"),
+                outcome
+            );
+        }
+        parent = Some(block);
+    }
+    // Decoding checks the ledger's invariants too.
+    let restored = Ledger::decode_snapshot(&CLUSTER.file, &ledger.encode_snapshot());
+    assert_eq!(
+        restored.expect("the snapshot is valid").state_hash(),
+        ledger.state_hash()
+    );
+    store
+        .evidence
+        .values()
+        .for_each(|evidence| assert!(crate::files::explain_evidence(evidence)));
+    true
+}
+
+fn check_snapshot(input: &[u8]) -> bool {
+    let Ok(ledger) = Ledger::decode_snapshot(&CLUSTER.file, input) else {
+        return false;
+    };
+    let restored = Ledger::decode_snapshot(&CLUSTER.file, &ledger.encode_snapshot());
+    assert_eq!(
+        restored.expect("the snapshot is valid").state_hash(),
+        ledger.state_hash()
+    );
+    true
+}
