@@ -147,17 +147,26 @@ impl SignedCommand {
         });
     }
 
+    /// Returns the valid signatures by members of `operators`. A member may have more than one.
+    pub fn find_valid_signatures(
+        &self,
+        cluster_id: &Digest,
+        operators: &OperatorSet,
+    ) -> impl Iterator<Item = &OperatorSignature> {
+        let message = compute_signing_digest(cluster_id, &self.compute_digest());
+        self.signatures.iter().filter(move |entry| {
+            operators.keys.contains(&entry.public_key)
+                && entry.public_key.verify(&message, &entry.signature)
+        })
+    }
+
     /// Returns the members of `operators` that have a valid signature on the command.
     pub fn find_signers(
         &self,
         cluster_id: &Digest,
         operators: &OperatorSet,
     ) -> BTreeSet<PublicKey> {
-        let message = compute_signing_digest(cluster_id, &self.compute_digest());
-        self.signatures
-            .iter()
-            .filter(|entry| operators.keys.contains(&entry.public_key))
-            .filter(|entry| entry.public_key.verify(&message, &entry.signature))
+        self.find_valid_signatures(cluster_id, operators)
             .map(|entry| entry.public_key)
             .collect()
     }

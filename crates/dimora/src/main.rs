@@ -1,6 +1,7 @@
 //! The `dimora` command. Each command group has a module with a `Command` and its `run`.
 
 mod account;
+mod admin;
 mod backup;
 mod cluster;
 mod exit;
@@ -67,6 +68,9 @@ enum Command {
     /// Check a file offline, against the cluster file
     #[command(subcommand, after_help = verify::RECEIPT_EXAMPLE)]
     Verify(verify::Command),
+    /// Register, fund and re-key banks, under the signatures of m of the k operators
+    #[command(subcommand, after_help = admin::EXAMPLE)]
+    Admin(admin::Command),
     Keygen(keygen::Command),
     /// Assemble and inspect a cluster file
     #[command(subcommand, after_help = cluster::INIT_EXAMPLE)]
@@ -89,6 +93,7 @@ impl Command {
             Self::Status(command) => command.run(output).await,
             Self::Verify(command) => command.run(output),
             Self::Backup(command) => command.run(output),
+            Self::Admin(command) => command.run(output).await,
             Self::Keygen(command) => command.run(output),
             Self::Cluster(command) => command.run(output),
             Self::Node(command) => command.run(output).await,

@@ -1,0 +1,199 @@
+//! The actions of `dimora admin create`, and their description for the operators who sign them.
+
+use std::path::Path;
+
+use anyhow::{Context as _, Result, ensure};
+use clap::{Args, Subcommand};
+use dimora_types::{
+    AdminAction, Amount, Bank, BankId, Directory, Label, Money, MoneyError, OperatorSet, PublicKey,
+};
+
+use crate::cluster::read_public_key;
+
+macro_rules! format_example {
+    ($arguments:literal) => {
+        concat!(
+            "Example:\n  dimora admin create --sequence 1 --output command.json ",
+            $arguments
+        )
+    };
+}
+
+#[derive(Subcommand)]
+pub enum ActionOptions {
+    /// Add a bank, with no money
+    #[command(after_help = format_example!("register-bank --name \"Bank C\" --public-key c.key.pub"))]
+    RegisterBank {
+        #[arg(long)]
+        name: Label,
+        /// The bank's public key or .pub file
+        #[arg(long, value_name = "KEY", value_parser = parse_public_key)]
+        public_key: PublicKey,
+        #[arg(long)]
+        bic: Option<Label>,
+        /// The clearing system member id
+        #[arg(long)]
+        member_id: Option<Label>,
+    },
+    /// Stop a bank from paying and from being paid
+    #[command(after_help = format_example!("suspend-bank --bank bank-1"))]
+    SuspendBank(BankOptions),
+    /// End a bank's suspension
+    #[command(after_help = format_example!("resume-bank --bank bank-1"))]
+    ResumeBank(BankOptions),
+    /// Replace a bank's key
+    #[command(after_help = format_example!("set-bank-key --bank bank-1 --public-key new.key.pub"))]
+    SetBankKey {
+        #[command(flatten)]
+        bank: BankOptions,
+        /// The new public key or .pub file
+        #[arg(long, value_name = "KEY", value_parser = parse_public_key)]
+        public_key: PublicKey,
+    },
+    /// Credit an account with money that has entered the system
+    #[command(after_help = format_example!("fund --bank bank-1 --amount \"500.00 EUR\""))]
+    Fund(AccountOptions),
+    /// Debit an account with money that leaves the system
+    #[command(after_help = format_example!("withdraw --bank bank-1 --amount \"500.00 EUR\""))]
+    Withdraw(AccountOptions),
+    /// Set how far an account may fall below zero
+    #[command(after_help = format_example!("set-credit-limit --bank bank-1 --amount \"0 EUR\""))]
+    SetCreditLimit(AccountOptions),
+    /// Replace the operators and the threshold
+    #[command(after_help = format_example!("set-operators --threshold 2 --operator a.pub --operator b.pub"))]
+    SetOperators {
+        /// An operator's public key or .pub file; repeat it for each operator
+        #[arg(long = "operator", value_name = "KEY", required = true)]
+        #[arg(value_parser = parse_public_key)]
+        keys: Vec<PublicKey>,
+        /// The number of operators that must sign a command
+        #[arg(long)]
+        threshold: u8,
+    },
+}
+
+#[derive(Args)]
+pub struct BankOptions {
+    /// The bank's name, BIC or member id
+    #[arg(long)]
+    bank: String,
+}
+
+#[derive(Args)]
+pub struct AccountOptions {
+    #[command(flatten)]
+    bank: BankOptions,
+    /// An amount and its currency, such as "500.00 EUR"
+    #[arg(long)]
+    amount: Money,
+}
+
+fn parse_public_key(source: &str) -> Result<PublicKey, String> {
+    read_public_key(source, Path::new("")).map_err(|error| format!("{error:#}"))
+}
+
+impl BankOptions {
+    fn find_bank(&self, directory: &Directory) -> Result<BankId> {
+        let bank = directory.find_bank(&self.bank).map(|bank| bank.id);
+        bank.with_context(|| format!("bank {:?} is not in the cluster file", self.bank))
+    }
+}
+
+impl AccountOptions {
+    fn find_operands(&self, directory: &Directory) -> Result<(BankId, Money)> {
+        ensure!(self.amount.amount != Amount::ZERO, MoneyError::Zero);
+        Ok((self.bank.find_bank(directory)?, self.amount))
+    }
+}
+
+impl ActionOptions {
+    pub fn build_action(self, directory: &Directory) -> Result<AdminAction> {
+        Ok(match self {
+            Self::RegisterBank {
+                name,
+                public_key,
+                bic,
+                member_id,
+            } => {
+                let id = directory.next_bank_id();
+                let bank = Bank {
+                    id,
+                    name,
+                    bic,
+                    member_id,
+                    public_key,
+                    is_suspended: false,
+                };
+                AdminAction::RegisterBank(Box::new(bank))
+            }
+            Self::SuspendBank(bank) => AdminAction::SuspendBank {
+                bank: bank.find_bank(directory)?,
+            },
+            Self::ResumeBank(bank) => AdminAction::ResumeBank {
+                bank: bank.find_bank(directory)?,
+            },
+            Self::SetBankKey { bank, public_key } => AdminAction::SetBankKey {
+                bank: bank.find_bank(directory)?,
+                public_key,
+            },
+            Self::Fund(options) => {
+                let (bank, amount) = options.find_operands(directory)?;
+                AdminAction::Fund { bank, amount }
+            }
+            Self::Withdraw(options) => {
+                let (bank, amount) = options.find_operands(directory)?;
+                AdminAction::Withdraw { bank, amount }
+            }
+            Self::SetCreditLimit(AccountOptions { bank, amount }) => AdminAction::SetCreditLimit {
+                bank: bank.find_bank(directory)?,
+                limit: amount,
+            },
+            Self::SetOperators { keys, threshold } => {
+                AdminAction::SetOperators(OperatorSet { threshold, keys })
+            }
+        })
+    }
+}
+
+/// Returns every signed field of `action` as text.
+pub fn describe_action(action: &AdminAction, directory: &Directory) -> String {
+    let format_bank = |id: &BankId| match directory.get_bank(*id) {
+        Some(bank) => format!("{:?} (id {id})", bank.name.as_str()),
+        None => format!("the bank with id {id}, which is not in the cluster file"),
+    };
+    match action {
+        AdminAction::RegisterBank(bank) => {
+            let Bank {
+                id,
+                name,
+                bic,
+                member_id,
+                public_key,
+                is_suspended,
+            } = bank.as_ref();
+            let [bic, member_id] =
+                [bic, member_id].map(|label| label.as_ref().map_or("none", Label::as_str));
+            format!(
+                "register {:?} (id {id}, BIC {bic}, member id {member_id}{}) with key {public_key}",
+                name.as_str(),
+                if *is_suspended { ", suspended" } else { "" },
+            )
+        }
+        AdminAction::SuspendBank { bank } => format!("suspend {}", format_bank(bank)),
+        AdminAction::ResumeBank { bank } => format!("resume {}", format_bank(bank)),
+        AdminAction::SetBankKey { bank, public_key } => {
+            format!("set the key of {} to {public_key}", format_bank(bank))
+        }
+        AdminAction::Fund { bank, amount } => format!("fund {} with {amount}", format_bank(bank)),
+        AdminAction::Withdraw { bank, amount } => {
+            format!("withdraw {amount} from {}", format_bank(bank))
+        }
+        AdminAction::SetCreditLimit { bank, limit } => {
+            format!("set the credit limit of {} to {limit}", format_bank(bank))
+        }
+        AdminAction::SetOperators(OperatorSet { threshold, keys }) => {
+            let keys: Vec<_> = keys.iter().map(PublicKey::to_string).collect();
+            format!("require {threshold} of the operators {}", keys.join(", "))
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! The JSON file in which a command collects its signatures.
+
+use std::path::Path;
+
+use anyhow::{Context as _, Result, ensure};
+use dimora_types::{ClusterFile, Digest, SignedCommand};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::action::describe_action;
+use crate::files::read_text_file;
+use crate::output::Output;
+
+const COMMAND_FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CommandFile {
+    format_version: u32,
+    cluster_id: Digest,
+    command: SignedCommand,
+}
+
+pub fn read_command_file(path: &Path, cluster: &ClusterFile) -> Result<SignedCommand> {
+    let parse = |text: &str| {
+        let CommandFile {
+            format_version,
+            cluster_id,
+            command,
+        } = serde_json::from_str(text)?;
+        ensure!(
+            format_version == COMMAND_FORMAT_VERSION,
+            "format_version is {format_version}, and this program reads {COMMAND_FORMAT_VERSION}"
+        );
+        let expected = cluster.cluster_id();
+        ensure!(
+            cluster_id == *expected,
+            "it is for cluster {cluster_id}, not for cluster {expected}"
+        );
+        Ok(command)
+    };
+    parse(&read_text_file(path, "command file")?)
+        .with_context(|| format!("invalid command file {}", path.display()))
+}
+
+pub fn encode_command_file(command: &SignedCommand, cluster: &ClusterFile) -> Result<Vec<u8>> {
+    let file = CommandFile {
+        format_version: COMMAND_FORMAT_VERSION,
+        cluster_id: *cluster.cluster_id(),
+        command: command.clone(),
+    };
+    Ok((serde_json::to_string_pretty(&file)? + "\n").into_bytes())
+}
+
+/// Prints the action, and the operators whose signatures are valid.
+pub fn print_command(command: &SignedCommand, cluster: &ClusterFile, output: Output) -> Result<()> {
+    let (directory, cluster_id) = (cluster.directory(), cluster.cluster_id());
+    let (sequence, digest) = (command.sequence, command.compute_digest());
+    let description = describe_action(&command.action, directory);
+    let signers = command.find_signers(cluster_id, directory.operators());
+    let threshold = directory.operators().threshold;
+    let report = json!({
+        "sequence": sequence,
+        "action": command.action,
+        "description": description,
+        "digest": digest,
+        "signers": signers,
+        "threshold": threshold,
+    });
+    let signer_lines: String = signers
+        .iter()
+        .map(|key| format!("\n            {key}"))
+        .collect();
+    let text = format!(
+        "Cluster     {} ({cluster_id})\nCommand {sequence:<3} {description}\nDigest      {digest}\n\
+         Signatures  {} valid, {threshold} required{signer_lines}",
+        cluster.spec().name,
+        signers.len(),
+    );
+    output.print(&report, text)
+}

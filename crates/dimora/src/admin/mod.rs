@@ -1,0 +1,144 @@
+//! `dimora admin`: commands that m of the k operators sign.
+//!
+//! A command travels between the operators as a file. Only `sequence` and `submit` need the network.
+
+mod action;
+mod command_file;
+mod submit;
+
+use std::path::PathBuf;
+
+use anyhow::{Context as _, ensure};
+use clap::{Args, Subcommand};
+use dimora_types::{Outcome, Query, SignedCommand};
+use serde_json::json;
+
+use self::action::ActionOptions;
+use self::command_file::{encode_command_file, print_command, read_command_file};
+use crate::exit::{CommandResult, ExitStatus};
+use crate::files::{OutputFile, read_key_file};
+use crate::options::{ClientOptions, ClusterOptions};
+use crate::output::Output;
+
+pub const EXAMPLE: &str = "\
+Example:
+  export DIMORA_CLUSTER=demo/cluster.toml
+  dimora admin sequence --key demo/operators/operator-1.key
+  dimora admin create --sequence 1 --output fund.json fund --bank bank-1 --amount \"500.00 EUR\"
+  dimora admin sign fund.json --key demo/operators/operator-1.key
+  dimora admin sign fund.json --key demo/operators/operator-2.key
+  dimora admin submit fund.json --key demo/operators/operator-1.key";
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Print the sequence number of the next command
+    #[command(after_help = EXAMPLE)]
+    Sequence(ClientOptions),
+    /// Write an unsigned command file (offline)
+    #[command(after_help = EXAMPLE)]
+    Create(CreateOptions),
+    /// Print what a command file does and who has signed it (offline)
+    #[command(after_help = "Example:\n  dimora admin show fund.json --cluster cluster.toml")]
+    Show(FileOptions),
+    /// Add an operator's signature to a command file (offline)
+    #[command(after_help = EXAMPLE)]
+    Sign(SignOptions),
+    /// Execute a signed command; it is safe to run again
+    #[command(after_help = EXAMPLE)]
+    Submit(submit::SubmitOptions),
+}
+
+#[derive(Args)]
+pub struct CreateOptions {
+    #[command(flatten)]
+    cluster: ClusterOptions,
+    /// The command's sequence number, from `dimora admin sequence`
+    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(1..))]
+    sequence: u64,
+    /// The command file to create
+    #[arg(long, short, value_name = "FILE")]
+    output: PathBuf,
+    #[command(subcommand)]
+    action: ActionOptions,
+}
+
+#[derive(Args)]
+pub struct FileOptions {
+    /// The command file
+    file: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+#[derive(Args)]
+pub struct SignOptions {
+    #[command(flatten)]
+    input: FileOptions,
+    /// The operator's secret key file
+    #[arg(long, value_name = "FILE", env = "DIMORA_KEY")]
+    key: PathBuf,
+}
+
+impl Command {
+    pub async fn run(self, output: Output) -> CommandResult {
+        match self {
+            Self::Sequence(options) => print_sequence(&options, output).await?,
+            Self::Create(options) => options.create_command(output)?,
+            Self::Show(FileOptions { file, cluster }) => {
+                let cluster = cluster.load()?;
+                print_command(&read_command_file(&file, &cluster)?, &cluster, output)?;
+            }
+            Self::Sign(options) => options.sign_command(output)?,
+            Self::Submit(options) => return options.submit_command(output).await,
+        }
+        Ok(ExitStatus::Success)
+    }
+}
+
+async fn print_sequence(options: &ClientOptions, output: Output) -> anyhow::Result<()> {
+    let client = options.create_client()?;
+    let answer = client.read(Query::AdminSequence, |outcome| match outcome {
+        Outcome::AdminSequence(sequence) => Some(*sequence),
+        _ => None,
+    });
+    let sequence = answer.await?.value;
+    output.print(&json!({ "sequence": sequence }), sequence)
+}
+
+impl CreateOptions {
+    fn create_command(self, output: Output) -> anyhow::Result<()> {
+        let cluster = self.cluster.load()?;
+        let action = self.action.build_action(cluster.directory())?;
+        // A mistake is cheaper to find now than after the signatures have been collected.
+        let mut directory = cluster.directory().as_ref().clone();
+        directory
+            .apply_action(&action)
+            .context("the command would fail")?;
+        let command = SignedCommand::new(self.sequence, action);
+        OutputFile::create(&self.output)?.commit_new(&encode_command_file(&command, &cluster)?)?;
+        print_command(&command, &cluster, output)
+    }
+}
+
+impl SignOptions {
+    fn sign_command(self, output: Output) -> anyhow::Result<()> {
+        let (path, cluster) = (&self.input.file, self.input.cluster.load()?);
+        let (mut command, key) = (
+            read_command_file(path, &cluster)?,
+            read_key_file(&self.key)?,
+        );
+        let is_operator = cluster
+            .directory()
+            .operators()
+            .keys
+            .contains(&key.public_key());
+        ensure!(
+            is_operator,
+            "{} is not the key of an operator",
+            self.key.display()
+        );
+        command.add_signature(cluster.cluster_id(), &key);
+        OutputFile::create(path)?.commit(&encode_command_file(&command, &cluster)?)?;
+        print_command(&command, &cluster, output)
+    }
+}
