@@ -30,7 +30,10 @@ const IDS_PER_PASS: u64 = 400_000;
 
 /// A character encoding. Its text is a WHATWG label, such as `windows-1252`.
 #[derive(Clone, Copy, Debug)]
-pub struct Encoding(&'static encoding_rs::Encoding);
+pub struct Encoding(
+    /// `None` for UTF-8, so that an invalid byte is reported instead of replaced.
+    Option<&'static encoding_rs::Encoding>,
+);
 
 impl std::str::FromStr for Encoding {
     type Err = String;
@@ -38,7 +41,7 @@ impl std::str::FromStr for Encoding {
     fn from_str(label: &str) -> Result<Self, String> {
         let encoding = encoding_rs::Encoding::for_label_no_replacement(label.as_bytes());
         encoding
-            .map(Self)
+            .map(|encoding| Self((encoding != encoding_rs::UTF_8).then_some(encoding)))
             .ok_or_else(|| format!("{label:?} is not an encoding, such as windows-1252"))
     }
 }
@@ -80,7 +83,7 @@ impl PaymentFile {
     /// Reads and checks CSV, pacs.008 or pacs.009. The content determines the format.
     pub fn read(input: impl Read, options: &ImportOptions) -> Result<Self, ImportError> {
         let mut input = DecodeReaderBytesBuilder::new()
-            .encoding(options.encoding.map(|encoding| encoding.0))
+            .encoding(options.encoding.and_then(|encoding| encoding.0))
             .bom_override(true)
             .utf8_passthru(true)
             .strip_bom(true)

@@ -81,6 +81,21 @@ fn options_resolve_what_the_file_leaves_open() {
 }
 
 #[test]
+fn explicit_utf8_does_not_replace_invalid_bytes() {
+    let options = ImportOptions {
+        encoding: "utf-8".parse().ok(),
+        ..ImportOptions::default()
+    };
+    let error = import_with_options([HEADER.as_bytes(), b"\xe9,b,1,EUR,"].concat(), &options);
+    assert!(
+        error
+            .unwrap_err()
+            .to_string()
+            .starts_with("row 2: the text is not UTF-8")
+    );
+}
+
+#[test]
 fn three_decimals_are_ambiguous_except_in_the_canonical_form() {
     assert_eq!(
         import_file(format!("{HEADER}a,b,1.250,KWD,"))[0].amount.0,
