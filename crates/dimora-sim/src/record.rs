@@ -12,6 +12,8 @@ pub struct Record {
     pub replacements: Vec<Replacement>,
     /// One entry per verified receipt, in order of arrival.
     pub completions: Vec<Completion>,
+    /// The number of submissions that a node has refused.
+    pub refusal_count: u64,
     /// The number of receipts that a bank received and that did not verify.
     pub invalid_receipt_count: u64,
     /// The number of messages of faulty nodes that correct nodes reported as invalid.

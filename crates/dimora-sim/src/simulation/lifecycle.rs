@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::{Replica, ReplicaOptions};
-use dimora_ledger::testing::derive_test_key;
+
 use dimora_storage::{StorageError, Store, StoreOptions};
-use dimora_types::{NodeId, RecoveredState, Submitter};
+use dimora_types::{NodeId, RecoveredState};
 
 use super::host::Process;
 use super::messaging::CONNECTION_TIMEOUT;
 use super::{Simulation, Step};
-use crate::adversary::{Adversary, Identity};
+use crate::adversary::Adversary;
 use crate::disk::{DiskImage, SimulatedDisk};
 use crate::fault::{CrashKind, DiskDamage};
 use crate::violation::{CheckResult, Property, require};
@@ -162,21 +162,13 @@ impl Simulation {
             Err(error) => return self.handle_storage_error(index, &error),
         };
         self.check_recovered_state(index, &recovered)?;
+        let identity = self.get_identity(node);
         let host = &mut self.hosts[index];
-        let (key, committee) = (
-            derive_test_key(Submitter::Node(node)),
-            self.committee.clone(),
-        );
-        let identity = Identity {
-            node,
-            key: key.clone(),
-            committee: committee.clone(),
-        };
         let options = ReplicaOptions {
             config: self.config.consensus.clone(),
-            committee,
+            committee: identity.committee.clone(),
             node,
-            key,
+            key: identity.key.clone(),
             nonce: self.random.draw_u64().into(),
             cut_policy: Some(host.adversary.create_cut_policy()),
         };

@@ -19,14 +19,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::Core;
-use dimora_ledger::testing::TestCluster;
+use dimora_ledger::testing::{TestCluster, derive_test_key};
 use dimora_types::{
-    BankId, ClusterFile, Committee, Digest, InstanceId, NodeId, Receipt, ReplicaStatus, Rule,
-    Timestamp, View,
+    BankId, ClusterFile, Committee, Digest, InstanceId, NodeId, Receipt, ReplicaStatus, Rule, Submitter, Timestamp, View,
 };
 
 use self::host::{Host, Task, convert_to_wall_time};
-use crate::adversary::AdversaryHandle;
+use crate::adversary::{AdversaryHandle, Identity};
 use crate::banks::{Load, LoadId, PendingRequest, Workload};
 use crate::checker::History;
 use crate::config::SimulationConfig;
@@ -271,6 +270,10 @@ impl Simulation {
             .max();
         self.committee
             .get_primary(instance, view.unwrap_or(self.get_view().into()))
+    }
+
+    pub fn get_identity(&self, node: NodeId) -> Identity {
+        Identity { node, key: derive_test_key(Submitter::Node(node)), committee: self.committee.clone() }
     }
 
     /// Gives access to the behaviours of `node` without marking it faulty, for a behaviour that

@@ -1,0 +1,86 @@
+//! One scripted test for each bug that a random seed has found.
+
+use std::sync::Arc;
+
+use dimora_consensus::Input;
+use dimora_sim::adversary::{Behavior, Context};
+use dimora_sim::{CrashKind, DiskDamage, Simulation};
+use dimora_types::{Complaint, Finding, NodeId, PeerMessage, Role, Rule, Signed, View, convert_to_ms};
+
+use crate::support::*;
+
+const NODE: NodeId = NodeId(2);
+
+fn wipe_node(simulation: &mut Simulation) {
+    simulation.damage_disk(NODE, DiskDamage::Wipe);
+    simulation.start_node(NODE);
+}
+
+#[test]
+fn recovered_node_acks_a_lane_whose_owner_returns_late() -> TestResult {
+    let (mut simulation, load) = start_cluster(build_small_config(1, 7))?;
+    simulation.stop_load(load);
+    simulation.crash_node(NodeId(6), CrashKind::Kill);
+    wipe_node(&mut simulation);
+    simulation.run_for(from_s(30))?;
+    let status = simulation.get_status(NODE).expect("the node runs");
+    assert_eq!((status.role, status.recovering_lanes), (Role::Voting, vec![NodeId(6)]));
+    simulation.start_node(NodeId(6));
+    check_bare_quorum(&mut simulation, NODE, from_s(5))
+}
+
+/// The peers save the newest statements only at a checkpoint, and here they reach none.
+#[test]
+fn empty_disk_is_noticed_after_a_power_loss_on_all_nodes() -> TestResult {
+    let mut config = build_small_config(2, 4);
+    config.consensus.checkpoint_bytes = usize::MAX;
+    let (mut simulation, _) = start_cluster(config)?;
+    simulation.crash_node(NodeId(3), CrashKind::Kill);
+    simulation.run_for(from_s(1))?;
+    for node in simulation.committee().nodes() {
+        simulation.restart_node(node, CrashKind::PowerLoss, from_ms(500));
+    }
+    wipe_node(&mut simulation);
+    check_bare_quorum(&mut simulation, NODE, from_s(15))?;
+    assert!(has_reported_loss(&simulation, NODE));
+    Ok(())
+}
+
+#[test]
+fn catch_up_is_fast_when_the_missed_blocks_exceed_the_memory_limit() -> TestResult {
+    let mut config = build_small_config(3, 4);
+    config.consensus.lane_budget_bytes = 10 << 10;
+    let (mut simulation, _) = start_cluster(config)?;
+    simulation.crash_node(NODE, CrashKind::Kill);
+    simulation.run_for(from_s(40))?;
+    simulation.start_node(NODE);
+    simulation.check_progress(from_s(10))
+}
+
+/// Makes the node hear complaints from all of its peers, as if they had reached it alone.
+struct HearComplaints(Vec<(NodeId, Arc<Signed<Complaint>>)>);
+
+impl Behavior for HearComplaints {
+    fn handle_tick(&mut self, context: &mut Context) {
+        let receiver_uptime_ms = convert_to_ms(context.now.uptime);
+        for (from, complaint) in self.0.drain(..) {
+            let message = PeerMessage::Complaint { complaint, receiver_uptime_ms };
+            context.inject_input(Input::Message { from, message });
+        }
+    }
+}
+
+#[test]
+fn recovery_ends_although_one_peer_has_voted_for_the_next_view() -> TestResult {
+    let (mut simulation, _) = start_cluster(build_small_config(4, 4))?;
+    let complaints = [0, 1, 2].map(NodeId).map(|node| {
+        let finding = Finding { rule: Rule::Unreachable, measured_ms: 1000, transfers_per_s: Vec::new(), held_batches: Vec::new(), banks: Vec::new() };
+        let complaint = Complaint { view: View(0), issued_at: simulation.wall_time(), finding };
+        (node, simulation.get_identity(node).sign(complaint))
+    });
+    simulation.get_adversary(NodeId(3)).start_custom(Box::new(HearComplaints(complaints.into())));
+    simulation.run_for(from_s(1))?;
+    assert_eq!((simulation.history().evidence().len(), simulation.get_view()), (1, View(0)));
+    wipe_node(&mut simulation);
+    check_bare_quorum(&mut simulation, NODE, from_s(15))
+}

@@ -1,0 +1,88 @@
+//! The quick fixed set of random runs, and the properties of the simulator itself.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use dimora_sim::{Load, Mix, Simulation, run_seed};
+use dimora_types::{Operation, Outcome};
+
+use crate::support::{TestResult, build_small_config, from_s};
+
+/// Seeds that have failed. A change to the core shifts what a seed does, so each cause also has a
+/// scripted test in `regressions`.
+const FAILED_SEEDS: &[u64] = &[10, 23, 89, 90, 109, 170, 287, 436, 1162];
+
+fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
+    for seed in seeds {
+        if let Err(violation) = run_seed(seed, false).result {
+            panic!("`dimora-sim replay {seed}` fails: {violation}");
+        }
+    }
+}
+
+const fn get_quick_seeds(part: u64) -> Range<u64> {
+    part * 30..(part + 1) * 30
+}
+
+#[test]
+fn first_half_of_quick_set_passes() {
+    check_seeds(get_quick_seeds(0));
+}
+
+#[test]
+fn second_half_of_quick_set_passes() {
+    check_seeds(get_quick_seeds(1));
+}
+
+#[test]
+fn seeds_that_have_failed_pass() {
+    check_seeds(FAILED_SEEDS.iter().copied());
+}
+
+#[test]
+fn seed_replays_step_for_step() {
+    let get_fingerprint = |seed| run_seed(seed, false).simulation.record().fingerprint;
+    let fingerprints: Vec<_> = (0..6).map(get_fingerprint).collect();
+    assert_eq!(fingerprints, (0..6).map(get_fingerprint).collect::<Vec<_>>());
+    assert_eq!(fingerprints.iter().collect::<BTreeSet<_>>().len(), 6);
+}
+
+/// Returns the name of an enum value's variant.
+fn get_variant_name(value: &impl std::fmt::Debug) -> String {
+    format!("{value:?}").chars().take_while(char::is_ascii_alphabetic).collect()
+}
+
+#[test]
+fn workload_covers_every_ledger_operation() -> TestResult {
+    let mut simulation = Simulation::new(build_small_config(1, 4));
+    simulation.start_load(Load { mix: Mix::AllOperations, size: 1..=4, ..Load::new(150.0) });
+    simulation.run_for(from_s(20))?;
+    simulation.resign_primary(simulation.get_master_primary());
+    simulation.run_for(from_s(1))?;
+
+    let history = simulation.history();
+    let requests = history.blocks().flat_map(|block| block.requests());
+    let mut seen = BTreeSet::new();
+    for (request, outcome) in requests.zip(history.outcomes()) {
+        seen.insert(get_variant_name(outcome));
+        match (request.decode_operation(), outcome) {
+            (Operation::Admin(command), Outcome::Admin(Ok(_))) => {
+                seen.insert(get_variant_name(&command.action));
+            }
+            (_, Outcome::Transfers(results)) => seen.extend(results.iter().map(|result| {
+                let name = result.status.reason().unwrap_or(result.status.as_str());
+                if result.is_duplicate { "duplicate" } else { name }.to_owned()
+            })),
+            _ => {}
+        }
+    }
+    let entries = history.reference().1.entries.values().flatten();
+    seen.extend(entries.map(|entry| entry.kind.as_str().to_owned()));
+    let expected = "Transfers Accounts Transfer Bank AdminSequence Admin EvidenceRecorded \
+        RegisterBank SuspendBank ResumeBank SetBankKey Fund Withdraw SetCreditLimit SetOperators \
+        settled pending duplicate insufficient_funds id_conflict expired rejected_by_payee \
+        linked_transfer_failed payer_suspended reservation release funding withdrawal";
+    let missing: Vec<_> = expected.split_whitespace().filter(|name| !seen.contains(*name)).collect();
+    assert!(missing.is_empty(), "the workload never produced {missing:?}");
+    Ok(())
+}
