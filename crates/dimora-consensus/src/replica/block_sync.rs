@@ -78,8 +78,11 @@ impl Replica {
         }
     }
 
+    /// All outstanding ranges fit in half of what one lane may hold.
     fn get_range_length(&self) -> Height {
-        let length = TARGET_RANGE_BYTES / self.delivery.mean_block_bytes().max(1);
+        let range_bytes =
+            TARGET_RANGE_BYTES.min(2 * self.config.lane_budget_bytes / MAX_RANGE_COUNT);
+        let length = range_bytes / self.delivery.mean_block_bytes().max(1);
         length.clamp(1, usize::from(MAX_BLOCK_FETCH_COUNT)) as Height
     }
 

@@ -115,6 +115,7 @@ impl Replica {
             .max(self.announcements.statement_repeated_at);
         if uptime >= sent_at + STATEMENT_REPEAT_INTERVAL
             && self.may_sign_statements()
+            && !self.commits.has_new_votes
             && self.commits.get_wait(uptime).is_zero()
             && let Some(statement) = self.peers[self.node].statement.clone()
         {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use dimora_types::{
     Height, InstanceView, NodeId, PeerMessage, Phase, ProbeResponse, Rank, Role, SignedStatement,
-    get_rank,
+    Timestamp, get_rank,
 };
 
 use super::{MessageResult, Replica};
@@ -42,6 +42,8 @@ pub struct Recovery {
     responses: BTreeMap<NodeId, Option<Arc<SignedStatement>>>,
     /// The highest sequence number of this node that a peer has shown.
     peer_sequence: u64,
+    /// The height of this node's own lane on its disk, at the start.
+    pub stored_lane_height: Height,
     next_probe_at: Duration,
     enough_responses_at: Option<Duration>,
     /// The height of each instance's floor, fixed when 2f+1 peers had answered.
@@ -164,7 +166,8 @@ impl Replica {
     fn complete_probe(&mut self) {
         let (recovery, uptime) = (&mut self.recovery, self.now.uptime);
         let node_count = recovery.responses.len() + 1;
-        if node_count < self.committee.quorum() {
+        if node_count < self.committee.quorum() || self.peers.attested_clock == Timestamp::default()
+        {
             return;
         }
         let deadline = *recovery.enough_responses_at.get_or_insert(uptime) + STRAGGLER_TIMEOUT;
@@ -173,7 +176,13 @@ impl Replica {
         }
         recovery.is_probe_complete = true;
         let (stored_sequence, peer_sequence) = (self.commits.sequence, recovery.peer_sequence);
-        recovery.has_lost_data |= peer_sequence > stored_sequence;
+        // An ack carries no proof, so it takes f+1 of them to show batches that the disk lacks.
+        let statements = recovery.responses.values().flatten();
+        let ack_heights =
+            statements.map(|statement| statement.acks[self.node.index()].stored.height);
+        let acked_height = find_nth_highest(ack_heights, self.committee.weak_quorum()).unwrap_or(0);
+        recovery.has_lost_data |=
+            peer_sequence > stored_sequence || acked_height > recovery.stored_lane_height;
         if recovery.has_lost_data {
             let is_damaged = recovery.is_damaged;
             self.outbox.report(Event::DiskOutdated {

@@ -98,6 +98,9 @@ impl Replica {
         for batch in recovered.pending_batches {
             replica.store_batch(StoredBatch::new(batch, true, Verification::NotStarted));
         }
+        let own_lane = &replica.lanes[node.index()];
+        replica.recovery.stored_lane_height =
+            own_lane.tip().height.max(own_lane.own_ack().stored.height);
         replica.restore_records(records);
         Ok(replica)
     }

@@ -20,8 +20,9 @@ impl Behavior for FavorBackups {
                     .take_if(|last| last.sequence != statement.sequence);
                 let replacement = self.last_statement.get_or_insert_with(|| {
                     let mut content = statement.content().clone();
-                    let votes = &mut content.votes[InstanceId::MASTER.index()];
-                    (votes.prepare, votes.commit) = (Tip::GENESIS, Tip::GENESIS);
+                    if let Some(votes) = content.votes.get_mut(InstanceId::MASTER.index()) {
+                        (votes.prepare, votes.commit) = (Tip::GENESIS, Tip::GENESIS);
+                    }
                     context.identity.sign(content)
                 });
                 Verdict::Replace(PeerMessage::Statement(replacement.clone()))

@@ -120,6 +120,8 @@ impl Behavior for Forge {
             PeerMessage::Progress(progress) => {
                 PeerMessage::Progress(Arc::new(inflate_progress(progress)))
             }
+            // These would let the receiver tell true blocks from false ones without a certificate.
+            PeerMessage::Block { .. } | PeerMessage::CommitCertificate(_) => return Verdict::Drop,
             // Tells a node with an old disk that it has never signed anything.
             PeerMessage::ProbeResponse(response) => {
                 PeerMessage::ProbeResponse(Arc::new(ProbeResponse {

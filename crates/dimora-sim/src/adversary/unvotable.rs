@@ -11,7 +11,9 @@ impl Behavior for Unvotable {
         match message {
             PeerMessage::Proposal(proposal) if proposal.signer() == context.identity.node => {
                 let mut content = proposal.content().clone();
-                content.cut.0[context.identity.node.index()].height += 1_000_000;
+                if let Some(tip) = content.cut.0.get_mut(context.identity.node.index()) {
+                    tip.height = tip.height.saturating_add(1_000_000);
+                }
                 Verdict::Replace(PeerMessage::Proposal(context.identity.sign(content)))
             }
             _ => Verdict::Pass,

@@ -1,8 +1,10 @@
-//! The safety checks, which run at every step. They share no code with the consensus core.
+//! The safety checks, which run at every step. They share no logic with the consensus core.
 
 mod balances;
 mod history;
+mod rollback;
 mod signatures;
 
 pub use history::History;
+pub(crate) use rollback::UnnoticedLoss;
 pub(crate) use signatures::SignedMessages;

@@ -193,7 +193,10 @@ impl Simulation {
             Admission::Accepted | Admission::AlreadyCertified => {
                 process.waiting_requests.insert(request.digest());
             }
-            Admission::Overloaded | Admission::Unavailable { .. } => { self.record.refusal_count += 1; self.send_refusal(host, &request); }
+            Admission::Overloaded | Admission::Unavailable { .. } => {
+                self.record.refusal_count += 1;
+                self.send_refusal(host, &request);
+            }
         }
     }
 

@@ -82,6 +82,12 @@ impl Simulation {
 
     fn deliver_input(&mut self, host: usize, input: Input) {
         let now = self.hosts[host].read_clocks(self.now);
+        if let Input::Message { from, message } = &input
+            && !self.hosts[from.index()].is_faulty
+            && let Some(loss) = &mut self.hosts[host].unnoticed_loss
+        {
+            loss.observe_message(message);
+        }
         self.get_process(host).core.handle_input(input, now);
     }
 
@@ -262,15 +268,15 @@ impl Simulation {
                 self.record.invalid_message_count += 1;
                 return Ok(());
             }
-            // The promises count a rollback that no peer can see as one of the f faults.
-            Event::RoleChanged(Role::Voting | Role::CatchingUp)
-                if self.hosts[node.index()].is_loss_unnoticed =>
-            {
+            Event::RoleChanged(Role::Voting | Role::CatchingUp) => {
                 let host = &mut self.hosts[node.index()];
-                (host.is_loss_unnoticed, host.signed_messages) = Default::default();
+                if let Some(loss) = host.unnoticed_loss.take() {
+                    loss.check_invisible(node)?;
+                    host.signed_messages = Default::default();
+                }
             }
             Event::DiskOutdated { .. } => {
-                self.hosts[node.index()].is_loss_unnoticed = false;
+                self.hosts[node.index()].unnoticed_loss = None;
                 let has_lost_data = self.hosts[node.index()].has_lost_data;
                 require!(
                     Durability,

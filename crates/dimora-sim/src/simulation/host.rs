@@ -9,7 +9,7 @@ use dimora_storage::{ExecutedBlock, Executor, LogWriter, Reader};
 use dimora_types::{Block, Digest, GroupCommit, Height, NodeId, SignedRequest, Timestamp};
 
 use crate::adversary::{Adversary, AdversaryHandle};
-use crate::checker::SignedMessages;
+use crate::checker::{SignedMessages, UnnoticedLoss};
 use crate::disk::{DiskImage, SimulatedDisk};
 use crate::fault::CrashKind;
 
@@ -64,8 +64,8 @@ pub struct Host {
     pub appears_alive_until: Duration,
     /// Set for good once synced data has been damaged.
     pub has_lost_data: bool,
-    /// Set from the damage until the node reports it, or votes without having noticed.
-    pub is_loss_unnoticed: bool,
+    /// Present from the damage until the node reports it, or votes without having noticed.
+    pub unnoticed_loss: Option<UnnoticedLoss>,
     /// The height of the last block that the store has reported durable.
     pub durable_height: Height,
     pub signed_messages: SignedMessages,

@@ -13,6 +13,7 @@ use super::host::Process;
 use super::messaging::CONNECTION_TIMEOUT;
 use super::{Simulation, Step};
 use crate::adversary::Adversary;
+use crate::checker::UnnoticedLoss;
 use crate::disk::{DiskImage, SimulatedDisk};
 use crate::fault::{CrashKind, DiskDamage};
 use crate::violation::{CheckResult, Property, require};
@@ -64,7 +65,7 @@ impl Simulation {
         self.print_trace(format_args!("node {node}: {damage:?}"));
         let host = &mut self.hosts[node.index()];
         host.has_lost_data = true;
-        host.is_loss_unnoticed = true;
+        host.unnoticed_loss = Some(UnnoticedLoss::default());
         host.durable_height = 0;
         host.signed_messages.forget_batches();
         match damage {
@@ -172,6 +173,9 @@ impl Simulation {
             nonce: self.random.draw_u64().into(),
             cut_policy: Some(host.adversary.create_cut_policy()),
         };
+        if let Some(loss) = &mut host.unnoticed_loss {
+            *loss = UnnoticedLoss::new(node, options.nonce, &recovered);
+        }
         let now = host.read_clocks(self.now);
         let replica = Replica::new(options, recovered, now).map_err(|error| {
             (

@@ -21,7 +21,8 @@ use std::time::Duration;
 use dimora_consensus::Core;
 use dimora_ledger::testing::{TestCluster, derive_test_key};
 use dimora_types::{
-    BankId, ClusterFile, Committee, Digest, InstanceId, NodeId, Receipt, ReplicaStatus, Rule, Submitter, Timestamp, View,
+    BankId, ClusterFile, Committee, Digest, InstanceId, NodeId, Receipt, ReplicaStatus, Rule,
+    Submitter, Timestamp, View,
 };
 
 use self::host::{Host, Task, convert_to_wall_time};
@@ -273,7 +274,11 @@ impl Simulation {
     }
 
     pub fn get_identity(&self, node: NodeId) -> Identity {
-        Identity { node, key: derive_test_key(Submitter::Node(node)), committee: self.committee.clone() }
+        Identity {
+            node,
+            key: derive_test_key(Submitter::Node(node)),
+            committee: self.committee.clone(),
+        }
     }
 
     /// Gives access to the behaviours of `node` without marking it faulty, for a behaviour that

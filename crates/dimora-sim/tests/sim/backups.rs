@@ -9,19 +9,31 @@ use crate::support::*;
 const BACKUP: InstanceId = InstanceId(1);
 
 fn get_backup_status(simulation: &Simulation) -> InstanceStatus {
-    simulation.get_status(NodeId(0)).expect("node 0 runs").instances[BACKUP.index()].clone()
+    simulation
+        .get_status(NodeId(0))
+        .expect("node 0 runs")
+        .instances[BACKUP.index()]
+    .clone()
 }
 
 /// As in indy-plenum#1168.
 #[test]
 fn returning_or_slow_backup_primary_does_not_unseat_the_master() -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(1, 4))?;
-    let pause = simulation.start_fault(Fault::Pause { node: simulation.get_primary(BACKUP) });
+    let pause = simulation.start_fault(Fault::Pause {
+        node: simulation.get_primary(BACKUP),
+    });
     simulation.run_for(from_s(10))?;
     simulation.stop_fault(pause);
     simulation.run_for(from_s(5))?;
-    let behavior = BehaviorSpec::Stall { stall_ms: 1500, period_ms: 2000 };
-    simulation.start_fault(Fault::Hostile { node: simulation.get_primary(BACKUP), behavior });
+    let behavior = BehaviorSpec::Stall {
+        stall_ms: 1500,
+        period_ms: 2000,
+    };
+    simulation.start_fault(Fault::Hostile {
+        node: simulation.get_primary(BACKUP),
+        behavior,
+    });
     simulation.run_for(from_s(15))?;
     assert_eq!(simulation.get_view(), View(0));
     assert!(get_backup_status(&simulation).view.rotation > 0);
@@ -58,16 +70,24 @@ impl Behavior for DropBackupProposals {
 fn stalled_backup_pins_no_requests() -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(3, 4))?;
     for node in simulation.committee().nodes() {
-        simulation.get_adversary(node).start_custom(Box::new(DropBackupProposals));
+        simulation
+            .get_adversary(node)
+            .start_custom(Box::new(DropBackupProposals));
     }
     simulation.run_for(from_s(1))?;
     let stalled_height = get_backup_status(&simulation).committed_height;
     // About 5 MB pass through the lanes.
-    simulation.start_load(Load { size: 100..=100, ..Load::new(50.0) });
+    simulation.start_load(Load {
+        size: 100..=100,
+        ..Load::new(50.0)
+    });
     simulation.run_for(from_s(30))?;
     let status = simulation.get_status(NodeId(0)).expect("node 0 runs");
     let pending_bytes: u64 = status.nodes.iter().map(|node| node.lane_bytes).sum();
-    assert_eq!(get_backup_status(&simulation).committed_height, stalled_height);
+    assert_eq!(
+        get_backup_status(&simulation).committed_height,
+        stalled_height
+    );
     assert!(pending_bytes < 100_000, "{pending_bytes} bytes are pending");
     assert!(simulation.get_longest_wait() < from_s(1));
     Ok(())

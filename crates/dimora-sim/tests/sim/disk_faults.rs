@@ -42,7 +42,12 @@ fn power_loss_on_all_nodes_during_checkpoints_forgets_no_vote() -> TestResult {
     for round in 0..16 {
         for node in simulation.committee().nodes() {
             let operation_count = round + u64::from(node.0);
-            simulation.schedule_disk_failure(node, operation_count, CrashKind::PowerLoss, from_ms(300));
+            simulation.schedule_disk_failure(
+                node,
+                operation_count,
+                CrashKind::PowerLoss,
+                from_ms(300),
+            );
         }
         simulation.run_for(from_s(2))?;
     }
@@ -56,10 +61,14 @@ fn any_nine_of_thirteen_resume_within_ten_seconds_of_a_power_loss() -> TestResul
     for first_absent in [0, 5, 9] {
         let (mut simulation, _) = start_cluster(build_small_config(first_absent.into(), 13))?;
         let nodes = simulation.committee().nodes();
-        nodes.clone().for_each(|node| simulation.crash_node(node, CrashKind::PowerLoss));
+        nodes
+            .clone()
+            .for_each(|node| simulation.crash_node(node, CrashKind::PowerLoss));
         simulation.run_for(from_s(1))?;
         let absent = first_absent..first_absent + 4;
-        nodes.filter(|node| !absent.contains(&node.0)).for_each(|node| simulation.start_node(node));
+        nodes
+            .filter(|node| !absent.contains(&node.0))
+            .for_each(|node| simulation.start_node(node));
         simulation.check_progress(from_s(10))?;
         simulation.audit_stores()?;
     }
@@ -78,7 +87,10 @@ fn node_with_empty_or_old_disk_reports_it_and_rejoins() -> TestResult {
         simulation.damage_disk(node, damage);
         simulation.start_node(node);
         check_bare_quorum(&mut simulation, node, from_s(15))?;
-        assert!(has_reported_loss(&simulation, node), "node {node} did not notice {damage:?}");
+        assert!(
+            has_reported_loss(&simulation, node),
+            "node {node} did not notice {damage:?}"
+        );
     }
     Ok(())
 }
@@ -95,7 +107,10 @@ fn one_flipped_bit_changes_no_answer() -> TestResult {
         check_bare_quorum(&mut simulation, NODE, from_s(15))?;
         report_count += usize::from(has_reported_loss(&simulation, NODE));
     }
-    assert!(report_count > 0, "no flipped bit hit the journal or the newest segment");
+    assert!(
+        report_count > 0,
+        "no flipped bit hit the journal or the newest segment"
+    );
     Ok(())
 }
 
@@ -108,6 +123,16 @@ fn statements_keep_every_row_across_restarts() -> TestResult {
         simulation.restart_node(node, CrashKind::PowerLoss, from_ms(200));
     }
     simulation.run_for(from_s(1))?;
-    assert!(simulation.history().reference().1.entries.values().flatten().count() > 300);
+    assert!(
+        simulation
+            .history()
+            .reference()
+            .1
+            .entries
+            .values()
+            .flatten()
+            .count()
+            > 300
+    );
     simulation.audit_stores()
 }

@@ -19,46 +19,75 @@ fn run_attack(build_fault: impl Fn(NodeId) -> Fault) -> Result<Simulation, Viola
 }
 
 fn run_behavior(behavior: &BehaviorSpec) -> Result<Simulation, Violation> {
-    run_attack(|node| Fault::Hostile { node, behavior: behavior.clone() })
+    run_attack(|node| Fault::Hostile {
+        node,
+        behavior: behavior.clone(),
+    })
 }
 
 #[test]
 fn equivocating_primary_is_replaced_with_a_proof() -> TestResult {
     let simulation = run_behavior(&BehaviorSpec::Equivocate)?;
-    assert!(matches!(simulation.history().evidence()[&View(0)].proof, Proof::Misbehavior { .. }));
+    assert!(matches!(
+        simulation.history().evidence()[&View(0)].proof,
+        Proof::Misbehavior { .. }
+    ));
     Ok(())
 }
 
 #[test]
 fn twins_do_not_split_the_ledger() -> TestResult {
-    let simulation = run_attack(|node| Fault::Twin { node, side: vec![NodeId(1), NodeId(3)] })?;
-    assert!(simulation.get_view() > View(0), "the twins of the primary did not conflict");
+    let simulation = run_attack(|node| Fault::Twin {
+        node,
+        side: vec![NodeId(1), NodeId(3)],
+    })?;
+    assert!(
+        simulation.get_view() > View(0),
+        "the twins of the primary did not conflict"
+    );
     Ok(())
 }
 
 #[test]
 fn withheld_data_reaches_the_starved_nodes() -> TestResult {
-    let simulation = run_behavior(&BehaviorSpec::Withhold { to: vec![NodeId(5), NodeId(6)] })?;
+    let simulation = run_behavior(&BehaviorSpec::Withhold {
+        to: vec![NodeId(5), NodeId(6)],
+    })?;
     assert!(get_block_height(&simulation, NodeId(6)) + 10 > simulation.history().height());
     Ok(())
 }
 
 #[test]
 fn forged_receipts_are_refused() -> TestResult {
-    assert!(run_behavior(&BehaviorSpec::Forge)?.record().invalid_receipt_count > 0);
+    assert!(
+        run_behavior(&BehaviorSpec::Forge)?
+            .record()
+            .invalid_receipt_count
+            > 0
+    );
     Ok(())
 }
 
 #[test]
 fn request_with_invalid_signature_is_never_executed() -> TestResult {
-    assert!(run_behavior(&BehaviorSpec::InvalidRequests)?.record().invalid_message_count > 0);
+    assert!(
+        run_behavior(&BehaviorSpec::InvalidRequests)?
+            .record()
+            .invalid_message_count
+            > 0
+    );
     Ok(())
 }
 
 /// As in several CometBFT advisories.
 #[test]
 fn signed_but_malformed_messages_panic_no_node() -> TestResult {
-    for behavior in [BehaviorSpec::Mutate { probability: 0.3 }, BehaviorSpec::Flood { messages_per_s: 100 }] {
+    for behavior in [
+        BehaviorSpec::Mutate { probability: 0.3 },
+        BehaviorSpec::Flood {
+            messages_per_s: 100,
+        },
+    ] {
         assert!(run_behavior(&behavior)?.record().invalid_message_count > 100);
     }
     Ok(())
@@ -73,12 +102,27 @@ fn lagging_node_catches_up_under_load_while_peers_serve_false_blocks() -> TestRe
     simulation.crash_node(lagging, CrashKind::Kill);
     simulation.run_for(from_s(30))?;
     for node in [NodeId(1), NodeId(3)] {
-        simulation.start_fault(Fault::Hostile { node, behavior: BehaviorSpec::Forge });
+        simulation.start_fault(Fault::Hostile {
+            node,
+            behavior: BehaviorSpec::Forge,
+        });
     }
     simulation.run_for(from_s(1))?;
+    // At first the lagging node hears the forging nodes only.
+    let correct_peers = [0, 2, 4, 5].map(NodeId).into();
+    let partition = simulation.start_fault(Fault::Partition {
+        sides: vec![vec![lagging], correct_peers],
+    });
+    let height = simulation.history().height();
     simulation.start_node(lagging);
+    simulation.run_for(from_s(2))?;
+    assert!(get_block_height(&simulation, lagging) < height / 2);
+    simulation.stop_fault(partition);
     let is_current = |s: &Simulation| get_block_height(s, lagging) + 10 > s.history().height();
-    assert!(simulation.run_until(from_s(10), is_current)?, "catch-up is slower than 3x the load");
+    assert!(
+        simulation.run_until(from_s(10), is_current)?,
+        "catch-up is slower than 3x the load"
+    );
     assert!(simulation.record().invalid_message_count > 0);
     check_bare_quorum(&mut simulation, lagging, from_s(10))
 }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, Context};
 use dimora_sim::{CrashKind, DiskDamage, Simulation};
-use dimora_types::{Complaint, Finding, NodeId, PeerMessage, Role, Rule, Signed, View, convert_to_ms};
+use dimora_types::{
+    Complaint, Finding, NodeId, PeerMessage, Role, Rule, Signed, View, convert_to_ms,
+};
 
 use crate::support::*;
 
@@ -24,7 +26,10 @@ fn recovered_node_acks_a_lane_whose_owner_returns_late() -> TestResult {
     wipe_node(&mut simulation);
     simulation.run_for(from_s(30))?;
     let status = simulation.get_status(NODE).expect("the node runs");
-    assert_eq!((status.role, status.recovering_lanes), (Role::Voting, vec![NodeId(6)]));
+    assert_eq!(
+        (status.role, status.recovering_lanes),
+        (Role::Voting, vec![NodeId(6)])
+    );
     simulation.start_node(NodeId(6));
     check_bare_quorum(&mut simulation, NODE, from_s(5))
 }
@@ -64,7 +69,10 @@ impl Behavior for HearComplaints {
     fn handle_tick(&mut self, context: &mut Context) {
         let receiver_uptime_ms = convert_to_ms(context.now.uptime);
         for (from, complaint) in self.0.drain(..) {
-            let message = PeerMessage::Complaint { complaint, receiver_uptime_ms };
+            let message = PeerMessage::Complaint {
+                complaint,
+                receiver_uptime_ms,
+            };
             context.inject_input(Input::Message { from, message });
         }
     }
@@ -74,13 +82,28 @@ impl Behavior for HearComplaints {
 fn recovery_ends_although_one_peer_has_voted_for_the_next_view() -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(4, 4))?;
     let complaints = [0, 1, 2].map(NodeId).map(|node| {
-        let finding = Finding { rule: Rule::Unreachable, measured_ms: 1000, transfers_per_s: Vec::new(), held_batches: Vec::new(), banks: Vec::new() };
-        let complaint = Complaint { view: View(0), issued_at: simulation.wall_time(), finding };
+        let finding = Finding {
+            rule: Rule::Unreachable,
+            measured_ms: 1000,
+            transfers_per_s: Vec::new(),
+            held_batches: Vec::new(),
+            banks: Vec::new(),
+        };
+        let complaint = Complaint {
+            view: View(0),
+            issued_at: simulation.wall_time(),
+            finding,
+        };
         (node, simulation.get_identity(node).sign(complaint))
     });
-    simulation.get_adversary(NodeId(3)).start_custom(Box::new(HearComplaints(complaints.into())));
+    simulation
+        .get_adversary(NodeId(3))
+        .start_custom(Box::new(HearComplaints(complaints.into())));
     simulation.run_for(from_s(1))?;
-    assert_eq!((simulation.history().evidence().len(), simulation.get_view()), (1, View(0)));
+    assert_eq!(
+        (simulation.history().evidence().len(), simulation.get_view()),
+        (1, View(0))
+    );
     wipe_node(&mut simulation);
     check_bare_quorum(&mut simulation, NODE, from_s(15))
 }

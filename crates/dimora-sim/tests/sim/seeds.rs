@@ -10,7 +10,7 @@ use crate::support::{TestResult, build_small_config, from_s};
 
 /// Seeds that have failed. A change to the core shifts what a seed does, so each cause also has a
 /// scripted test in `regressions`.
-const FAILED_SEEDS: &[u64] = &[10, 23, 89, 90, 109, 170, 287, 436, 1162];
+const FAILED_SEEDS: &[u64] = &[10, 23, 89, 90, 109, 170, 287, 436, 1162, 1589, 2205, 5627];
 
 fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
@@ -43,19 +43,29 @@ fn seeds_that_have_failed_pass() {
 fn seed_replays_step_for_step() {
     let get_fingerprint = |seed| run_seed(seed, false).simulation.record().fingerprint;
     let fingerprints: Vec<_> = (0..6).map(get_fingerprint).collect();
-    assert_eq!(fingerprints, (0..6).map(get_fingerprint).collect::<Vec<_>>());
+    assert_eq!(
+        fingerprints,
+        (0..6).map(get_fingerprint).collect::<Vec<_>>()
+    );
     assert_eq!(fingerprints.iter().collect::<BTreeSet<_>>().len(), 6);
 }
 
 /// Returns the name of an enum value's variant.
 fn get_variant_name(value: &impl std::fmt::Debug) -> String {
-    format!("{value:?}").chars().take_while(char::is_ascii_alphabetic).collect()
+    format!("{value:?}")
+        .chars()
+        .take_while(char::is_ascii_alphabetic)
+        .collect()
 }
 
 #[test]
 fn workload_covers_every_ledger_operation() -> TestResult {
     let mut simulation = Simulation::new(build_small_config(1, 4));
-    simulation.start_load(Load { mix: Mix::AllOperations, size: 1..=4, ..Load::new(150.0) });
+    simulation.start_load(Load {
+        mix: Mix::AllOperations,
+        size: 1..=4,
+        ..Load::new(150.0)
+    });
     simulation.run_for(from_s(20))?;
     simulation.resign_primary(simulation.get_master_primary());
     simulation.run_for(from_s(1))?;
@@ -71,7 +81,12 @@ fn workload_covers_every_ledger_operation() -> TestResult {
             }
             (_, Outcome::Transfers(results)) => seen.extend(results.iter().map(|result| {
                 let name = result.status.reason().unwrap_or(result.status.as_str());
-                if result.is_duplicate { "duplicate" } else { name }.to_owned()
+                if result.is_duplicate {
+                    "duplicate"
+                } else {
+                    name
+                }
+                .to_owned()
             })),
             _ => {}
         }
@@ -82,7 +97,13 @@ fn workload_covers_every_ledger_operation() -> TestResult {
         RegisterBank SuspendBank ResumeBank SetBankKey Fund Withdraw SetCreditLimit SetOperators \
         settled pending duplicate insufficient_funds id_conflict expired rejected_by_payee \
         linked_transfer_failed payer_suspended reservation release funding withdrawal";
-    let missing: Vec<_> = expected.split_whitespace().filter(|name| !seen.contains(*name)).collect();
-    assert!(missing.is_empty(), "the workload never produced {missing:?}");
+    let missing: Vec<_> = expected
+        .split_whitespace()
+        .filter(|name| !seen.contains(*name))
+        .collect();
+    assert!(
+        missing.is_empty(),
+        "the workload never produced {missing:?}"
+    );
     Ok(())
 }

@@ -31,14 +31,22 @@ pub fn build_small_config(seed: u64, node_count: usize) -> SimulationConfig {
 /// Returns a cluster that has served every kind of operation for one second, and its load.
 pub fn start_cluster(config: SimulationConfig) -> Result<(Simulation, LoadId), Violation> {
     let mut simulation = Simulation::new(config);
-    let load = Load { mix: Mix::AllOperations, size: 1..=4, ..Load::new(30.0) };
+    let load = Load {
+        mix: Mix::AllOperations,
+        size: 1..=4,
+        ..Load::new(30.0)
+    };
     let load_id = simulation.start_load(load);
     simulation.run_for(from_s(1))?;
     Ok((simulation, load_id))
 }
 
 /// Requires progress, then stops f nodes other than `node` and requires progress again.
-pub fn check_bare_quorum(simulation: &mut Simulation, node: NodeId, timeout: Duration) -> TestResult {
+pub fn check_bare_quorum(
+    simulation: &mut Simulation,
+    node: NodeId,
+    timeout: Duration,
+) -> TestResult {
     simulation.check_progress(timeout)?;
     let committee = simulation.committee().clone();
     let correct_nodes = simulation.get_correct_nodes();
@@ -58,5 +66,7 @@ pub fn has_reported_loss(simulation: &Simulation, node: NodeId) -> bool {
 
 /// Returns 0 for a node that is down.
 pub fn get_block_height(simulation: &Simulation, node: NodeId) -> Height {
-    simulation.get_status(node).map_or(0, |status| status.block_height)
+    simulation
+        .get_status(node)
+        .map_or(0, |status| status.block_height)
 }

@@ -9,7 +9,10 @@ use crate::support::*;
 
 fn list_views(simulation: &Simulation) -> BTreeSet<View> {
     let nodes = simulation.committee().nodes();
-    nodes.filter_map(|node| simulation.get_status(node)).map(|status| status.view).collect()
+    nodes
+        .filter_map(|node| simulation.get_status(node))
+        .map(|status| status.view)
+        .collect()
 }
 
 /// As in SmartBFT#484 and #622. Only node 3 hears the votes, so it alone commits, while the others
@@ -19,10 +22,19 @@ fn view_change_that_races_a_commit_keeps_the_block() -> TestResult {
     for offset_ms in (0..300).step_by(20) {
         let (mut simulation, _) = start_cluster(build_small_config(offset_ms, 4))?;
         let others = vec![NodeId(0), NodeId(1), NodeId(2)];
-        let delay = LinkConditions { delay: from_ms(150), ..LinkConditions::default() };
-        simulation.start_fault(Fault::Link { sources: others.clone(), targets: others.clone(), conditions: delay });
+        let delay = LinkConditions {
+            delay: from_ms(150),
+            ..LinkConditions::default()
+        };
+        simulation.start_fault(Fault::Link {
+            sources: others.clone(),
+            targets: others.clone(),
+            conditions: delay,
+        });
         simulation.run_for(from_ms(500 + offset_ms))?;
-        simulation.start_fault(Fault::Partition { sides: vec![others, vec![NodeId(3)]] });
+        simulation.start_fault(Fault::Partition {
+            sides: vec![others, vec![NodeId(3)]],
+        });
         simulation.resign_primary(NodeId(0));
         simulation.run_for(from_s(2))?;
         simulation.heal_benign_faults();
@@ -39,8 +51,14 @@ fn nodes_in_different_views_converge_and_stay() -> TestResult {
     for isolated in [NodeId(6), NodeId(5), NodeId(3)] {
         simulation.resign_primary(simulation.get_master_primary());
         simulation.run_for(from_s(1))?;
-        let others = simulation.committee().nodes().filter(|node| *node != isolated).collect();
-        simulation.start_fault(Fault::Partition { sides: vec![vec![isolated], others] });
+        let others = simulation
+            .committee()
+            .nodes()
+            .filter(|node| *node != isolated)
+            .collect();
+        simulation.start_fault(Fault::Partition {
+            sides: vec![vec![isolated], others],
+        });
         simulation.run_for(from_ms(200))?;
     }
     simulation.resign_primary(simulation.get_master_primary());
@@ -78,7 +96,10 @@ fn ledger_refuses_without_a_quorum_and_resumes_after_ten_minutes() -> TestResult
     simulation.crash_node(NodeId(1), CrashKind::PowerLoss);
     simulation.stop_load(load);
     simulation.run_for(from_s(2))?;
-    let (height, refusal_count) = (simulation.history().height(), simulation.record().refusal_count);
+    let (height, refusal_count) = (
+        simulation.history().height(),
+        simulation.record().refusal_count,
+    );
     let probe = simulation.submit_probe(NodeId(2));
     simulation.run_for(from_ms(100))?;
     assert!(simulation.record().refusal_count > refusal_count);
@@ -88,7 +109,12 @@ fn ledger_refuses_without_a_quorum_and_resumes_after_ten_minutes() -> TestResult
     assert_eq!(simulation.history().height(), height);
     simulation.start_node(NodeId(1));
     simulation.check_progress(from_s(5))?;
-    assert!(simulation.wall_time().duration_since(simulation.history().reference().0.time()) < from_s(5));
+    assert!(
+        simulation
+            .wall_time()
+            .duration_since(simulation.history().reference().0.time())
+            < from_s(5)
+    );
     Ok(())
 }
 
@@ -99,7 +125,9 @@ fn latency_holds_with_f_nodes_down() -> TestResult {
         let start = simulation.now();
         simulation.run_for(from_s(3))?;
         let completions = simulation.record().completions.iter();
-        let waits = completions.filter(|entry| entry.submitted_at > start).map(|entry| entry.wait());
+        let waits = completions
+            .filter(|entry| entry.submitted_at > start)
+            .map(|entry| entry.wait());
         Ok(waits.max().expect("requests complete"))
     };
     let (mut simulation, _) = start_cluster(build_small_config(4, 13))?;
@@ -107,7 +135,10 @@ fn latency_holds_with_f_nodes_down() -> TestResult {
     (1..=4).for_each(|index| simulation.crash_node(NodeId(index), CrashKind::Kill));
     simulation.run_for(from_s(2))?;
     let degraded_wait = measure_longest_wait(&mut simulation)?;
-    assert!(degraded_wait < healthy_wait * 3 / 2, "{degraded_wait:?} against {healthy_wait:?}");
+    assert!(
+        degraded_wait < healthy_wait * 3 / 2,
+        "{degraded_wait:?} against {healthy_wait:?}"
+    );
     assert_eq!(simulation.get_view(), View(0));
     Ok(())
 }

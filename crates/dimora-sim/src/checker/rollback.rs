@@ -1,0 +1,53 @@
+//! The promises count a rollback that no peer can show as one of the f faults, so such a node is
+//! excused for contradicting its lost messages. A node that has been shown its loss is not.
+
+use dimora_consensus::JournalRecord;
+use dimora_types::{NodeId, PeerMessage, RecoveredState, decode};
+
+use crate::violation::{CheckResult, require};
+
+#[derive(Default)]
+pub struct UnnoticedLoss {
+    nonce: u128,
+    stored_sequence: u64,
+    is_visible: bool,
+}
+
+impl UnnoticedLoss {
+    /// `node` starts from `recovered`, and probes its peers with `nonce`.
+    pub fn new(node: NodeId, nonce: u128, recovered: &RecoveredState) -> Self {
+        let sequences = recovered
+            .journal_records
+            .iter()
+            .filter_map(|bytes| match decode(bytes) {
+                Ok(JournalRecord::Statement(statement)) if statement.signer() == node => {
+                    Some(statement.sequence)
+                }
+                _ => None,
+            });
+        Self {
+            nonce,
+            stored_sequence: sequences.max().unwrap_or(0),
+            is_visible: recovered.is_damaged,
+        }
+    }
+
+    /// `message` comes from a correct node.
+    pub fn observe_message(&mut self, message: &PeerMessage) {
+        if let PeerMessage::ProbeResponse(response) = message
+            && let Some(statement) = &response.newest_statement
+        {
+            self.is_visible |=
+                response.nonce == self.nonce && statement.sequence > self.stored_sequence;
+        }
+    }
+
+    pub fn check_invisible(&self, node: NodeId) -> CheckResult {
+        require!(
+            Durability,
+            !self.is_visible,
+            "node {node} votes although it was shown to have lost data"
+        );
+        Ok(())
+    }
+}
