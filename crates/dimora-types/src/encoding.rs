@@ -13,6 +13,11 @@ pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to a Vec cannot fail")
 }
 
+/// Returns the length of `encode(value)` without allocating.
+pub fn measure_encoded_len<T: BorshSerialize + ?Sized>(value: &T) -> usize {
+    borsh::object_length(value).expect("counting bytes cannot fail")
+}
+
 /// Decodes one value that spans all of `bytes`.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     Ok(borsh::from_slice(bytes)?)

@@ -1,0 +1,124 @@
+//! The limits of one bank or operator, which all of its connections share.
+
+use std::time::{Duration, Instant};
+
+use dimora_types::{Refusal, SignedRequest};
+use parking_lot::Mutex;
+
+use crate::config::BankLimits;
+use crate::connection_pool::ConnectionPool;
+use crate::monitor::limit::{Limit, Limits};
+use crate::token_bucket::TokenBucket;
+
+const MAX_ANONYMOUS_CONNECTION_COUNT: usize = 256;
+
+/// For this long after an invalid signature, a member's requests are verified one by one.
+const SUSPICION_DURATION: Duration = Duration::from_secs(30);
+
+/// The tokens that such a request takes. It costs three times the CPU, and is likely worthless.
+const SUSPECT_REQUEST_COST: f64 = 20.0;
+
+/// The gauges that all members share, since metrics carry no per-bank label. Each shows the usage
+/// of the member that was served last.
+#[derive(Clone)]
+pub struct MemberLimits {
+    writes: Limit,
+    reads: Limit,
+    queries: Limit,
+    connections: Limit,
+}
+
+impl MemberLimits {
+    pub fn new(limits: &Limits, config: BankLimits) -> Self {
+        Self {
+            writes: limits.create("bank_writes_per_s", config.writes_per_s.get() as usize),
+            reads: limits.create("bank_reads_per_s", config.reads_per_s.get() as usize),
+            queries: limits.create("bank_queries_per_s", config.queries_per_s.get() as usize),
+            connections: limits.create("bank_connections", config.connection_count.get() as usize),
+        }
+    }
+}
+
+struct RateLimit {
+    bucket: Mutex<TokenBucket>,
+    limit: Limit,
+}
+
+impl RateLimit {
+    fn new(limit: &Limit) -> Self {
+        let rate = limit.capacity() as f64;
+        Self {
+            bucket: TokenBucket::new(rate, rate, Instant::now()).into(),
+            limit: limit.clone(),
+        }
+    }
+
+    fn take(&self, token_count: f64, now: Instant) -> Result<(), Refusal> {
+        let mut bucket = self.bucket.lock();
+        let is_allowed = bucket.try_take(token_count, now);
+        self.limit.set_usage(bucket.used_tokens() as usize);
+        if !is_allowed {
+            self.limit.record_hit();
+            return Err(Refusal::Overloaded);
+        }
+        Ok(())
+    }
+}
+
+pub struct Member {
+    pub connections: ConnectionPool,
+    writes: RateLimit,
+    reads: RateLimit,
+    queries: RateLimit,
+    last_invalid_signature_at: Mutex<Option<Instant>>,
+}
+
+impl Member {
+    pub fn new(limits: &MemberLimits) -> Self {
+        Self {
+            connections: ConnectionPool::new(limits.connections.clone()),
+            writes: RateLimit::new(&limits.writes),
+            reads: RateLimit::new(&limits.reads),
+            queries: RateLimit::new(&limits.queries),
+            last_invalid_signature_at: Mutex::default(),
+        }
+    }
+
+    pub fn new_anonymous(limits: &Limits, member_limits: &MemberLimits) -> Self {
+        let connections = limits.create("anonymous_connections", MAX_ANONYMOUS_CONNECTION_COUNT);
+        Self::new(&MemberLimits {
+            connections,
+            ..member_limits.clone()
+        })
+    }
+
+    pub fn record_invalid_signature(&self) {
+        *self.last_invalid_signature_at.lock() = Some(Instant::now());
+    }
+
+    pub fn is_suspect(&self, now: Instant) -> bool {
+        self.last_invalid_signature_at
+            .lock()
+            .is_some_and(|time| now < time + SUSPICION_DURATION)
+    }
+
+    pub fn charge_request(&self, request: &SignedRequest, now: Instant) -> Result<(), Refusal> {
+        let rate = if request.transfer_count() > 0 {
+            &self.writes
+        } else {
+            &self.reads
+        };
+        rate.take(
+            if self.is_suspect(now) {
+                SUSPECT_REQUEST_COST
+            } else {
+                1.0
+            },
+            now,
+        )
+    }
+
+    pub fn charge_query(&self, now: Instant) -> Result<(), Refusal> {
+        self.queries.take(1.0, now)
+    }
+}

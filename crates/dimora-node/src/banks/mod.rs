@@ -1,0 +1,133 @@
+//! The service that banks, operators and anonymous observers connect to.
+//!
+//! Invariant: every admitted request ends in exactly one message to each connection that waits for
+//! it, which is a receipt or a refusal. A refusal is never an outcome: the request may still settle.
+
+mod member;
+mod outbox;
+mod pending;
+mod queries;
+mod receipts;
+mod session;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use dimora_storage::Reader;
+use dimora_transport::{Incoming, Refusal as HandshakeRefusal};
+use dimora_types::{PublicKey, SignedRequest};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+pub use receipts::ReceiptDispatcher;
+
+use self::member::{Member, MemberLimits};
+use self::pending::PendingTable;
+use self::queries::QueryService;
+use crate::config::NodeConfig;
+use crate::context::Context;
+use crate::hooks::ResponseFilter;
+use crate::monitor::limit::Limit;
+use crate::pipeline::VerificationQueue;
+
+const MAX_CLIENT_CONNECTION_COUNT: usize = 16_384;
+
+/// A request whose signature has not been checked yet.
+pub struct Submission {
+    pub request: Arc<SignedRequest>,
+    pub is_resend: bool,
+    pub member: Arc<Member>,
+    /// Set if the member has recently sent an invalid signature.
+    pub is_suspect: bool,
+}
+
+pub struct BankService {
+    context: Arc<Context>,
+    verifier: Arc<VerificationQueue>,
+    pending: Arc<Mutex<PendingTable>>,
+    queries: Arc<QueryService>,
+    response_filter: ResponseFilter,
+    member_limits: MemberLimits,
+    /// One entry per registered key that has connected.
+    members: Mutex<HashMap<PublicKey, Arc<Member>>>,
+    /// All unregistered keys share the limits of one member.
+    anonymous_member: Arc<Member>,
+    connection_permits: Semaphore,
+    connection_limit: Limit,
+    outbox_limit: Limit,
+}
+
+impl BankService {
+    pub fn new(
+        context: &Arc<Context>,
+        config: &NodeConfig,
+        verifier: Arc<VerificationQueue>,
+        reader: Reader,
+        response_filter: ResponseFilter,
+    ) -> Arc<Self> {
+        let limits = &context.metrics.limits;
+        let member_limits = MemberLimits::new(limits, config.bank_limits);
+        let pending_bytes = limits.create("pending_bytes", config.consensus.lane_budget_bytes);
+        Arc::new(Self {
+            context: context.clone(),
+            verifier,
+            pending: Arc::new(PendingTable::new(pending_bytes, &context.metrics).into()),
+            queries: Arc::new(QueryService::new(context, reader)),
+            response_filter,
+            members: Mutex::default(),
+            anonymous_member: Arc::new(Member::new_anonymous(limits, &member_limits)),
+            member_limits,
+            connection_permits: Semaphore::new(MAX_CLIENT_CONNECTION_COUNT),
+            connection_limit: limits.create("client_connections", MAX_CLIENT_CONNECTION_COUNT),
+            outbox_limit: limits.create("client_outbox_messages", outbox::MAX_MESSAGE_COUNT),
+        })
+    }
+
+    pub fn spawn_receipt_dispatcher(&self, runtime: &Handle) -> ReceiptDispatcher {
+        ReceiptDispatcher::spawn(runtime, &self.context, self.pending.clone())
+    }
+
+    pub async fn serve_connection(self: Arc<Self>, incoming: Incoming) {
+        let Ok(permit) = self.connection_permits.try_acquire() else {
+            self.connection_limit.record_hit();
+            let limit = MAX_CLIENT_CONNECTION_COUNT as u32;
+            incoming
+                .refuse(HandshakeRefusal::TooManyConnections { limit })
+                .await;
+            return;
+        };
+        self.update_connection_gauge();
+        let key = incoming.key;
+        let member = self.get_member(&key);
+        let slot = member.connections.insert();
+        if let Some(Err(error)) = slot.run_until_evicted(session::run(&self, incoming)).await
+            && error.is_notable()
+        {
+            let owner = self.context.directory.read().identify(&key);
+            let client = owner.map_or("anonymous".to_owned(), |owner| owner.to_string());
+            tracing::warn!(client, %error, "closed a client's connection");
+        }
+        drop(permit);
+        self.update_connection_gauge();
+    }
+
+    fn update_connection_gauge(&self) {
+        let available_count = self.connection_permits.available_permits();
+        self.connection_limit
+            .set_usage(MAX_CLIENT_CONNECTION_COUNT - available_count);
+    }
+
+    /// Returns the member that owns `key` in the ledger's current state.
+    fn get_member(&self, key: &PublicKey) -> Arc<Member> {
+        if self.context.directory.read().identify(key).is_none() {
+            return self.anonymous_member.clone();
+        }
+        let create = || Arc::new(Member::new(&self.member_limits));
+        self.members
+            .lock()
+            .entry(*key)
+            .or_insert_with(create)
+            .clone()
+    }
+}

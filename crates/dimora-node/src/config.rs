@@ -1,0 +1,102 @@
+//! Everything that a node needs to start, with the files already read.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_storage::StoreOptions;
+use dimora_types::{ClusterFile, NodeId, SecretKey};
+use serde::{Deserialize, Serialize};
+
+use crate::config_file::ConfigError;
+
+#[derive(Clone)]
+pub struct NodeConfig {
+    pub cluster: Arc<ClusterFile>,
+    /// The node that owns `key` in `cluster`.
+    pub node: NodeId,
+    pub key: SecretKey,
+    pub data_directory: PathBuf,
+    /// Where nodes and banks connect, as `host:port`.
+    pub listen_address: String,
+    /// Where metrics, health checks and the status page are served, if anywhere.
+    pub http_address: Option<SocketAddr>,
+    pub log_format: LogFormat,
+    pub bank_limits: BankLimits,
+    /// The limit on the blocks that are read from disk for all lagging peers together.
+    pub catch_up_bytes_per_s: u64,
+    /// Only one of the threads runs unless there is a backlog.
+    pub verifier_thread_count: NonZeroUsize,
+    /// The least time between two rounds of signature checks that are not full. Larger rounds
+    /// cost less per signature.
+    pub verify_interval: Duration,
+    pub consensus: dimora_consensus::Config,
+    pub storage: StoreOptions,
+}
+
+impl NodeConfig {
+    /// Returns the defaults for the node that owns `key`. They include no HTTP endpoint.
+    pub fn new(
+        cluster: Arc<ClusterFile>,
+        key: SecretKey,
+        data_directory: PathBuf,
+    ) -> Result<Self, ConfigError> {
+        let public_key = key.public_key();
+        let node = cluster.committee().find_node(&public_key);
+        let node = node.ok_or(ConfigError::UnknownKey(public_key))?;
+        Ok(Self {
+            listen_address: cluster.nodes()[node.index()].address.clone(),
+            cluster,
+            node,
+            key,
+            data_directory,
+            http_address: None,
+            log_format: LogFormat::default(),
+            bank_limits: BankLimits::default(),
+            catch_up_bytes_per_s: 64 << 20,
+            verifier_thread_count: const { NonZeroUsize::new(2).unwrap() },
+            verify_interval: Duration::from_millis(2),
+            consensus: dimora_consensus::Config::default(),
+            storage: StoreOptions::default(),
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    /// One line per event, with `name=value` fields.
+    #[default]
+    Text,
+    /// One JSON object per line.
+    Json,
+}
+
+/// What one bank may ask of this node. Each rate allows a burst of one second's worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BankLimits {
+    /// Signed requests that carry transfers, whatever their number of transfers.
+    pub writes_per_s: NonZeroU32,
+    /// Signed requests without transfers, most of which are ordered reads.
+    pub reads_per_s: NonZeroU32,
+    /// Unordered queries: status, history pages and evidence.
+    pub queries_per_s: NonZeroU32,
+    /// A further connection closes the bank's oldest one.
+    pub connection_count: NonZeroU32,
+}
+
+impl Default for BankLimits {
+    fn default() -> Self {
+        const {
+            Self {
+                writes_per_s: NonZeroU32::new(50_000).unwrap(),
+                reads_per_s: NonZeroU32::new(5_000).unwrap(),
+                queries_per_s: NonZeroU32::new(200).unwrap(),
+                connection_count: NonZeroU32::new(32).unwrap(),
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! `node.toml`. Relative paths start at the file's directory, and an unknown key is an error.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use dimora_types::{ClusterFile, ClusterFileError, KeyError, PublicKey, SecretKey};
+use serde::{Deserialize, Serialize};
+
+use crate::config::{BankLimits, LogFormat, NodeConfig};
+
+/// Node `i` serves HTTP on this loopback port plus `i`, unless `http_address` is set.
+const DEFAULT_HTTP_BASE_PORT: u16 = 9640;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read {}: {cause}", path.display())]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("{} is not a valid node configuration: {cause}", path.display())]
+    NodeFile {
+        path: PathBuf,
+        cause: Box<toml::de::Error>,
+    },
+    #[error("{} is not a valid cluster file: {cause}", path.display())]
+    ClusterFile {
+        path: PathBuf,
+        cause: Box<ClusterFileError>,
+    },
+    #[error("{}: {cause}", path.display())]
+    KeyFile { path: PathBuf, cause: KeyError },
+    #[error("{0} has mode {mode:03o}, so other users can access it: run `chmod 600 {0}`", path.display())]
+    KeyFileMode { path: PathBuf, mode: u32 },
+    #[error("the cluster file has no node with the public key {0}")]
+    UnknownKey(PublicKey),
+}
+
+/// The content of `node.toml`. An absent value keeps the default of [`NodeConfig::new`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeFile {
+    pub cluster_file: PathBuf,
+    pub key_file: PathBuf,
+    pub data_directory: PathBuf,
+    /// The default is the node's address in the cluster file.
+    pub listen_address: Option<String>,
+    /// The default is `127.0.0.1`, at port 9640 plus the node's index.
+    pub http_address: Option<SocketAddr>,
+    pub log_format: Option<LogFormat>,
+    pub verifier_thread_count: Option<NonZeroUsize>,
+    pub catch_up_mib_per_s: Option<NonZeroU32>,
+    pub bank_limits: Option<BankLimits>,
+}
+
+impl NodeFile {
+    pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        toml::to_string(self)
+    }
+
+    /// Reads the files that `self` names, relative to `base_directory`.
+    fn resolve(self, base_directory: &Path) -> Result<NodeConfig, ConfigError> {
+        let cluster = read_cluster_file(&base_directory.join(self.cluster_file))?;
+        let key = read_key_file(&base_directory.join(self.key_file))?;
+        let data_directory = base_directory.join(self.data_directory);
+        let mut config = NodeConfig::new(Arc::new(cluster), key, data_directory)?;
+
+        let default_port = DEFAULT_HTTP_BASE_PORT + u16::from(config.node.0);
+        let default_http_address = (Ipv4Addr::LOCALHOST, default_port).into();
+        config.http_address = Some(self.http_address.unwrap_or(default_http_address));
+        config.listen_address = self.listen_address.unwrap_or(config.listen_address);
+        config.log_format = self.log_format.unwrap_or(config.log_format);
+        config.bank_limits = self.bank_limits.unwrap_or(config.bank_limits);
+        if let Some(thread_count) = self.verifier_thread_count {
+            config.verifier_thread_count = thread_count;
+        }
+        if let Some(mib_per_s) = self.catch_up_mib_per_s {
+            config.catch_up_bytes_per_s = u64::from(mib_per_s.get()) << 20;
+        }
+        Ok(config)
+    }
+}
+
+impl NodeConfig {
+    /// Reads the `node.toml` at `path`, and the cluster file and the key file that it names.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let file: NodeFile =
+            toml::from_str(&read_text(path)?).map_err(|cause| ConfigError::NodeFile {
+                path: path.to_owned(),
+                cause: Box::new(cause),
+            })?;
+        file.resolve(path.parent().unwrap_or(Path::new("")))
+    }
+}
+
+fn read_text(path: &Path) -> Result<String, ConfigError> {
+    fs::read_to_string(path).map_err(|cause| ConfigError::Read {
+        path: path.to_owned(),
+        cause,
+    })
+}
+
+fn read_cluster_file(path: &Path) -> Result<ClusterFile, ConfigError> {
+    ClusterFile::from_toml(&read_text(path)?).map_err(|cause| ConfigError::ClusterFile {
+        path: path.to_owned(),
+        cause: Box::new(cause),
+    })
+}
+
+fn read_key_file(path: &Path) -> Result<SecretKey, ConfigError> {
+    let key = SecretKey::from_text(&read_text(path)?).map_err(|cause| ConfigError::KeyFile {
+        path: path.to_owned(),
+        cause,
+    })?;
+    let metadata = fs::metadata(path).map_err(|cause| ConfigError::Read {
+        path: path.to_owned(),
+        cause,
+    })?;
+    let mode = metadata.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(ConfigError::KeyFileMode {
+            path: path.to_owned(),
+            mode,
+        });
+    }
+    Ok(key)
+}

@@ -1,0 +1,32 @@
+//! The causes for which a node does not start, or stops.
+
+use std::io;
+use std::path::PathBuf;
+
+use dimora_consensus::HaltReason;
+use dimora_storage::StorageError;
+use dimora_types::DecodeError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: String, cause: io::Error },
+    #[error("cannot open the data directory {}: {cause}", path.display())]
+    DataDirectory { path: PathBuf, cause: io::Error },
+    #[error("storage failed, so the node neither votes nor replies: {0}")]
+    Storage(StorageError),
+    #[error("cannot decode the consensus journal: {0}")]
+    Journal(DecodeError),
+    #[error("the core halted: {0}")]
+    Halted(HaltReason),
+    #[error("thread `{0}` panicked")]
+    Panicked(&'static str),
+    #[error("cannot start a thread or a signal handler: {0}")]
+    Spawn(io::Error),
+}
+
+impl From<StorageError> for NodeError {
+    fn from(error: StorageError) -> Self {
+        Self::Storage(error)
+    }
+}

@@ -1,0 +1,37 @@
+//! A Dimora node: the threads, sockets and metrics around the I/O-free agreement core.
+//!
+//! | thread | work |
+//! |---|---|
+//! | `accept` | TLS handshakes, block serving, the HTTP endpoints |
+//! | `banks` | client connections, receipts, outgoing bulk connections |
+//! | `verify` | batched checks of the banks' signatures |
+//! | `core` | the core, incoming peer connections, outgoing control connections |
+//! | `commit` | group commits, and the votes that wait for them |
+//! | `execute` | the ledger and its indexes |
+//!
+//! A transfer passes through `banks::session`, `pipeline::verifier`, `pipeline::driver`,
+//! `pipeline::committer`, `pipeline::executor` and `banks::receipts`, in that order.
+
+mod banks;
+mod config;
+mod config_file;
+mod connection_pool;
+mod context;
+mod error;
+mod hooks;
+mod lifecycle;
+mod listener;
+mod monitor;
+mod node;
+mod peers;
+mod pipeline;
+mod process;
+mod token_bucket;
+
+pub use config::{BankLimits, LogFormat, NodeConfig};
+pub use config_file::{ConfigError, NodeFile};
+pub use error::NodeError;
+pub use hooks::{DiskWrapper, Hooks, ResponseFilter, WallClock};
+pub use monitor::logging::{LogGuard, start_logging};
+pub use node::Node;
+pub use process::{raise_open_file_limit, run};

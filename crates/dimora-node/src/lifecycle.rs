@@ -1,0 +1,91 @@
+//! Starts the node's threads and stops them together.
+//!
+//! Invariant: once any thread fails or panics, every other thread stops, so a node never goes on
+//! voting or replying with a part missing.
+
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle};
+use tokio_util::sync::CancellationToken;
+
+use crate::error::NodeError;
+
+#[derive(Default)]
+pub struct Threads {
+    stop_signal: CancellationToken,
+    first_failure: Arc<Mutex<Option<NodeError>>>,
+    handles: Vec<(&'static str, JoinHandle<()>)>,
+}
+
+impl Threads {
+    /// Is cancelled when the node begins to stop.
+    pub fn stop_signal(&self) -> &CancellationToken {
+        &self.stop_signal
+    }
+
+    /// Runs `work` on a new thread. The node stops when `work` returns.
+    pub fn spawn(
+        &mut self,
+        name: &'static str,
+        work: impl FnOnce() -> Result<(), NodeError> + Send + 'static,
+    ) -> Result<(), NodeError> {
+        let stop_guard = self.stop_signal.clone().drop_guard();
+        let first_failure = self.first_failure.clone();
+        let run = move || {
+            let _stop_guard = stop_guard;
+            if let Err(error) = work() {
+                tracing::error!(thread = name, %error, "the node stops");
+                first_failure.lock().get_or_insert(error);
+            }
+        };
+        let handle = thread::Builder::new().name(name.to_owned()).spawn(run);
+        self.handles.push((name, handle.map_err(NodeError::Spawn)?));
+        Ok(())
+    }
+
+    /// Runs `main_task` on a new single-threaded runtime until it returns or the node stops. The
+    /// runtime's other tasks are then dropped, which closes their sockets.
+    pub fn spawn_runtime(
+        &mut self,
+        name: &'static str,
+        main_task: impl Future<Output = Result<(), NodeError>> + Send + 'static,
+    ) -> Result<Handle, NodeError> {
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .thread_name("read")
+            .build();
+        let runtime = runtime.map_err(NodeError::Spawn)?;
+        let (handle, stop_signal) = (runtime.handle().clone(), self.stop_signal.clone());
+        self.spawn(name, move || {
+            // The main task is spawned, so that it takes turns with the other tasks.
+            let main_task = runtime.spawn(main_task);
+            match runtime.block_on(stop_signal.run_until_cancelled(main_task)) {
+                None => Ok(()),
+                Some(result) => result.map_err(|_| NodeError::Panicked(name))?,
+            }
+        })?;
+        Ok(handle)
+    }
+
+    /// Stops every thread, waits for them and returns the first failure.
+    pub fn stop(&mut self) -> Result<(), NodeError> {
+        self.stop_signal.cancel();
+        for (name, handle) in self.handles.drain(..) {
+            if handle.join().is_err() {
+                self.first_failure
+                    .lock()
+                    .get_or_insert(NodeError::Panicked(name));
+            }
+        }
+        self.first_failure.lock().take().map_or(Ok(()), Err)
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        // Each failure has been logged by its thread.
+        let _ = self.stop();
+    }
+}

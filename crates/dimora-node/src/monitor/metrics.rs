@@ -1,0 +1,133 @@
+//! The counters and histograms that the node's threads update. No label names a bank.
+
+use dimora_types::Refusal;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+
+use super::limit::{Limit, Limits};
+
+/// The queueing delays above which the node counts as congested, and admits only fair shares.
+const MAX_ADMISSION_DELAY_MS: usize = 50;
+const MAX_EXECUTION_DELAY_MS: usize = 200;
+
+pub type LabelledCounter = Family<[(&'static str, String); 1], Counter>;
+
+pub struct Metrics {
+    pub registry: Registry,
+    pub limits: Limits,
+    pub admission_delay_ms: Limit,
+    pub execution_delay_ms: Limit,
+    pub executed_requests: Counter,
+    pub executed_transfers: Counter,
+    pub refusals: RefusalCounters,
+    pub complaints: LabelledCounter,
+    pub outdated_disk_events: Counter,
+    pub failed_handshakes: Counter,
+    pub peer_sent_bytes: Counter,
+    pub peer_received_bytes: Counter,
+    pub client_sent_bytes: Counter,
+    pub served_block_bytes: Counter,
+    pub receipt_seconds: Histogram,
+    pub commit_seconds: Histogram,
+    pub execution_seconds: Histogram,
+    pub core_round_seconds: Histogram,
+    pub verification_round_signatures: Histogram,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let mut registry = Registry::with_prefix("dimora");
+        let limits = Limits::default();
+        limits.register(&mut registry);
+        let mut builder = Builder(registry);
+        let create_histogram =
+            |start, count| Histogram::new(exponential_buckets(start, 2.0, count));
+        Self {
+            admission_delay_ms: limits.create("admission_delay_ms", MAX_ADMISSION_DELAY_MS),
+            execution_delay_ms: limits.create("execution_delay_ms", MAX_EXECUTION_DELAY_MS),
+            limits,
+            executed_requests: builder.create("executed_requests", "Signed requests executed"),
+            executed_transfers: builder.create(
+                "executed_transfers",
+                "Transfers executed, rejections and repeats included",
+            ),
+            refusals: RefusalCounters(builder.create("refusals", "Refused requests and queries")),
+            complaints: builder.create("complaints", "Complaints of this node about the master"),
+            outdated_disk_events: builder.create(
+                "outdated_disk_events",
+                "Starts with an old, empty or damaged disk",
+            ),
+            failed_handshakes: builder.create("failed_handshakes", "Failed incoming handshakes"),
+            peer_sent_bytes: builder.create("peer_sent_bytes", "Bytes sent to nodes"),
+            peer_received_bytes: builder.create("peer_received_bytes", "Bytes received from nodes"),
+            client_sent_bytes: builder.create("client_sent_bytes", "Bytes sent to clients"),
+            served_block_bytes: builder.create(
+                "served_block_bytes",
+                "Bytes of blocks sent to lagging nodes",
+            ),
+            receipt_seconds: builder.add(
+                "receipt_seconds",
+                "Time from the admission of a request to its receipt",
+                Histogram::new([
+                    0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.5, 1.0, 2.0, 3.0, 5.0,
+                    10.0,
+                ]),
+            ),
+            commit_seconds: builder.add(
+                "commit_seconds",
+                "Time to write and sync one group commit",
+                create_histogram(0.00025, 15),
+            ),
+            execution_seconds: builder.add(
+                "execution_seconds",
+                "Time to execute one block",
+                create_histogram(0.00025, 15),
+            ),
+            core_round_seconds: builder.add(
+                "core_round_seconds",
+                "Time for which one round of inputs occupies the core",
+                create_histogram(0.0000625, 15),
+            ),
+            verification_round_signatures: builder.add(
+                "verification_round_signatures",
+                "Signatures in one batch verification",
+                create_histogram(1.0, 13),
+            ),
+            registry: builder.0,
+        }
+    }
+}
+
+struct Builder(Registry);
+
+impl Builder {
+    fn create<M: Metric + Clone + Default>(&mut self, name: &str, help: &str) -> M {
+        self.add(name, help, M::default())
+    }
+
+    fn add<M: Metric + Clone>(&mut self, name: &str, help: &str, metric: M) -> M {
+        self.0.register(name, help, metric.clone());
+        metric
+    }
+}
+
+#[derive(Clone)]
+pub struct RefusalCounters(Family<[(&'static str, &'static str); 1], Counter>);
+
+impl RefusalCounters {
+    pub fn record(&self, refusal: &Refusal) {
+        let cause = match refusal {
+            Refusal::Overloaded => "overloaded",
+            Refusal::NoQuorum { .. } => "no_quorum",
+            Refusal::NotReady => "not_ready",
+            Refusal::InvalidSignature => "invalid_signature",
+            Refusal::UnknownKey => "unknown_key",
+            Refusal::NotAuthorized => "not_authorized",
+            Refusal::Pruned => "pruned",
+            Refusal::Malformed(_) => "malformed",
+        };
+        self.0.get_or_create(&[("cause", cause)]).inc();
+    }
+}

@@ -1,0 +1,178 @@
+//! Assembles a running node from its parts.
+
+use std::future::pending;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dimora_consensus::{Input, Replica, ReplicaOptions};
+use dimora_storage::{FileDisk, Store};
+use dimora_transport::{Acceptor, Dialer};
+use dimora_types::ReplicaStatus;
+use tokio::sync::{mpsc, watch};
+
+use crate::banks::BankService;
+use crate::config::NodeConfig;
+use crate::context::Context;
+use crate::error::NodeError;
+use crate::hooks::Hooks;
+use crate::lifecycle::Threads;
+use crate::listener::{BoundSocket, Listener};
+use crate::monitor::{self, metrics::Metrics};
+use crate::peers::{BlockServer, InboundLinks, OutboundLinks};
+use crate::pipeline::{Clock, Driver, Verifier, spawn_committer, spawn_executor};
+
+/// A running node. It owns its threads, and dropping it stops them.
+pub struct Node {
+    context: Arc<Context>,
+    threads: Threads,
+    http_address: Option<SocketAddr>,
+}
+
+impl Node {
+    /// Recovers the data directory, which blocks, and starts serving.
+    pub fn start(config: NodeConfig, hooks: Hooks) -> Result<Self, NodeError> {
+        let (cluster, node) = (config.cluster.clone(), config.node);
+        let disk = FileDisk::open_exclusive(&config.data_directory).map_err(|cause| {
+            NodeError::DataDirectory {
+                path: config.data_directory.clone(),
+                cause,
+            }
+        })?;
+        let disk = (hooks.wrap_disk)(Arc::new(disk));
+        let socket = BoundSocket::bind(&config.listen_address)?;
+        let http_socket = config
+            .http_address
+            .map(|address| BoundSocket::bind(&address.to_string()));
+        let http_socket = http_socket.transpose()?;
+        let http_address = http_socket.as_ref().map(|socket| socket.address);
+
+        let recovery_start = Instant::now();
+        let store = Store::open(disk.clone(), &cluster, config.storage.clone())?;
+        tracing::info!(
+            %node,
+            address = %socket.address,
+            http_address = http_address.map(tracing::field::display),
+            height = store.reader.get_last_height(),
+            recovery_ms = recovery_start.elapsed().as_millis(),
+            "the node starts"
+        );
+
+        let clock = Clock::start(hooks.wall_clock.clone());
+        let options = ReplicaOptions {
+            config: config.consensus.clone(),
+            committee: Arc::new(cluster.committee().clone()),
+            node,
+            key: config.key.clone(),
+            nonce: rand::random(),
+            cut_policy: hooks.cut_policy,
+        };
+        let replica = Replica::new(options, store.recovered, clock.read());
+        let core = (hooks.wrap_core)(replica.map_err(NodeError::Journal)?);
+
+        let (core_events, inbox) = mpsc::unbounded_channel();
+        let context = Arc::new(Context {
+            cluster: cluster.clone(),
+            node,
+            metrics: Metrics::new(),
+            directory: store.executor.ledger().directory().clone().into(),
+            status: watch::Sender::new(Arc::new(core.get_status(clock.read()))),
+            core_events,
+        });
+
+        let mut threads = Threads::default();
+        let accept_runtime = threads.spawn_runtime("accept", pending())?;
+        let bank_runtime = threads.spawn_runtime("banks", pending())?;
+        let outbound = Arc::new(OutboundLinks::new(&context));
+        let verifier = Verifier::spawn(&mut threads, &context, &config)?;
+        let banks = BankService::new(
+            &context,
+            &config,
+            verifier.queue().clone(),
+            store.reader.clone(),
+            hooks.response_filter,
+        );
+        let driver = Driver {
+            context: context.clone(),
+            core,
+            clock,
+            outbound: outbound.clone(),
+            verifier,
+            committer: spawn_committer(&mut threads, &context, store.writer, outbound.clone())?,
+            executor: spawn_executor(&mut threads, &context, store.executor)?,
+            block_server: BlockServer::spawn(
+                &accept_runtime,
+                &context,
+                &config,
+                store.reader.clone(),
+                outbound.clone(),
+            ),
+            receipts: banks.spawn_receipt_dispatcher(&bank_runtime),
+        };
+        let peer_runtime = threads.spawn_runtime("core", driver.run(inbox))?;
+
+        let signer = Arc::new(config.key);
+        let dialer = Dialer::new(*cluster.cluster_id(), signer.clone(), hooks.connector);
+        outbound.spawn_senders(&dialer, &peer_runtime, &bank_runtime);
+        let listener = Listener {
+            context: context.clone(),
+            acceptor: Acceptor::new(*cluster.cluster_id(), signer),
+            peers: InboundLinks::new(&context, &outbound),
+            peer_runtime,
+            banks,
+            bank_runtime,
+        };
+        accept_runtime.spawn(listener.run(socket.listen(&accept_runtime)?));
+        let http_socket = http_socket
+            .map(|socket| socket.listen(&accept_runtime))
+            .transpose()?;
+        let sources = monitor::Sources {
+            context: context.clone(),
+            reader: store.reader,
+            disk,
+            wall_clock: hooks.wall_clock,
+        };
+        accept_runtime.spawn(monitor::run(sources, http_socket));
+        Ok(Self {
+            context,
+            threads,
+            http_address,
+        })
+    }
+
+    /// Returns the core's status, which is at most 100 ms old.
+    pub fn get_status(&self) -> Arc<ReplicaStatus> {
+        self.context.get_status()
+    }
+
+    /// Returns the bytes sent to nodes and banks, without the overhead of TLS and TCP.
+    pub fn get_sent_bytes(&self) -> u64 {
+        let metrics = &self.context.metrics;
+        metrics.peer_sent_bytes.get() + metrics.client_sent_bytes.get()
+    }
+
+    /// Returns the bound HTTP address, whose port is chosen by the system if 0 was configured.
+    pub fn http_address(&self) -> Option<SocketAddr> {
+        self.http_address
+    }
+
+    /// If this node is the master's primary, resigns and waits up to `timeout` for a successor.
+    /// Returns true if another node is the primary.
+    pub async fn hand_over(&self, timeout: Duration) -> bool {
+        let node = self.context.node;
+        let mut status = self.context.status.subscribe();
+        self.context.send_input(Input::Resign);
+        let successor = status.wait_for(|status| status.master_primary != node);
+        tokio::time::timeout(timeout, successor).await.is_ok()
+    }
+
+    /// Completes when the node stops by itself. [`Node::stop`] then returns the cause.
+    pub async fn wait_for_stop(&self) {
+        self.threads.stop_signal().cancelled().await;
+    }
+
+    /// Closes every connection, writes a checkpoint and releases the data directory. It blocks.
+    pub fn stop(mut self) -> Result<(), NodeError> {
+        self.threads.stop()
+    }
+}

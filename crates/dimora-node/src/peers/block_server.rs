@@ -1,0 +1,184 @@
+//! Serves blocks from disk to lagging peers, at a rate that leaves ordering alone.
+//!
+//! Each peer has a short queue of ranges. The peers take turns at one reader, block by block, under
+//! one byte rate. A range that does not fit is dropped, and the peer asks another node.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dimora_consensus::build_block_messages;
+use dimora_storage::{Reader, StorageError};
+use dimora_transport::Channel;
+use dimora_types::{Height, NodeId, encode};
+use tokio::runtime::Handle;
+use tokio::sync::{Mutex, mpsc};
+use tokio::time::sleep;
+
+use super::outbound::{OutboundLink, OutboundLinks};
+use super::send_queue::Frame;
+use crate::config::NodeConfig;
+use crate::context::Context;
+use crate::monitor::limit::Limit;
+
+const MAX_QUEUED_RANGE_COUNT: usize = 4;
+
+/// One turn at the reader takes no further block beyond this cost.
+const TURN_COST_BYTES: usize = 512 << 10;
+
+/// Added to the size of each block, so that the rate also bounds the number of disk reads.
+const BLOCK_OVERHEAD_BYTES: usize = 2 << 10;
+
+/// How often, and how long, a range waits for space in the peer's send queue.
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct BlockServer {
+    /// One per node. This node's own entry is closed.
+    queues: Vec<(mpsc::Sender<Range<Height>>, Limit)>,
+}
+
+struct BlockSource {
+    context: Arc<Context>,
+    reader: Reader,
+    bytes_per_s: f64,
+    /// Holds the time at which the next turn may start. Waiters acquire it in FIFO order.
+    next_turn_at: Mutex<Instant>,
+}
+
+impl BlockServer {
+    pub fn spawn(
+        runtime: &Handle,
+        context: &Arc<Context>,
+        config: &NodeConfig,
+        reader: Reader,
+        outbound: Arc<OutboundLinks>,
+    ) -> Self {
+        let source = Arc::new(BlockSource {
+            context: context.clone(),
+            reader,
+            bytes_per_s: config.catch_up_bytes_per_s.max(1) as f64,
+            next_turn_at: Instant::now().into(),
+        });
+        let create_queue = |peer| {
+            let (sender, ranges) = mpsc::channel(MAX_QUEUED_RANGE_COUNT);
+            let limits = &context.metrics.limits;
+            let limit = limits.create_for(peer, "block_ranges", MAX_QUEUED_RANGE_COUNT);
+            if let Some(link) = outbound.find_link(peer, Channel::Bulk) {
+                runtime.spawn(
+                    source
+                        .clone()
+                        .serve_peer(link.clone(), ranges, limit.clone()),
+                );
+            }
+            (sender, limit)
+        };
+        Self {
+            queues: context
+                .cluster
+                .committee()
+                .nodes()
+                .map(create_queue)
+                .collect(),
+        }
+    }
+
+    pub fn request_blocks(&self, peer: NodeId, first_height: Height, count: u16) {
+        let heights = first_height..first_height.saturating_add(count.into());
+        if let Some((queue, limit)) = self.queues.get(peer.index())
+            && queue.try_send(heights).is_err()
+        {
+            limit.record_hit();
+        }
+    }
+}
+
+impl BlockSource {
+    async fn serve_peer(
+        self: Arc<Self>,
+        link: Arc<OutboundLink>,
+        mut ranges: mpsc::Receiver<Range<Height>>,
+        limit: Limit,
+    ) {
+        while let Some(heights) = ranges.recv().await {
+            limit.set_usage(ranges.len());
+            if let Err(error) = self.serve_range(&link, heights).await {
+                tracing::warn!(%error, "cannot read blocks for a peer");
+            }
+        }
+    }
+
+    async fn serve_range(
+        self: &Arc<Self>,
+        link: &OutboundLink,
+        mut heights: Range<Height>,
+    ) -> Result<(), StorageError> {
+        while !heights.is_empty() {
+            let mut next_turn_at = self.next_turn_at.lock().await;
+            if *next_turn_at > Instant::now() {
+                tokio::time::sleep_until((*next_turn_at).into()).await;
+            }
+            let (source, start) = (self.clone(), Instant::now());
+            let read = tokio::task::spawn_blocking(move || source.read_turn(heights));
+            let Ok(turn) = read.await else { return Ok(()) };
+            let turn = turn?;
+            let duration = Duration::from_secs_f64(turn.cost_bytes as f64 / self.bytes_per_s);
+            *next_turn_at = start + duration;
+            drop(next_turn_at);
+
+            heights = turn.remaining_heights;
+            for frame in turn.frames {
+                if !wait_for_queue_space(link).await {
+                    return Ok(());
+                }
+                self.context
+                    .metrics
+                    .served_block_bytes
+                    .inc_by(frame.len() as u64);
+                link.queue.push(frame);
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads from the highest block down, so that each block vouches for the next one sent.
+    fn read_turn(&self, heights: Range<Height>) -> Result<Turn, StorageError> {
+        let mut turn = Turn {
+            frames: Vec::new(),
+            cost_bytes: 0,
+            remaining_heights: heights,
+        };
+        while turn.cost_bytes < TURN_COST_BYTES
+            && let Some(height) = turn.remaining_heights.next_back()
+        {
+            turn.cost_bytes += BLOCK_OVERHEAD_BYTES;
+            let Some(block) = self.reader.read_block(height)? else {
+                continue;
+            };
+            for message in build_block_messages(&block, self.reader.read_certificate(height)?) {
+                let frame = encode(&message);
+                turn.cost_bytes += frame.len();
+                turn.frames.push(Arc::new(frame));
+            }
+        }
+        Ok(turn)
+    }
+}
+
+struct Turn {
+    frames: Vec<Frame>,
+    cost_bytes: usize,
+    remaining_heights: Range<Height>,
+}
+
+/// Leaves three quarters of the send queue to live batches. Returns false on a timeout.
+async fn wait_for_queue_space(link: &OutboundLink) -> bool {
+    let (limit, start) = (&link.queue.limit, Instant::now());
+    while limit.usage() > limit.capacity() / 4 {
+        if start.elapsed() > QUEUE_TIMEOUT {
+            return false;
+        }
+        sleep(QUEUE_POLL_INTERVAL).await;
+    }
+    true
+}

@@ -1,0 +1,39 @@
+//! Detects a connection whose other side has disappeared without closing it.
+//!
+//! Silence is counted in ticks of this process, so a node that was itself paused does not close
+//! its connections when it resumes.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use dimora_transport::TransportError;
+
+pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("the peer has been silent for {0:?}")]
+    Silent(Duration),
+}
+
+#[derive(Default)]
+pub struct SilenceTimer {
+    silent_tick_count: AtomicU32,
+}
+
+impl SilenceTimer {
+    pub fn reset(&self) {
+        self.silent_tick_count.store(0, Ordering::Relaxed);
+    }
+
+    /// Completes when there has been no [`Self::reset`] for `timeout`.
+    pub async fn wait_for_silence(&self, timeout: Duration) -> LinkError {
+        while KEEP_ALIVE_INTERVAL * self.silent_tick_count.fetch_add(1, Ordering::Relaxed) < timeout
+        {
+            tokio::time::sleep(KEEP_ALIVE_INTERVAL).await;
+        }
+        LinkError::Silent(timeout)
+    }
+}

@@ -1,0 +1,27 @@
+//! The links between nodes.
+//!
+//! A node sends to each peer over two connections that it dials, so that votes never queue behind
+//! batches. Each frame is one `PeerMessage`. An empty frame is a keep-alive, and keep-alives are
+//! all that flows back. Any message may be dropped: the core repairs gaps from the peers' state.
+
+mod block_server;
+mod inbound;
+mod keep_alive;
+mod outbound;
+mod send_queue;
+
+use dimora_transport::Channel;
+
+pub use block_server::BlockServer;
+pub use inbound::{Delivery, InboundLinks};
+pub use outbound::OutboundLinks;
+
+fn get_channel_name(channel: Channel) -> &'static str {
+    if channel == Channel::Bulk {
+        "bulk"
+    } else {
+        "control"
+    }
+}
+
+const PEER_CHANNELS: [Channel; 2] = [Channel::Control, Channel::Bulk];

@@ -1,0 +1,187 @@
+//! The connections that this node dials, and over which it sends.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_consensus::{Envelope, Recipient};
+use dimora_transport::{Channel, Connection, Dialer, Endpoint, FrameReader, FrameWriter};
+use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, encode};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::keep_alive::{KEEP_ALIVE_INTERVAL, LinkError, SilenceTimer};
+use super::send_queue::SendQueue;
+use super::{PEER_CHANNELS, get_channel_name};
+use crate::context::Context;
+
+const CONTROL_QUEUE_BYTES: usize = MAX_PEER_MESSAGE_BYTES;
+const BULK_QUEUE_BYTES: usize = 4 * MAX_PEER_MESSAGE_BYTES;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
+
+/// After a partition, TCP's exponential back-off would keep a connection idle for about as long as
+/// the partition lasted. A new connection works at once.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub struct OutboundLinks(Vec<Arc<OutboundLink>>);
+
+pub struct OutboundLink {
+    context: Arc<Context>,
+    endpoint: Endpoint,
+    channel: Channel,
+    pub queue: SendQueue,
+    /// Ends the reconnect delay, once the peer is known to be running.
+    pub reconnect_signal: Notify,
+}
+
+impl OutboundLinks {
+    pub fn new(context: &Arc<Context>) -> Self {
+        let mut links = Vec::new();
+        for (peer, spec) in context
+            .cluster
+            .committee()
+            .nodes()
+            .zip(context.cluster.nodes())
+        {
+            for channel in PEER_CHANNELS.into_iter().filter(|_| peer != context.node) {
+                let (name, capacity) = match channel {
+                    Channel::Bulk => ("bulk_queue_bytes", BULK_QUEUE_BYTES),
+                    _ => ("control_queue_bytes", CONTROL_QUEUE_BYTES),
+                };
+                let address = spec.address.clone();
+                links.push(Arc::new(OutboundLink {
+                    context: context.clone(),
+                    endpoint: Endpoint {
+                        node: peer,
+                        address,
+                        key: spec.public_key,
+                    },
+                    channel,
+                    queue: SendQueue::new(context.metrics.limits.create_for(peer, name, capacity)),
+                    reconnect_signal: Notify::new(),
+                }));
+            }
+        }
+        Self(links)
+    }
+
+    /// Bulk connections get a runtime of their own, since each batch is encrypted once per peer.
+    pub fn spawn_senders(&self, dialer: &Dialer, control_runtime: &Handle, bulk_runtime: &Handle) {
+        for link in &self.0 {
+            let runtime = if link.channel == Channel::Bulk {
+                bulk_runtime
+            } else {
+                control_runtime
+            };
+            runtime.spawn(link.clone().run(dialer.clone()));
+        }
+    }
+
+    /// Returns `None` for this node itself.
+    pub fn find_link(&self, peer: NodeId, channel: Channel) -> Option<&Arc<OutboundLink>> {
+        self.0
+            .iter()
+            .find(|link| (link.endpoint.node, link.channel) == (peer, channel))
+    }
+
+    /// Encodes the message once and queues it for each recipient.
+    pub fn send(&self, envelope: &Envelope) {
+        let channel = if envelope.message.is_bulk() {
+            Channel::Bulk
+        } else {
+            Channel::Control
+        };
+        let frame = Arc::new(encode(&envelope.message));
+        for link in self.0.iter().filter(|link| link.channel == channel) {
+            if [Recipient::All, Recipient::Node(link.endpoint.node)].contains(&envelope.recipient) {
+                link.queue.push(frame.clone());
+            }
+        }
+    }
+}
+
+impl OutboundLink {
+    async fn run(self: Arc<Self>, dialer: Dialer) {
+        let (peer, channel) = (self.endpoint.node, get_channel_name(self.channel));
+        let mut reconnect_delay = MIN_RECONNECT_DELAY;
+        let mut logged_cause = String::new();
+        loop {
+            // The peer sends only empty frames, so the frame limit is 0.
+            let connect = dialer.connect(&self.endpoint, self.channel, 0);
+            let error = match timeout(CONNECT_TIMEOUT, connect).await {
+                Err(_) => LinkError::Silent(CONNECT_TIMEOUT),
+                Ok(Err(error)) => error.into(),
+                Ok(Ok(connection)) => {
+                    let connected_at = Instant::now();
+                    let Err(error) = self.use_connection(connection).await;
+                    if connected_at.elapsed() > MAX_RECONNECT_DELAY {
+                        reconnect_delay = MIN_RECONNECT_DELAY;
+                        logged_cause.clear();
+                    }
+                    error
+                }
+            };
+            let cause = error.to_string();
+            if cause != logged_cause {
+                let address = &self.endpoint.address;
+                tracing::warn!(%peer, address, channel, cause, "cannot send to a peer");
+                logged_cause = cause;
+            }
+            // The minimum also applies after a signal, which the peer can send at will.
+            sleep(MIN_RECONNECT_DELAY).await;
+            let remaining_delay = reconnect_delay - MIN_RECONNECT_DELAY;
+            let _ = timeout(remaining_delay, self.reconnect_signal.notified()).await;
+            reconnect_delay = MAX_RECONNECT_DELAY.min(2 * reconnect_delay);
+            self.queue.clear();
+        }
+    }
+
+    async fn use_connection(&self, connection: Connection) -> Result<Infallible, LinkError> {
+        let silence = SilenceTimer::default();
+        tokio::select! {
+            result = self.write_frames(connection.writer) => result,
+            result = read_keep_alives(connection.reader, &silence) => result,
+            error = silence.wait_for_silence(SILENCE_TIMEOUT) => Err(error),
+            never = self.queue_keep_alives() => never,
+        }
+    }
+
+    async fn write_frames(&self, mut writer: FrameWriter) -> Result<Infallible, LinkError> {
+        loop {
+            self.queue.fill_writer(&mut writer).await;
+            self.context
+                .metrics
+                .peer_sent_bytes
+                .inc_by(writer.queued_bytes() as u64);
+            writer.flush().await?;
+        }
+    }
+
+    async fn queue_keep_alives(&self) -> Result<Infallible, LinkError> {
+        loop {
+            sleep(KEEP_ALIVE_INTERVAL).await;
+            if self.queue.limit.usage() == 0 {
+                self.queue.push(Arc::default());
+            }
+        }
+    }
+}
+
+async fn read_keep_alives(
+    mut reader: FrameReader,
+    silence: &SilenceTimer,
+) -> Result<Infallible, LinkError> {
+    // A correct peer sends one per interval, and a few at once after a stall.
+    const MIN_READ_INTERVAL: Duration = Duration::from_millis(50);
+    loop {
+        reader.read_frame().await?;
+        silence.reset();
+        if reader.has_buffered_frame() {
+            sleep(MIN_READ_INTERVAL).await;
+        }
+    }
+}

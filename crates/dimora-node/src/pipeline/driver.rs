@@ -1,0 +1,155 @@
+//! Feeds the core its inputs and routes its effects. Nothing here blocks.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dimora_consensus::{Admission, Core, Effect, Event, Input, Now};
+use dimora_types::Refusal;
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::committer::Committer;
+use super::executor::BlockQueue;
+use super::{Clock, CoreEvent, Verifier};
+use crate::banks::{ReceiptDispatcher, Submission};
+use crate::context::{Context, check_availability};
+use crate::error::NodeError;
+use crate::monitor::events::record_event;
+use crate::peers::{BlockServer, OutboundLinks};
+
+/// The events that are handled before the core's effects are collected.
+const MAX_ROUND_EVENT_COUNT: usize = 128;
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Driver {
+    pub context: Arc<Context>,
+    pub core: Box<dyn Core>,
+    pub clock: Clock,
+    pub outbound: Arc<OutboundLinks>,
+    pub verifier: Verifier,
+    pub committer: Committer,
+    pub executor: BlockQueue,
+    pub block_server: BlockServer,
+    pub receipts: ReceiptDispatcher,
+}
+
+impl Driver {
+    /// Runs until the core halts.
+    pub async fn run(mut self, mut inbox: UnboundedReceiver<CoreEvent>) -> Result<(), NodeError> {
+        let mut events = Vec::with_capacity(MAX_ROUND_EVENT_COUNT);
+        let mut status_deadline = Duration::ZERO;
+        let timer = tokio::time::sleep(Duration::ZERO);
+        tokio::pin!(timer);
+        loop {
+            tokio::select! {
+                biased;
+                _ = inbox.recv_many(&mut events, MAX_ROUND_EVENT_COUNT) => {}
+                () = &mut timer => {}
+            }
+            let round_start = Instant::now();
+            for event in events.drain(..) {
+                self.handle_event(event);
+            }
+            let now = self.clock.read();
+            let has_status_changed = self.route_effects(now)?;
+            if has_status_changed || now.uptime >= status_deadline {
+                self.context
+                    .status
+                    .send_replace(Arc::new(self.core.get_status(now)));
+                status_deadline = now.uptime + STATUS_INTERVAL;
+            }
+            let deadline = self.core.get_deadline().min(status_deadline);
+            timer
+                .as_mut()
+                .reset((self.clock.started_at + deadline).into());
+            let metrics = &self.context.metrics;
+            metrics
+                .core_round_seconds
+                .observe(round_start.elapsed().as_secs_f64());
+            if !inbox.is_empty() {
+                // The tasks that write to the sockets share this thread.
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: CoreEvent) {
+        let now = self.clock.read();
+        match event {
+            CoreEvent::Input(input) => self.core.handle_input(input, now),
+            CoreEvent::Message(delivery) => {
+                delivery.consume(|input| self.core.handle_input(input, now));
+            }
+            CoreEvent::Submissions(submissions) => {
+                for (submission, is_valid) in submissions {
+                    let digest = submission.request.digest();
+                    if let Err(refusal) = self.submit_request(submission, is_valid, now) {
+                        self.receipts.refuse_request(&digest, refusal);
+                    }
+                }
+            }
+            CoreEvent::Executed(block) => {
+                self.core.handle_input(Input::Executed(block.header), now);
+                self.receipts.record_execution(block);
+            }
+        }
+    }
+
+    fn submit_request(
+        &mut self,
+        submission: Submission,
+        is_valid: bool,
+        now: Now,
+    ) -> Result<(), Refusal> {
+        if !is_valid {
+            return Err(Refusal::InvalidSignature);
+        }
+        match self
+            .core
+            .submit_request(submission.request, submission.is_resend, now)
+        {
+            Admission::Accepted | Admission::AlreadyCertified => Ok(()),
+            Admission::Overloaded => Err(Refusal::Overloaded),
+            Admission::Unavailable {
+                role,
+                voting_node_count,
+            } => {
+                let quorum = self.context.cluster.committee().quorum();
+                check_availability(role, voting_node_count as u32, quorum as u32)?;
+                Err(Refusal::NotReady)
+            }
+        }
+    }
+
+    /// Returns true if the role, the quorum or a view has changed.
+    fn route_effects(&mut self, now: Now) -> Result<bool, NodeError> {
+        let mut has_status_changed = false;
+        while let Some(effect) = self.core.poll_effect(now) {
+            match effect {
+                Effect::Send(envelope) => self.outbound.send(&envelope),
+                Effect::Persist { writes, then_send } => self.committer.persist(writes, then_send),
+                Effect::VerifyBatch(batch) => self.verifier.queue().push_batch(batch),
+                Effect::Execute(block) => self.executor.push(block),
+                Effect::Certified(certificate) => self.receipts.record_certificate(certificate),
+                Effect::ServeBlocks {
+                    peer,
+                    first_height,
+                    count,
+                } => {
+                    self.block_server.request_blocks(peer, first_height, count);
+                }
+                Effect::Event(event) => {
+                    has_status_changed |= matches!(
+                        event,
+                        Event::RoleChanged(_)
+                            | Event::QuorumChanged { .. }
+                            | Event::ViewEntered { .. }
+                    );
+                    record_event(&self.context.metrics, &event);
+                }
+                Effect::Halt(reason) => return Err(NodeError::Halted(reason)),
+            }
+        }
+        Ok(has_status_changed)
+    }
+}

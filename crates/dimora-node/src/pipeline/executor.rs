@@ -1,0 +1,61 @@
+//! The executor thread, which applies durable blocks to the ledger in order.
+
+use std::sync::{Arc, mpsc};
+use std::time::Instant;
+
+use dimora_storage::Executor;
+use dimora_types::Block;
+
+use super::CoreEvent;
+use crate::context::Context;
+use crate::error::NodeError;
+use crate::lifecycle::Threads;
+
+/// The core stops admitting and fetching while execution is behind, which bounds the queue.
+/// Dropping this handle writes a checkpoint and ends the thread.
+pub struct BlockQueue(mpsc::Sender<(Arc<Block>, Instant)>);
+
+impl BlockQueue {
+    pub fn push(&self, block: Arc<Block>) {
+        // The thread has ended only if the node is stopping.
+        let _ = self.0.send((block, Instant::now()));
+    }
+}
+
+pub fn spawn_executor(
+    threads: &mut Threads,
+    context: &Arc<Context>,
+    mut executor: Executor,
+) -> Result<BlockQueue, NodeError> {
+    let (sender, blocks) = mpsc::channel::<(Arc<Block>, Instant)>();
+    let context = context.clone();
+    threads.spawn("execute", move || {
+        let metrics = &context.metrics;
+        for (block, queued_at) in blocks {
+            let start = Instant::now();
+            metrics
+                .execution_delay_ms
+                .set_usage((start - queued_at).as_millis() as usize);
+            let executed = executor.execute(&block)?;
+            metrics
+                .execution_seconds
+                .observe(start.elapsed().as_secs_f64());
+            metrics
+                .executed_requests
+                .inc_by(executed.outcomes.len() as u64);
+            let transfer_count = block
+                .requests()
+                .map(|request| request.transfer_count() as u64);
+            metrics.executed_transfers.inc_by(transfer_count.sum());
+
+            // A new key is honoured before any receipt of this block reports the change.
+            let directory = executor.ledger().directory();
+            if !Arc::ptr_eq(directory, &context.directory.read()) {
+                *context.directory.write() = directory.clone();
+            }
+            context.send_to_core(CoreEvent::Executed(executed));
+        }
+        Ok(executor.write_checkpoint()?)
+    })?;
+    Ok(BlockQueue(sender))
+}

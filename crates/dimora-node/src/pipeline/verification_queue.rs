@@ -1,0 +1,155 @@
+//! The jobs that wait for a signature check, and their division into rounds.
+//!
+//! Every lane and the node's own admissions have a queue each, and a round takes an equal share
+//! from all of them, so a flood on one lane delays the others by at most one round (L3). The core
+//! bounds each lane's queue by its window, and the pending table bounds the admissions.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dimora_types::SignedBatch;
+use parking_lot::{Condvar, Mutex};
+
+use crate::banks::Submission;
+use crate::monitor::limit::Limit;
+
+/// The signatures that one queue contributes to a round, rounded up to whole batches. The cost per
+/// signature stops falling at about this size, so a round this large does not wait for more.
+const SHARE_SIGNATURE_COUNT: usize = 256;
+
+#[derive(Default)]
+pub struct Round {
+    pub batches: Vec<Arc<SignedBatch>>,
+    pub submissions: Vec<Submission>,
+}
+
+pub struct VerificationQueue {
+    jobs: Mutex<Jobs>,
+    has_work: Condvar,
+    round_interval: Duration,
+    admission_delay_ms: Limit,
+}
+
+struct Jobs {
+    lanes: Vec<VecDeque<Arc<SignedBatch>>>,
+    submissions: VecDeque<(Submission, Instant)>,
+    signature_count: usize,
+    next_round_at: Instant,
+    /// The threads that are verifying a round or waiting for `next_round_at`.
+    active_thread_count: usize,
+    is_closed: bool,
+}
+
+impl VerificationQueue {
+    pub fn new(lane_count: usize, round_interval: Duration, admission_delay_ms: Limit) -> Self {
+        let jobs = Jobs {
+            lanes: vec![VecDeque::new(); lane_count],
+            submissions: VecDeque::new(),
+            signature_count: 0,
+            next_round_at: Instant::now(),
+            active_thread_count: 0,
+            is_closed: false,
+        };
+        Self {
+            jobs: jobs.into(),
+            has_work: Condvar::new(),
+            round_interval,
+            admission_delay_ms,
+        }
+    }
+
+    pub fn push_batch(&self, batch: Arc<SignedBatch>) {
+        self.push_job(count_signatures(&batch), |jobs| {
+            let index = batch.lane().index() % jobs.lanes.len();
+            jobs.lanes[index].push_back(batch);
+        });
+    }
+
+    pub fn push_submission(&self, submission: Submission) {
+        self.push_job(1, |jobs| {
+            jobs.submissions.push_back((submission, Instant::now()))
+        });
+    }
+
+    fn push_job(&self, signature_count: usize, insert: impl FnOnce(&mut Jobs)) {
+        let mut jobs = self.jobs.lock();
+        insert(&mut jobs);
+        jobs.signature_count += signature_count;
+        if jobs.is_thread_needed() {
+            self.has_work.notify_one();
+        }
+    }
+
+    pub fn close(&self) {
+        self.jobs.lock().is_closed = true;
+        self.has_work.notify_all();
+    }
+
+    /// Calls `verify` with one round after another, until the queue is closed.
+    pub fn process_rounds(&self, mut verify: impl FnMut(Round)) {
+        let mut jobs = self.jobs.lock();
+        while !jobs.is_closed {
+            if !jobs.is_thread_needed() {
+                self.has_work.wait(&mut jobs);
+                continue;
+            }
+            jobs.active_thread_count += 1;
+            if jobs.signature_count < SHARE_SIGNATURE_COUNT {
+                let deadline = jobs.next_round_at;
+                self.has_work.wait_until(&mut jobs, deadline);
+            }
+            let now = Instant::now();
+            let round = jobs.take_round();
+            jobs.next_round_at = now + self.round_interval;
+            let delay = jobs
+                .submissions
+                .front()
+                .map(|(_, queued_at)| now - *queued_at);
+            self.admission_delay_ms
+                .set_usage(delay.unwrap_or_default().as_millis() as usize);
+            if jobs.is_thread_needed() {
+                self.has_work.notify_one();
+            }
+            parking_lot::MutexGuard::unlocked(&mut jobs, || verify(round));
+            jobs.active_thread_count -= 1;
+        }
+    }
+}
+
+impl Jobs {
+    /// A second thread joins only for a full round, because small rounds cost more per signature.
+    fn is_thread_needed(&self) -> bool {
+        let minimum_count = if self.active_thread_count == 0 {
+            1
+        } else {
+            SHARE_SIGNATURE_COUNT
+        };
+        self.signature_count >= minimum_count
+    }
+
+    fn take_round(&mut self) -> Round {
+        let mut round = Round::default();
+        for lane in &mut self.lanes {
+            let mut taken_count = 0;
+            while taken_count < SHARE_SIGNATURE_COUNT
+                && let Some(batch) = lane.pop_front()
+            {
+                taken_count += count_signatures(&batch);
+                round.batches.push(batch);
+            }
+            self.signature_count -= taken_count;
+        }
+        let taken_count = self.submissions.len().min(SHARE_SIGNATURE_COUNT);
+        round
+            .submissions
+            .extend(self.submissions.drain(..taken_count).map(|(job, _)| job));
+        self.signature_count -= taken_count;
+        round
+    }
+}
+
+/// An empty batch counts as one signature, since it needs an answer too.
+fn count_signatures(batch: &SignedBatch) -> usize {
+    batch.requests().len().max(1)
+}

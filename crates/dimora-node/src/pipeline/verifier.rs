@@ -1,0 +1,95 @@
+//! The threads that check the banks' signatures.
+//!
+//! All jobs of a round share one batch verification. If it fails, each job is checked alone, and a
+//! bank that caused the failure is kept out of shared verifications for a while. A lane causes one
+//! at most, because the core stores nothing above an invalid batch.
+
+use std::sync::Arc;
+
+use dimora_consensus::Input;
+use dimora_types::{BatchVerifier, Digest};
+
+use super::CoreEvent;
+use super::verification_queue::{Round, VerificationQueue};
+use crate::config::NodeConfig;
+use crate::context::Context;
+use crate::error::NodeError;
+use crate::lifecycle::Threads;
+
+/// Dropping this handle ends the threads.
+pub struct Verifier(Arc<VerificationQueue>);
+
+impl Verifier {
+    pub fn spawn(
+        threads: &mut Threads,
+        context: &Arc<Context>,
+        config: &NodeConfig,
+    ) -> Result<Self, NodeError> {
+        let lane_count = context.cluster.committee().node_count();
+        let delay = context.metrics.admission_delay_ms.clone();
+        let queue = VerificationQueue::new(lane_count, config.verify_interval, delay);
+        let verifier = Self(Arc::new(queue));
+        for _ in 0..config.verifier_thread_count.get() {
+            let (queue, context) = (verifier.0.clone(), context.clone());
+            threads.spawn("verify", move || {
+                queue.process_rounds(|round| verify_round(&context, round));
+                Ok(())
+            })?;
+        }
+        Ok(verifier)
+    }
+
+    pub fn queue(&self) -> &Arc<VerificationQueue> {
+        &self.0
+    }
+}
+
+impl Drop for Verifier {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+fn verify_round(context: &Context, round: Round) {
+    let cluster_id = context.cluster.cluster_id();
+    let (is_round_valid, signature_count) = verify_together(cluster_id, &round);
+    context
+        .metrics
+        .verification_round_signatures
+        .observe(signature_count as f64);
+
+    let mut results = Vec::with_capacity(round.submissions.len());
+    for submission in round.submissions {
+        let is_valid = (is_round_valid && !submission.is_suspect)
+            || submission.request.verify_signature(cluster_id);
+        if !is_valid {
+            submission.member.record_invalid_signature();
+        }
+        results.push((submission, is_valid));
+    }
+    if !results.is_empty() {
+        context.send_to_core(CoreEvent::Submissions(results));
+    }
+    for batch in round.batches {
+        let is_valid = is_round_valid || batch.verify_requests(cluster_id);
+        context.send_input(Input::BatchVerified { batch, is_valid });
+    }
+}
+
+/// Checks every signature of `round` except those of suspect banks, and returns their number too.
+fn verify_together(cluster_id: &Digest, round: &Round) -> (bool, usize) {
+    let submitted = round
+        .submissions
+        .iter()
+        .filter(|submission| !submission.is_suspect);
+    let requests = submitted
+        .map(|submission| &submission.request)
+        .chain(round.batches.iter().flat_map(|batch| batch.requests()));
+    let (mut verifier, mut signature_count) = (BatchVerifier::default(), 0);
+    for request in requests {
+        let message = request.signing_digest(cluster_id);
+        verifier.add(&request.public_key(), &message, &request.signature());
+        signature_count += 1;
+    }
+    (signature_count == 0 || verifier.verify(), signature_count)
+}
