@@ -18,7 +18,7 @@ use crate::hash::{Digest, Hasher};
 use crate::ids::BankId;
 use crate::keys::{PublicKey, SecretKey, Signature, compute_signing_digest};
 use crate::operation::{Operation, Submitter, TAG_TRANSFERS, read_item_count};
-use crate::transfer::Transfer;
+use crate::transfer::{Transfer, TransferId, skip_transfer};
 use crate::varint::{build_decode_error, get_varint_len, read_varint, write_varint};
 
 /// The limit on an encoded request. The most transfers with the longest fields fit.
@@ -178,8 +178,18 @@ impl SignedRequest {
     /// Decodes the transfers one by one, without allocating.
     pub fn transfers(&self) -> impl ExactSizeIterator<Item = Transfer> + Clone {
         let count = self.transfer_count();
-        let mut reader = &self.get_operation_bytes()[1 + get_varint_len(count as u64)..];
+        let mut reader = self.get_transfer_bytes();
         (0..count).map(move |_| Transfer::deserialize_reader(&mut reader).expect(VALIDATED))
+    }
+
+    /// The id of each transfer, without decoding the rest.
+    pub fn transfer_ids(&self) -> impl Iterator<Item = TransferId> {
+        let mut reader = self.get_transfer_bytes();
+        (0..self.transfer_count()).map(move |_| skip_transfer(&mut reader).expect(VALIDATED))
+    }
+
+    fn get_transfer_bytes(&self) -> &[u8] {
+        &self.get_operation_bytes()[1 + get_varint_len(self.transfer_count() as u64)..]
     }
 
     /// The submitting bank, then the payee of each transfer. A bank may appear more than once.

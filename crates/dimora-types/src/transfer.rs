@@ -138,6 +138,25 @@ impl BorshSerialize for Transfer {
     }
 }
 
+/// Moves `reader` past one valid encoded transfer and returns its id, at a fraction of the cost
+/// of decoding it.
+pub(crate) fn skip_transfer(reader: &mut &[u8]) -> Option<TransferId> {
+    let (id, rest) = reader.split_first_chunk()?;
+    let (flags, rest) = rest.split_first()?;
+    let after_currency = skip_varint(skip_varint(rest)?)?.get(3..)?;
+    let mut rest = skip_varint(after_currency)?;
+    if flags & FLAG_EXPIRES != 0 {
+        rest = skip_varint(rest)?;
+    }
+    let (reference_length, rest) = rest.split_first()?;
+    *reader = rest.get(usize::from(*reference_length)..)?;
+    Some(TransferId(*id))
+}
+
+fn skip_varint(bytes: &[u8]) -> Option<&[u8]> {
+    bytes.get(bytes.iter().position(|byte| *byte < 0x80)? + 1..)
+}
+
 impl BorshDeserialize for Transfer {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (id, flags) = <(TransferId, u8)>::deserialize_reader(reader)?;

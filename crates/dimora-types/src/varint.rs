@@ -11,14 +11,13 @@ const MAX_VARINT_BYTES: usize = 10;
 
 /// For use with `#[borsh(serialize_with = ...)]` too.
 pub fn write_varint<W: io::Write>(value: &u64, writer: &mut W) -> io::Result<()> {
-    let (mut remainder, mut buffer, mut length) = (*value, [0; MAX_VARINT_BYTES], 0);
+    // Writes of one byte compile to a store, where a slice of varying length calls memcpy.
+    let mut remainder = *value;
     while remainder >= 0x80 {
-        buffer[length] = remainder as u8 | 0x80;
+        writer.write_all(&[remainder as u8 | 0x80])?;
         remainder >>= 7;
-        length += 1;
     }
-    buffer[length] = remainder as u8;
-    writer.write_all(&buffer[..=length])
+    writer.write_all(&[remainder as u8])
 }
 
 /// Reads an integer and refuses one that does not fit in `T`.

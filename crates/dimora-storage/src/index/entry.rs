@@ -23,7 +23,13 @@ impl<'a> Entry<'a> {
     /// Returns the entry at the start of `bytes`.
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let (key, mut rest) = bytes.split_first_chunk()?;
-        let length = read_varint(&mut rest).ok()?;
+        let length = match rest.split_first()? {
+            (&length @ ..0x80, value) => {
+                rest = value;
+                length.into()
+            }
+            _ => read_varint(&mut rest).ok()?,
+        };
         let (value, rest) = rest.split_at_checked(length)?;
         Some(Self {
             key,

@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bucket::FilterMask;
 pub(crate) use entry::{Key, KeyHasher};
+use hashbrown::HashTable;
 use memtable::Memtable;
 use merge::{MERGE_INPUT_COUNT, Merge, select_inputs};
 pub(crate) use run::{RUN_NAMES, Run, RunDescriptor};
@@ -29,6 +30,9 @@ use crate::worker::{JobHandle, Worker};
 
 /// With two, small merges go on during a large one.
 const MERGE_WORKER_COUNT: usize = 2;
+
+/// The masks of this many probes fit in the first-level cache.
+const PROBE_GROUP_SIZE: usize = 256;
 
 #[derive(Clone, Copy)]
 pub(crate) struct IndexPolicy {
@@ -77,6 +81,8 @@ pub(crate) struct Index {
     active: Memtable,
     /// The memtable that a checkpoint is writing.
     frozen: Option<Arc<Memtable>>,
+    /// Hashes that neither `frozen` nor a run holds. See [`Self::prepare_lookups`].
+    absent_hashes: HashTable<u64>,
     /// Oldest first.
     runs: Arc<Vec<Run>>,
     /// Runs that are no longer read, but that the last checkpoint may list.
@@ -138,6 +144,7 @@ impl Index {
             policy,
             active: Memtable::default(),
             frozen: None,
+            absent_hashes: HashTable::new(),
             runs: Arc::new(runs),
             obsolete_numbers: Vec::new(),
             is_cancelled: Arc::default(),
@@ -154,8 +161,50 @@ impl Index {
             .insert(self.context.hasher.hash_key(key), key, value, retain_until);
     }
 
+    /// Speeds up the next lookups of `keys` by probing the filters for all of them at once.
+    pub fn prepare_lookups(&mut self, keys: impl Iterator<Item = Key>) -> Result<()> {
+        self.absent_hashes.clear();
+        let mut hashes = keys.map(|key| self.context.hasher.hash_key(&key));
+        let mut probes = Vec::with_capacity(PROBE_GROUP_SIZE);
+        loop {
+            probes.clear();
+            probes.extend(
+                hashes
+                    .by_ref()
+                    .take(PROBE_GROUP_SIZE)
+                    .map(|hash| (hash, FilterMask::new(hash))),
+            );
+            if probes.is_empty() {
+                return Ok(());
+            }
+            let mut candidates = [false; PROBE_GROUP_SIZE];
+            self.runs
+                .iter()
+                .try_for_each(|run| run.mark_candidates(&probes, &mut candidates))?;
+            for (&(hash, _), is_candidate) in probes.iter().zip(candidates) {
+                let is_frozen = || {
+                    self.frozen
+                        .as_ref()
+                        .is_some_and(|frozen| frozen.contains_hash(hash))
+                };
+                if !is_candidate && !is_frozen() {
+                    self.absent_hashes
+                        .entry(hash, |other| *other == hash, |other| *other)
+                        .insert(hash);
+                }
+            }
+        }
+    }
+
     pub fn get(&self, key: &Key) -> Result<Option<Vec<u8>>> {
         let hash = self.context.hasher.hash_key(key);
+        if self
+            .absent_hashes
+            .find(hash, |other| *other == hash)
+            .is_some()
+        {
+            return Ok(self.active.get(hash, key).map(<[u8]>::to_vec));
+        }
         match self.get_from_memory(hash, key) {
             Some(value) => Ok(Some(value)),
             None => search_runs(&self.runs, hash, key),
@@ -188,6 +237,7 @@ impl Index {
         let successor = self.active.create_successor();
         let memtable = Arc::new(std::mem::replace(&mut self.active, successor));
         self.frozen = Some(memtable.clone());
+        self.absent_hashes.clear();
         let slots = &self.merge_slots;
         let is_expired =
             |run: &mut Run| run.descriptor.retain_until < horizon && !is_busy(slots, run);

@@ -92,6 +92,23 @@ impl Run {
         }
     }
 
+    /// Sets `candidates[i]` unless the run surely lacks `probes[i]`. The probes do not depend on
+    /// each other, so their cache misses overlap.
+    pub(super) fn mark_candidates(
+        &self,
+        probes: &[(u64, FilterMask)],
+        candidates: &mut [bool],
+    ) -> Result<()> {
+        for ((hash, mask), is_candidate) in probes.iter().zip(candidates) {
+            let index = select_bucket(*hash, self.descriptor.bucket_count);
+            *is_candidate |= match &self.buckets {
+                Some(buckets) => buckets[index as usize].may_contain(mask),
+                None => self.read_bucket(index)?.may_contain(mask),
+            };
+        }
+        Ok(())
+    }
+
     fn read_bucket(&self, index: u64) -> Result<Bucket> {
         let (offset, mut bytes) = (get_bucket_offset(index), [0; BUCKET_BYTES]);
         self.file.read_at(offset, &mut bytes)?;

@@ -1,7 +1,9 @@
 //! The id index: the record of every transfer in the id window, by payer and id.
 
 use borsh::BorshSerialize;
-use dimora_types::{ClusterFile, TransferId, TransferKey, TransferRecord, convert_to_ms, decode};
+use dimora_types::{
+    Block, ClusterFile, TransferId, TransferKey, TransferRecord, convert_to_ms, decode,
+};
 
 use crate::error::{Result, StorageError};
 use crate::index::{Index, IndexContext, IndexPolicy, Key, RunDescriptor};
@@ -30,14 +32,20 @@ impl IdIndex {
         })
     }
 
+    pub fn prepare_block(&mut self, block: &Block) -> Result<()> {
+        let keys = block.requests().flat_map(|request| {
+            let payer = request.submitter().as_bank();
+            request
+                .transfer_ids()
+                .filter_map(move |id| Some(TransferKey { payer: payer?, id }))
+        });
+        let keys = keys.filter(|key| !exceeds_greatest_id(&self.greatest_ids, key));
+        self.index
+            .prepare_lookups(keys.map(|key| encode_id_key(&key)))
+    }
+
     pub fn get_record(&self, key: &TransferKey) -> Result<Option<TransferRecord>> {
-        if self
-            .greatest_ids
-            .get(key.payer.0 as usize)
-            .copied()
-            .flatten()
-            < Some(key.id)
-        {
+        if exceeds_greatest_id(&self.greatest_ids, key) {
             return Ok(None);
         }
         let record = self
@@ -57,7 +65,9 @@ impl IdIndex {
         if payer_index >= self.greatest_ids.len() {
             self.greatest_ids.resize(payer_index + 1, None);
         }
-        self.greatest_ids[payer_index] = self.greatest_ids[payer_index].max(Some(key.id));
+        if exceeds_greatest_id(&self.greatest_ids, &key) {
+            self.greatest_ids[payer_index] = Some(key.id);
+        }
         self.buffer.clear();
         record
             .serialize(&mut self.buffer)
@@ -65,6 +75,11 @@ impl IdIndex {
         self.index
             .insert(&encode_id_key(&key), &self.buffer, record.retain_until.0);
     }
+}
+
+fn exceeds_greatest_id(greatest_ids: &[Option<TransferId>], key: &TransferKey) -> bool {
+    let greatest = greatest_ids.get(key.payer.0 as usize).copied().flatten();
+    greatest.is_none_or(|greatest| u128::from_be_bytes(greatest.0) < u128::from_be_bytes(key.id.0))
 }
 
 pub(crate) fn create_id_policy(cluster: &ClusterFile, options: &StoreOptions) -> IndexPolicy {

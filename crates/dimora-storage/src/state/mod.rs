@@ -84,6 +84,7 @@ impl State {
 
     /// After an error the state must be discarded.
     pub fn execute_block(&mut self, block: &Block) -> Result<Vec<Outcome>> {
+        self.ids.prepare_block(block)?;
         let mut access = StateAccess {
             ids: &mut self.ids,
             readable: &mut self.readable.lock(),

@@ -25,6 +25,11 @@ fn the_largest_request_fits_its_limit_a_batch_and_a_frame() {
         );
         let decoded: SignedRequest = decode(&bytes).unwrap();
         assert_eq!(decoded.transfers().collect::<Vec<_>>(), transfers);
+        assert!(
+            decoded
+                .transfer_ids()
+                .eq(transfers.iter().map(|transfer| transfer.id))
+        );
         assert_eq!(decoded.decode_operation(), Operation::Transfers(transfers));
         assert_eq!(decoded.banks().count(), count + 1);
     }
