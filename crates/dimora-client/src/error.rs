@@ -7,6 +7,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dimora_transport::Refusal::{UnsupportedVersion, WrongCluster};
 use dimora_transport::TransportError;
 use dimora_types::{BankId, NodeId, PublicKey, Refusal, RequestError, RequestFailure};
 
@@ -21,6 +22,9 @@ pub enum ClientError {
     },
     #[error("the cluster is unavailable: no quorum of nodes is reachable{failures}")]
     NoQuorum { failures: NodeFailures },
+    /// f+1 nodes belong to another cluster, have other keys or speak another wire version.
+    #[error("the cluster file or this program does not match the nodes{failures}")]
+    Incompatible { failures: NodeFailures },
     /// f+1 nodes gave a cause that a retry does not remove. This is the most common one.
     #[error("the nodes refused the request: {0}")]
     Refused(Refusal),
@@ -74,6 +78,7 @@ impl ClientError {
             Self::TooManyPending { .. } => "overloaded",
             Self::Timeout { .. } => "timeout",
             Self::NoQuorum { .. } => "no_quorum",
+            Self::Incompatible { .. } => "incompatible",
             Self::Refused(_) => "refused",
             Self::Failed(failure) => failure.as_str(),
             Self::Closed => "closed",
@@ -92,6 +97,8 @@ pub enum NodeFailure {
     Unreachable(String),
     #[error("{}", sanitize_text(&.0.to_string()))]
     Refused(Refusal),
+    #[error("{0}")]
+    Incompatible(String),
     /// The node sent something that no correct node sends.
     #[error("it sent invalid data: {0}")]
     Misbehaving(String),
@@ -103,6 +110,10 @@ impl From<TransportError> for NodeFailure {
             TransportError::Malformed(_) | TransportError::FrameTooLarge { .. } => {
                 Self::Misbehaving(error.to_string())
             }
+            TransportError::KeyMismatch { .. }
+            | TransportError::Refused(WrongCluster { .. } | UnsupportedVersion { .. }) => {
+                Self::Incompatible(error.to_string())
+            }
             _ => Self::Unreachable(error.to_string()),
         }
     }
@@ -113,6 +124,20 @@ impl From<TransportError> for NodeFailure {
 pub struct NodeFailures(pub Vec<(NodeId, NodeFailure)>);
 
 impl NodeFailures {
+    /// Returns the error for a cluster in which at least `weak_quorum` nodes have failed.
+    pub(crate) fn into_outage_error(self, weak_quorum: usize) -> ClientError {
+        let failures = self.0.iter().map(|(_, failure)| failure);
+        if failures
+            .filter(|it| matches!(it, NodeFailure::Incompatible(_)))
+            .count()
+            >= weak_quorum
+        {
+            ClientError::Incompatible { failures: self }
+        } else {
+            ClientError::NoQuorum { failures: self }
+        }
+    }
+
     fn is_overload(&self) -> bool {
         let overloaded = NodeFailure::Refused(Refusal::Overloaded);
         2 * self

@@ -119,7 +119,13 @@ impl NodeHealth {
     pub fn record_connection(&mut self, now: Duration) {
         self.connection = ConnectionState::Open;
         self.record_message(now);
-        if matches!(self.failure, Some((NodeFailure::Unreachable(_), _))) {
+        if matches!(
+            self.failure,
+            Some((
+                NodeFailure::Unreachable(_) | NodeFailure::Incompatible(_),
+                _
+            ))
+        ) {
             self.clear_failure();
         }
     }

@@ -44,9 +44,9 @@ impl Dispatcher {
                 .unavailable_timeout
                 .is_some_and(|limit| stall >= limit);
             let error = if is_quorum_lost && (is_timed_out || is_stalled) {
-                ClientError::NoQuorum {
-                    failures: self.router.get_failures(now),
-                }
+                self.router
+                    .get_failures(now)
+                    .into_outage_error(self.router.weak_quorum)
             } else if is_timed_out {
                 let failures = self.router.get_failures(now);
                 ClientError::Timeout {

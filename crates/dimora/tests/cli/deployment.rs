@@ -1,0 +1,158 @@
+//! The steps of the operator's guide: `keygen`, `cluster init`, `node init` and `node run`.
+
+use std::os::unix::fs::PermissionsExt as _;
+use std::process::{Child, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::fixture::{Fixture, allocate_ports, wait_until};
+
+const INIT: &str = "cluster init --name test --nodes nodes.csv --banks banks.csv \
+    --operator operator.key.pub --json";
+
+struct NodeGuard(Child);
+
+impl Drop for NodeGuard {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// Returns the fixture and the first of 8 free ports.
+fn create_member_files(regions: [&str; 4]) -> (Fixture, u16) {
+    let (fixture, base_port) = (Fixture::new(), allocate_ports(8));
+    std::fs::create_dir(fixture.get_path("banks")).unwrap();
+    for name in [
+        "n0",
+        "n1",
+        "n2",
+        "n3",
+        "banks/bank-1",
+        "banks/bank-2",
+        "operator",
+    ] {
+        fixture
+            .run(&format!("keygen --output {name}.key"))
+            .expect_code(0);
+    }
+    let rows: String = (regions.iter().zip(0..))
+        .map(|(region, index)| {
+            format!(
+                "n{index}.key.pub,127.0.0.1:{},{region}\n",
+                base_port + index
+            )
+        })
+        .collect();
+    fixture.write_file("nodes.csv", &format!("public_key,address,region\n{rows}"));
+    let banks = format!(
+        "name,public_key,bic,balances\nA,banks/bank-1.key.pub,,100.00 EUR; 5 JPY\nB,{},BBBBDEFF,\n",
+        fixture.read_file("banks/bank-2.key.pub").trim()
+    );
+    fixture.write_file("banks.csv", &banks);
+    (fixture, base_port)
+}
+
+#[test]
+fn owners_deploy_a_cluster_from_public_keys() {
+    let (fixture, base_port) = create_member_files(["a", "b", "c", "d"]);
+    assert_eq!(
+        fixture
+            .get_path("n0.key")
+            .metadata()
+            .unwrap()
+            .permissions()
+            .mode()
+            & 0o777,
+        0o600
+    );
+    let run = fixture.run(INIT);
+    assert_eq!(run.stderr, "");
+    let cluster_id = run.expect_json(0)["cluster_id"].clone();
+
+    let nodes = [0, 1, 2, 3].map(|index| {
+        let http = format!("127.0.0.1:{}", base_port + 4 + index);
+        let options = format!("--key n{index}.key --dir n{index} --http {http} --json");
+        let report = fixture
+            .run(&format!("node init --cluster cluster.toml {options}"))
+            .expect_json(0);
+        assert_eq!(
+            (&report["node"], &report["cluster_id"]),
+            (&index.into(), &cluster_id)
+        );
+        let mut command = fixture.build_command(&format!("node run --config n{index}/node.toml"));
+        NodeGuard(
+            command
+                .stdout(Stdio::null())
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        )
+    });
+    wait_until("all nodes vote", || {
+        fixture.get_status()["voting_node_count"] == 4
+    });
+    fixture
+        .run_as_bank(1, "transfer send --to BBBBDEFF --amount 12.50")
+        .expect_code(0);
+    assert_eq!(fixture.get_balance(2), "12.50");
+
+    for mut node in nodes {
+        kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
+        assert!(node.0.wait().unwrap().success());
+    }
+    fixture.write_file(
+        "n0/node.toml",
+        &format!("colour = 1\n{}", fixture.read_file("n0/node.toml")),
+    );
+    fixture
+        .run("node run --config n0/node.toml")
+        .expect_error(2, "colour");
+}
+
+#[test]
+fn cluster_init_warns_about_a_region_with_more_than_f_nodes() {
+    let (fixture, _) = create_member_files(["a", "b", "b", "c"]);
+    fixture
+        .run(INIT)
+        .expect_error(0, "region \"b\" has 2 nodes");
+    fixture
+        .run(INIT)
+        .expect_error(2, "cannot write cluster.toml");
+    let init = "node init --cluster cluster.toml --key operator.key --dir node";
+    fixture
+        .run(init)
+        .expect_error(2, "no node in the cluster file has key");
+}
+
+#[test]
+fn cluster_init_names_the_cause_of_a_bad_member_list() {
+    let (fixture, _) = create_member_files(["a", "b", "c", "d"]);
+    for (name, original, replacement, cause) in [
+        (
+            "nodes.csv",
+            "n1.key.pub",
+            "n1.key",
+            "row 3: ./n1.key is a secret key",
+        ),
+        (
+            "nodes.csv",
+            "n1.key.pub",
+            "n0.key.pub",
+            "nodes 0 and 1 have the same key",
+        ),
+        ("nodes.csv", "127.0.0.1:", "", "is not host:port"),
+        ("nodes.csv", "region", "zone", "zone"),
+        ("banks.csv", "100.00", "100.001", "row 2: balances"),
+        ("banks.csv", "BBBBDEFF", "B1", "is not a BIC"),
+    ] {
+        let content = fixture.read_file(name);
+        fixture.write_file(name, &content.replace(original, replacement));
+        fixture.run(INIT).expect_error(2, cause);
+        fixture.write_file(name, &content);
+    }
+    fixture
+        .run(&format!("{INIT} --threshold 2"))
+        .expect_error(2, "threshold");
+    assert!(!fixture.get_path("cluster.toml").exists());
+}

@@ -1,0 +1,157 @@
+//! Runs the binary in a temporary directory, with or without a local cluster in it.
+
+use std::fs;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+#[derive(Debug)]
+pub struct Run {
+    pub code: i32,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Run {
+    #[track_caller]
+    pub fn expect_code(self, code: i32) -> Self {
+        assert_eq!(self.code, code, "{self:#?}");
+        self
+    }
+
+    #[track_caller]
+    pub fn expect_json(self, code: i32) -> Value {
+        let run = self.expect_code(code);
+        serde_json::from_str(&run.stdout).unwrap_or_else(|error| panic!("{error}: {run:#?}"))
+    }
+
+    #[track_caller]
+    pub fn expect_error(self, code: i32, cause: &str) {
+        let run = self.expect_code(code);
+        assert!(run.stderr.contains(cause), "expected {cause:?}: {run:#?}");
+    }
+}
+
+/// Dropping it stops the local cluster, if there is one, and deletes the directory.
+pub struct Fixture {
+    directory: TempDir,
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        Self {
+            directory: TempDir::new().unwrap(),
+        }
+    }
+
+    pub fn start_cluster(node_count: u16) -> Self {
+        let (fixture, port) = (Self::new(), allocate_ports(2 * node_count));
+        let options = format!("--nodes {node_count} --banks 3 --base-port {port}");
+        fixture
+            .run(&format!("local start --dir . {options}"))
+            .expect_code(0);
+        fixture
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub fn read_file(&self, name: &str) -> String {
+        fs::read_to_string(self.get_path(name)).unwrap()
+    }
+
+    pub fn write_file(&self, name: &str, content: &str) {
+        fs::write(self.get_path(name), content).unwrap();
+    }
+
+    /// `arguments` are split at whitespace.
+    pub fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_dimora"));
+        command
+            .args(arguments.split_whitespace())
+            .current_dir(&self.directory)
+            .env_clear();
+        command
+    }
+
+    pub fn run(&self, arguments: &str) -> Run {
+        let output = self.build_command(arguments).output().unwrap();
+        let [stdout, stderr] =
+            [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+        Run {
+            code: output.status.code().unwrap_or(-1),
+            stdout,
+            stderr,
+        }
+    }
+
+    /// Runs a command with `--json`, the cluster file and the key of `bank-<number>`.
+    pub fn run_as_bank(&self, number: u32, arguments: &str) -> Run {
+        self.run(&format!(
+            "{arguments} --json --cluster cluster.toml --key banks/bank-{number}.key"
+        ))
+    }
+
+    pub fn get_balance(&self, number: u32) -> String {
+        let accounts = self.run_as_bank(number, "account balance").expect_json(0);
+        assert_eq!(accounts[0]["currency"], "EUR");
+        accounts[0]["balance"].as_str().unwrap().to_owned()
+    }
+
+    pub fn get_status(&self) -> Value {
+        serde_json::from_str(&self.run("status --cluster cluster.toml --json").stdout).unwrap()
+    }
+
+    pub fn signal_node(&self, node: u64, signal: Signal) {
+        let pid = self
+            .read_file(&format!("node-{node}/node.pid"))
+            .trim()
+            .parse()
+            .unwrap();
+        kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
+    }
+}
+
+impl Drop for Fixture {
+    fn drop(&mut self) {
+        if self.get_path("cluster.toml").exists() {
+            self.run("local stop --dir .");
+        }
+    }
+}
+
+/// Returns the first of `count` free ports, at most 64, that no other test of this process gets.
+/// They are below the ephemeral range, so no outgoing connection takes one while a node is down.
+pub fn allocate_ports(count: u16) -> u16 {
+    static NEXT_BLOCK: AtomicU32 = AtomicU32::new(0);
+    loop {
+        let block = (std::process::id() * 31 + NEXT_BLOCK.fetch_add(1, Ordering::Relaxed)) % 256;
+        let base = 15_000 + 64 * block as u16;
+        if (base..base + count).all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()) {
+            return base;
+        }
+    }
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !is_done() {
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting until {description}"
+        );
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+pub fn format_id(number: u32) -> String {
+    format!("00000000-0000-4000-8000-{number:012}")
+}

@@ -1,0 +1,7 @@
+//! The `dimora` binary, run as a user runs it, with real node processes on loopback.
+
+mod bad_input;
+mod deployment;
+mod fixture;
+mod outages;
+mod payments;
