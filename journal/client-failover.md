@@ -1,0 +1,69 @@
+# Resends and the choice of entry node
+
+## Problem
+
+A request is late for one of two reasons, and they call for opposite reactions. If the entry node
+holds it, the bank must go elsewhere within 1.5 s. If the cluster has stalled, as it does while a
+master is replaced, going elsewhere only adds load. With the plain rule (every request to a second
+node at 500 ms and to f+1 soon after), a 3 s stall at 40,000 requests/s makes about 370,000 resends
+(computed), and they arrive just when the new primary has a backlog.
+
+## How to tell the two apart
+
+| signal | why not |
+|---|---|
+| another node delivered the receipt first | After a stall all holders deliver at once, so jitter decides and most banks would move. Worse, a censor that does not order a request can still be first to deliver its receipt. |
+| the second node says "I have it certified already" | It is one node's claim, and that node may collude with the first. |
+| the resend was answered quickly | That is also true of every resend made just before a stall ends. |
+| **the lane that carried the request** | Chosen. |
+
+The outcome leaf now includes the lane: one byte, signed by f+1 nodes with the rest of the receipt.
+In a stall the request is already in the entry node's lane and the other nodes only wait for it, so
+the receipt names the entry node. Under censorship it names a node that got the request later.
+
+With such a proof, one request is enough to judge the node. So only 4 overdue requests per client
+are resent at a time, and the others move when a sample convicts the entry node. One sample is the
+oldest request and the rest are random. If they were simply the oldest four, an entry node could
+order exactly those in time, hold everything else and never be blamed.
+
+Two cases leave no trace in the lane. A node that orders a request and withholds the receipt is
+left if it has not delivered 250 ms after another node did. A node that delays everything by less
+than 500 ms is found by a probe: about every 20 s one ordered read goes through another node and is
+compared with the median of the last 9 requests. Sending real payments through the candidate was
+rejected, because it puts a far or hostile node on the path of payments that were doing well.
+
+## Results
+
+From the model in `dispatch/tests`: virtual time, 13 nodes, 200 ms to a receipt, 260 ms to connect.
+
+| case | first version | now |
+|---|---|---|
+| 3 s stall, 3,000 requests: resends, new connections, moves | 16, 4, 0 | the same |
+| 4 censoring nodes ranked first, 500 requests/s: longest wait | 2.43 s | at most 1.5 s |
+| 4 nodes that withhold receipts, 1 request/s: wait of later requests | 1.02 s | 0.2 s |
+| every node overloaded: open connections | over 6 | at most 6 |
+
+## What went wrong
+
+- **Demoting the guilty was not enough.** The third to fifth holders get a request at the same
+  moment, so none of them is overtaken, and the bank moved from one censor to the next. The node
+  that did the work is now promoted to first.
+- **The second stage was planned for 1 s.** A connection takes three round trips (TCP, TLS, hello),
+  260 ms to the farthest region, and the receipt can take 300 ms more. That is 1.56 s, so the stage
+  is at 750 ms.
+- **Back-off does not stop the first wave.** I expected under 900 sends for 9,000 requests when
+  every node is overloaded, and counted 3,901. A node that has not refused yet gets the whole
+  backlog once. Starting each new node with a small window would prevent that, but would let a
+  hostile entry node force the busiest bank through about seven round trips of slow start. The wave
+  stays, bounded by f+2 sends per request. After it a refusing node gets one request per back-off.
+- **Backing off at exactly f+1 refusals can starve a bank**: f hostile nodes and one slow correct
+  node would be asked for ever. The client tries one more.
+- **A rate limit on connections can starve too.** With 2 attempts a second and four dead nodes
+  ranked first, the dead ones took every attempt. The node whose failure is oldest now goes first.
+
+## What remains
+
+- A hostile node that orders the sample, is promoted and then censors costs the moved requests
+  another round of resends. Each round demotes a hostile node, but the total can exceed 1.5 s.
+- A bank keeps f+1 connections during a stall and closes the extra ones 3 s after it. Keeping them
+  open would save 260 ms, at five times the connections on every node.
