@@ -204,3 +204,68 @@ impl StatusReport {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use dimora_ledger::testing::TestCluster;
+    use dimora_types::{BankDelay, Timestamp, WatchdogStatus};
+
+    use super::*;
+
+    fn create_status(view: u64, time_ms: u64, delayed_bank: u32) -> ReplicaStatus {
+        let delay = BankDelay {
+            bank: BankId(delayed_bank),
+            delay_ms: 300,
+        };
+        ReplicaStatus {
+            node: NodeId(0),
+            role: Role::Voting,
+            view: View(view),
+            master_primary: NodeId(0),
+            block_height: time_ms / 10,
+            ledger_time: Timestamp(time_ms),
+            voting_node_count: 13,
+            quorum: 9,
+            instances: Vec::new(),
+            nodes: Vec::new(),
+            watchdog: WatchdogStatus {
+                worst_banks: vec![delay; 5],
+                ..WatchdogStatus::default()
+            },
+        }
+    }
+
+    #[test]
+    fn f_hostile_nodes_change_no_figure() {
+        for lie in [0, u64::MAX] {
+            let mut answers = vec![Ok(create_status(2, 60_000, 1)); 13];
+            answers[..4].fill(Ok(create_status(lie, lie, 2)));
+            answers[12] = Ok(create_status(2, 50_000, 1));
+            let report = StatusReport::new(&TestCluster::new(13, 2).file, &answers);
+            assert_eq!(
+                (report.view, report.master_primary),
+                (Some(View(2)), Some(NodeId(2)))
+            );
+            assert_eq!((report.block_height, report.quorum_margin), (Some(6000), 4));
+            assert_eq!(
+                report
+                    .worst_banks
+                    .iter()
+                    .map(|it| &it.bank)
+                    .collect::<Vec<_>>(),
+                ["bank-1"]
+            );
+            assert!(report.nodes[12].is_behind && !report.nodes[11].is_behind);
+        }
+    }
+
+    #[test]
+    fn nodes_that_answer_but_do_not_reach_each_other_are_no_quorum() {
+        let status = ReplicaStatus {
+            voting_node_count: 7,
+            ..create_status(0, 1000, 1)
+        };
+        let report = StatusReport::new(&TestCluster::new(13, 2).file, &vec![Ok(status); 13]);
+        assert_eq!((report.has_quorum, report.quorum_margin), (false, -2));
+    }
+}
