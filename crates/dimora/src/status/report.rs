@@ -226,6 +226,7 @@ mod tests {
             ledger_time: Timestamp(time_ms),
             voting_node_count: 13,
             quorum: 9,
+            recovering_lanes: Default::default(),
             instances: Vec::new(),
             nodes: Vec::new(),
             watchdog: WatchdogStatus {
