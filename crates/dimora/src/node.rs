@@ -2,21 +2,27 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
 
+use dimora_client::{Client, ClientConfig, ClusterContext};
+use dimora_node::{NodeConfig, NodeError, NodeFile};
 use dimora_types::{ClusterFile, NodeId, SecretKey};
-use serde::Serialize;
 use serde_json::json;
 
 use crate::cluster::warn_about_regions;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::{OutputFile, create_private_directory, read_key_file};
-use crate::options::ClusterOptions;
+use crate::options::{ClusterOptions, parse_duration};
 use crate::output::Output;
+use crate::status::fetch_status;
 
 pub const RUN_EXAMPLE: &str = "Example:\n  dimora node run --config /var/lib/dimora/node.toml";
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -24,6 +30,16 @@ pub enum Command {
     #[command(after_help = "Example:
   dimora node init --cluster cluster.toml --key node.key --dir /var/lib/dimora")]
     Init(InitOptions),
+    /// Run a node until SIGTERM or SIGINT, logging to standard error
+    #[command(after_help = RUN_EXAMPLE)]
+    Run {
+        /// The file that `node init` wrote
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Pass the role of the master's primary to the next node, if this node has it
+    #[command(after_help = "Example:\n  dimora node handover --config /var/lib/dimora/node.toml")]
+    Handover(HandoverOptions),
 }
 
 #[derive(Args)]
@@ -39,35 +55,27 @@ pub struct InitOptions {
     /// The address to bind [default: the node's address in the cluster file]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
-    /// The address of the metrics and the status page, which have no authentication
-    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:9400")]
-    http: SocketAddr,
+    /// The address of the metrics and the status page[default: 127.0.0.1, port 9640 + node]
+    #[arg(long, value_name = "IP:PORT")]
+    http: Option<SocketAddr>,
 }
 
-/// The content of a new `node.toml`. Relative paths are relative to that file.
-#[derive(Serialize)]
-pub struct NodeSettings<'a> {
-    pub cluster_file: &'a Path,
-    pub key_file: &'a Path,
-    pub data_directory: &'a Path,
-    pub listen_address: Option<SocketAddr>,
-    pub http_address: Option<SocketAddr>,
-}
-
-impl NodeSettings<'_> {
-    /// Creates the data directory and `node.toml` in `directory`, and returns the latter's path.
-    pub fn write(&self, directory: &Path) -> Result<PathBuf> {
-        create_private_directory(&directory.join(self.data_directory))?;
-        let path = directory.join("node.toml");
-        OutputFile::create(&path)?.commit_new(toml::to_string(self)?.as_bytes())?;
-        Ok(path)
-    }
+#[derive(Args)]
+pub struct HandoverOptions {
+    /// The node's configuration, whose key authorizes the handover
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The longest wait for a successor
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration)]
+    timeout: Duration,
 }
 
 impl Command {
     pub async fn run(self, output: Output) -> CommandResult {
         match self {
             Self::Init(options) => initialize_node(&options, output)?,
+            Self::Run { config } => run_node(&config).await?,
+            Self::Handover(options) => hand_over(&options, output).await?,
         }
         Ok(ExitStatus::Success)
     }
@@ -83,19 +91,83 @@ fn initialize_node(options: &InitOptions, output: Output) -> Result<()> {
     let cluster = options.cluster.load()?;
     let node = find_node(&cluster, &read_key_file(&options.key)?, &options.key)?;
     warn_about_regions(&cluster);
-    let settings = NodeSettings {
-        cluster_file: &std::path::absolute(&options.cluster.cluster)?,
-        key_file: &std::path::absolute(&options.key)?,
-        data_directory: Path::new("data"),
-        listen_address: options.listen,
-        http_address: Some(options.http),
+    let file = NodeFile {
+        cluster_file: std::path::absolute(&options.cluster.cluster)?,
+        key_file: std::path::absolute(&options.key)?,
+        data_directory: "data".into(),
+        listen_address: options.listen.map(|address| address.to_string()),
+        http_address: options.http,
+        ..NodeFile::default()
     };
-    let path = settings.write(&options.dir)?.display().to_string();
+    let path = write_node_file(&file, &options.dir)?.display().to_string();
     let (id, address) = (cluster.cluster_id(), &cluster.nodes()[node.index()].address);
     output.print(
         &json!({ "node": node, "address": address, "cluster_id": id, "config_file": path }),
         format_args!(
             "Node {node} at {address}, in cluster {id}\nStart it with: dimora node run --config {path}"
         ),
+    )
+}
+
+/// Creates the data directory and `node.toml` in `directory`, and returns the latter's path.
+pub fn write_node_file(file: &NodeFile, directory: &Path) -> Result<PathBuf> {
+    create_private_directory(&directory.join(&file.data_directory))?;
+    let path = directory.join("node.toml");
+    OutputFile::create(&path)?.commit_new(file.to_toml()?.as_bytes())?;
+    Ok(path)
+}
+
+async fn run_node(config_path: &Path) -> Result<()> {
+    let config = NodeConfig::load(config_path)?;
+    warn_about_regions(&config.cluster);
+    let result = tokio::task::spawn_blocking(|| dimora_node::run(config)).await?;
+    result.map_err(|error| match error {
+        NodeError::Listen { .. } | NodeError::DataDirectory { .. } => error.into(),
+        _ => ExitStatus::Unknown.into_error(error),
+    })
+}
+
+async fn hand_over(options: &HandoverOptions, output: Output) -> Result<()> {
+    let NodeConfig {
+        cluster, key, node, ..
+    } = NodeConfig::load(&options.config)?;
+    let context = ClusterContext::new(ClusterFile::clone(&cluster));
+    let config = ClientConfig {
+        timeout: STATUS_TIMEOUT,
+        ..ClientConfig::default()
+    };
+    let client = Client::new(context, key, config)?;
+    let started_at = Instant::now();
+    let mut was_master = false;
+    let (view, primary) = loop {
+        let status = fetch_status(&client).await;
+        let problem = match status
+            .view
+            .zip(status.master_primary)
+            .filter(|_| status.has_quorum)
+        {
+            Some((view, primary)) if primary != node => break (view, primary),
+            Some(_) => {
+                was_master = true;
+                match client.request_handover(node).await {
+                    Ok(()) => "no successor has taken over".to_owned(),
+                    Err(failure) => format!("cannot ask node {node}: {failure}"),
+                }
+            }
+            None => "the cluster has no quorum".to_owned(),
+        };
+        if started_at.elapsed() >= options.timeout {
+            return Err(ExitStatus::Unknown.into_error(format!("handover failed: {problem}")));
+        }
+        tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
+    };
+    let action = if was_master {
+        "has handed over"
+    } else {
+        "has nothing to hand over"
+    };
+    output.print(
+        &json!({ "was_master": was_master, "view": view, "master_primary": primary }),
+        format_args!("Node {node} {action}: node {primary} is the master's primary in view {view}"),
     )
 }

@@ -9,16 +9,17 @@
 
 use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, ensure};
+use dimora_node::NodeFile;
 use dimora_types::{
     BankSpec, ClusterFile, ClusterSpec, NodeId, NodeSpec, OperatorSet, PublicKey, SecretKey,
 };
 
 use super::StartOptions;
 use crate::files::{OutputFile, create_directory, read_cluster_file, write_key_file};
-use crate::node::NodeSettings;
+use crate::node::write_node_file;
 
 const DEFAULT_NODE_COUNT: u8 = 13;
 const DEFAULT_BANK_COUNT: u32 = 8;
@@ -103,14 +104,14 @@ impl Layout {
             write_key_file(path, key)?;
         }
         for node in cluster.committee().nodes() {
-            let settings = NodeSettings {
-                cluster_file: Path::new("../cluster.toml"),
-                key_file: Path::new("node.key"),
-                data_directory: Path::new("data"),
-                listen_address: None,
+            let file = NodeFile {
+                cluster_file: "../cluster.toml".into(),
+                key_file: "node.key".into(),
+                data_directory: "data".into(),
                 http_address: Some(get_address(u16::from(node_count) + u16::from(node.0))),
+                ..NodeFile::default()
             };
-            settings.write(&self.get_node_directory(node))?;
+            write_node_file(&file, &self.get_node_directory(node))?;
         }
         OutputFile::create(&self.get_cluster_path())?.commit_new(cluster.to_toml().as_bytes())
     }
