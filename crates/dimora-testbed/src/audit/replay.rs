@@ -1,0 +1,162 @@
+//! Rebuilds the account entries from the blocks on the nodes' disks.
+//!
+//! Every node's blocks are read, for its chain hashes. One copy of each block is then executed
+//! again. The result must have the state hash that f+1 nodes certified, so the entries are those
+//! that the nodes computed.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use dimora_ledger::{Ledger, LedgerStore, Posting};
+use dimora_storage::{FileDisk, Reader, Store, StoreOptions};
+use dimora_types::{Block, Digest, Direction, Evidence, Height, TransferKey, TransferRecord, View};
+use rayon::prelude::*;
+
+use super::apply_evidence;
+use crate::checker::{Account, Entry, LedgerImage, ViolationKind, Violations};
+use crate::deployment::Deployment;
+use crate::history::AccountSnapshot;
+use crate::terms::ViewLog;
+
+/// The number of blocks that are decoded in parallel, ahead of their execution.
+const READ_AHEAD_COUNT: usize = 64;
+
+#[derive(Default)]
+struct ReplayStore {
+    records: foldhash::HashMap<TransferKey, TransferRecord>,
+    accounts: Vec<Account>,
+    evidence: Vec<Evidence>,
+}
+
+impl LedgerStore for ReplayStore {
+    type Error = Infallible;
+
+    fn get_record(&mut self, key: &TransferKey) -> Result<Option<TransferRecord>, Infallible> {
+        Ok(self.records.get(key).copied())
+    }
+
+    fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
+        self.records.insert(key, record);
+    }
+
+    fn append_posting(&mut self, posting: &Posting<'_>) {
+        for (bank, entry) in [Direction::Debit, Direction::Credit]
+            .into_iter()
+            .filter_map(|it| posting.to_entry(it))
+        {
+            if let Some(account) = self.accounts.get_mut(bank.0 as usize - 1) {
+                account.entries.push(Entry::from(&entry));
+            }
+        }
+    }
+
+    fn put_evidence(&mut self, _view: View, evidence: &Evidence) {
+        self.evidence.push(evidence.clone());
+    }
+}
+
+fn read_chain(deployment: &Deployment, node: usize) -> Result<(Reader, BTreeMap<Height, Digest>)> {
+    let disk = Arc::new(FileDisk::open(&deployment.get_node_path(node, "data"))?);
+    let options = StoreOptions {
+        uses_threads: false,
+        ..StoreOptions::default()
+    };
+    let reader = Store::open(disk, &deployment.cluster, options)?.reader;
+    let mut chain = BTreeMap::new();
+    for height in reader.get_first_height()..=reader.get_last_height() {
+        chain.extend(
+            reader
+                .read_block(height)?
+                .map(|block| (height, block.proposal.digest())),
+        );
+    }
+    Ok((reader, chain))
+}
+
+/// Reads the data directories of all nodes, which must have stopped. A hostile node alters only
+/// what it sends, so its disk has to agree too.
+pub fn replay_ledger(
+    deployment: &Deployment,
+    openings: &[AccountSnapshot],
+    views: &mut ViewLog,
+    violations: &Violations,
+) -> Result<LedgerImage> {
+    let (mut readers, mut chains) = (Vec::new(), BTreeMap::new());
+    let nodes = (0..deployment.cluster.nodes().len()).into_par_iter();
+    let results: Vec<_> = nodes.map(|node| read_chain(deployment, node)).collect();
+    for (node, result) in results.into_iter().enumerate() {
+        match result {
+            Ok((reader, chain)) => {
+                readers.push(reader);
+                chains.insert(node, chain);
+            }
+            Err(error) => violations.add(
+                ViolationKind::NodeFailure,
+                format!("cannot read node {node}: {error:#}"),
+            ),
+        }
+    }
+    let accounts = openings.iter().map(|opening| Account {
+        opening: *opening,
+        entries: Vec::new(),
+    });
+    let mut store = ReplayStore {
+        accounts: accounts.collect(),
+        ..ReplayStore::default()
+    };
+    let (mut ledger, mut view) = (Ledger::new(&deployment.cluster), View::default());
+    let last_height = readers
+        .iter()
+        .map(Reader::get_last_height)
+        .max()
+        .unwrap_or(0);
+    let read_block = |height| {
+        readers
+            .iter()
+            .find_map(|reader| reader.read_block(height).ok().flatten())
+    };
+    let blocks = (1..=last_height)
+        .step_by(READ_AHEAD_COUNT)
+        .flat_map(|first| {
+            let heights = first..=last_height.min(first + READ_AHEAD_COUNT as u64 - 1);
+            heights
+                .into_par_iter()
+                .map(read_block)
+                .collect::<Vec<Option<Block>>>()
+        });
+    for (height, block) in (1..).zip(blocks) {
+        let Some(block) = block else {
+            violations.add(
+                ViolationKind::LostTransfer,
+                format!("no node stores block {height}"),
+            );
+            break;
+        };
+        ledger
+            .execute_block(&mut store, &block)
+            .with_context(|| format!("cannot execute block {height}"))?;
+        let certificate = readers
+            .iter()
+            .find_map(|reader| reader.read_certificate(height).ok().flatten());
+        if certificate
+            .is_some_and(|certificate| certificate.header.state_hash != ledger.state_hash())
+        {
+            let description =
+                format!("block {height} does not execute to its certified state hash");
+            violations.add(ViolationKind::DivergedLedgers, description);
+        }
+        while view < block.proposal.view.master {
+            views.get_end(view).next_height = Some(height);
+            view = view.next();
+        }
+    }
+    for evidence in &store.evidence {
+        apply_evidence(evidence, deployment.cluster.committee(), views, violations);
+    }
+    Ok(LedgerImage {
+        accounts: store.accounts,
+        chains,
+    })
+}

@@ -1,0 +1,91 @@
+//! Checks the banks' history against the ledger and against the promises P1 to P5.
+//!
+//! The checker shares no logic with the ledger's state machine. It takes each account's entries as
+//! a claim, recomputes the balances from them, and compares them with what the banks were told.
+
+mod accounts;
+mod chains;
+mod liveness;
+mod ordering;
+#[cfg(test)]
+mod tests;
+mod transfers;
+mod violation;
+
+use std::collections::BTreeMap;
+
+use dimora_types::{AccountEntry, BankId, Digest, Direction, EntryKind, Height, TransferId};
+
+pub use liveness::check_liveness;
+pub use violation::{ViolationKind, Violations};
+
+use crate::history::{AccountSnapshot, History};
+
+/// The ledger as the nodes hold it after a run.
+#[derive(Clone, Debug, Default)]
+pub struct LedgerImage {
+    /// Indexed by the bank's id minus 1.
+    pub accounts: Vec<Account>,
+    /// The chain hashes that each node stores, by node index. Empty for a remote cluster.
+    pub chains: BTreeMap<usize, BTreeMap<Height, Digest>>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Account {
+    /// The state before the run.
+    pub opening: AccountSnapshot,
+    pub entries: Vec<Entry>,
+}
+
+/// The fields of an [`AccountEntry`] that the checker needs, in a quarter of the memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub height: Height,
+    pub kind: EntryKind,
+    pub direction: Direction,
+    pub counterparty: BankId,
+    pub id: TransferId,
+    pub amount: u64,
+    pub balance: i64,
+}
+
+impl From<&AccountEntry> for Entry {
+    fn from(entry: &AccountEntry) -> Self {
+        Self {
+            height: entry.height,
+            kind: entry.kind,
+            direction: entry.direction,
+            counterparty: entry.counterparty.unwrap_or_default(),
+            id: entry.id,
+            amount: entry.amount.0,
+            balance: entry.balance.0,
+        }
+    }
+}
+
+/// Checks P1, P2 and exactly-once execution.
+pub fn check_safety(history: &History, ledger: &LedgerImage, violations: &Violations) {
+    let mut calls = vec![Vec::new(); ledger.accounts.len()];
+    let mut reads = vec![Vec::new(); ledger.accounts.len()];
+    history
+        .transfers
+        .iter()
+        .for_each(|call| calls[call.payer.0 as usize - 1].push(call));
+    history
+        .reads
+        .iter()
+        .for_each(|read| reads[read.bank.0 as usize - 1].push(read));
+    rayon::scope(|scope| {
+        let banks = (1..).map(BankId).zip(&ledger.accounts);
+        for ((bank, account), (calls, reads)) in banks.zip(calls.into_iter().zip(reads)) {
+            scope.spawn(move |_| {
+                accounts::check_account(bank, account, &calls, &reads, violations);
+                transfers::check_transfers(bank, account, calls, violations);
+            });
+        }
+        scope.spawn(|_| accounts::check_conservation(&ledger.accounts, violations));
+        scope.spawn(|_| ordering::check_real_time_order(history, violations));
+        transfers::check_links(&history.transfers, violations);
+        chains::check_chains(history, ledger, violations);
+    });
+}

@@ -1,0 +1,201 @@
+//! The generator process: it sends the load of one shard and streams its history to the runner.
+
+use std::io::{stdin, stdout};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_client::{Client, ClientConfig, ClusterContext};
+use dimora_types::BankId;
+use futures::{StreamExt, TryStreamExt};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::runtime::Handle;
+
+use super::arrivals::{Arrivals, Shard};
+use super::bank::BankSet;
+use super::connector::RegionConnector;
+use super::pool::BankPlacement;
+use super::recorder::{Recorder, find_snapshot};
+use crate::child::{read_message, write_message};
+use crate::clock::RunClock;
+use crate::deployment::Deployment;
+use crate::history::{AccountSnapshot, History};
+use crate::network::Reachability;
+use crate::scenario::Scenario;
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// Arrivals that are closer together than this share one wake-up.
+const MIN_SLEEP: Duration = Duration::from_micros(200);
+const OPENING_READ_CONCURRENCY: usize = 256;
+const OPENING_READ_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct GeneratorSetup {
+    pub scenario_text: String,
+    pub load_factor: f64,
+    pub directory: String,
+    pub shard: Shard,
+    pub placement: BankPlacement,
+    pub thread_count: usize,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum GeneratorCommand {
+    Start(RunClock),
+    SetReachability(Reachability),
+    Stop,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum GeneratorReport {
+    /// Every bank of the shard is connected and has read its account.
+    Ready(Vec<(BankId, AccountSnapshot)>),
+    Progress {
+        history: History,
+        is_drained: bool,
+    },
+    /// The rest of the history, with the requests that were still unanswered.
+    Stopped(History),
+}
+
+/// Reads a [`GeneratorSetup`] and then [`GeneratorCommand`]s from standard input.
+pub fn run_generator() -> Result<()> {
+    let setup: GeneratorSetup = read_message(&mut stdin())?;
+    let scenario = Scenario {
+        load_factor: setup.load_factor,
+        ..Scenario::parse(&setup.scenario_text)?
+    };
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(setup.thread_count)
+        .enable_all()
+        .build()?;
+    let network = scenario.get_network();
+    let connectors: Vec<_> = (0..network.region_count())
+        .map(|it| RegionConnector::new(&network, it))
+        .collect();
+    let clients = runtime.block_on(async { create_clients(&scenario, &setup, &connectors) })?;
+    let banks = setup
+        .shard
+        .list_ranks(scenario.banks.all_ranks())
+        .map(BankId);
+    let openings = futures::stream::iter(banks)
+        .map(|bank| read_opening(bank, &clients[bank.0 as usize - 1]))
+        .buffer_unordered(OPENING_READ_CONCURRENCY);
+    write_message(
+        &mut stdout(),
+        &GeneratorReport::Ready(runtime.block_on(openings.try_collect())?),
+    )?;
+
+    let GeneratorCommand::Start(clock) = read_message(&mut stdin())? else {
+        bail!("expected Start")
+    };
+    let recorder = Recorder::new(clock);
+    let bank_set = BankSet::new(&scenario, clients, recorder.clone());
+    let (arrivals, handle) = (
+        Arrivals::new(&scenario, setup.shard),
+        runtime.handle().clone(),
+    );
+    let scheduled_set = bank_set.clone();
+    thread::spawn(move || send_arrivals(arrivals, clock, &scheduled_set, &handle));
+    let is_stopped = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while let Ok(GeneratorCommand::SetReachability(reachability)) =
+                read_message(&mut stdin())
+            {
+                connectors
+                    .iter()
+                    .for_each(|connector| connector.set_reachability(&reachability));
+            }
+            is_stopped.store(true, Ordering::Relaxed);
+        });
+        while !is_stopped.load(Ordering::Relaxed) {
+            thread::sleep(REPORT_INTERVAL);
+            // The scheduler and every request in flight hold a reference.
+            let is_drained = Arc::strong_count(&bank_set) == 1;
+            let report = GeneratorReport::Progress {
+                history: recorder.take_history(),
+                is_drained,
+            };
+            write_message(&mut stdout(), &report)?;
+        }
+        anyhow::Ok(())
+    })?;
+    drop(runtime);
+    write_message(
+        &mut stdout(),
+        &GeneratorReport::Stopped(recorder.take_history()),
+    )?;
+    // The runner reads this process's resource usage, and then ends it.
+    let _ = read_message::<GeneratorCommand>(&mut stdin());
+    Ok(())
+}
+
+fn create_clients(
+    scenario: &Scenario,
+    setup: &GeneratorSetup,
+    connectors: &[Arc<RegionConnector>],
+) -> Result<Vec<Client>> {
+    let deployment = Deployment::open(&PathBuf::from(&setup.directory))?;
+    let context = ClusterContext::new(deployment.cluster.clone());
+    let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+    let create_client = |bank: BankId| {
+        let mut config = ClientConfig::default();
+        let drawn_region = rng.random_range(0..connectors.len());
+        let region = match setup.placement {
+            BankPlacement::Shaped => {
+                config.connector = connectors[drawn_region].clone();
+                drawn_region
+            }
+            BankPlacement::Direct { region } => region.unwrap_or(drawn_region),
+        };
+        config.region = Some(Deployment::format_region(region));
+        Ok(Client::new(
+            context.clone(),
+            deployment.read_bank_key(bank)?,
+            config,
+        )?)
+    };
+    scenario
+        .banks
+        .all_ranks()
+        .to_range()
+        .map(BankId)
+        .map(create_client)
+        .collect()
+}
+
+async fn read_opening(bank: BankId, client: &Client) -> Result<(BankId, AccountSnapshot)> {
+    let deadline = Instant::now() + OPENING_READ_TIMEOUT;
+    loop {
+        match client.get_accounts().await {
+            Err(error) if error.is_retryable() && Instant::now() < deadline => {}
+            result => {
+                let accounts =
+                    result.with_context(|| format!("bank {bank} cannot read its account"))?;
+                return Ok((bank, find_snapshot(&accounts.value)));
+            }
+        }
+    }
+}
+
+fn send_arrivals(arrivals: Arrivals, clock: RunClock, bank_set: &Arc<BankSet>, runtime: &Handle) {
+    for arrival in arrivals {
+        let remaining = clock.get_remaining(arrival.time);
+        if !remaining.is_zero() {
+            thread::sleep(remaining.max(MIN_SLEEP));
+        }
+        let bank_set = bank_set.clone();
+        runtime.spawn(async move {
+            if let Err(error) = bank_set.serve_arrival(arrival).await {
+                eprintln!("error: cannot build a request: {error:#}");
+                std::process::exit(2);
+            }
+        });
+    }
+}

@@ -1,0 +1,16 @@
+//! Open-loop load through the client library, with one client and one key per bank.
+//!
+//! The banks are divided among generator processes, because each may connect to every node and a
+//! process has a limited number of file descriptors.
+
+mod arrivals;
+mod bank;
+mod connector;
+mod generator;
+mod pool;
+mod recorder;
+#[cfg(test)]
+mod tests;
+
+pub use generator::run_generator;
+pub use pool::{BankPlacement, GeneratorPool};

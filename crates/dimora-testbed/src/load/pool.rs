@@ -1,0 +1,185 @@
+//! The runner's side of the generator processes.
+
+use std::process::Stdio;
+use std::sync::mpsc::{self, Receiver};
+use std::thread::available_parallelism;
+
+use anyhow::{Context, Result, bail};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use super::arrivals::Shard;
+use super::generator::{GeneratorCommand, GeneratorReport, GeneratorSetup};
+use crate::child::ChildProcess;
+use crate::clock::RunClock;
+use crate::deployment::Deployment;
+use crate::history::{AccountSnapshot, History};
+use crate::network::Reachability;
+use crate::scenario::Scenario;
+
+const RESERVED_DESCRIPTOR_COUNT: u64 = 128;
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum BankPlacement {
+    /// Each bank is in a region drawn from the seed, behind that region's links.
+    Shaped,
+    /// Banks connect directly. They prefer the nodes of `region`, or of a drawn one.
+    Direct { region: Option<usize> },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Connecting,
+    Ready,
+    Drained,
+    Stopped,
+}
+
+pub struct GeneratorPool {
+    processes: Vec<ChildProcess>,
+    stages: Vec<Stage>,
+    reports: Receiver<(usize, GeneratorReport)>,
+    pub history: History,
+    /// Each account before the load, by the bank's id minus 1.
+    openings: Vec<AccountSnapshot>,
+}
+
+/// Raises the limit on open files as far as permitted, for this process and its children.
+fn raise_descriptor_limit() -> u64 {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+impl GeneratorPool {
+    pub fn start(
+        scenario: &Scenario,
+        deployment: &Deployment,
+        placement: BankPlacement,
+    ) -> Result<Self> {
+        let descriptor_count = raise_descriptor_limit()
+            .saturating_sub(RESERVED_DESCRIPTOR_COUNT)
+            .max(1);
+        let connection_count = u64::from(scenario.banks.count) * scenario.node_count() as u64;
+        let count = connection_count.div_ceil(descriptor_count) as u32;
+        let thread_count = (available_parallelism()?.get() / 3)
+            .div_ceil(count as usize)
+            .max(1);
+        let (sender, reports) = mpsc::channel();
+        let mut processes = Vec::new();
+        for index in 0..count {
+            let sender = sender.clone();
+            let forward_report = move |report| drop(sender.send((index as usize, report)));
+            let mut process =
+                ChildProcess::spawn(&["generator".as_ref()], Stdio::inherit(), forward_report)?;
+            process.send_command(&GeneratorSetup {
+                scenario_text: scenario.text.clone(),
+                load_factor: scenario.load_factor,
+                directory: deployment
+                    .directory
+                    .to_str()
+                    .context("--dir is not valid UTF-8")?
+                    .to_owned(),
+                shard: Shard { index, count },
+                placement,
+                thread_count,
+            });
+            processes.push(process);
+        }
+        let (stages, history) = (vec![Stage::Connecting; processes.len()], History::default());
+        let openings = vec![AccountSnapshot::default(); scenario.banks.count as usize];
+        Ok(Self {
+            processes,
+            stages,
+            reports,
+            history,
+            openings,
+        })
+    }
+
+    /// Takes in the reports that have arrived. Fails if a generator has exited.
+    pub fn poll_reports(&mut self) -> Result<()> {
+        for (index, report) in self.reports.try_iter() {
+            self.stages[index] = match report {
+                GeneratorReport::Ready(openings) => {
+                    openings
+                        .into_iter()
+                        .for_each(|(bank, it)| self.openings[bank.0 as usize - 1] = it);
+                    Stage::Ready
+                }
+                GeneratorReport::Progress {
+                    history,
+                    is_drained,
+                } => {
+                    self.history.append(history);
+                    if is_drained {
+                        Stage::Drained
+                    } else {
+                        Stage::Ready
+                    }
+                }
+                GeneratorReport::Stopped(history) => {
+                    self.history.append(history);
+                    Stage::Stopped
+                }
+            };
+        }
+        match self.processes.iter_mut().find_map(ChildProcess::poll_exit) {
+            Some(status) => bail!("a load generator ended with {status}"),
+            None => Ok(()),
+        }
+    }
+
+    fn has_reached(&self, stage: Stage) -> bool {
+        self.stages.iter().all(|other| *other >= stage)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.has_reached(Stage::Ready)
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.has_reached(Stage::Drained)
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.has_reached(Stage::Stopped)
+    }
+
+    fn broadcast_command(&mut self, command: &GeneratorCommand) {
+        self.processes
+            .iter_mut()
+            .for_each(|process| process.send_command(command));
+    }
+
+    pub fn start_load(&mut self, clock: RunClock) {
+        self.broadcast_command(&GeneratorCommand::Start(clock));
+    }
+
+    pub fn set_reachability(&mut self, reachability: Reachability) {
+        self.broadcast_command(&GeneratorCommand::SetReachability(reachability));
+    }
+
+    pub fn stop_load(&mut self) {
+        self.broadcast_command(&GeneratorCommand::Stop);
+    }
+
+    /// Ends the processes. Returns the history, and each account before the load.
+    pub fn into_results(self) -> (History, Vec<AccountSnapshot>) {
+        (self.history, self.openings)
+    }
+
+    pub fn read_cpu_s(&self) -> f64 {
+        self.processes
+            .iter()
+            .filter_map(ChildProcess::read_usage)
+            .map(|usage| usage.cpu_s)
+            .sum()
+    }
+}

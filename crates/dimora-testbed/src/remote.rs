@@ -1,0 +1,188 @@
+//! A cluster that is already running, usually on other machines.
+//!
+//! The testbed reaches it only as its banks do. It injects no faults, and it reads the ledger as
+//! verified statements, so it checks everything that a bank can see.
+
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use dimora_client::{Client, ClientConfig, ClusterContext};
+use dimora_types::{BankId, Height, ReplicaStatus};
+use tokio::runtime::Runtime;
+
+use crate::audit::{apply_evidence, fetch_evidence, read_statements};
+use crate::checker::{Account, LedgerImage, Violations};
+use crate::clock::RunClock;
+use crate::deployment::Deployment;
+use crate::fault_log::FaultLog;
+use crate::history::AccountSnapshot;
+use crate::load::BankPlacement;
+use crate::network::Reachability;
+use crate::report::{ClusterSample, Observations};
+use crate::runner::{Audit, ClusterUnderTest};
+use crate::scenario::{Action, Occurrence, Scenario};
+use crate::terms::ViewLog;
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct RemoteCluster {
+    deployment: Deployment,
+    region: Option<usize>,
+    observer: Client,
+    statuses: Receiver<ReplicaStatus>,
+    status: Option<ReplicaStatus>,
+    clock: Option<RunClock>,
+    views: ViewLog,
+    runtime: Runtime,
+}
+
+impl RemoteCluster {
+    /// `directory` holds the cluster file and the banks' keys. All banks prefer the nodes of
+    /// `region`, which should be where this machine is.
+    pub fn attach(scenario: &Scenario, directory: &Path, region: Option<usize>) -> Result<Self> {
+        for event in &scenario.events {
+            let is_bank_event =
+                matches!(event.action, Action::Traffic(_) | Action::BankFault { .. });
+            ensure!(
+                is_bank_event,
+                "kind {:?} needs nodes that the testbed starts, so not --attach",
+                event.kind
+            );
+        }
+        let deployment = Deployment::open(directory)?;
+        let spec = deployment.cluster.spec();
+        ensure!(
+            (spec.nodes.len(), spec.banks.len())
+                == (scenario.node_count(), scenario.banks.count as usize),
+            "the cluster has {} nodes and {} banks, and the scenario has {} and {}",
+            spec.nodes.len(),
+            spec.banks.len(),
+            scenario.node_count(),
+            scenario.banks.count
+        );
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()?;
+        let context = ClusterContext::new(deployment.cluster.clone());
+        let observer =
+            runtime.block_on(async { Client::new_observer(context, ClientConfig::default()) });
+        let (sender, statuses) = mpsc::channel();
+        for node in deployment.cluster.committee().nodes() {
+            let (observer, sender) = (observer.clone(), sender.clone());
+            runtime.spawn(async move {
+                loop {
+                    if let Ok(status) = observer.get_status(node).await {
+                        let _ = sender.send(status);
+                    }
+                    tokio::time::sleep(STATUS_INTERVAL).await;
+                }
+            });
+        }
+        Ok(Self {
+            deployment,
+            region,
+            observer,
+            statuses,
+            status: None,
+            clock: None,
+            views: ViewLog::default(),
+            runtime,
+        })
+    }
+}
+
+impl ClusterUnderTest for RemoteCluster {
+    fn deployment(&self) -> &Deployment {
+        &self.deployment
+    }
+
+    fn bank_placement(&self) -> BankPlacement {
+        BankPlacement::Direct {
+            region: self.region,
+        }
+    }
+
+    fn set_clock(&mut self, clock: RunClock) {
+        (self.clock, self.views.first) = (Some(clock), self.views.current);
+    }
+
+    fn poll_nodes(&mut self) -> Result<()> {
+        for status in self.statuses.try_iter() {
+            self.views
+                .enter_view(status.view, self.clock.map_or(0, RunClock::get_elapsed_us));
+            if status.view == self.views.current {
+                self.status = Some(status);
+            }
+        }
+        Ok(())
+    }
+
+    fn start_event(&mut self, _id: usize, _occurrence: &Occurrence) -> Result<Vec<usize>> {
+        Ok(Vec::new())
+    }
+
+    fn end_event(&mut self, _id: usize) -> Result<()> {
+        Ok(())
+    }
+
+    fn get_reachability(&self) -> Reachability {
+        Reachability::default()
+    }
+
+    fn get_status(&self) -> Option<&ReplicaStatus> {
+        self.status.as_ref()
+    }
+
+    fn take_sample(&mut self) -> ClusterSample {
+        ClusterSample::new(self.get_status(), 0.0)
+    }
+
+    fn list_lagging_nodes(&self, _height: Height) -> Vec<usize> {
+        Vec::new()
+    }
+
+    fn audit_ledger(
+        &mut self,
+        openings: &[AccountSnapshot],
+        violations: &Violations,
+    ) -> Result<Audit> {
+        let banks: Vec<_> = (1..=openings.len() as u32).map(BankId).collect();
+        let statements = read_statements(&self.deployment, &banks, openings)?.into_iter();
+        let accounts = statements.zip(openings).map(|(entries, opening)| Account {
+            opening: *opening,
+            entries,
+        });
+        let ledger = LedgerImage {
+            accounts: accounts.collect(),
+            ..LedgerImage::default()
+        };
+        let mut views = self.views.clone();
+        for evidence in self
+            .runtime
+            .block_on(fetch_evidence(&self.observer, views.first))
+        {
+            apply_evidence(
+                &evidence,
+                self.deployment.cluster.committee(),
+                &mut views,
+                violations,
+            );
+        }
+        let faults = FaultLog {
+            is_incomplete: true,
+            ..FaultLog::default()
+        };
+        let observations = Observations {
+            faults,
+            ..Observations::default()
+        };
+        Ok(Audit {
+            ledger,
+            views,
+            observations,
+        })
+    }
+}

@@ -1,0 +1,101 @@
+//! Compares a report with the scenario's `[expect]` table.
+
+use super::{QuorumOutage, Report};
+use crate::checker::{ViolationKind, Violations};
+use crate::scenario::{Quantity, Scenario};
+
+fn find_max(values: impl Iterator<Item = f64>) -> f64 {
+    values.fold(0.0, f64::max)
+}
+
+/// A refusal that never came counts as the whole outage.
+fn get_refusal_ms(outage: &QuorumOutage) -> f64 {
+    let length_ms = outage
+        .until_s
+        .map_or(f64::INFINITY, |until_s| (until_s - outage.at_s) * 1000.0);
+    outage.refusal_ms.unwrap_or(length_ms)
+}
+
+pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Violations) {
+    let expect = &scenario.expect;
+    let min_saved_per_s = expect
+        .min_saved_per_s
+        .map(|rate| Quantity(rate.0 * scenario.load_factor));
+    let Report {
+        replacements,
+        quorum_outages: outages,
+        ..
+    } = report;
+    let false_count = replacements
+        .iter()
+        .filter(|replacement| replacement.is_false)
+        .count();
+    let stall_ms = find_max(replacements.iter().map(|it| it.stall_ms));
+    let detection_ms = find_max(replacements.iter().filter_map(|it| it.detection_ms));
+    // Only the last of several outages in quick succession can be followed by a receipt.
+    let next_starts_s = outages
+        .iter()
+        .skip(1)
+        .map(|it| it.at_s)
+        .chain([f64::INFINITY]);
+    let resume_ms = find_max(
+        outages
+            .iter()
+            .zip(next_starts_s)
+            .filter_map(|(outage, next_s)| {
+                Some(
+                    outage
+                        .resume_ms
+                        .unwrap_or(f64::INFINITY)
+                        .min((next_s - outage.until_s?) * 1000.0),
+                )
+            }),
+    );
+    let rss_mib = find_max(report.nodes.iter().map(|node| node.peak_rss_mib));
+    for (key, limit, actual) in [
+        (
+            "max_false_replacements",
+            expect.max_false_replacements,
+            false_count as f64,
+        ),
+        (
+            "min_replacements",
+            expect.min_replacements,
+            replacements.len() as f64,
+        ),
+        (
+            "max_replacements",
+            expect.max_replacements,
+            replacements.len() as f64,
+        ),
+        (
+            "max_wait_ms",
+            expect.max_wait_ms,
+            report.worst_bank.max_wait_ms,
+        ),
+        ("max_p50_ms", expect.max_p50_ms, report.latency_ms.p50),
+        ("max_p99_ms", expect.max_p99_ms, report.latency_ms.p99),
+        ("min_saved_per_s", min_saved_per_s, report.saved_per_s),
+        ("max_stall_ms", expect.max_stall_ms, stall_ms),
+        ("max_detection_ms", expect.max_detection_ms, detection_ms),
+        ("max_resume_ms", expect.max_resume_ms, resume_ms),
+        (
+            "max_refusal_ms",
+            expect.max_refusal_ms,
+            find_max(outages.iter().map(get_refusal_ms)),
+        ),
+        ("max_rss_mib", expect.max_rss_mib, rss_mib),
+    ] {
+        let Some(limit) = limit.map(|limit| limit.0) else {
+            continue;
+        };
+        if if key.starts_with("min_") {
+            actual < limit
+        } else {
+            actual > limit
+        } {
+            let description = format!("{key} is {limit}, and the run had {actual}");
+            violations.add(ViolationKind::UnmetExpectation, description);
+        }
+    }
+}
