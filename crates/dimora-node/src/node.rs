@@ -26,6 +26,7 @@ use crate::pipeline::{Clock, Driver, Verifier, spawn_committer, spawn_executor};
 pub struct Node {
     context: Arc<Context>,
     threads: Threads,
+    listen_address: SocketAddr,
     http_address: Option<SocketAddr>,
 }
 
@@ -41,6 +42,7 @@ impl Node {
         })?;
         let disk = (hooks.wrap_disk)(Arc::new(disk));
         let socket = BoundSocket::bind(&config.listen_address)?;
+        let listen_address = socket.address;
         let http_socket = config
             .http_address
             .map(|address| BoundSocket::bind(&address.to_string()));
@@ -136,6 +138,7 @@ impl Node {
         Ok(Self {
             context,
             threads,
+            listen_address,
             http_address,
         })
     }
@@ -151,7 +154,11 @@ impl Node {
         metrics.peer_sent_bytes.get() + metrics.client_sent_bytes.get()
     }
 
-    /// Returns the bound HTTP address, whose port is chosen by the system if 0 was configured.
+    /// Returns the bound address, whose port the system chooses if 0 was configured.
+    pub fn listen_address(&self) -> SocketAddr {
+        self.listen_address
+    }
+
     pub fn http_address(&self) -> Option<SocketAddr> {
         self.http_address
     }

@@ -1,0 +1,232 @@
+//! What one node answers to correct and incorrect clients.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+use dimora_transport::TransportError;
+use dimora_types::{
+    AdminAction, Answer, BankId, ClientMessage, Currency, HistoryRange, NodeMessage, NodeQuery,
+    Operation, Refusal, SecretKey, Signature, SignedRequest, Submitter, UnsignedRequest,
+};
+
+use crate::fixture::{Cluster, create_transfer, get_bank_key, get_node_key, wait_until};
+
+const BANK_1: Submitter = Submitter::Bank(BankId(1));
+
+fn create_unsigned_transfer(key: &SecretKey) -> UnsignedRequest {
+    let operation = Operation::Transfers(vec![create_transfer(2, 1)]);
+    UnsignedRequest::new(BANK_1, key.public_key(), &operation).unwrap()
+}
+
+fn sign_with_key(cluster: &Cluster, key: &SecretKey) -> Arc<SignedRequest> {
+    let request = create_unsigned_transfer(key);
+    let signature = key.sign(&request.signing_digest(cluster.spec.file.cluster_id()));
+    Arc::new(request.with_signature(signature))
+}
+
+fn create_history_query(bank: u32, entry_count: u32) -> NodeQuery {
+    let (bank, currency) = (BankId(bank), Currency::EUR);
+    NodeQuery::History(HistoryRange {
+        bank,
+        currency,
+        first_sequence: 1,
+        entry_count,
+    })
+}
+
+#[tokio::test]
+async fn refusals_name_their_cause() {
+    let cluster = Cluster::start().await;
+    let (bank_key, unknown_key) = (get_bank_key(1), SecretKey::from_seed([9; 32]));
+    let mut bank = cluster.connect(0, bank_key.clone()).await;
+    let mut stranger = cluster.connect(0, unknown_key.clone()).await;
+
+    let forged = create_unsigned_transfer(&bank_key).with_signature(Signature([1; 64]));
+    assert_eq!(
+        bank.submit(forged.into()).await,
+        Err(Refusal::InvalidSignature)
+    );
+    assert_eq!(
+        bank.submit(cluster.sign_transfer(2, 1)).await,
+        Err(Refusal::NotAuthorized)
+    );
+    let request = sign_with_key(&cluster, &unknown_key);
+    assert_eq!(stranger.submit(request).await, Err(Refusal::UnknownKey));
+    assert_eq!(
+        stranger.submit(cluster.sign_transfer(1, 2)).await,
+        Err(Refusal::NotAuthorized)
+    );
+
+    let request = cluster.sign_transfer(1, 2);
+    let receipt = bank.submit(request.clone()).await.unwrap();
+    assert_eq!(receipt.request_digest(), request.digest());
+    receipt.verify(cluster.spec.file.committee()).unwrap();
+}
+
+#[tokio::test]
+async fn invalid_signatures_do_not_affect_requests_in_the_same_round() {
+    let cluster = Cluster::start().await;
+    let mut faulty_bank = cluster.connect(0, get_bank_key(1)).await;
+    let mut correct_bank = cluster.connect(0, get_bank_key(2)).await;
+    for _ in 0..10 {
+        let forged = create_unsigned_transfer(&get_bank_key(1)).with_signature(Signature([1; 64]));
+        let (refusal, receipt) = tokio::join!(
+            faulty_bank.submit(forged.into()),
+            correct_bank.submit(cluster.sign_transfer(2, 3))
+        );
+        assert_eq!(refusal, Err(Refusal::InvalidSignature));
+        receipt.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn history_is_served_only_to_its_bank() {
+    let cluster = Cluster::start().await;
+    let mut bank = cluster.connect(1, get_bank_key(1)).await;
+    bank.submit(cluster.sign_transfer(1, 2)).await.unwrap();
+    let page = bank.query(create_history_query(1, 1)).await;
+    assert!(matches!(page, Ok(Answer::History(entries)) if entries.len() == 1));
+    assert_eq!(
+        bank.query(create_history_query(1, 9)).await.unwrap_err(),
+        Refusal::NotReady
+    );
+    assert_eq!(
+        bank.query(create_history_query(2, 1)).await.unwrap_err(),
+        Refusal::NotAuthorized
+    );
+    assert!(matches!(
+        bank.query(create_history_query(1, 1001)).await,
+        Err(Refusal::Malformed(_))
+    ));
+
+    let mut observer = cluster.connect(1, SecretKey::generate()).await;
+    assert_eq!(
+        observer
+            .query(create_history_query(1, 1))
+            .await
+            .unwrap_err(),
+        Refusal::UnknownKey
+    );
+    assert!(matches!(
+        observer.query(NodeQuery::Status).await,
+        Ok(Answer::Status(_))
+    ));
+}
+
+#[tokio::test]
+async fn only_the_owner_can_request_a_handover() {
+    let cluster = Cluster::start().await;
+    let primary = cluster.get_node(0).get_status().master_primary;
+    for key in [
+        get_bank_key(1),
+        get_node_key(primary.0 + 1),
+        SecretKey::generate(),
+    ] {
+        let answer = cluster
+            .connect(primary.0, key)
+            .await
+            .query(NodeQuery::Handover)
+            .await;
+        assert_eq!(answer.unwrap_err(), Refusal::NotAuthorized);
+    }
+    let mut owner = cluster.connect(primary.0, get_node_key(primary.0)).await;
+    assert!(matches!(
+        owner.query(NodeQuery::Handover).await,
+        Ok(Answer::Handover)
+    ));
+    wait_until("the handover", || {
+        cluster.get_node(0).get_status().master_primary != primary
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn replaced_key_loses_its_rights_on_an_open_connection() {
+    let cluster = Cluster::start().await;
+    let new_key = SecretKey::from_seed([5; 32]);
+    let mut old_connection = cluster.connect(0, get_bank_key(1)).await;
+    let action = AdminAction::SetBankKey {
+        bank: BankId(1),
+        public_key: new_key.public_key(),
+    };
+    let command = cluster.spec.sign_command(1, action);
+    let operator_key = dimora_ledger::testing::derive_test_key(command.submitter());
+    cluster
+        .connect(0, operator_key)
+        .await
+        .submit(command)
+        .await
+        .unwrap();
+
+    assert_eq!(
+        old_connection.submit(cluster.sign_transfer(1, 2)).await,
+        Err(Refusal::UnknownKey)
+    );
+    let page = old_connection.query(create_history_query(1, 1)).await;
+    assert_eq!(page.unwrap_err(), Refusal::UnknownKey);
+    let request = sign_with_key(&cluster, &new_key);
+    cluster
+        .connect(0, new_key)
+        .await
+        .submit(request)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn bank_over_its_rate_is_refused_and_others_are_served() {
+    let cluster = Cluster::start_with(|_, config, _| {
+        config.bank_limits.writes_per_s = NonZeroU32::MIN;
+    })
+    .await;
+    let mut flooder = cluster.connect(0, get_bank_key(1)).await;
+    for _ in 0..100 {
+        let request = cluster.sign_transfer(1, 2);
+        flooder.0.writer.queue_message(&ClientMessage::Submit {
+            request,
+            is_resend: false,
+        });
+    }
+    flooder.0.writer.flush().await.unwrap();
+    let mut refusal_count = 0;
+    while refusal_count < 50 {
+        if let NodeMessage::Refusal { refusal, .. } = flooder.receive().await.unwrap() {
+            assert_eq!(refusal, Refusal::Overloaded);
+            refusal_count += 1;
+        }
+    }
+    cluster
+        .connect(0, get_bank_key(2))
+        .await
+        .submit(cluster.sign_transfer(2, 1))
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn malformed_frame_is_reported_and_closes_the_connection() {
+    let mut cluster = Cluster::create();
+    cluster.start_node(0);
+    let mut bank = cluster.connect(0, get_bank_key(1)).await;
+    bank.0.writer.queue_frame(&[0xff; 8]);
+    bank.0.writer.flush().await.unwrap();
+    let response = bank.receive().await.unwrap();
+    assert!(
+        matches!(response, NodeMessage::ProtocolError { cause } if cause.contains("malformed"))
+    );
+    assert!(matches!(bank.receive().await, Err(TransportError::Closed)));
+}
+
+#[tokio::test]
+async fn further_connection_of_a_bank_closes_its_oldest() {
+    let mut cluster = Cluster::create();
+    cluster.start_node_with(0, |config, _| {
+        config.bank_limits.connection_count = NonZeroU32::MIN
+    });
+    let mut first = cluster.connect(0, get_bank_key(1)).await;
+    let mut other_bank = cluster.connect(0, get_bank_key(2)).await;
+    let mut second = cluster.connect(0, get_bank_key(1)).await;
+    assert!(matches!(first.receive().await, Err(TransportError::Closed)));
+    second.query(NodeQuery::Status).await.unwrap();
+    other_bank.query(NodeQuery::Status).await.unwrap();
+}

@@ -1,0 +1,266 @@
+//! A cluster on loopback ports that the system chooses, and a raw client connection.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use dimora_client::{Client, ClientConfig, ClusterContext, read_wall_clock};
+use dimora_ledger::testing::{TestCluster, derive_test_key};
+use dimora_node::{Hooks, Node, NodeConfig};
+use dimora_transport::{
+    Channel, ConnectFuture, Connection, Connector, Dialer, Endpoint, TcpConnector, TransportError,
+};
+use dimora_types::{
+    Amount, Answer, BankId, ClientMessage, Currency, MAX_CLIENT_MESSAGE_BYTES, NodeId, NodeMessage,
+    NodeQuery, Operation, Receipt, Refusal, Role, SecretKey, SignedRequest, Submitter, Transfer,
+    TransferId,
+};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+pub const NODE_COUNT: u8 = 4;
+
+/// It only ends a test that hangs. No test asserts a speed.
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Connects to the address at which a node listens at present.
+#[derive(Default)]
+struct AddressBook(Mutex<HashMap<NodeId, SocketAddr>>);
+
+impl Connector for AddressBook {
+    fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {
+        let address = self
+            .0
+            .lock()
+            .unwrap()
+            .get(&endpoint.node)
+            .map(SocketAddr::to_string);
+        Box::pin(async move {
+            let address = address.ok_or(io::ErrorKind::ConnectionRefused)?;
+            TcpConnector
+                .connect(
+                    &Endpoint {
+                        address,
+                        ..endpoint.clone()
+                    },
+                    channel,
+                )
+                .await
+        })
+    }
+}
+
+pub struct Cluster {
+    pub spec: TestCluster,
+    nodes: HashMap<u8, Node>,
+    addresses: Arc<AddressBook>,
+    directory: TempDir,
+}
+
+impl Cluster {
+    /// Starts no node.
+    pub fn create() -> Self {
+        Self {
+            spec: TestCluster::new(NODE_COUNT, 3),
+            nodes: HashMap::new(),
+            addresses: Arc::default(),
+            directory: TempDir::new().unwrap(),
+        }
+    }
+
+    pub async fn start() -> Self {
+        Self::start_with(|_, _, _| {}).await
+    }
+
+    /// Starts every node after `customize` has seen its index, configuration and hooks.
+    pub async fn start_with(customize: impl Fn(u8, &mut NodeConfig, &mut Hooks)) -> Self {
+        let mut cluster = Self::create();
+        for index in 0..NODE_COUNT {
+            cluster.start_node_with(index, |config, hooks| customize(index, config, hooks));
+        }
+        cluster.wait_until_ready().await;
+        cluster
+    }
+
+    pub fn build_config(&self, index: u8) -> NodeConfig {
+        let path = self.directory.path().join(format!("node-{index}"));
+        let key = get_node_key(index);
+        let mut config = NodeConfig::new(Arc::new(self.spec.file.clone()), key, path).unwrap();
+        config.http_address = Some("127.0.0.1:0".parse().unwrap());
+        config
+    }
+
+    pub fn start_node(&mut self, index: u8) {
+        self.start_node_with(index, |_, _| {});
+    }
+
+    pub fn start_node_with(
+        &mut self,
+        index: u8,
+        customize: impl FnOnce(&mut NodeConfig, &mut Hooks),
+    ) {
+        let mut config = self.build_config(index);
+        let mut hooks = Hooks {
+            connector: self.addresses.clone(),
+            ..Hooks::default()
+        };
+        customize(&mut config, &mut hooks);
+        let node = Node::start(config, hooks).unwrap();
+        self.addresses
+            .0
+            .lock()
+            .unwrap()
+            .insert(NodeId(index), node.listen_address());
+        self.nodes.insert(index, node);
+    }
+
+    pub fn take_node(&mut self, index: u8) -> Node {
+        self.addresses.0.lock().unwrap().remove(&NodeId(index));
+        self.nodes.remove(&index).unwrap()
+    }
+
+    pub fn stop_node(&mut self, index: u8) {
+        self.take_node(index).stop().unwrap();
+    }
+
+    pub fn get_node(&self, index: u8) -> &Node {
+        &self.nodes[&index]
+    }
+
+    /// Waits until every running node votes and sees all the others vote.
+    pub async fn wait_until_ready(&self) {
+        wait_until("every running node votes", || {
+            self.nodes.values().map(Node::get_status).all(|status| {
+                status.role == Role::Voting && status.voting_node_count as usize == self.nodes.len()
+            })
+        })
+        .await;
+    }
+
+    pub fn create_client(&self, bank: u32) -> Client {
+        let config = ClientConfig {
+            connector: self.addresses.clone(),
+            timeout: TEST_TIMEOUT,
+            unavailable_timeout: None,
+            ..ClientConfig::default()
+        };
+        Client::new(
+            ClusterContext::new(self.spec.file.clone()),
+            get_bank_key(bank),
+            config,
+        )
+        .unwrap()
+    }
+
+    pub async fn dial(
+        &self,
+        index: u8,
+        key: SecretKey,
+        channel: Channel,
+    ) -> Result<Connection, TransportError> {
+        let node_key = get_node_key(index).public_key();
+        let endpoint = Endpoint {
+            node: NodeId(index),
+            address: String::new(),
+            key: node_key,
+        };
+        let dialer = Dialer::new(
+            *self.spec.file.cluster_id(),
+            Arc::new(key),
+            self.addresses.clone(),
+        );
+        dialer
+            .connect(&endpoint, channel, MAX_CLIENT_MESSAGE_BYTES)
+            .await
+    }
+
+    pub async fn connect(&self, index: u8, key: SecretKey) -> RawClient {
+        RawClient(self.dial(index, key, Channel::Client).await.unwrap())
+    }
+
+    pub fn sign_transfer(&self, payer: u32, payee: u32) -> Arc<SignedRequest> {
+        let operation = Operation::Transfers(vec![create_transfer(payee, 1)]);
+        self.spec
+            .sign_request(Submitter::Bank(BankId(payer)), &operation)
+    }
+}
+
+pub fn get_node_key(index: u8) -> SecretKey {
+    derive_test_key(Submitter::Node(NodeId(index)))
+}
+
+pub fn get_bank_key(bank: u32) -> SecretKey {
+    derive_test_key(Submitter::Bank(BankId(bank)))
+}
+
+pub fn create_transfer(payee: u32, minor_units: u64) -> Transfer {
+    let (id, amount) = (TransferId::generate(), Amount(minor_units));
+    Transfer::new(id, BankId(payee), amount, Currency::EUR, read_wall_clock())
+}
+
+pub async fn wait_until(description: &str, mut is_satisfied: impl FnMut() -> bool) {
+    let poll = async {
+        while !is_satisfied() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(TEST_TIMEOUT, poll)
+        .await
+        .unwrap_or_else(|_| panic!("timeout before {description}"));
+}
+
+/// Speaks the client protocol to one node, without the library's checks and retries.
+pub struct RawClient(pub Connection);
+
+impl RawClient {
+    pub async fn receive(&mut self) -> Result<NodeMessage, TransportError> {
+        timeout(TEST_TIMEOUT, self.0.reader.read_message())
+            .await
+            .expect("timeout before a response")
+    }
+
+    pub async fn send_request(&mut self, request: Arc<SignedRequest>) {
+        let message = ClientMessage::Submit {
+            request,
+            is_resend: false,
+        };
+        self.0.writer.write_message(&message).await.unwrap();
+    }
+
+    /// Returns the answer to the only request that is outstanding.
+    pub async fn receive_receipt(&mut self) -> Result<Receipt, Refusal> {
+        match self.receive().await.unwrap() {
+            NodeMessage::Receipts {
+                certificate,
+                mut proofs,
+            } => {
+                assert_eq!(proofs.len(), 1);
+                Ok(Receipt {
+                    certificate,
+                    proof: proofs.remove(0),
+                })
+            }
+            NodeMessage::Refusal { refusal, .. } => Err(refusal),
+            other => panic!("expected a receipt or a refusal, received {other:?}"),
+        }
+    }
+
+    pub async fn submit(&mut self, request: Arc<SignedRequest>) -> Result<Receipt, Refusal> {
+        self.send_request(request).await;
+        self.receive_receipt().await
+    }
+
+    pub async fn query(&mut self, query: NodeQuery) -> Result<Answer, Refusal> {
+        self.0
+            .writer
+            .write_message(&ClientMessage::Query { id: 7, query })
+            .await
+            .unwrap();
+        match self.receive().await.unwrap() {
+            NodeMessage::Answer { id: 7, result } => result,
+            other => panic!("expected answer 7, received {other:?}"),
+        }
+    }
+}

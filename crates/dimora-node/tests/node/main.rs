@@ -1,0 +1,8 @@
+//! Clusters of four nodes in this process, with real sockets, TLS and files.
+
+mod bank_service;
+mod config_file;
+mod failures;
+mod fixture;
+mod peer_links;
+mod settlement;

@@ -1,0 +1,75 @@
+//! A node's treatment of connections that claim to be from its peers.
+
+use std::time::Duration;
+
+use dimora_transport::{Channel, Refusal, TransportError};
+use dimora_types::{Fetch, PeerMessage};
+use tokio::time::timeout;
+
+use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, get_node_key};
+use crate::settlement::settle_transfer;
+
+#[tokio::test]
+async fn only_other_nodes_can_open_peer_channels() {
+    let mut cluster = Cluster::create();
+    cluster.start_node(0);
+    for channel in [Channel::Control, Channel::Bulk] {
+        for key in [get_bank_key(1), get_node_key(0)] {
+            let error = cluster.dial(0, key, channel).await.err().unwrap();
+            assert!(matches!(
+                error,
+                TransportError::Refused(Refusal::UnknownNodeKey)
+            ));
+        }
+        cluster.dial(0, get_node_key(1), channel).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn malformed_message_closes_the_link() {
+    let mut cluster = Cluster::create();
+    cluster.start_node(0);
+    let mut link = cluster
+        .dial(0, get_node_key(1), Channel::Control)
+        .await
+        .unwrap();
+    link.writer.queue_frame(&[0xff; 8]);
+    link.writer.flush().await.unwrap();
+    // The node would close a silent link too, so this side stays active.
+    let keep_alive = async {
+        while link.reader.read_frame().await.is_ok() {
+            link.writer.queue_frame(&[]);
+            let _ = link.writer.flush().await;
+        }
+    };
+    timeout(TEST_TIMEOUT, keep_alive).await.unwrap();
+    cluster
+        .dial(0, get_node_key(1), Channel::Control)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn bare_quorum_settles_while_a_peer_floods_it() {
+    let mut cluster = Cluster::start().await;
+    cluster.stop_node(3);
+    for index in 0..3 {
+        for channel in [Channel::Control, Channel::Bulk] {
+            let mut link = cluster.dial(index, get_node_key(3), channel).await.unwrap();
+            let message = PeerMessage::Fetch(Fetch::Blocks {
+                first_height: 1,
+                count: 8,
+            });
+            tokio::spawn(async move {
+                while link.writer.flush().await.is_ok() {
+                    (0..10_000).for_each(|_| link.writer.queue_message(&message));
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+            });
+        }
+    }
+    let client = cluster.create_client(1);
+    for _ in 0..20 {
+        settle_transfer(&client, 1).await;
+    }
+}
