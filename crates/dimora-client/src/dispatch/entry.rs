@@ -1,13 +1,15 @@
 //! Moves away from an entry node that censors or delays the bank.
 //!
-//! A late receipt alone proves nothing, since the whole cluster may have stalled. Three things do:
+//! A late receipt alone proves nothing, since the whole cluster may have stalled. Four things do:
 //!
 //! - The receipt names the lane that carried the request. If that is the lane of a node that got
 //!   the request later, the earlier holders did not pass it on.
 //! - A holder ordered the request, but does not deliver the receipt that another node delivered.
+//! - A node repeatedly holds requests and then refuses them or closes the connection.
 //! - A read through another node is clearly faster than recent requests.
 
 use std::collections::VecDeque;
+use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +26,7 @@ const MIN_SAMPLE_COUNT: usize = 3;
 const MAX_SAMPLED_REQUEST_BYTES: usize = 16 << 10;
 /// A probe must beat the median latency by this time and by a fifth.
 const PROBE_MARGIN: Duration = Duration::from_millis(25);
+const MAX_LATE_FAILURE_COUNT: u32 = 3;
 const MAX_REPORT_COUNT: usize = 16;
 
 #[derive(Default)]
@@ -105,6 +108,34 @@ impl Dispatcher {
                     deadline,
                 });
             }
+        }
+    }
+
+    /// Judges a node that fails the first of `sequences` that it holds, without a receipt.
+    pub(super) fn judge_failure(
+        &mut self,
+        node: NodeId,
+        sequences: impl RangeBounds<u64>,
+        now: Duration,
+    ) {
+        let mut holders = self
+            .pending
+            .range(sequences)
+            .flat_map(|(_, pending)| &pending.holders);
+        let sent_at = holders
+            .find(|holder| holder.node == node)
+            .map(|holder| holder.sent_at);
+        // Without receipts from anywhere, the cluster has stalled and the node is not to blame.
+        let is_cluster_live = now < self.last_receipt_at + 4 * self.config.resend_delay;
+        if sent_at.is_some_and(|sent_at| sent_at + self.config.resend_delay / 2 <= now)
+            && is_cluster_live
+            && self.router.health_mut(node).record_late_failure(now) >= MAX_LATE_FAILURE_COUNT
+        {
+            self.demote(
+                node,
+                "it repeatedly held requests and then failed them",
+                now,
+            );
         }
     }
 

@@ -3,6 +3,7 @@
 //! A failure blocks the node for a back-off and shrinks its window to the requests that it holds,
 //! or to one. So a failing node gets one request per back-off, however many are waiting.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use dimora_types::Refusal;
@@ -13,6 +14,9 @@ const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_millis(1500);
 /// The age after which a failure no longer describes the node.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(10);
+
+/// Late failures count separately if they are this far apart.
+const LATE_FAILURE_SPACING: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ConnectionState {
@@ -36,6 +40,8 @@ pub(crate) struct NodeHealth {
     failure: Option<(NodeFailure, Duration)>,
     failure_count: u32,
     blocked_until: Duration,
+    late_failure_count: u32,
+    late_failure_at: Duration,
 }
 
 impl NodeHealth {
@@ -51,6 +57,8 @@ impl NodeHealth {
             failure: None,
             failure_count: 0,
             blocked_until: Duration::ZERO,
+            late_failure_count: 0,
+            late_failure_at: Duration::ZERO,
         }
     }
 
@@ -128,6 +136,20 @@ impl NodeHealth {
         ) {
             self.clear_failure();
         }
+    }
+
+    /// Notes that the node failed a request only after holding it, and returns how often it has
+    /// done so in a row.
+    pub fn record_late_failure(&mut self, now: Duration) -> u32 {
+        let spacing = now.saturating_sub(self.late_failure_at);
+        if spacing >= LATE_FAILURE_SPACING.end {
+            self.late_failure_count = 0;
+        }
+        if spacing >= LATE_FAILURE_SPACING.start {
+            self.late_failure_count = self.late_failure_count.saturating_add(1);
+            self.late_failure_at = now;
+        }
+        self.late_failure_count
     }
 
     pub fn clear_failure(&mut self) {

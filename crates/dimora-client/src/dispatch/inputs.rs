@@ -20,6 +20,9 @@ impl Dispatcher {
         let health = self.router.health(node);
         // A node may close a connection that is idle.
         let was_idle = health.connection == ConnectionState::Open && health.outstanding_count == 0;
+        if health.connection == ConnectionState::Open && !was_idle {
+            self.judge_failure(node, .., now);
+        }
         self.router.close(node);
         self.fail_queries(|query| query.node == node, &failure);
         self.cancel_probe(node);
@@ -53,8 +56,9 @@ impl Dispatcher {
         let Some(&sequence) = self.sequences.get(&digest) else {
             return;
         };
+        self.judge_failure(node, sequence..=sequence, now);
         if !self.remove_holder(sequence, node) {
-            return;
+            return self.send_parked(now);
         }
         if cause.is_transient() {
             self.router

@@ -59,6 +59,8 @@ pub struct NodeReport {
     /// In ledger time.
     pub behind_ms: Option<u128>,
     pub is_behind: bool,
+    /// The lanes that the node does not ack yet after a loss of data.
+    pub recovering_lanes: Vec<NodeId>,
 }
 
 #[derive(Serialize)]
@@ -180,6 +182,8 @@ impl StatusReport {
                         block_height: status.map(|status| status.block_height),
                         behind_ms: behind.map(|behind| behind.as_millis()),
                         is_behind: behind >= Some(BEHIND_THRESHOLD),
+                        recovering_lanes: status
+                            .map_or(Vec::new(), |it| it.recovering_lanes.clone()),
                     }
                 });
         let worst_banks =

@@ -83,6 +83,13 @@ impl fmt::Display for NodeReport {
             "{role}, block {}",
             self.block_height.unwrap_or(0)
         )?;
+        if !self.recovering_lanes.is_empty() {
+            write!(
+                formatter,
+                ", {} lanes recovering",
+                self.recovering_lanes.len()
+            )?;
+        }
         match (self.is_behind, self.block_height) {
             (false, _) => Ok(()),
             (true, Some(0)) => write!(formatter, ", behind"),

@@ -117,6 +117,16 @@ fn faulty_entry_nodes_delay_a_bank_at_most_1500_ms_and_are_left() {
 }
 
 #[test]
+fn entry_node_that_fails_just_before_each_resend_is_left() {
+    let mut model = create_default_model();
+    model.modes[0] = Mode::DisconnectingLate;
+    model.run(6000, 60);
+    model.results.clear();
+    model.run(6000, 60);
+    assert_eq!(model.get_longest_wait(), LATENCY);
+}
+
+#[test]
 fn probe_finds_an_entry_node_that_stays_under_the_resend_delay() {
     let mut model = create_default_model();
     model.modes[0] = Mode::Delaying(Duration::from_millis(250));

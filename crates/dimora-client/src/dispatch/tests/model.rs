@@ -30,6 +30,8 @@ pub enum Mode {
     Censoring,
     Delaying(Duration),
     WithholdingReceipts,
+    /// Holds requests until just before the resend delay, and then closes the connection.
+    DisconnectingLate,
     Refusing(Refusal),
 }
 
@@ -144,7 +146,10 @@ impl Model {
         let dispatcher = &mut self.dispatcher;
         let is_handshaking = matches!(inbox.first(), Some((_, Message::Handshake)));
         let is_timed_out = is_handshaking && now >= inbox[0].0 + Duration::from_secs(2);
-        if mode == Mode::Down || is_timed_out {
+        let is_late = inbox
+            .first()
+            .is_some_and(|(time, _)| now >= *time + Duration::from_millis(450));
+        if mode == Mode::Down || is_timed_out || mode == Mode::DisconnectingLate && is_late {
             dispatcher.handle_disconnected(node, NodeFailure::Unreachable("down".into()), now);
         } else if is_handshaking && mode != Mode::Paused && now >= inbox[0].0 + HANDSHAKE_TIME {
             inbox.remove(0);
@@ -152,7 +157,7 @@ impl Model {
                 .iter_mut()
                 .for_each(|(received_at, _)| *received_at = now);
             dispatcher.handle_connected(node, now);
-        } else if !is_handshaking && mode != Mode::Paused {
+        } else if !is_handshaking && !matches!(mode, Mode::Paused | Mode::DisconnectingLate) {
             inbox.retain(|(received_at, message)| match (message, &mode) {
                 (_, Mode::Refusing(_)) if now < *received_at + REFUSAL_TIME => true,
                 (Message::Submit(digest), Mode::Refusing(refusal)) => {
