@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context as _, ensure};
 use clap::Args;
 use dimora_gateway::http::{Token, bind_listener, serve};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use dimora_node::{LogFormat, raise_open_file_limit, start_logging};
 use serde_json::json;
 
 use crate::exit::{CommandResult, ExitStatus};
@@ -45,6 +45,8 @@ impl Command {
              put a TLS proxy in front of the gateway, or pass --allow-remote",
             self.listen
         );
+        start_logging(LogFormat::Text);
+        // Each unanswered transfer holds a connection.
         raise_open_file_limit();
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder
@@ -77,21 +79,5 @@ impl Command {
         };
         serve(listener, client, token, shutdown).await;
         Ok(ExitStatus::Success)
-    }
-}
-
-/// Each unanswered transfer holds a connection, and the usual soft limit of 1,024 is too few.
-fn raise_open_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    ) {
-        print_diagnostic(format_args!(
-            "warning: cannot raise the open file limit: {error}"
-        ));
     }
 }

@@ -3,5 +3,8 @@
 mod bad_input;
 mod deployment;
 mod fixture;
+mod gateway;
+mod gateway_fixture;
+mod import;
 mod outages;
 mod payments;

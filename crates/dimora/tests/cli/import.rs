@@ -1,0 +1,178 @@
+//! `transfer import` and statement export.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::time::{Duration, SystemTime};
+
+use serde_json::json;
+
+use crate::fixture::Fixture;
+
+const HEADER: &str = "id,payee,amount,currency,reference\n";
+const PAYMENTS_CSV: &str = include_str!("../../../../examples/payments.csv");
+const PACS008: &str = include_str!("../../../../examples/pacs008.xml");
+const BANK_1: &str = "--cluster cluster.toml --key banks/bank-1.key";
+
+fn build_cent_payments(count: usize) -> String {
+    let rows = (0..count).map(|index| format!("P{index},bank-2,0.01,EUR,\n"));
+    std::iter::once(HEADER.to_owned()).chain(rows).collect()
+}
+
+#[test]
+fn dry_run_needs_no_cluster() {
+    let fixture = Fixture::new();
+    fixture.write_file("payments.csv", PAYMENTS_CSV);
+    let transfers = fixture
+        .run("transfer import payments.csv --dry-run --json")
+        .expect_json(0);
+    let expected = json!({
+        "id": "5d0c7a52-91be-4c3f-8a64-2f7e0b9d1c38",
+        "payee": "bank-2",
+        "amount": "2500.75",
+        "currency": "EUR",
+        "reference": "Supplier payment",
+    });
+    assert_eq!(transfers.as_array().unwrap()[2..], [expected]);
+    fixture
+        .run("transfer import payments.csv")
+        .expect_error(2, "--cluster");
+    fixture
+        .run("transfer import missing.csv --dry-run")
+        .expect_error(2, "missing.csv");
+}
+
+#[test]
+fn files_pay_once_and_appear_in_statements() {
+    let fixture = Fixture::start_cluster(4);
+    fixture.write_file("payments.csv", PAYMENTS_CSV);
+    fixture.write_file("pacs008.xml", PACS008);
+    for duplicate_count in [0, 3] {
+        let report = fixture
+            .run_as_bank(1, "transfer import payments.csv")
+            .expect_json(0);
+        assert_eq!(report["counts"]["settled"], 3);
+        assert_eq!(report["counts"]["duplicate"], duplicate_count);
+        let run = fixture
+            .run(&format!("transfer import pacs008.xml {BANK_1}"))
+            .expect_code(0);
+        assert_eq!(run.stdout.matches("<TxSts>ACSC</TxSts>").count(), 2);
+        assert_eq!(fixture.get_balance(1), "994906.25");
+    }
+
+    let export = |options| {
+        fixture
+            .run(&format!("account statement {options} {BANK_1}"))
+            .expect_code(0)
+    };
+    let csv = export("--format csv --after 3").stdout;
+    assert_eq!(csv.lines().count(), 3, "{csv}");
+    assert!(
+        csv.ends_with(",bank-3,-80.00,EUR,994906.25,FLOUR-0042\n"),
+        "{csv}"
+    );
+    let time = csv.lines().nth(1).unwrap().split(',').nth(1).unwrap();
+    let page = fixture
+        .run_as_bank(1, &format!("account statement --from {time}"))
+        .expect_json(0);
+    assert_eq!(
+        page["entries"].as_array().unwrap().last().unwrap()["sequence"],
+        5
+    );
+    let empty = export("--format camt053 --to 2001-01-01").stdout;
+    assert_eq!(
+        (
+            empty.matches(">1000000.00<").count(),
+            empty.contains("<Ntry>")
+        ),
+        (2, false)
+    );
+    export("--format camt053 --output statement.xml");
+    let xml = fixture.read_file("statement.xml");
+    assert_eq!(xml.matches("<Ntry>").count(), 5);
+    assert!(
+        xml.contains(">1000000.00<") && xml.contains(">994906.25<"),
+        "{xml}"
+    );
+
+    fixture.write_file(
+        "mixed.csv",
+        &format!("{HEADER}A,bank-2,5000000,EUR,\nB,bank-2,1,EUR,\n"),
+    );
+    let run = fixture.run_as_bank(1, "transfer import mixed.csv --report status.csv");
+    run.expect_error(1, "row 2: rejected (insufficient_funds)");
+    assert!(
+        fixture
+            .read_file("status.csv")
+            .ends_with(",bank-2,1.00,EUR,settled,,false\n")
+    );
+}
+
+#[test]
+fn refused_file_pays_nothing() {
+    let fixture = Fixture::start_cluster(4);
+    let import =
+        |options| fixture.run_as_bank(1, &format!("transfer import payments.csv {options}"));
+    for (last_row, cause) in [
+        ("X,bank-2,1.000,EUR,", "row 2002: amount"),
+        ("X,bank-9,1,EUR,", "row 2002: payee \"bank-9\""),
+    ] {
+        fixture.write_file("payments.csv", &(build_cent_payments(2000) + last_row));
+        import("").expect_error(2, cause);
+    }
+    fixture.write_file("payments.csv", &build_cent_payments(1));
+    import("--report payments.csv").expect_error(2, "would overwrite");
+    import("--report missing/status.csv").expect_error(2, "cannot write");
+    let before_id_window = SystemTime::now() - Duration::from_secs(8 * 24 * 60 * 60);
+    File::open(fixture.get_path("payments.csv"))
+        .unwrap()
+        .set_modified(before_id_window)
+        .unwrap();
+    import("").expect_error(2, "--allow-old-file");
+    assert_eq!(fixture.get_balance(1), "1000000.00");
+
+    import("--allow-old-file").expect_code(0);
+    assert_eq!(fixture.get_balance(1), "999999.99");
+}
+
+#[test]
+fn killed_import_completes_when_run_again() {
+    let fixture = Fixture::start_cluster(4);
+    fixture.write_file("payments.csv", &build_cent_payments(20_000));
+    let mut command =
+        fixture.build_command(&format!("transfer import payments.csv --json {BANK_1}"));
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    // The import blocks on the pipe, so it cannot finish before it is killed.
+    let mut stdout = BufReader::new(child.stdout.take().unwrap());
+    stdout.read_line(&mut String::new()).unwrap();
+    child.kill().unwrap();
+    child.wait().unwrap();
+
+    let counts = &fixture
+        .run_as_bank(1, "transfer import payments.csv")
+        .expect_json(0)["counts"];
+    assert_eq!(counts["settled"], 20_000);
+    assert!(
+        (1000..20_000).contains(&counts["duplicate"].as_u64().unwrap()),
+        "{counts}"
+    );
+    assert_eq!(fixture.get_balance(2), "1000200.00");
+
+    let csv = fixture
+        .run(&format!("account statement --format csv {BANK_1}"))
+        .expect_code(0)
+        .stdout;
+    assert_eq!(csv.lines().count(), 20_001);
+}
+
+#[test]
+fn import_without_a_cluster_is_unknown_and_stops_sending() {
+    let fixture = Fixture::start_cluster(4);
+    fixture.run("local stop --dir .").expect_code(0);
+    fixture.write_file("payments.csv", &build_cent_payments(9000));
+    let report = fixture
+        .run_as_bank(1, "transfer import payments.csv --timeout 1s")
+        .expect_json(3);
+    assert_eq!(report["counts"]["unknown"], 9000);
+    assert_eq!(report["transfers"][8999]["reason"], "not_sent");
+}
