@@ -6,6 +6,7 @@
 mod banks;
 mod clock;
 mod config;
+mod evidence_file;
 mod explain;
 mod findings;
 mod lane;
@@ -17,6 +18,7 @@ mod verdict;
 mod watchdog;
 
 pub use config::WatchdogConfig;
+pub use evidence_file::EvidenceFile;
 pub use explain::explain_verdict;
 pub use verdict::{EvidenceError, Verdict, Witness, verify_evidence};
 pub use watchdog::{Conditions, Watchdog};

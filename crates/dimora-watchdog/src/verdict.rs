@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dimora_types::{
-    BankId, Committee, Complaint, Evidence, InstanceId, NodeId, Proof, Rule, Signed, Timestamp,
-    View, are_contradictory, convert_to_ms,
+    BankId, Committee, Complaint, Digest, Evidence, InstanceId, NodeId, Proof, Rule, Signed,
+    Timestamp, View, are_contradictory, convert_to_ms,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,10 @@ pub enum EvidenceError {
     NotPrimary { signer: NodeId, primary: NodeId },
     #[error("the proposals are not contradictory proposals of the master instance")]
     NoContradiction,
+    #[error("the evidence belongs to another cluster, {0}")]
+    WrongCluster(Digest),
+    #[error("the stated verdict is not the one that follows from the signed messages")]
+    WrongVerdict,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,6 +18,7 @@ mod status;
 mod transfer;
 mod verify;
 mod verify_ledger;
+mod watchdog;
 
 use std::process::ExitCode;
 
@@ -65,6 +66,9 @@ enum Command {
     Account(account::Command),
     Gateway(gateway::Command),
     Status(status::Command),
+    /// List and explain the replacements of the master's primary
+    #[command(subcommand, after_help = watchdog::HISTORY_EXAMPLE)]
+    Watchdog(watchdog::Command),
     /// Check a file offline, against the cluster file
     #[command(subcommand, after_help = verify::RECEIPT_EXAMPLE)]
     Verify(verify::Command),
@@ -91,6 +95,7 @@ impl Command {
             Self::Account(command) => command.run(output).await,
             Self::Gateway(command) => command.run(output).await,
             Self::Status(command) => command.run(output).await,
+            Self::Watchdog(command) => command.run(output).await,
             Self::Verify(command) => command.run(output),
             Self::Backup(command) => command.run(output),
             Self::Admin(command) => command.run(output).await,

@@ -1,17 +1,20 @@
 //! `dimora verify`: offline checks that need nothing but the cluster file.
 
 use std::fmt::Write as _;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
 use clap::{Args, Subcommand};
 use dimora_types::{Outcome, ReceiptFile};
+use dimora_watchdog::EvidenceFile;
+use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::read_text_file;
 use crate::options::ClusterOptions;
 use crate::output::{Output, format_bank, format_time};
+use crate::watchdog::format_verdict;
 
 pub const RECEIPT_EXAMPLE: &str =
     "Example:\n  dimora verify receipt receipt.json --cluster demo/cluster.toml";
@@ -21,6 +24,11 @@ pub enum Command {
     /// Check that f+1 nodes signed a receipt, and print what it proves
     #[command(after_help = RECEIPT_EXAMPLE)]
     Receipt(ReceiptOptions),
+    /// Check the signatures of a replacement's evidence, and recompute its verdict
+    #[command(
+        after_help = "Example:\n  dimora verify evidence evidence.json --cluster demo/cluster.toml"
+    )]
+    Evidence(EvidenceOptions),
     Ledger(crate::verify_ledger::Command),
 }
 
@@ -32,44 +40,82 @@ pub struct ReceiptOptions {
     cluster: ClusterOptions,
 }
 
+#[derive(Args)]
+pub struct EvidenceOptions {
+    /// A file from `watchdog export`
+    file: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
 impl Command {
     pub fn run(self, output: Output) -> CommandResult {
         match self {
             Self::Receipt(options) => verify_receipt(&options, output),
+            Self::Evidence(options) => verify_evidence(&options, output),
             Self::Ledger(command) => command.run(output),
         }
     }
 }
 
-fn verify_receipt(options: &ReceiptOptions, output: Output) -> CommandResult {
-    let (cluster, path) = (options.cluster.load()?, options.file.display());
-    let text = read_text_file(&options.file, "receipt")?;
-    let document: serde_json::Value =
-        serde_json::from_str(&text).with_context(|| format!("{path} is not a JSON receipt"))?;
-    let is_receipt = ["request", "certificate"]
-        .iter()
-        .any(|field| document.get(field).is_some());
-    anyhow::ensure!(
-        is_receipt,
-        "{path} is not a receipt: it has no request and no certificate"
-    );
+/// A kind of JSON file. A document with neither of `fields` is a wrong file, not an altered one.
+struct FileKind {
+    name: &'static str,
+    fields: [&'static str; 2],
+}
 
+fn verify_file<File: DeserializeOwned, Proven>(
+    path: &Path,
+    FileKind {
+        name,
+        fields: [first, second],
+    }: FileKind,
+    output: Output,
+    verify: impl FnOnce(&File) -> anyhow::Result<Proven>,
+) -> anyhow::Result<(Proven, File)> {
+    let (text, path) = (read_text_file(path, name)?, path.display());
+    let document: serde_json::Value =
+        serde_json::from_str(&text).with_context(|| format!("{path} is not a JSON {name}"))?;
+    anyhow::ensure!(
+        document.get(first).or(document.get(second)).is_some(),
+        "{path} is not a {name}: it has no {first} and no {second}"
+    );
     // The text is parsed again because a `Value` hides a repeated field, which could mislead.
-    let verification = serde_json::from_str::<ReceiptFile>(&text)
-        .map_err(anyhow::Error::from)
-        .and_then(|file| Ok((file.verify(&cluster)?, file)));
-    let (receipt, file) = match verification {
-        Ok(verified) => verified,
-        Err(error) => {
+    let file = serde_json::from_str::<File>(&text).map_err(anyhow::Error::from);
+    file.and_then(|file| Ok((verify(&file)?, file)))
+        .or_else(|error| {
             if output.is_json {
                 output.print(
                     &json!({ "is_valid": false, "error": error.to_string() }),
                     "",
                 )?;
             }
-            return Err(ExitStatus::Rejected.into_error(format!("invalid receipt {path}: {error}")));
-        }
+            Err(ExitStatus::Rejected.into_error(format!("invalid {name} {path}: {error}")))
+        })
+}
+
+fn verify_evidence(options: &EvidenceOptions, output: Output) -> CommandResult {
+    let cluster = options.cluster.load()?;
+    let kind = FileKind {
+        name: "file of evidence",
+        fields: ["evidence", "verdict"],
     };
+    let verify = |file: &EvidenceFile| Ok(file.verify(cluster.committee())?);
+    let ((), EvidenceFile { verdict, .. }) = verify_file(&options.file, kind, output, verify)?;
+    let text = format!("Valid evidence.\n{}", format_verdict(&verdict, &cluster));
+    output.print(&json!({ "is_valid": true, "verdict": verdict }), text)?;
+    Ok(ExitStatus::Success)
+}
+
+fn verify_receipt(options: &ReceiptOptions, output: Output) -> CommandResult {
+    let cluster = options.cluster.load()?;
+    let kind = FileKind {
+        name: "receipt",
+        fields: ["request", "certificate"],
+    };
+    let (receipt, file) = verify_file(&options.file, kind, output, |file: &ReceiptFile| {
+        Ok(file.verify(&cluster)?)
+    })?;
 
     let signers: Vec<_> = receipt
         .certificate

@@ -8,3 +8,4 @@ mod gateway_fixture;
 mod import;
 mod outages;
 mod payments;
+mod watchdog;

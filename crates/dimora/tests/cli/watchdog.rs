@@ -1,0 +1,71 @@
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::fixture::{Fixture, wait_until};
+
+/// Returns copies of `value`, each with one number or string altered.
+fn list_alterations(value: &Value) -> Vec<Value> {
+    let replace_child = |key: &dyn Fn(&mut Value) -> &mut Value, child: &Value| {
+        let alterations = list_alterations(child).into_iter().map(|altered| {
+            let mut copy = value.clone();
+            *key(&mut copy) = altered;
+            copy
+        });
+        alterations.collect::<Vec<_>>()
+    };
+    match value {
+        Value::Number(number) => vec![(number.as_u64().unwrap() + 1).into()],
+        Value::String(text) => {
+            let first = if text.starts_with('0') { '1' } else { '0' };
+            vec![format!("{first}{}", &text[1..]).into()]
+        }
+        Value::Array(items) => (items.iter().enumerate())
+            .flat_map(|(index, item)| replace_child(&|copy| &mut copy[index], item))
+            .collect(),
+        Value::Object(fields) => (fields.iter())
+            .flat_map(|(name, field)| replace_child(&|copy| &mut copy[name], field))
+            .collect(),
+        Value::Null | Value::Bool(_) => Vec::new(),
+    }
+}
+
+#[test]
+fn a_replacement_leaves_evidence_of_which_no_field_can_be_altered() {
+    let fixture = Fixture::start_cluster(4);
+    let run = |arguments: &str| fixture.run(&format!("{arguments} --cluster cluster.toml"));
+    let status = fixture.get_status();
+    let (view, primary) = (&status["view"], &status["master_primary"]);
+    run("watchdog explain 1000").expect_error(2, "view 1000 has not ended");
+
+    fixture.signal_node(primary.as_u64().unwrap(), Signal::KILL);
+    wait_until("the evidence is recorded", || {
+        run(&format!("watchdog export {view} --output evidence.json")).code == 0
+    });
+    let history = run("watchdog history --json").expect_json(0);
+    assert_eq!(
+        &history[view.as_u64().unwrap() as usize]["old_primary"],
+        primary
+    );
+    let explanation = run(&format!("watchdog explain {view}"))
+        .expect_code(0)
+        .stdout;
+    assert!(
+        explanation.contains(&format!("node {primary} was replaced")),
+        "{explanation}"
+    );
+
+    fixture.run("local stop --dir .").expect_code(0);
+    assert_eq!(
+        run("verify evidence evidence.json --json").expect_json(0)["is_valid"],
+        true
+    );
+    run("watchdog history").expect_code(3);
+    run("verify evidence cluster.toml").expect_code(2);
+    let alterations =
+        list_alterations(&serde_json::from_str(&fixture.read_file("evidence.json")).unwrap());
+    assert!(alterations.len() > 40);
+    for altered in alterations {
+        fixture.write_file("altered.json", &altered.to_string());
+        run("verify evidence altered.json").expect_error(1, "invalid file of evidence");
+    }
+}
