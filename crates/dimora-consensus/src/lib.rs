@@ -22,4 +22,4 @@ mod tally;
 pub use api::*;
 pub use config::*;
 pub use journal::JournalRecord;
-pub use replica::{Replica, ReplicaOptions};
+pub use replica::{MAX_BLOCK_FETCH_COUNT, Replica, ReplicaOptions};

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_storage::StoreOptions;
+use dimora_storage::{Retention, StoreOptions};
 use dimora_types::{ClusterFile, NodeId, SecretKey};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,10 @@ pub struct NodeConfig {
     pub verify_interval: Duration,
     pub consensus: dimora_consensus::Config,
     pub storage: StoreOptions,
+    /// Holds the sealed segments that [`Retention::Archive`] has moved.
+    pub archive_directory: Option<PathBuf>,
+    pub retention: Retention,
+    pub scrub_bytes_per_s: u64,
 }
 
 impl NodeConfig {
@@ -60,6 +64,9 @@ impl NodeConfig {
             verify_interval: Duration::from_millis(2),
             consensus: dimora_consensus::Config::default(),
             storage: StoreOptions::default(),
+            archive_directory: None,
+            retention: Retention::KeepAll,
+            scrub_bytes_per_s: 32 << 20,
         })
     }
 }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
+use dimora_storage::Retention;
 use dimora_types::{ClusterFile, ClusterFileError, KeyError, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,9 @@ use crate::config::{BankLimits, LogFormat, NodeConfig};
 
 /// Node `i` serves HTTP on this loopback port plus `i`, unless `http_address` is set.
 const DEFAULT_HTTP_BASE_PORT: u16 = 9640;
+
+/// About three days of average traffic.
+const DEFAULT_LOCAL_LOG_MIB: u32 = 100 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -35,6 +39,8 @@ pub enum ConfigError {
     KeyFileMode { path: PathBuf, mode: u32 },
     #[error("the cluster file has no node with the public key {0}")]
     UnknownKey(PublicKey),
+    #[error("[storage] takes either `archive_directory`, or `prune = true` with `local_log_mib`")]
+    Retention,
 }
 
 /// The content of `node.toml`. An absent value keeps the default of [`NodeConfig::new`].
@@ -52,6 +58,49 @@ pub struct NodeFile {
     pub verifier_thread_count: Option<NonZeroUsize>,
     pub catch_up_mib_per_s: Option<NonZeroU32>,
     pub bank_limits: Option<BankLimits>,
+    pub storage: Option<StorageTable>,
+}
+
+/// The `[storage]` table. By default every block stays in the data directory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageTable {
+    /// Sealed segments beyond `local_log_mib` move here.
+    pub archive_directory: Option<PathBuf>,
+    /// Sealed segments beyond `local_log_mib` are deleted.
+    pub prune: bool,
+    pub local_log_mib: Option<u32>,
+    pub id_filter_mib: Option<u32>,
+    pub scrub_mib_per_s: Option<NonZeroU32>,
+}
+
+impl StorageTable {
+    pub fn apply_to(
+        self,
+        config: &mut NodeConfig,
+        base_directory: &Path,
+    ) -> Result<(), ConfigError> {
+        let local_bytes = u64::from(self.local_log_mib.unwrap_or(DEFAULT_LOCAL_LOG_MIB)) << 20;
+        let local_segment_count = (local_bytes / config.storage.segment_bytes) as usize;
+        config.retention = match (self.prune, &self.archive_directory, self.local_log_mib) {
+            (false, None, None) => Retention::KeepAll,
+            (false, Some(_), _) => Retention::Archive {
+                local_segment_count,
+            },
+            (true, None, Some(_)) => Retention::Prune {
+                local_segment_count,
+            },
+            _ => return Err(ConfigError::Retention),
+        };
+        config.archive_directory = self.archive_directory.map(|path| base_directory.join(path));
+        if let Some(mib) = self.id_filter_mib {
+            config.storage.id_filter_bytes = u64::from(mib) << 20;
+        }
+        if let Some(mib_per_s) = self.scrub_mib_per_s {
+            config.scrub_bytes_per_s = u64::from(mib_per_s.get()) << 20;
+        }
+        Ok(())
+    }
 }
 
 impl NodeFile {
@@ -78,6 +127,9 @@ impl NodeFile {
         if let Some(mib_per_s) = self.catch_up_mib_per_s {
             config.catch_up_bytes_per_s = u64::from(mib_per_s.get()) << 20;
         }
+        self.storage
+            .unwrap_or_default()
+            .apply_to(&mut config, base_directory)?;
         Ok(config)
     }
 }

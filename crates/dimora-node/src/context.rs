@@ -7,6 +7,7 @@ use dimora_types::{ClusterFile, Directory, NodeId, Refusal, ReplicaStatus, Role}
 use parking_lot::RwLock;
 use tokio::sync::{mpsc, watch};
 
+use crate::maintenance::RepairInbox;
 use crate::monitor::metrics::Metrics;
 use crate::pipeline::CoreEvent;
 
@@ -18,6 +19,7 @@ pub struct Context {
     pub directory: RwLock<Arc<Directory>>,
     /// The core's most recent status.
     pub status: watch::Sender<Arc<ReplicaStatus>>,
+    pub repair_inbox: RepairInbox,
     /// The core's inbox. Each [`CoreEvent`] documents what bounds its number.
     pub core_events: mpsc::UnboundedSender<CoreEvent>,
 }

@@ -8,6 +8,7 @@
 //! | `core` | the core, incoming peer connections, outgoing control connections |
 //! | `commit` | group commits, and the votes that wait for them |
 //! | `execute` | the ledger and its indexes |
+//! | `maintain` | archiving, pruning, the scrub and its repairs |
 //!
 //! A transfer passes through `banks::session`, `pipeline::verifier`, `pipeline::driver`,
 //! `pipeline::committer`, `pipeline::executor` and `banks::receipts`, in that order.
@@ -21,6 +22,7 @@ mod error;
 mod hooks;
 mod lifecycle;
 mod listener;
+mod maintenance;
 mod monitor;
 mod node;
 mod peers;
@@ -29,7 +31,7 @@ mod process;
 mod token_bucket;
 
 pub use config::{BankLimits, LogFormat, NodeConfig};
-pub use config_file::{ConfigError, NodeFile};
+pub use config_file::{ConfigError, NodeFile, StorageTable};
 pub use error::NodeError;
 pub use hooks::{DiskWrapper, Hooks, ResponseFilter, WallClock};
 pub use monitor::logging::{LogGuard, start_logging};

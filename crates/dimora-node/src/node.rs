@@ -2,6 +2,7 @@
 
 use std::future::pending;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,7 @@ use crate::error::NodeError;
 use crate::hooks::Hooks;
 use crate::lifecycle::Threads;
 use crate::listener::{BoundSocket, Listener};
+use crate::maintenance::spawn_maintenance;
 use crate::monitor::{self, metrics::Metrics};
 use crate::peers::{BlockServer, InboundLinks, OutboundLinks};
 use crate::pipeline::{Clock, Driver, Verifier, spawn_committer, spawn_executor};
@@ -34,12 +36,7 @@ impl Node {
     /// Recovers the data directory, which blocks, and starts serving.
     pub fn start(config: NodeConfig, hooks: Hooks) -> Result<Self, NodeError> {
         let (cluster, node) = (config.cluster.clone(), config.node);
-        let disk = FileDisk::open_exclusive(&config.data_directory).map_err(|cause| {
-            NodeError::DataDirectory {
-                path: config.data_directory.clone(),
-                cause,
-            }
-        })?;
+        let disk = lock_directory(&config.data_directory)?;
         let disk = (hooks.wrap_disk)(Arc::new(disk));
         let socket = BoundSocket::bind(&config.listen_address)?;
         let listen_address = socket.address;
@@ -50,7 +47,11 @@ impl Node {
         let http_address = http_socket.as_ref().map(|socket| socket.address);
 
         let recovery_start = Instant::now();
-        let store = Store::open(disk.clone(), &cluster, config.storage.clone())?;
+        let mut storage = config.storage.clone();
+        if let Some(path) = &config.archive_directory {
+            storage.archive = Some(Arc::new(lock_directory(path)?));
+        }
+        let store = Store::open(disk.clone(), &cluster, storage)?;
         tracing::info!(
             %node,
             address = %socket.address,
@@ -79,6 +80,7 @@ impl Node {
             metrics: Metrics::new(),
             directory: store.executor.ledger().directory().clone().into(),
             status: watch::Sender::new(Arc::new(core.get_status(clock.read()))),
+            repair_inbox: Default::default(),
             core_events,
         });
 
@@ -112,6 +114,14 @@ impl Node {
             receipts: banks.spawn_receipt_dispatcher(&bank_runtime),
         };
         let peer_runtime = threads.spawn_runtime("core", driver.run(inbox))?;
+
+        spawn_maintenance(
+            &mut threads,
+            &context,
+            &config,
+            store.reader.clone(),
+            outbound.clone(),
+        )?;
 
         let signer = Arc::new(config.key);
         let dialer = Dialer::new(*cluster.cluster_id(), signer.clone(), hooks.connector);
@@ -182,4 +192,11 @@ impl Node {
     pub fn stop(mut self) -> Result<(), NodeError> {
         self.threads.stop()
     }
+}
+
+fn lock_directory(path: &Path) -> Result<FileDisk, NodeError> {
+    FileDisk::open_exclusive(path).map_err(|cause| NodeError::DataDirectory {
+        path: path.to_owned(),
+        cause,
+    })
 }

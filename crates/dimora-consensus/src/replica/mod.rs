@@ -18,6 +18,8 @@ mod restore;
 mod serve;
 mod view_change;
 
+pub use serve::MAX_BLOCK_FETCH_COUNT;
+
 use std::sync::Arc;
 use std::time::Duration;
 

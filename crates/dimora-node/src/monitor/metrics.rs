@@ -3,6 +3,7 @@
 use dimora_types::Refusal;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
@@ -29,6 +30,8 @@ pub struct Metrics {
     pub peer_received_bytes: Counter,
     pub client_sent_bytes: Counter,
     pub served_block_bytes: Counter,
+    pub repaired_segments: Counter,
+    pub damaged_segments: Gauge,
     pub receipt_seconds: Histogram,
     pub commit_seconds: Histogram,
     pub execution_seconds: Histogram,
@@ -66,6 +69,12 @@ impl Metrics {
             served_block_bytes: builder.create(
                 "served_block_bytes",
                 "Bytes of blocks sent to lagging nodes",
+            ),
+            repaired_segments: builder
+                .create("repaired_segments", "Log segments rewritten or fetched"),
+            damaged_segments: builder.create(
+                "damaged_segments",
+                "Log segments that the last scrub could not repair",
             ),
             receipt_seconds: builder.add(
                 "receipt_seconds",

@@ -180,6 +180,9 @@ impl InboundLink {
             let _window_permit = permit.expect("the semaphore is never closed");
             if !frame.is_empty() {
                 let message = decode(frame).map_err(TransportError::from)?;
+                self.context
+                    .repair_inbox
+                    .offer_message(self.peer, &message, frame.len());
                 let delivery = Delivery {
                     link: self.clone(),
                     message,

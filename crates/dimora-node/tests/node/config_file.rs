@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use dimora_ledger::testing::TestCluster;
 use dimora_node::{ConfigError, NodeConfig};
+use dimora_storage::Retention;
 use dimora_types::{NodeId, SecretKey};
 use tempfile::TempDir;
 
@@ -106,6 +107,37 @@ fn errors_name_their_cause() {
         assert!(
             message.contains(expected),
             "expected `{expected}` in `{message}`"
+        );
+    }
+}
+
+#[test]
+fn nothing_is_deleted_unless_pruning_has_an_explicit_size() {
+    let load = |table: &str| {
+        let text = format!("{REQUIRED_KEYS}[storage]\n{table}");
+        load_config(&text, &get_node_key(0), 0o600).map(|config| config.retention)
+    };
+    assert_eq!(load("").unwrap(), Retention::KeepAll);
+    assert_eq!(
+        load("archive_directory = 'old'").unwrap(),
+        Retention::Archive {
+            local_segment_count: 800
+        }
+    );
+    assert_eq!(
+        load("prune = true\nlocal_log_mib = 256").unwrap(),
+        Retention::Prune {
+            local_segment_count: 2
+        }
+    );
+    for table in [
+        "prune = true",
+        "local_log_mib = 9",
+        "prune = true\narchive_directory = 'old'",
+    ] {
+        assert!(
+            matches!(load(table), Err(ConfigError::Retention)),
+            "{table}"
         );
     }
 }

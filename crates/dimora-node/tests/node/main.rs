@@ -4,5 +4,6 @@ mod bank_service;
 mod config_file;
 mod failures;
 mod fixture;
+mod maintenance;
 mod peer_links;
 mod settlement;

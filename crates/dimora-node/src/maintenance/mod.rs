@@ -1,0 +1,177 @@
+//! The maintenance thread: retention, the scrub and its repairs, and the disk space warning.
+//!
+//! Nothing here is needed for ordering, so a failure is logged and retried, and never stops the
+//! node.
+
+mod peer_source;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dimora_storage::{Maintenance, Reader, RepairError, ScrubStep, StorageError};
+use dimora_types::{Height, NodeId};
+use peer_source::PeerSource;
+pub use peer_source::RepairInbox;
+use tokio_util::sync::CancellationToken;
+
+use crate::config::NodeConfig;
+use crate::context::Context;
+use crate::error::NodeError;
+use crate::lifecycle::Threads;
+use crate::peers::OutboundLinks;
+
+/// How often the thread looks for the stop signal.
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const RETENTION_INTERVAL: Duration = Duration::from_secs(1);
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+const LOW_SPACE_PERCENT: u64 = 15;
+
+/// The pause after a scrub pass. It is the shorter one while damage remains, doubling each time.
+const MIN_PASS_PAUSE: Duration = Duration::from_secs(1);
+const MAX_PASS_PAUSE: Duration = Duration::from_secs(3600);
+
+struct MaintenanceThread {
+    context: Arc<Context>,
+    outbound: Arc<OutboundLinks>,
+    stop_signal: CancellationToken,
+    maintenance: Maintenance,
+    scrub_bytes_per_s: f64,
+    /// The other nodes. The first is the one to ask next.
+    peers: Vec<NodeId>,
+    unrepaired_count: i64,
+    retry_pause: Duration,
+}
+
+/// Does one step of work and returns the time until the next.
+type Task = fn(&mut MaintenanceThread) -> Result<Duration, StorageError>;
+
+pub fn spawn_maintenance(
+    threads: &mut Threads,
+    context: &Arc<Context>,
+    config: &NodeConfig,
+    reader: Reader,
+    outbound: Arc<OutboundLinks>,
+) -> Result<(), NodeError> {
+    let mut peers: Vec<_> = context.cluster.committee().nodes().collect();
+    peers.rotate_left(context.node.index());
+    peers.remove(0);
+    let thread = MaintenanceThread {
+        context: context.clone(),
+        outbound,
+        stop_signal: threads.stop_signal().clone(),
+        maintenance: Maintenance::new(reader, config.retention)?,
+        scrub_bytes_per_s: config.scrub_bytes_per_s.max(1) as f64,
+        peers,
+        unrepaired_count: 0,
+        retry_pause: MIN_PASS_PAUSE,
+    };
+    threads.spawn("maintain", move || {
+        thread.run();
+        Ok(())
+    })
+}
+
+impl MaintenanceThread {
+    fn run(mut self) {
+        let tasks: [Task; 3] = [
+            Self::check_space,
+            Self::apply_retention,
+            Self::scrub_segment,
+        ];
+        let mut schedule = tasks.map(|task| (task, Instant::now()));
+        while !self.stop_signal.is_cancelled() {
+            for (task, due_at) in schedule
+                .iter_mut()
+                .filter(|entry| entry.1 <= Instant::now())
+            {
+                let pause = task(&mut self).unwrap_or_else(|error| {
+                    tracing::warn!(%error, "storage maintenance failed and will be retried");
+                    RETENTION_INTERVAL
+                });
+                *due_at = Instant::now() + pause;
+            }
+            std::thread::sleep(STOP_POLL_INTERVAL);
+        }
+    }
+
+    fn check_space(&mut self) -> Result<Duration, StorageError> {
+        if let Some(space) = self.maintenance.get_disk_space()?
+            && space.available_bytes < space.total_bytes / 100 * LOW_SPACE_PERCENT
+        {
+            tracing::warn!(
+                available_gib = space.available_bytes >> 30,
+                total_gib = space.total_bytes >> 30,
+                "the data disk is nearly full, and the node stops when it is: add space, or set \
+                 storage.archive_directory"
+            );
+        }
+        Ok(SPACE_CHECK_INTERVAL)
+    }
+
+    fn apply_retention(&mut self) -> Result<Duration, StorageError> {
+        let has_moved = self.maintenance.process_sealed_segments()?;
+        Ok(if has_moved {
+            Duration::ZERO
+        } else {
+            RETENTION_INTERVAL
+        })
+    }
+
+    fn scrub_segment(&mut self) -> Result<Duration, StorageError> {
+        match self.maintenance.scrub_next_segment()? {
+            ScrubStep::Intact { size_bytes } => Ok(Duration::from_secs_f64(
+                size_bytes as f64 / self.scrub_bytes_per_s,
+            )),
+            ScrubStep::Damaged(heights) => {
+                self.unrepaired_count += i64::from(!self.repair_blocks(heights)?);
+                Ok(Duration::ZERO)
+            }
+            ScrubStep::PassComplete => {
+                let unrepaired_count = std::mem::take(&mut self.unrepaired_count);
+                self.context.metrics.damaged_segments.set(unrepaired_count);
+                if unrepaired_count == 0 {
+                    self.retry_pause = MIN_PASS_PAUSE;
+                    return Ok(MAX_PASS_PAUSE);
+                }
+                self.retry_pause = MAX_PASS_PAUSE.min(2 * self.retry_pause);
+                Ok(self.retry_pause)
+            }
+        }
+    }
+
+    /// Tries each peer once. Returns true on success.
+    fn repair_blocks(&mut self, heights: Range<Height>) -> Result<bool, StorageError> {
+        let committee = self.context.cluster.committee();
+        for _ in 0..self.peers.len() {
+            let peer = self.peers[0];
+            let mut source = PeerSource::new(
+                &self.context,
+                &self.outbound,
+                &self.stop_signal,
+                peer,
+                heights.end,
+            );
+            match self
+                .maintenance
+                .repair_blocks(heights.clone(), committee, &mut source)
+            {
+                Ok(()) => {
+                    tracing::info!(?heights, %peer, "a damaged or missing log segment is repaired");
+                    self.context.metrics.repaired_segments.inc();
+                    return Ok(true);
+                }
+                Err(RepairError::Storage(error)) if error.is_damage() => break,
+                Err(RepairError::Storage(error)) => return Err(error),
+                Err(_) if self.stop_signal.is_cancelled() => return Ok(false),
+                Err(error) => tracing::debug!(?heights, %peer, %error, "a repair failed"),
+            }
+            self.peers.rotate_left(1);
+        }
+        tracing::warn!(
+            ?heights,
+            "a log segment is damaged or missing, and no peer could supply it"
+        );
+        Ok(false)
+    }
+}

@@ -1,0 +1,98 @@
+//! The scrub, repairs from peers, joining from a snapshot, and retention.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use dimora_node::{Hooks, NodeConfig};
+use dimora_storage::*;
+
+use crate::fixture::{Cluster, wait_until};
+use crate::settlement::settle_transfer;
+
+const FIRST_SEGMENT_NAME: &str = "segment-000000000001.log";
+
+fn shrink_storage(config: &mut NodeConfig, _: &mut Hooks) {
+    (
+        config.storage.segment_bytes,
+        config.storage.checkpoint_block_count,
+    ) = (4000, 4);
+}
+
+async fn start_with_history() -> Cluster {
+    let cluster = Cluster::start_with(|_, config, hooks| shrink_storage(config, hooks)).await;
+    let client = cluster.create_client(1);
+    for _ in 0..30 {
+        settle_transfer(&client, 1).await;
+    }
+    cluster
+}
+
+async fn wait_for_whole_ledger(cluster: &Cluster, path: &Path, options: VerifyOptions) {
+    wait_until("the ledger verifies from block 1", || {
+        let report = verify_ledger_directory(path, &cluster.spec.file, options.clone(), |_, _| {});
+        report.is_ok_and(|report| report.first_height == 1 && report.transfer_count >= 30)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn damaged_segment_is_repaired_from_a_peer() {
+    let mut cluster = start_with_history().await;
+    cluster.stop_node(1);
+    let path = cluster.build_config(1).data_directory;
+    std::fs::write(path.join(FIRST_SEGMENT_NAME), [0; 100]).unwrap();
+    cluster.start_node_with(1, shrink_storage);
+    wait_for_whole_ledger(&cluster, &path, VerifyOptions::default()).await;
+}
+
+#[tokio::test]
+async fn node_joins_from_a_running_peers_snapshot_and_serves_in_a_bare_quorum() {
+    let mut cluster = start_with_history().await;
+    cluster.stop_node(1);
+    let [source, path] = [0, 1].map(|index| cluster.build_config(index).data_directory);
+    std::fs::remove_dir_all(&path).unwrap();
+    let (source, target) = (
+        FileDisk::open_read_only(&source).unwrap(),
+        FileDisk::open(&path).unwrap(),
+    );
+    copy_store(
+        Arc::new(source),
+        None,
+        Arc::new(target),
+        &cluster.spec.file,
+        BackupScope::Snapshot,
+    )
+    .unwrap();
+    assert!(!path.join(FIRST_SEGMENT_NAME).exists());
+    cluster.start_node_with(1, shrink_storage);
+    cluster.wait_until_ready().await;
+    wait_for_whole_ledger(&cluster, &path, VerifyOptions::default()).await;
+    cluster.stop_node(3);
+    settle_transfer(&cluster.create_client(1), 1).await;
+}
+
+#[tokio::test]
+async fn sealed_segments_move_to_the_archive() {
+    let mut cluster = start_with_history().await;
+    cluster.stop_node(1);
+    let (path, archive) = (
+        cluster.build_config(1).data_directory,
+        tempfile::tempdir().unwrap(),
+    );
+    cluster.start_node_with(1, |config, _| {
+        config.archive_directory = Some(archive.path().to_owned());
+        config.retention = Retention::Archive {
+            local_segment_count: 1,
+        };
+    });
+    wait_until("the first segment is archived", || {
+        !path.join(FIRST_SEGMENT_NAME).exists()
+    })
+    .await;
+    let archive: Arc<dyn Disk> = Arc::new(FileDisk::open_read_only(archive.path()).unwrap());
+    let options = VerifyOptions {
+        archive: Some(archive),
+        ..VerifyOptions::default()
+    };
+    wait_for_whole_ledger(&cluster, &path, options).await;
+}
