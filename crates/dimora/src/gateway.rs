@@ -45,7 +45,7 @@ impl Command {
              put a TLS proxy in front of the gateway, or pass --allow-remote",
             self.listen
         );
-        start_logging(LogFormat::Text);
+        let _log_guard = start_logging(LogFormat::Text);
         // Each unanswered transfer holds a connection.
         raise_open_file_limit();
         let mut builder = tokio::runtime::Builder::new_multi_thread();
