@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use dimora_transport::{Channel, Connection, FrameReader, FrameWriter, TransportError};
 use dimora_types::{ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeId, NodeMessage};
@@ -49,23 +50,26 @@ async fn serve_connection(
     session.update_from(id, |dispatcher, now| {
         dispatcher.handle_connected(id.node, now)
     });
-    tokio::select! {
-        result = read_messages(session, id, reader) => result,
-        result = write_messages(writer, messages) => result,
+    let sent_count = AtomicUsize::new(0);
+tokio::select! {
+        result = read_messages(session, id, reader, &sent_count) => result,
+        result = write_messages(writer, messages, &sent_count) => result,
     }
 }
 
 async fn write_messages(
     mut writer: FrameWriter,
-    mut messages: mpsc::Receiver<ClientMessage>,
+    mut messages: mpsc::Receiver<ClientMessage>, sent_count: &AtomicUsize,
 ) -> Result<Infallible, NodeFailure> {
     loop {
         writer.queue_message(&messages.recv().await.ok_or(TransportError::Closed)?);
-        while writer.queued_bytes() < MAX_WRITE_BYTES
+        let mut message_count = 1;
+while writer.queued_bytes() < MAX_WRITE_BYTES
             && let Ok(message) = messages.try_recv()
         {
             writer.queue_message(&message);
-        }
+message_count += 1; }
+sent_count.fetch_add(message_count, Ordering::Relaxed);
         writer.flush().await?;
     }
 }
@@ -73,11 +77,22 @@ async fn write_messages(
 async fn read_messages(
     session: &Arc<Session>,
     id: ConnectionId,
-    mut reader: FrameReader,
+    mut reader: FrameReader, sent_count: &AtomicUsize,
 ) -> Result<Infallible, NodeFailure> {
     let node = id.node;
-    loop {
-        match reader.read_message().await? {
+    let mut answer_count = 0;
+loop {
+let message = reader.read_message().await?;
+answer_count += match &message {
+    NodeMessage::Receipts { proofs, .. } => proofs.len().max(1),
+    NodeMessage::ProtocolError { .. } => 0,
+    _ => 1,
+};
+// Otherwise a node could keep the client busy with valid receipts that it never asked for.
+if answer_count > sent_count.load(Ordering::Relaxed) {
+    return Err(NodeFailure::Misbehaving("more answers than messages".to_owned()));
+}
+match message {
             NodeMessage::Receipts {
                 certificate,
                 proofs,

@@ -19,7 +19,9 @@ pub enum Lie {
     BrokenSignatures,
     /// The valid receipt of the previous request.
     StaleReceipt,
-    /// History with another reference, which no balance reveals.
+    /// The true receipt, twice in one message.
+RepeatedReceipt,
+/// History with another reference, which no balance reveals.
     AlteredHistory,
     /// A refusal of every history query.
     ConcealedHistory,
@@ -130,7 +132,8 @@ impl MockCluster {
             Some(Lie::BrokenSignatures) => {
                 Arc::make_mut(&mut certificate).replies[0].signature.0[0] ^= 1;
             }
-            Some(Lie::StaleReceipt) => Receipt { certificate, proof } = state.receipts[0].clone(),
+            Some(Lie::RepeatedReceipt) => return NodeMessage::Receipts { certificate, proofs: vec![proof; 2] },
+Some(Lie::StaleReceipt) => Receipt { certificate, proof } = state.receipts[0].clone(),
             _ => {}
         }
         NodeMessage::Receipts {

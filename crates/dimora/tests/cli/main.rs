@@ -3,6 +3,7 @@
 mod bad_input;
 mod deployment;
 mod fixture;
+mod guide;
 mod gateway;
 mod gateway_fixture;
 mod import;
