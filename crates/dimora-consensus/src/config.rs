@@ -56,7 +56,7 @@ impl Default for Config {
             proposal_window: 512,
             lane_budget_bytes: 12 << 20,
             checkpoint_bytes: 16 << 20,
-            verification: VerificationPolicy::All,
+            verification: VerificationPolicy::Designated,
             watchdog: WatchdogConfig::default(),
         }
     }
