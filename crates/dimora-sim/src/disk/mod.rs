@@ -2,8 +2,9 @@
 
 mod image;
 
+use std::collections::BTreeSet;
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use dimora_storage::{Disk, DiskFile};
 
@@ -18,6 +19,22 @@ struct State {
     /// The number of modifying operations that still succeed, if a failure is scheduled.
     remaining_operation_count: Option<u64>,
     has_failed: bool,
+    /// The inode of each file that has been opened, and whether it still is.
+    open_files: Vec<(usize, Weak<SimulatedFile>)>,
+}
+
+impl State {
+    /// Frees the content of removed files that are not open. The directory must be synced.
+    fn free_removed_inodes(&mut self) {
+        self.open_files.retain(|(_, file)| file.strong_count() > 0);
+        let open_inodes = self.open_files.iter().map(|(inode, _)| inode);
+        let used: BTreeSet<_> = self.image.entries.values().chain(open_inodes).collect();
+        for (index, inode) in self.image.inodes.iter_mut().enumerate() {
+            if !used.contains(&index) {
+                *inode = Inode::default();
+            }
+        }
+    }
 }
 
 /// A handle to one disk. Clones share the content.
@@ -83,10 +100,14 @@ impl SimulatedDisk {
     }
 
     fn open_inode(&self, inode: usize) -> Arc<dyn DiskFile> {
-        Arc::new(SimulatedFile {
+        let file = Arc::new(SimulatedFile {
             disk: self.clone(),
             inode,
-        })
+        });
+        self.lock_state()
+            .open_files
+            .push((inode, Arc::downgrade(&file)));
+        file
     }
 }
 
@@ -160,7 +181,9 @@ impl Disk for SimulatedDisk {
         self.modify_image(|image| {
             image.sync_entries();
             Ok(())
-        })
+        })?;
+        self.lock_state().free_removed_inodes();
+        Ok(())
     }
 }
 
