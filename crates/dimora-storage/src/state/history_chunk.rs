@@ -96,8 +96,8 @@ impl AccountTail {
         let previous = std::mem::replace(&mut self.baseline, next);
         let change = next.balance.wrapping_sub(previous.balance);
         let numbers = [
-            next.height - previous.height,
-            next.time - previous.time,
+            next.height.wrapping_sub(previous.height),
+            next.time.wrapping_sub(previous.time),
             ((change << 1) ^ (change >> 63)).cast_unsigned(),
             source.request_index.into(),
             source.transfer_index.into(),
