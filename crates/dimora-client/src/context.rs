@@ -17,6 +17,8 @@ const CACHED_BLOCK_COUNT: usize = 1024;
 /// however many receipts and clients refer to it.
 pub struct ClusterContext {
     cluster: ClusterFile,
+    /// Lacks the revoked keys, which could otherwise answer a new request at an old height.
+    committee: Committee,
     endpoints: Vec<Endpoint>,
     /// Verified certificates, indexed by height modulo the length.
     certificates: Box<[Mutex<Option<Arc<BlockCertificate>>>]>,
@@ -34,6 +36,7 @@ impl ClusterContext {
                 key: spec.public_key,
             });
         Arc::new(Self {
+            committee: committee.without_revoked_keys(),
             endpoints: endpoints.collect(),
             certificates: (0..CACHED_BLOCK_COUNT).map(|_| Mutex::default()).collect(),
             cluster,
@@ -45,7 +48,7 @@ impl ClusterContext {
     }
 
     pub fn committee(&self) -> &Committee {
-        self.cluster.committee()
+        &self.committee
     }
 
     pub(crate) fn get_endpoint(&self, node: NodeId) -> &Endpoint {

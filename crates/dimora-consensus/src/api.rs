@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Block, BlockCertificate, BlockHeader, Cut, Finding, GroupCommit, Height, InstanceId,
+    Block, BlockCertificate, BlockHeader, Committee, Cut, Finding, GroupCommit, Height, InstanceId,
     InstanceView, NodeId, PeerMessage, ReplicaStatus, Role, Rule, SignedBatch, SignedRequest,
     Timestamp, View,
 };
@@ -58,6 +58,8 @@ pub enum Input {
     Executed(BlockHeader),
     /// The owner asks this node to give up its role as the master's primary, if it has it.
     Resign,
+    /// The ledger has changed a node's keys. It must precede that block's [`Input::Executed`].
+    KeysChanged(Arc<Committee>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -37,7 +37,8 @@ impl Collection {
             if *reply.content() != header || replies.len() == committee.weak_quorum() {
                 return true;
             }
-            let is_valid = reply.verify(committee);
+            // Banks may not know the new key of a node whose old key is not yet revoked.
+            let is_valid = !committee.has_retiring_key(node) && reply.verify(committee);
             replies.extend(is_valid.then(|| ReplySignature {
                 node,
                 signature: *reply.signature(),

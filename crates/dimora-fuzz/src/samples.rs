@@ -71,10 +71,10 @@ pub fn build_evidence() -> Vec<Evidence> {
         .into()
 }
 
-/// Returns one action of each kind. They succeed in this order.
+/// Returns one action of each kind. In this order all but the last succeed.
 pub fn build_actions() -> Vec<AdminAction> {
     let derive_public_key = |id| derive_test_key(Submitter::Bank(BankId(id))).public_key();
-    let bank = BankId(4);
+    let (bank, node) = (BankId(4), NodeId(2));
     let member = Bank {
         id: bank,
         name: "bank-4".parse().expect("the name is valid"),
@@ -104,6 +104,21 @@ pub fn build_actions() -> Vec<AdminAction> {
             limit: TEST_BALANCE,
         },
         AdminAction::SetOperators(CLUSTER.file.directory().operators().clone()),
+        AdminAction::SetNodeAddress {
+            node,
+            address: "localhost:0".parse().expect("the label is valid"),
+        },
+        AdminAction::SetNodeKey {
+            node,
+            public_key: derive_public_key(41),
+        },
+        AdminAction::RevokeNodeKey {
+            node,
+            revocation: Revocation {
+                last_height: 1,
+                last_view: View(0),
+            },
+        },
     ]
 }
 

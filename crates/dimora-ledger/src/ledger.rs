@@ -85,6 +85,7 @@ impl Ledger {
             supply,
             commands: Vec::new(),
             evidence_views: Default::default(),
+            key_changes: BTreeMap::new(),
         };
         Self::from_parts(cluster, 0, Timestamp(0), registry, books)
     }
@@ -125,7 +126,7 @@ impl Ledger {
         }
         self.height = expected;
         self.time = block.compute_time(self.time);
-        let outcomes = Execution::new(self, store)
+        let outcomes = Execution::new(self, store, block.proposal.view.master)
             .execute_block(block)
             .map_err(ExecuteError::Store)?;
         self.update_state_hash();

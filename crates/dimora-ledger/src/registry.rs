@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{AdminError, Currency, Digest, Directory, Height, View, hash_value};
+use dimora_types::{AdminError, Currency, Digest, Directory, Height, NodeId, View, hash_value};
 
 /// The result of an executed command, kept so that a repeated submission gets the same answer.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -22,6 +22,8 @@ pub(crate) struct Registry {
     /// The command with sequence number n has index n - 1.
     pub commands: Vec<CommandRecord>,
     pub evidence_views: BTreeSet<View>,
+    /// For each node with a retiring key, the block and the view in which its key last changed.
+    pub key_changes: BTreeMap<NodeId, (Height, View)>,
 }
 
 impl Registry {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use dimora_types::{
     AdminAction, Amount, BankId, BankSpec, Batch, Block, ClusterFile, ClusterSpec, Currency, Cut,
-    InstanceId, InstanceView, Money, NodeId, NodeSpec, Operation, OperatorSet, Proposal, SecretKey,
-    Signed, SignedCommand, SignedRequest, Submitter, Timestamp, Tip, hash_value,
+    InstanceId, Money, NodeId, NodeSpec, Operation, OperatorSet, Proposal, SecretKey, Signed,
+    SignedCommand, SignedRequest, Submitter, Timestamp, Tip, View, hash_value,
 };
 
 /// Each bank's opening balance: 1000000.00 EUR.
@@ -19,6 +19,8 @@ pub const TEST_BALANCE: Money = Money {
 #[derive(Clone, Debug)]
 pub struct TestCluster {
     pub file: ClusterFile,
+    /// The view of the blocks that it builds.
+    pub view: View,
 }
 
 /// Returns the genesis key of a member of every [`TestCluster`].
@@ -36,6 +38,7 @@ impl TestCluster {
     pub fn from_spec(spec: ClusterSpec) -> Self {
         Self {
             file: ClusterFile::new(spec).expect("the test cluster must be valid"),
+            view: View(0),
         }
     }
 
@@ -106,7 +109,7 @@ impl TestCluster {
             cluster_id,
         );
         cut.0[0] = batch.tip();
-        let (instance, view) = (InstanceId::MASTER, InstanceView::default());
+        let (instance, view) = (InstanceId::MASTER, self.view.into());
         let parent = parent.map_or(Tip::GENESIS, |block| block.proposal.tip());
         let primary = committee.get_primary(instance, view);
         let key = derive_test_key(Submitter::Node(primary));

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use dimora_consensus::HaltReason;
 use dimora_storage::StorageError;
-use dimora_types::DecodeError;
+use dimora_types::{DecodeError, PublicKey};
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -19,6 +19,8 @@ pub enum NodeError {
     Journal(DecodeError),
     #[error("the core halted: {0}")]
     Halted(HaltReason),
+    #[error("the operators have replaced this node's key with {0}; start it with that key")]
+    KeyReplaced(PublicKey),
     #[error("thread `{0}` panicked")]
     Panicked(&'static str),
     #[error("cannot start a thread or a signal handler: {0}")]

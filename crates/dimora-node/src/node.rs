@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::banks::BankService;
 use crate::config::NodeConfig;
-use crate::context::Context;
+use crate::context::{Context, merge_nodes};
 use crate::error::NodeError;
 use crate::hooks::Hooks;
 use crate::lifecycle::Threads;
@@ -61,10 +61,12 @@ impl Node {
             "the node starts"
         );
 
+        let directory = store.executor.ledger().directory().clone();
+        let current_nodes = merge_nodes(&cluster, &directory, node, &config.key.public_key())?;
         let clock = Clock::start(hooks.wall_clock.clone());
         let options = ReplicaOptions {
             config: config.consensus.clone(),
-            committee: Arc::new(cluster.committee().clone()),
+            committee: Arc::new(current_nodes.committee().clone()),
             node,
             key: config.key.clone(),
             nonce: rand::random(),
@@ -78,7 +80,8 @@ impl Node {
             cluster: cluster.clone(),
             node,
             metrics: Metrics::new(),
-            directory: store.executor.ledger().directory().clone().into(),
+            directory: directory.into(),
+            current_nodes: watch::Sender::new(current_nodes),
             status: watch::Sender::new(Arc::new(core.get_status(clock.read()))),
             repair_inbox: Default::default(),
             core_events,

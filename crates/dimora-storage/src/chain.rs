@@ -25,6 +25,7 @@ pub(crate) fn assemble_block(
     proposal: Arc<SignedProposal>,
     mut find_batch: impl FnMut(&Digest) -> Option<Arc<SignedBatch>>,
 ) -> Result<Block, ChainError> {
+    let committee = &*committee.with_all_keys();
     if proposal.parent != parent.map_or(Tip::GENESIS, |parent| parent.tip()) {
         return Err(ChainError::WrongParent);
     }

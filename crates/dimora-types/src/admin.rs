@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::bank::{Bank, Label};
 use crate::encoding::decode_list;
 use crate::hash::{Digest, hash_value};
-use crate::ids::BankId;
+use crate::ids::{BankId, Height, NodeId, View};
 use crate::keys::{PublicKey, SecretKey, Signature, compute_signing_digest};
 use crate::money::Money;
+use crate::node_table::Revocation;
 use crate::outcome::MAX_CURRENCY_COUNT;
 
 pub const MAX_OPERATOR_COUNT: usize = 32;
@@ -57,6 +58,20 @@ pub enum AdminAction {
         limit: Money,
     },
     SetOperators(OperatorSet),
+    /// Makes the node's previous key a retiring key.
+    SetNodeKey {
+        node: NodeId,
+        public_key: PublicKey,
+    },
+    /// Revokes the node's retiring keys.
+    RevokeNodeKey {
+        node: NodeId,
+        revocation: Revocation,
+    },
+    SetNodeAddress {
+        node: NodeId,
+        address: Label,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -99,7 +114,9 @@ pub enum AdminError {
     InvalidMemberId(Label),
     #[error("public key {0} is not a curve point, or has small order")]
     InvalidKey(PublicKey),
-    #[error("public key {0} already belongs to a bank, an operator or a node")]
+    #[error(
+        "public key {0} already belongs to a bank, an operator or a node, or once did to a node"
+    )]
     KeyInUse(PublicKey),
     #[error("a threshold of {threshold} needs 1 <= threshold <= operators <= {MAX_OPERATOR_COUNT}")]
     InvalidThreshold { threshold: u8 },
@@ -109,6 +126,18 @@ pub enum AdminError {
     InsufficientFunds { available: Money },
     #[error("the ledger has reached its limit of {MAX_CURRENCY_COUNT} currencies")]
     TooManyCurrencies,
+    #[error("node {0} is not in the cluster")]
+    UnknownNode(NodeId),
+    #[error("address {0} is not host:port")]
+    InvalidAddress(Label),
+    #[error("f nodes have a retiring key already, or the limit on former keys is reached")]
+    TooManyKeyChanges,
+    #[error("node {0} has no retiring key")]
+    NoRetiringKey(NodeId),
+    #[error("last_height must be at least {key_height}, where the key changed, and below {height}")]
+    InvalidLastHeight { key_height: Height, height: Height },
+    #[error("last_view must be at least {key_view}, where the key changed, and below view {view}")]
+    InvalidLastView { key_view: View, view: View },
 }
 
 impl AdminAction {

@@ -125,10 +125,11 @@ impl BlockCertificate {
             return Err(BlockCertificateError::TooFewReplies { height, required });
         }
         let message = compute_signing_digest(committee.cluster_id(), &self.header.compute_digest());
+        let committee = committee.at_height(height);
         for ReplySignature { node, signature } in &self.replies {
             if !committee
-                .get_key(*node)
-                .is_some_and(|key| key.verify(&message, signature))
+                .get_accepted_keys(*node)
+                .any(|key| key.verify(&message, signature))
             {
                 return Err(BlockCertificateError::InvalidSignature {
                     height,

@@ -17,6 +17,7 @@ use crate::directory::Directory;
 use crate::hash::Digest;
 use crate::ids::NodeId;
 use crate::money::{Amount, Money};
+use crate::node_table::{NodeTable, is_socket_address};
 use crate::outcome::MAX_CURRENCY_COUNT;
 
 #[derive(Debug, thiserror::Error)]
@@ -48,6 +49,7 @@ pub enum ClusterFileError {
 pub struct ClusterFile {
     spec: Arc<ClusterSpec>,
     committee: Committee,
+    nodes: Arc<[NodeSpec]>,
     genesis_directory: Arc<Directory>,
     directory: Arc<Directory>,
 }
@@ -76,8 +78,9 @@ impl ClusterFile {
         let genesis_directory = Arc::new(build_genesis_directory(&spec)?);
         let directory = apply_updates(&spec, committee.cluster_id(), genesis_directory.clone())?;
         Ok(Self {
+            committee: committee.with_keys(directory.nodes()),
+            nodes: apply_node_table(&spec, directory.nodes()).into(),
             spec: Arc::new(spec),
-            committee,
             genesis_directory,
             directory,
         })
@@ -112,13 +115,27 @@ impl ClusterFile {
         self.committee.cluster_id()
     }
 
+    /// The nodes' keys after the file's updates.
     pub fn committee(&self) -> &Committee {
         &self.committee
     }
 
-    /// The nodes, by index.
+    /// The nodes after the file's updates, by index.
     pub fn nodes(&self) -> &[NodeSpec] {
-        &self.spec.nodes
+        &self.nodes
+    }
+
+    /// Returns this file as it would be with the keys and addresses of `table`, if `table` is newer
+    /// than the file's updates. The directory and the text of the file stay as they are.
+    pub fn with_newer_nodes(&self, table: &NodeTable) -> Self {
+        if table.revision() <= self.directory.nodes().revision() {
+            return self.clone();
+        }
+        Self {
+            committee: self.committee.with_keys(table),
+            nodes: apply_node_table(&self.spec, table).into(),
+            ..self.clone()
+        }
     }
 
     pub fn id_window(&self) -> Duration {
@@ -142,10 +159,19 @@ fn check_version(version: u32) -> Result<(), ClusterFileError> {
     }
 }
 
-fn is_socket_address(address: &str) -> bool {
-    address
-        .rsplit_once(':')
-        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+fn apply_node_table(spec: &ClusterSpec, table: &NodeTable) -> Vec<NodeSpec> {
+    let pairs = spec.nodes.iter().zip(table.entries());
+    pairs
+        .map(|(genesis, entry)| NodeSpec {
+            public_key: entry.key,
+            address: entry
+                .address
+                .as_ref()
+                .map_or(genesis.address.as_str(), Label::as_str)
+                .to_owned(),
+            region: genesis.region.clone(),
+        })
+        .collect()
 }
 
 fn check_amounts(banks: &[BankSpec]) -> Result<(), ClusterFileError> {
@@ -171,9 +197,9 @@ fn check_amounts(banks: &[BankSpec]) -> Result<(), ClusterFileError> {
 }
 
 fn build_genesis_directory(spec: &ClusterSpec) -> Result<Directory, ClusterFileError> {
-    let node_keys = spec.nodes.iter().map(|node| node.public_key).collect();
+    let nodes = NodeTable::new(spec.nodes.iter().map(|node| node.public_key));
     let mut directory =
-        Directory::new(node_keys, &spec.operators).map_err(ClusterFileError::Operators)?;
+        Directory::new(nodes, &spec.operators).map_err(ClusterFileError::Operators)?;
     for bank in &spec.banks {
         let member = Bank {
             id: directory.next_bank_id(),

@@ -1,10 +1,12 @@
 //! The nodes of a cluster: their keys, the quorum sizes and the succession of primaries.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use crate::hash::Digest;
-use crate::ids::{InstanceId, InstanceView, NodeId, View};
+use crate::ids::{Height, InstanceId, InstanceView, NodeId, View};
 use crate::keys::{KeyError, PublicKey};
+use crate::node_table::{FormerKey, NodeTable, Revocation};
 
 pub const MAX_NODE_COUNT: usize = 31;
 pub const MAX_INSTANCE_COUNT: usize = MAX_NODE_COUNT / 3 + 1;
@@ -19,10 +21,11 @@ pub enum CommitteeError {
     InvalidKey(NodeId, KeyError),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committee {
     cluster_id: Digest,
     keys: Vec<PublicKey>,
+    former_keys: Vec<FormerKey>,
     /// Every node once, in an order that alternates regions (R3).
     succession: Vec<NodeId>,
 }
@@ -52,6 +55,7 @@ impl Committee {
         Ok(Self {
             cluster_id,
             keys: nodes.iter().map(|(key, _)| *key).collect(),
+            former_keys: Vec::new(),
             succession: ranks.into_iter().map(|(_, node)| node).collect(),
         })
     }
@@ -91,12 +95,78 @@ impl Committee {
         (0..self.instance_count() as u8).map(InstanceId)
     }
 
+    /// Returns the node's current key.
     pub fn get_key(&self, node: NodeId) -> Option<&PublicKey> {
         self.keys.get(node.index())
     }
 
     pub fn find_node(&self, key: &PublicKey) -> Option<NodeId> {
         self.nodes().find(|node| self.keys[node.index()] == *key)
+    }
+
+    /// The keys under which the node's signatures count: the current one and the retiring ones.
+    pub fn get_accepted_keys(&self, node: NodeId) -> impl Iterator<Item = &PublicKey> + Clone {
+        let is_retiring =
+            move |former: &&FormerKey| former.node == node && former.revocation.is_none();
+        let retiring = self
+            .former_keys
+            .iter()
+            .filter(is_retiring)
+            .map(|former| &former.key);
+        self.get_key(node).into_iter().chain(retiring)
+    }
+
+    pub fn has_retiring_key(&self, node: NodeId) -> bool {
+        self.get_accepted_keys(node).count() > 1
+    }
+
+    /// Returns the same nodes with the keys of `table`.
+    pub fn with_keys(&self, table: &NodeTable) -> Self {
+        let mut committee = Self {
+            former_keys: table.former_keys().to_vec(),
+            ..self.clone()
+        };
+        committee
+            .keys
+            .iter_mut()
+            .zip(table.entries())
+            .for_each(|(key, entry)| *key = entry.key);
+        committee
+    }
+
+    /// Returns the committee for what must have been signed just now, whichever height or view it
+    /// claims to be from.
+    pub fn without_revoked_keys(&self) -> Self {
+        let mut committee = self.clone();
+        committee
+            .former_keys
+            .retain(|former| former.revocation.is_none());
+        committee
+    }
+
+    /// Returns the committee for the replies to block `height`.
+    pub fn at_height(&self, height: Height) -> Cow<'_, Self> {
+        self.accept_revoked_keys(|revocation| height <= revocation.last_height)
+    }
+
+    /// Returns the committee for the evidence of `view`.
+    pub fn at_view(&self, view: View) -> Cow<'_, Self> {
+        self.accept_revoked_keys(|revocation| view <= revocation.last_view)
+    }
+
+    /// Returns the committee for a message whose digest is already known to be genuine.
+    pub fn with_all_keys(&self) -> Cow<'_, Self> {
+        self.accept_revoked_keys(|_| true)
+    }
+
+    fn accept_revoked_keys(&self, is_accepted: impl Fn(Revocation) -> bool) -> Cow<'_, Self> {
+        let mut committee = Cow::Borrowed(self);
+        for (index, former) in self.former_keys.iter().enumerate() {
+            if former.revocation.is_some_and(&is_accepted) {
+                committee.to_mut().former_keys[index].revocation = None;
+            }
+        }
+        committee
     }
 
     pub fn get_master_primary(&self, view: View) -> NodeId {

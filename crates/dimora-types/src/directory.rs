@@ -10,10 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::admin::{AdminAction, AdminError, MAX_OPERATOR_COUNT, OperatorSet};
 use crate::bank::{Bank, is_bic, normalize_alias};
-use crate::committee::MAX_NODE_COUNT;
 use crate::encoding::decode_list;
 use crate::ids::{BankId, NodeId};
 use crate::keys::PublicKey;
+use crate::node_table::NodeTable;
 use crate::operation::Submitter;
 use crate::result_code::RequestFailure;
 use crate::varint::build_decode_error;
@@ -25,7 +25,7 @@ const MAX_MEMBER_ID_CHARACTERS: usize = 35;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Directory {
-    node_keys: Vec<PublicKey>,
+    nodes: NodeTable,
     operators: OperatorSet,
     banks: Vec<Bank>,
     #[borsh(skip)]
@@ -36,9 +36,9 @@ pub struct Directory {
 
 impl Directory {
     /// Returns a directory without banks.
-    pub fn new(node_keys: Vec<PublicKey>, operators: &OperatorSet) -> Result<Self, AdminError> {
+    pub fn new(nodes: NodeTable, operators: &OperatorSet) -> Result<Self, AdminError> {
         let mut directory = Self {
-            node_keys: Vec::new(),
+            nodes: nodes.clone(),
             operators: OperatorSet {
                 threshold: 0,
                 keys: Vec::new(),
@@ -47,19 +47,23 @@ impl Directory {
             owners: BTreeMap::new(),
             aliases: BTreeMap::new(),
         };
-        for (index, key) in node_keys.iter().enumerate() {
+        for (index, key) in nodes.entries().iter().map(|entry| &entry.key).enumerate() {
             directory.check_new_key(key)?;
             directory
                 .owners
                 .insert(*key, Submitter::Node(NodeId(index as u8)));
         }
-        directory.node_keys = node_keys;
+
         directory.set_operators(operators)?;
         Ok(directory)
     }
 
     pub fn banks(&self) -> &[Bank] {
         &self.banks
+    }
+
+    pub fn nodes(&self) -> &NodeTable {
+        &self.nodes
     }
 
     pub fn operators(&self) -> &OperatorSet {
@@ -101,7 +105,11 @@ impl Directory {
         let current_key = match submitter {
             Submitter::Bank(bank) => self.get_bank(bank).map(|bank| &bank.public_key),
             Submitter::Operator(index) => self.operators.keys.get(usize::from(index)),
-            Submitter::Node(node) => self.node_keys.get(node.index()),
+            Submitter::Node(node) => self
+                .nodes
+                .entries()
+                .get(node.index())
+                .map(|entry| &entry.key),
         };
         match current_key {
             None => Err(RequestFailure::UnknownSubmitter),
@@ -124,6 +132,17 @@ impl Directory {
                 self.owners.insert(*public_key, Submitter::Bank(*bank));
             }
             AdminAction::SetOperators(operators) => self.set_operators(operators)?,
+            AdminAction::SetNodeKey { node, public_key } => {
+                self.check_new_key(public_key)?;
+                self.owners.remove(&self.nodes.set_key(*node, *public_key)?);
+                self.owners.insert(*public_key, Submitter::Node(*node));
+            }
+            AdminAction::RevokeNodeKey { node, revocation } => {
+                self.nodes.revoke_keys(*node, *revocation)?
+            }
+            AdminAction::SetNodeAddress { node, address } => {
+                self.nodes.set_address(*node, address)?
+            }
             AdminAction::Fund { .. }
             | AdminAction::Withdraw { .. }
             | AdminAction::SetCreditLimit { .. } => {}
@@ -193,7 +212,12 @@ impl Directory {
     }
 
     fn check_new_key(&self, key: &PublicKey) -> Result<(), AdminError> {
-        if self.owners.contains_key(key) {
+        let is_former_key = self
+            .nodes
+            .former_keys()
+            .iter()
+            .any(|former| former.key == *key);
+        if is_former_key || self.owners.contains_key(key) {
             return Err(AdminError::KeyInUse(*key));
         }
         key.validate().map_err(|_| AdminError::InvalidKey(*key))
@@ -209,9 +233,9 @@ impl Directory {
 
 impl BorshDeserialize for Directory {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let node_keys = decode_list::<MAX_NODE_COUNT, _>(reader)?;
+        let nodes = NodeTable::deserialize_reader(reader)?;
         let operators = OperatorSet::deserialize_reader(reader)?;
-        let mut directory = Self::new(node_keys, &operators).map_err(build_decode_error)?;
+        let mut directory = Self::new(nodes, &operators).map_err(build_decode_error)?;
         for bank in decode_list::<MAX_BANK_COUNT, _>(reader)? {
             directory.register_bank(bank).map_err(build_decode_error)?;
         }

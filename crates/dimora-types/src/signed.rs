@@ -68,19 +68,20 @@ impl<T> Signed<T> {
     /// Returns true if the signer is in `committee` and the signature is valid. Success is cached,
     /// so a network thread can do the work before the core asks.
     pub fn verify(&self, committee: &Committee) -> bool {
-        let Some(key) = committee.get_key(self.signer) else {
-            return false;
-        };
-        let context = (*key, *committee.cluster_id());
-        if self.verified_under.get() == Some(&context) {
+        let cluster_id = *committee.cluster_id();
+        let mut keys = committee.get_accepted_keys(self.signer);
+        if keys
+            .clone()
+            .any(|key| self.verified_under.get() == Some(&(*key, cluster_id)))
+        {
             return true;
         }
-        let message = compute_signing_digest(committee.cluster_id(), &self.digest);
-        let is_valid = key.verify(&message, &self.signature);
-        if is_valid {
-            self.verified_under.get_or_init(|| context);
-        }
-        is_valid
+        let message = compute_signing_digest(&cluster_id, &self.digest);
+        let Some(key) = keys.find(|key| key.verify(&message, &self.signature)) else {
+            return false;
+        };
+        self.verified_under.get_or_init(|| (*key, cluster_id));
+        true
     }
 
     pub fn signer(&self) -> NodeId {

@@ -76,6 +76,7 @@ pub fn verify_evidence(
     evidence: &Evidence,
     committee: &Committee,
 ) -> Result<Verdict, EvidenceError> {
+    let committee = &*committee.at_view(evidence.view);
     let view = evidence.view;
     let primary = committee.get_master_primary(view);
     let mut verdict = Verdict {

@@ -48,7 +48,10 @@ impl Replica {
         if !is_useful || !lane.is_admissible(&stored, &self.config) {
             return Ok(());
         }
-        if batch.signer() != batch.lane() || !batch.verify(&self.committee) {
+        // A batch from the ledger's history may be signed by a key that has been revoked since.
+        let is_authentic = batch.verify(&self.committee)
+            || (lane.is_certified(batch.tip()) && batch.verify(&self.committee.with_all_keys()));
+        if batch.signer() != batch.lane() || !is_authentic {
             return Err("batch without its owner's signature");
         }
         if batch.payload_bytes() > MAX_BATCH_BYTES {

@@ -52,7 +52,7 @@ impl Replica {
         } else if !self.delivery.has_child(proposal.tip()) {
             return Ok(());
         }
-        if !proposal.is_authentic(&self.committee) {
+        if !proposal.is_authentic(&self.committee.with_all_keys()) {
             return Err("block without its primary's signature");
         }
         if let Some(certificate) = certificate {

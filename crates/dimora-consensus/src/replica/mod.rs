@@ -156,6 +156,7 @@ impl Core for Replica {
             Input::BatchVerified { batch, is_valid } => self.handle_verified(&batch, is_valid),
             Input::Executed(header) => self.handle_executed(header),
             Input::Resign => self.resign(),
+            Input::KeysChanged(committee) => self.committee = committee,
         }
     }
 

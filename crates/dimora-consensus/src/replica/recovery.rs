@@ -108,10 +108,9 @@ impl Replica {
             (&response.newest_statement, self.node),
             (&response.own_statement, from),
         ] {
-            if statement
-                .as_ref()
-                .is_some_and(|s| s.signer() != signer || !s.is_authentic(&self.committee))
-            {
+            if statement.as_ref().is_some_and(|s| {
+                s.signer() != signer || !s.is_authentic(&self.committee.with_all_keys())
+            }) {
                 return Err("probe response with an invalid statement");
             }
         }

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    AccountState, AdminAction, AdminError, Amount, BankId, EntryKind, Height, MAX_CURRENCY_COUNT,
-    Money, Reference, SignedCommand,
+    AccountState, AdminAction, AdminError, Amount, BankId, Directory, EntryKind, Height,
+    MAX_CURRENCY_COUNT, Money, NodeId, Reference, Revocation, SignedCommand,
 };
 
 use super::Execution;
@@ -68,17 +68,52 @@ impl<S: LedgerStore> Execution<'_, S> {
                 );
                 Ok(())
             }
-            action => {
-                let directory = &mut self.ledger.registry.get_mut().directory;
-                let mut updated = Arc::clone(directory);
-                Arc::make_mut(&mut updated).apply_action(action)?;
-                *directory = updated;
-                if matches!(action, AdminAction::RegisterBank(_)) {
-                    self.ledger.books.add_bank(BookContent::default());
-                }
+            AdminAction::RegisterBank(_) => {
+                self.update_directory(&command.action)?;
+                self.ledger.books.add_bank(BookContent::default());
                 Ok(())
             }
+            AdminAction::SetNodeKey { node, .. } => {
+                self.update_directory(&command.action)?;
+                let position = (self.ledger.height, self.view);
+                self.ledger
+                    .registry
+                    .get_mut()
+                    .key_changes
+                    .insert(*node, position);
+                Ok(())
+            }
+            AdminAction::RevokeNodeKey { node, revocation } => {
+                self.check_revocation(*node, revocation)?;
+                self.update_directory(&command.action)?;
+                self.ledger.registry.get_mut().key_changes.remove(node);
+                Ok(())
+            }
+            action => self.update_directory(action),
         }
+    }
+
+    /// Replaces the directory's pointer, which is how a node notices the change.
+    fn update_directory(&mut self, action: &AdminAction) -> Result<(), AdminError> {
+        let mut directory = Directory::clone(self.ledger.directory());
+        directory.apply_action(action)?;
+        self.ledger.registry.get_mut().directory = Arc::new(directory);
+        Ok(())
+    }
+
+    /// The bounds must cover all that the key has signed, and nothing that is still to be decided.
+    /// So a view must have ended since the key changed, which also renews the view's certificates.
+    fn check_revocation(&self, node: NodeId, revocation: &Revocation) -> Result<(), AdminError> {
+        let change = self.ledger.registry.key_changes.get(&node);
+        let &(key_height, key_view) = change.ok_or(AdminError::NoRetiringKey(node))?;
+        let (height, view) = (self.ledger.height, self.view);
+        if !(key_height..height).contains(&revocation.last_height) {
+            return Err(AdminError::InvalidLastHeight { key_height, height });
+        }
+        if !(key_view..view).contains(&revocation.last_view) {
+            return Err(AdminError::InvalidLastView { key_view, view });
+        }
+        Ok(())
     }
 
     /// `kind` is a funding or a withdrawal.

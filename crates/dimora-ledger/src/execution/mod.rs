@@ -13,7 +13,7 @@ mod two_phase;
 use std::collections::BTreeSet;
 
 use dimora_types::{
-    Block, Evidence, NodeId, Operation, Outcome, RequestFailure, SignedRequest, Submitter,
+    Block, Evidence, NodeId, Operation, Outcome, RequestFailure, SignedRequest, Submitter, View,
 };
 use dimora_watchdog::verify_evidence;
 
@@ -24,16 +24,19 @@ pub(crate) struct Execution<'a, S> {
     /// Already has the block's height and time.
     ledger: &'a mut Ledger,
     store: &'a mut S,
+    /// The view in which the block was proposed.
+    view: View,
     /// The nodes that have submitted invalid evidence in this block. Their other evidence is not
     /// verified, or a hostile node could stall execution with signature checks.
     invalid_evidence_submitters: BTreeSet<NodeId>,
 }
 
 impl<'a, S: LedgerStore> Execution<'a, S> {
-    pub fn new(ledger: &'a mut Ledger, store: &'a mut S) -> Self {
+    pub fn new(ledger: &'a mut Ledger, store: &'a mut S, view: View) -> Self {
         Self {
             ledger,
             store,
+            view,
             invalid_evidence_submitters: BTreeSet::new(),
         }
     }
@@ -90,8 +93,14 @@ impl<'a, S: LedgerStore> Execution<'a, S> {
         if self.ledger.registry.evidence_views.contains(&evidence.view) {
             return Outcome::EvidenceRecorded;
         }
+        // The cluster file's updates differ between nodes, so the keys must come from the ledger.
+        let committee = self
+            .ledger
+            .cluster
+            .committee()
+            .with_keys(self.ledger.directory().nodes());
         if self.invalid_evidence_submitters.contains(&node)
-            || verify_evidence(evidence, self.ledger.cluster.committee()).is_err()
+            || verify_evidence(evidence, &committee.without_revoked_keys()).is_err()
         {
             self.invalid_evidence_submitters.insert(node);
             return Outcome::Failed(RequestFailure::InvalidEvidence);

@@ -6,6 +6,7 @@ mod deduplication;
 mod fixture;
 mod linked;
 mod model;
+mod node_keys;
 mod properties;
 mod snapshot;
 mod transfers;

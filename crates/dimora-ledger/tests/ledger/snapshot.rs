@@ -15,6 +15,13 @@ fn build_populated_fixture() -> Fixture {
     fixture
         .execute_action(AdminAction::SuspendBank { bank: BankId(9) })
         .unwrap_err();
+    let public_key = SecretKey::from_seed([9; 32]).public_key();
+    fixture
+        .execute_action(AdminAction::SetNodeKey {
+            node: NodeId(2),
+            public_key,
+        })
+        .unwrap();
     let pending = Transfer {
         is_two_phase: true,
         ..fixture.build_transfer(2, 3, 20)
@@ -39,8 +46,8 @@ fn the_snapshot_format_and_the_state_hash_are_stable() {
     assert_eq!(
         [ledger.state_hash().to_string(), snapshot_digest.to_string()],
         [
-            "cb582442a9241b88ec633cbdeb9d20c5e9aa5ef2935f4897a10401788c9acf75",
-            "fd47c306404560fdf74719202023fe75670c287b22cea6f91767e367294bdc95"
+            "76801f12ff30d2d04f687eb517ddaab3e721cfe183fcb07c9ce09289ef9dcd7e",
+            "a5a24cc08a871531c4626863f8305290579d952143ac5450067a84280cc4282e"
         ]
     );
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use dimora_consensus::Input;
 use dimora_transport::{Channel, FrameReader, FrameWriter, Incoming, TransportError};
-use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, PeerMessage, decode};
+use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, NodeSpec, PeerMessage, decode};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -108,8 +108,8 @@ impl InboundLinks {
     /// Returns the link that `incoming` is authorized for, if its key is that of another node.
     pub fn find_link(&self, incoming: &Incoming) -> Option<Arc<InboundLink>> {
         let is_match = |link: &&Arc<InboundLink>| {
-            let key = link.context.cluster.committee().get_key(link.peer);
-            link.channel == incoming.channel && key == Some(&incoming.key)
+            link.channel == incoming.channel
+                && link.context.get_endpoint(link.peer).key == incoming.key
         };
         self.0.iter().find(is_match).cloned()
     }
@@ -137,6 +137,8 @@ impl InboundLink {
     }
 
     async fn use_connection(self: &Arc<Self>, incoming: Incoming) -> Result<Infallible, LinkError> {
+        let key = incoming.key;
+        let is_changed = move |spec: &NodeSpec| spec.public_key != key;
         let connection = incoming.admit(MAX_PEER_MESSAGE_BYTES).await?;
         tracing::info!(peer = %self.peer, channel = get_channel_name(self.channel), "a peer has connected");
         self.report_state(true);
@@ -146,9 +148,10 @@ impl InboundLink {
         let metered_reads =
             std::future::poll_fn(|waker| self.measure_cpu(|| read_messages.as_mut().poll(waker)));
         tokio::select! {
-            result = metered_reads => result,
-            result = write_keep_alives(connection.writer) => result,
-            error = silence.wait_for_silence(SILENCE_TIMEOUT) => Err(error),
+                    result = metered_reads => result,
+                    result = write_keep_alives(connection.writer) => result,
+                    error = silence.wait_for_silence(SILENCE_TIMEOUT) => Err(error),
+                    () = self.context.wait_for_node_change(self.peer, is_changed) => Err(LinkError::PeerChanged),
         }
     }
 

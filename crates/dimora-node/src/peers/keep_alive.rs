@@ -12,6 +12,8 @@ pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, thiserror::Error)]
 pub enum LinkError {
+    #[error("the operators have changed the peer's key or address")]
+    PeerChanged,
     #[error(transparent)]
     Transport(#[from] TransportError),
     #[error("the peer has been silent for {0:?}")]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use dimora_consensus::{Envelope, Recipient};
 use dimora_transport::{Channel, Connection, Dialer, Endpoint, FrameReader, FrameWriter};
-use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, encode};
+use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, NodeSpec, encode};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -31,7 +31,7 @@ pub struct OutboundLinks(Vec<Arc<OutboundLink>>);
 
 pub struct OutboundLink {
     context: Arc<Context>,
-    endpoint: Endpoint,
+    peer: NodeId,
     channel: Channel,
     pub queue: SendQueue,
     /// Ends the reconnect delay, once the peer is known to be running.
@@ -41,25 +41,16 @@ pub struct OutboundLink {
 impl OutboundLinks {
     pub fn new(context: &Arc<Context>) -> Self {
         let mut links = Vec::new();
-        for (peer, spec) in context
-            .cluster
-            .committee()
-            .nodes()
-            .zip(context.cluster.nodes())
-        {
+        for peer in context.cluster.committee().nodes() {
             for channel in PEER_CHANNELS.into_iter().filter(|_| peer != context.node) {
                 let (name, capacity) = match channel {
                     Channel::Bulk => ("bulk_queue_bytes", BULK_QUEUE_BYTES),
                     _ => ("control_queue_bytes", CONTROL_QUEUE_BYTES),
                 };
-                let address = spec.address.clone();
+
                 links.push(Arc::new(OutboundLink {
                     context: context.clone(),
-                    endpoint: Endpoint {
-                        node: peer,
-                        address,
-                        key: spec.public_key,
-                    },
+                    peer,
                     channel,
                     queue: SendQueue::new(context.metrics.limits.create_for(peer, name, capacity)),
                     reconnect_signal: Notify::new(),
@@ -85,7 +76,7 @@ impl OutboundLinks {
     pub fn find_link(&self, peer: NodeId, channel: Channel) -> Option<&Arc<OutboundLink>> {
         self.0
             .iter()
-            .find(|link| (link.endpoint.node, link.channel) == (peer, channel))
+            .find(|link| (link.peer, link.channel) == (peer, channel))
     }
 
     /// Encodes the message once and queues it for each recipient.
@@ -97,7 +88,7 @@ impl OutboundLinks {
         };
         let frame = Arc::new(encode(&envelope.message));
         for link in self.0.iter().filter(|link| link.channel == channel) {
-            if [Recipient::All, Recipient::Node(link.endpoint.node)].contains(&envelope.recipient) {
+            if [Recipient::All, Recipient::Node(link.peer)].contains(&envelope.recipient) {
                 link.queue.push(frame.clone());
             }
         }
@@ -106,18 +97,19 @@ impl OutboundLinks {
 
 impl OutboundLink {
     async fn run(self: Arc<Self>, dialer: Dialer) {
-        let (peer, channel) = (self.endpoint.node, get_channel_name(self.channel));
+        let (peer, channel) = (self.peer, get_channel_name(self.channel));
         let mut reconnect_delay = MIN_RECONNECT_DELAY;
         let mut logged_cause = String::new();
         loop {
+            let endpoint = self.context.get_endpoint(peer);
             // The peer sends only empty frames, so the frame limit is 0.
-            let connect = dialer.connect(&self.endpoint, self.channel, 0);
+            let connect = dialer.connect(&endpoint, self.channel, 0);
             let error = match timeout(CONNECT_TIMEOUT, connect).await {
                 Err(_) => LinkError::Silent(CONNECT_TIMEOUT),
                 Ok(Err(error)) => error.into(),
                 Ok(Ok(connection)) => {
                     let connected_at = Instant::now();
-                    let Err(error) = self.use_connection(connection).await;
+                    let Err(error) = self.use_connection(connection, &endpoint).await;
                     if connected_at.elapsed() > MAX_RECONNECT_DELAY {
                         reconnect_delay = MIN_RECONNECT_DELAY;
                         logged_cause.clear();
@@ -127,7 +119,7 @@ impl OutboundLink {
             };
             let cause = error.to_string();
             if cause != logged_cause {
-                let address = &self.endpoint.address;
+                let address = &endpoint.address;
                 tracing::warn!(%peer, address, channel, cause, "cannot send to a peer");
                 logged_cause = cause;
             }
@@ -140,13 +132,20 @@ impl OutboundLink {
         }
     }
 
-    async fn use_connection(&self, connection: Connection) -> Result<Infallible, LinkError> {
+    async fn use_connection(
+        &self,
+        connection: Connection,
+        endpoint: &Endpoint,
+    ) -> Result<Infallible, LinkError> {
+        let is_changed =
+            |spec: &NodeSpec| (&spec.address, spec.public_key) != (&endpoint.address, endpoint.key);
         let silence = SilenceTimer::default();
         tokio::select! {
             result = self.write_frames(connection.writer) => result,
             result = read_keep_alives(connection.reader, &silence) => result,
             error = silence.wait_for_silence(SILENCE_TIMEOUT) => Err(error),
             never = self.queue_keep_alives() => never,
+            () = self.context.wait_for_node_change(self.peer, is_changed) => Err(LinkError::PeerChanged),
         }
     }
 

@@ -51,7 +51,7 @@ pub fn spawn_executor(
             // A new key is honoured before any receipt of this block reports the change.
             let directory = executor.ledger().directory();
             if !Arc::ptr_eq(directory, &context.directory.read()) {
-                *context.directory.write() = directory.clone();
+                context.update_directory(directory)?;
             }
             context.send_to_core(CoreEvent::Executed(executed));
         }

@@ -107,7 +107,8 @@ impl Maintenance {
             return Ok(Some(block.record.proposal));
         }
         let fetched = source.fetch_proposal(height).map(|(proposal, _)| proposal);
-        let proposal = fetched.filter(|p| p.height() == height && p.is_authentic(committee));
+        let proposal =
+            fetched.filter(|p| p.height() == height && p.is_authentic(&committee.with_all_keys()));
         proposal.map(Some).ok_or(RepairError::Unavailable(height))
     }
 }

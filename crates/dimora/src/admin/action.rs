@@ -5,7 +5,8 @@ use std::path::Path;
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
 use dimora_types::{
-    AdminAction, Amount, Bank, BankId, Directory, Label, Money, MoneyError, OperatorSet, PublicKey,
+    AdminAction, Amount, Bank, BankId, Directory, Height, Label, Money, MoneyError, NodeId,
+    OperatorSet, PublicKey, Revocation, View,
 };
 
 use crate::cluster::read_public_key;
@@ -69,6 +70,38 @@ pub enum ActionOptions {
         /// The number of operators that must sign a command
         #[arg(long)]
         threshold: u8,
+    },
+    /// Replace a node's key; the old key opens no more connections
+    #[command(after_help = format_example!("set-node-key --node 3 --public-key new.key.pub"))]
+    SetNodeKey {
+        /// The node's index in the cluster file
+        #[arg(long)]
+        node: u8,
+        /// The new public key or .pub file
+        #[arg(long, value_name = "KEY", value_parser = parse_public_key)]
+        public_key: PublicKey,
+    },
+    /// Stop counting the signatures of a node's old key, except in old receipts and evidence
+    #[command(after_help = format_example!("revoke-node-key --node 3 --last-height 9 --last-view 0"))]
+    RevokeNodeKey {
+        /// The node's index in the cluster file
+        #[arg(long)]
+        node: u8,
+        /// The block in which set-node-key was executed
+        #[arg(long, value_name = "HEIGHT")]
+        last_height: Height,
+        /// The view of that block; it must have ended
+        #[arg(long, value_name = "VIEW")]
+        last_view: u64,
+    },
+    /// Change the address at which a node is reached
+    #[command(after_help = format_example!("set-node-address --node 3 --address host.example:7400"))]
+    SetNodeAddress {
+        /// The node's index in the cluster file
+        #[arg(long)]
+        node: u8,
+        #[arg(long, value_name = "HOST:PORT")]
+        address: Label,
     },
 }
 
@@ -151,6 +184,28 @@ impl ActionOptions {
             Self::SetOperators { keys, threshold } => {
                 AdminAction::SetOperators(OperatorSet { threshold, keys })
             }
+            Self::SetNodeKey { node, public_key } => AdminAction::SetNodeKey {
+                node: NodeId(node),
+                public_key,
+            },
+            Self::RevokeNodeKey {
+                node,
+                last_height,
+                last_view,
+            } => {
+                let revocation = Revocation {
+                    last_height,
+                    last_view: View(last_view),
+                };
+                AdminAction::RevokeNodeKey {
+                    node: NodeId(node),
+                    revocation,
+                }
+            }
+            Self::SetNodeAddress { node, address } => AdminAction::SetNodeAddress {
+                node: NodeId(node),
+                address,
+            },
         })
     }
 }
@@ -194,6 +249,16 @@ pub fn describe_action(action: &AdminAction, directory: &Directory) -> String {
         AdminAction::SetOperators(OperatorSet { threshold, keys }) => {
             let keys: Vec<_> = keys.iter().map(PublicKey::to_string).collect();
             format!("require {threshold} of the operators {}", keys.join(", "))
+        }
+        AdminAction::SetNodeKey { node, public_key } => {
+            format!("set the key of node {node} to {public_key}")
+        }
+        AdminAction::RevokeNodeKey { node, revocation } => format!(
+            "revoke the old key of node {node} after block {} and view {}",
+            revocation.last_height, revocation.last_view
+        ),
+        AdminAction::SetNodeAddress { node, address } => {
+            format!("set the address of node {node} to {address}")
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The `dimora` binary, run as a user runs it, with real node processes on loopback.
 
+mod admin;
 mod bad_input;
 mod deployment;
 mod fixture;
@@ -7,6 +8,7 @@ mod guide;
 mod gateway;
 mod gateway_fixture;
 mod import;
+mod node_replacement;
 mod outages;
 mod payments;
 mod watchdog;

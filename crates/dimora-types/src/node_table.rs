@@ -1,0 +1,143 @@
+//! The nodes' keys and addresses, as administration has changed them since genesis.
+//!
+//! A key is replaced in two steps, because certificates that are in flight hold signatures under
+//! it. First it is *retiring*: it opens no connection, but its signatures still verify. Then it is
+//! *revoked*, and verifies only history. Quorums count nodes and not keys, so two keys of one node
+//! are never two votes.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::admin::AdminError;
+use crate::bank::Label;
+use crate::committee::MAX_NODE_COUNT;
+use crate::encoding::decode_list;
+use crate::ids::{Height, NodeId, View};
+use crate::keys::PublicKey;
+
+pub const MAX_FORMER_KEY_COUNT: usize = 1024;
+
+/// The end of the history that a revoked key has signed.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Revocation {
+    /// The last block whose receipts verify under the key.
+    pub last_height: Height,
+    /// The last view whose evidence verifies under the key.
+    pub last_view: View,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FormerKey {
+    pub node: NodeId,
+    pub key: PublicKey,
+    /// `None` while the key is retiring.
+    pub revocation: Option<Revocation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NodeEntry {
+    pub key: PublicKey,
+    /// `None` until a command sets it. The cluster file's address is not part of the ledger.
+    pub address: Option<Label>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NodeTable {
+    revision: u64,
+    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
+    entries: Vec<NodeEntry>,
+    #[borsh(deserialize_with = "decode_list::<MAX_FORMER_KEY_COUNT, _>")]
+    former_keys: Vec<FormerKey>,
+}
+
+impl NodeTable {
+    /// Returns the table at genesis.
+    pub fn new(keys: impl Iterator<Item = PublicKey>) -> Self {
+        let entries = keys.map(|key| NodeEntry { key, address: None }).collect();
+        Self {
+            revision: 0,
+            entries,
+            former_keys: Vec::new(),
+        }
+    }
+
+    /// The number of changes since genesis. Of two tables, the one with more is the newer.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// The nodes, by index.
+    pub fn entries(&self) -> &[NodeEntry] {
+        &self.entries
+    }
+
+    pub fn former_keys(&self) -> &[FormerKey] {
+        &self.former_keys
+    }
+
+    /// Returns the key that now retires. The caller has checked that `key` is valid and new.
+    pub(crate) fn set_key(
+        &mut self,
+        node: NodeId,
+        key: PublicKey,
+    ) -> Result<PublicKey, AdminError> {
+        self.get_entry_mut(node)?;
+        // The replies of these nodes are not used, and f+1 correct nodes must remain.
+        let retiring = self
+            .former_keys
+            .iter()
+            .filter(|former| former.revocation.is_none());
+        let nodes: BTreeSet<_> = retiring.map(|former| former.node).chain([node]).collect();
+        if nodes.len() > self.entries.len() / 3 || self.former_keys.len() >= MAX_FORMER_KEY_COUNT {
+            return Err(AdminError::TooManyKeyChanges);
+        }
+        let key = std::mem::replace(&mut self.get_entry_mut(node)?.key, key);
+        self.former_keys.push(FormerKey {
+            node,
+            key,
+            revocation: None,
+        });
+        self.revision += 1;
+        Ok(key)
+    }
+
+    pub(crate) fn revoke_keys(
+        &mut self,
+        node: NodeId,
+        revocation: Revocation,
+    ) -> Result<(), AdminError> {
+        let is_retiring =
+            |former: &&mut FormerKey| former.node == node && former.revocation.is_none();
+        let mut retiring = self.former_keys.iter_mut().filter(is_retiring).peekable();
+        retiring.peek().ok_or(AdminError::NoRetiringKey(node))?;
+        retiring.for_each(|former| former.revocation = Some(revocation));
+        self.revision += 1;
+        Ok(())
+    }
+
+    pub(crate) fn set_address(&mut self, node: NodeId, address: &Label) -> Result<(), AdminError> {
+        if !is_socket_address(address.as_str()) {
+            return Err(AdminError::InvalidAddress(address.clone()));
+        }
+        self.get_entry_mut(node)?.address = Some(address.clone());
+        self.revision += 1;
+        Ok(())
+    }
+
+    fn get_entry_mut(&mut self, node: NodeId) -> Result<&mut NodeEntry, AdminError> {
+        self.entries
+            .get_mut(node.index())
+            .ok_or(AdminError::UnknownNode(node))
+    }
+}
+
+pub(crate) fn is_socket_address(address: &str) -> bool {
+    address
+        .rsplit_once(':')
+        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+}

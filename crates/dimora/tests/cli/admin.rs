@@ -1,0 +1,179 @@
+use serde_json::Value;
+
+use crate::fixture::{Fixture, Run};
+
+pub const CLUSTER: &str = "--cluster cluster.toml";
+
+fn run_as_operator(cluster: &Fixture, number: u32, arguments: &str) -> Run {
+    cluster.run(&format!(
+        "admin {arguments} --json {CLUSTER} --key operators/operator-{number}.key"
+    ))
+}
+
+/// Writes the next command, unsigned, and returns the name of its file. `action` is split at
+/// whitespace, and a `+` in it stands for a space inside an argument.
+fn create_command(cluster: &Fixture, action: &str) -> String {
+    let sequence = &run_as_operator(cluster, 1, "sequence").expect_json(0)["sequence"];
+    let name = format!("command-{sequence}.json");
+    let mut command = cluster.build_command(&format!(
+        "admin create {CLUSTER} --sequence {sequence} -o {name}"
+    ));
+    let output = command
+        .args(action.split_whitespace().map(|word| word.replace('+', " ")))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    name
+}
+
+pub fn execute_command(cluster: &Fixture, action: &str) -> Run {
+    let name = create_command(cluster, action);
+    for operator in [1, 2] {
+        run_as_operator(cluster, operator, &format!("sign {name}")).expect_code(0);
+    }
+    run_as_operator(cluster, 1, &format!("submit {name}"))
+}
+
+/// Returns the transfer's reason, or its status if it has none.
+fn send_from_bank(cluster: &Fixture, number: u32, amount: &str) -> Value {
+    let run = cluster.run_as_bank(
+        number,
+        &format!("transfer send --to bank-1 --amount {amount}"),
+    );
+    let result: Value = serde_json::from_str(&run.stdout).unwrap_or_else(|_| panic!("{run:#?}"));
+    result[if result["reason"].is_null() {
+        "status"
+    } else {
+        "reason"
+    }]
+    .clone()
+}
+
+#[test]
+fn a_bank_is_registered_funded_limited_suspended_and_rekeyed() {
+    let cluster = Fixture::start_cluster(4);
+    let execute = |action: &str| execute_command(&cluster, action).expect_code(0);
+    for number in [4, 5] {
+        cluster
+            .run(&format!("keygen --output banks/bank-{number}.key"))
+            .expect_code(0);
+    }
+    let stale_file = cluster.read_file("cluster.toml");
+    execute("register-bank --name New+Bank --bic NEWBZZ22 --public-key banks/bank-4.key.pub");
+    execute("fund --bank NEWBZZ22 --amount 100+EUR");
+    assert_eq!(send_from_bank(&cluster, 4, "60"), "settled");
+    assert_eq!(send_from_bank(&cluster, 4, "60"), "insufficient_funds");
+
+    let result =
+        execute_command(&cluster, "withdraw --bank new+bank --amount 41+EUR").expect_json(1);
+    assert!(
+        result["reason"]
+            .as_str()
+            .unwrap()
+            .contains("only 40.00 EUR")
+    );
+    execute("withdraw --bank NEWBZZ22 --amount 40+EUR");
+    execute("set-credit-limit --bank NEWBZZ22 --amount 70+EUR");
+    assert_eq!(send_from_bank(&cluster, 4, "60"), "settled");
+
+    execute("suspend-bank --bank NEWBZZ22");
+    assert_eq!(send_from_bank(&cluster, 4, "1"), "payer_suspended");
+    execute("resume-bank --bank NEWBZZ22");
+    execute("set-bank-key --bank NEWBZZ22 --public-key banks/bank-5.key.pub");
+
+    // The nodes start from the updated cluster file, and must derive the same genesis from it.
+    cluster.run("local stop --dir .").expect_code(0);
+    cluster.run("local start --dir .").expect_code(0);
+    assert_eq!(send_from_bank(&cluster, 5, "1"), "settled");
+    cluster
+        .run_as_bank(4, "account balance --bank-id 4")
+        .expect_error(2, "not the current key");
+
+    cluster.write_file("cluster.toml", &stale_file);
+    cluster
+        .run_as_bank(1, "transfer send --to NEWBZZ22 --amount 5")
+        .expect_code(0);
+    let accounts = cluster
+        .run_as_bank(5, "account balance --bank-id 4")
+        .expect_json(0);
+    assert_eq!(accounts[0]["balance"], "-56.00");
+}
+
+#[test]
+fn copies_signed_apart_execute_once_and_an_altered_copy_not_at_all() {
+    let cluster = Fixture::start_cluster(4);
+    let name = create_command(&cluster, "fund --bank bank-1 --amount 5+EUR");
+    for (operator, copy) in [(2, "a.json"), (3, "b.json")] {
+        cluster.write_file(copy, &cluster.read_file(&name));
+        run_as_operator(&cluster, operator, &format!("sign {copy}")).expect_code(0);
+    }
+    let shown = cluster
+        .run(&format!("admin show a.json --json {CLUSTER}"))
+        .expect_json(0);
+    assert_eq!(shown["description"], "fund \"bank-1\" (id 1) with 5.00 EUR");
+    assert_eq!(shown["signers"].as_array().unwrap().len(), 1);
+
+    let signed = cluster.read_file("b.json");
+    cluster.write_file("altered.json", &signed.replace("5.00 EUR", "6.00 EUR"));
+    cluster.write_file(
+        "version.json",
+        &signed.replace("version\": 1", "version\": 2"),
+    );
+    let cases = [
+        (
+            "submit a.json a.json",
+            1,
+            "has 1 valid operator signatures, and needs 2",
+        ),
+        ("submit altered.json", 1, "has 0 valid operator signatures"),
+        ("submit a.json altered.json", 2, "hold different commands"),
+        ("sign version.json", 2, "format_version is 2"),
+        (
+            "sign missing.json",
+            2,
+            "cannot read command file missing.json",
+        ),
+    ];
+    for (arguments, code, cause) in cases {
+        run_as_operator(&cluster, 1, arguments).expect_error(code, cause);
+    }
+    for arguments in ["admin sign a.json", "admin submit a.json b.json"] {
+        cluster
+            .run_as_bank(1, arguments)
+            .expect_error(2, "not the key of an operator");
+    }
+
+    let submit = || {
+        run_as_operator(&cluster, 1, "submit a.json b.json --receipt receipt.json").expect_json(0)
+    };
+    assert_eq!(submit(), submit());
+    cluster
+        .run(&format!("verify receipt receipt.json {CLUSTER}"))
+        .expect_code(0);
+    assert_eq!(cluster.get_balance(1), "1000005.00");
+}
+
+#[test]
+fn new_operators_replace_the_old_ones() {
+    let cluster = Fixture::start_cluster(4);
+    cluster
+        .run("keygen --output operators/operator-4.key")
+        .expect_code(0);
+    let old_file = cluster.read_file("cluster.toml");
+    execute_command(
+        &cluster,
+        "set-operators --threshold 1 --operator operators/operator-4.key.pub",
+    )
+    .expect_code(0);
+
+    let create =
+        format!("admin create {CLUSTER} --sequence 2 -o suspend.json suspend-bank --bank 2");
+    cluster.run(&create).expect_code(0);
+    run_as_operator(&cluster, 1, "sign suspend.json").expect_error(2, "not the key of an operator");
+    run_as_operator(&cluster, 4, "sign suspend.json").expect_code(0);
+    run_as_operator(&cluster, 4, "submit suspend.json").expect_code(0);
+    assert_eq!(send_from_bank(&cluster, 2, "1"), "payer_suspended");
+
+    cluster.write_file("cluster.toml", &old_file);
+    run_as_operator(&cluster, 1, "sequence").expect_error(2, "not the current key");
+}

@@ -1,0 +1,160 @@
+//! Replaces a node's key and a node's address while a bank keeps paying.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::admin::{CLUSTER, execute_command};
+use crate::fixture::{Fixture, allocate_ports, wait_until};
+
+/// Stops the payments also when the test panics.
+struct StopGuard<'a>(&'a AtomicBool);
+
+impl Drop for StopGuard<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Runs `steps` while bank 1 pays bank 2 with its own copy of the cluster file, `bank.toml`. Every
+/// payment must settle, exactly once.
+fn run_under_load(cluster: &Fixture, steps: impl FnOnce()) {
+    let send = "transfer send --cluster bank.toml --key banks/bank-1.key --to bank-2 --amount 1";
+    let is_stopped = AtomicBool::new(false);
+    install_bank_file(cluster);
+    let payment_count = std::thread::scope(|scope| {
+        let payer = scope.spawn(|| {
+            let payments = (0..).take_while(|_| !is_stopped.load(Ordering::Relaxed));
+            payments
+                .map(|_| cluster.run(&format!("{send} --timeout 60s")).expect_code(0))
+                .count()
+        });
+        let guard = StopGuard(&is_stopped);
+        steps();
+        drop(guard);
+        payer.join().unwrap()
+    });
+    assert!(payment_count > 0);
+    assert_eq!(
+        cluster.get_balance(2),
+        format!("{}.00", 1_000_000 + payment_count)
+    );
+}
+
+fn install_bank_file(cluster: &Fixture) {
+    cluster.write_file("bank.toml.new", &cluster.read_file("cluster.toml"));
+    fs::rename(
+        cluster.get_path("bank.toml.new"),
+        cluster.get_path("bank.toml"),
+    )
+    .unwrap();
+}
+
+/// Starts the nodes that are down. A node that is still exiting is started by a later attempt.
+fn start_all_nodes(cluster: &Fixture) {
+    wait_until("all 4 nodes vote", || {
+        cluster.run("local start --dir .");
+        cluster.get_status()["voting_node_count"] == 4
+    });
+}
+
+fn kill_node(cluster: &Fixture, node: u64) {
+    cluster.signal_node(node, Signal::KILL);
+    wait_until("the node is down", || {
+        cluster.get_status()["nodes"][node as usize]["role"].is_null()
+    });
+}
+
+#[test]
+fn a_node_key_is_replaced_and_revoked_and_history_still_verifies() {
+    let cluster = Fixture::start_cluster(4);
+    cluster
+        .run_as_bank(3, "transfer send --to bank-1 --amount 1 --receipt old.json")
+        .expect_code(0);
+    let receipt: Value = serde_json::from_str(&cluster.read_file("old.json")).unwrap();
+    let node = receipt["certificate"]["replies"][0]["node"]
+        .as_u64()
+        .unwrap();
+    let (wiped_node, killed_node) = ((node + 1) % 4, (node + 2) % 4);
+
+    run_under_load(&cluster, || {
+        cluster.run("keygen --output new.key").expect_code(0);
+        let action = format!("set-node-key --node {node} --public-key new.key.pub");
+        let height = &execute_command(&cluster, &action).expect_json(0)["height"];
+        wait_until("the node stops under its old key", || {
+            cluster
+                .read_file(&format!("node-{node}/node.log"))
+                .contains("replaced this node's key")
+        });
+        fs::rename(
+            cluster.get_path("new.key"),
+            cluster.get_path(&format!("node-{node}/node.key")),
+        )
+        .unwrap();
+        start_all_nodes(&cluster);
+
+        let view = cluster.get_status()["view"].as_u64().unwrap();
+        let revoke = |view| {
+            format!("revoke-node-key --node {node} --last-height {height} --last-view {view}")
+        };
+        let result = execute_command(&cluster, &revoke(view + 100)).expect_json(1);
+        assert!(
+            result["reason"].as_str().unwrap().contains("last_view"),
+            "{result}"
+        );
+        wait_until("the view ends", || {
+            let primary = &cluster.get_status()["master_primary"];
+            cluster.run(&format!("node handover --config node-{primary}/node.toml"));
+            cluster.get_status()["view"].as_u64() > Some(view)
+        });
+        install_bank_file(&cluster);
+        execute_command(&cluster, &revoke(view)).expect_code(0);
+
+        // This node fetches the history that the revoked key has signed.
+        kill_node(&cluster, wiped_node);
+        fs::remove_dir_all(cluster.get_path(&format!("node-{wiped_node}/data"))).unwrap();
+        start_all_nodes(&cluster);
+
+        // Every quorum now needs the new key.
+        kill_node(&cluster, killed_node);
+        cluster
+            .run_as_bank(3, "transfer send --to bank-1 --amount 1 --timeout 60s")
+            .expect_code(0);
+    });
+
+    cluster
+        .run(&format!("verify receipt old.json {CLUSTER}"))
+        .expect_code(0);
+    cluster.run("local stop --dir .").expect_code(0);
+    for node in [node, wiped_node] {
+        cluster
+            .run(&format!("verify ledger node-{node}/data {CLUSTER}"))
+            .expect_code(0);
+    }
+}
+
+#[test]
+fn running_nodes_follow_a_node_to_its_new_address() {
+    let cluster = Fixture::start_cluster(4);
+    run_under_load(&cluster, || {
+        let address = format!("127.0.0.1:{}", allocate_ports(1));
+        execute_command(
+            &cluster,
+            &format!("set-node-address --node 3 --address {address}"),
+        )
+        .expect_code(0);
+        kill_node(&cluster, 3);
+        start_all_nodes(&cluster);
+        assert_eq!(
+            cluster.get_status()["nodes"][3]["address"],
+            address.as_str()
+        );
+
+        kill_node(&cluster, 1);
+        cluster
+            .run_as_bank(3, "transfer send --to bank-1 --amount 1 --timeout 60s")
+            .expect_code(0);
+    });
+}
