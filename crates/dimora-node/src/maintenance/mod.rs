@@ -142,7 +142,7 @@ impl MaintenanceThread {
 
     /// Tries each peer once. Returns true on success.
     fn repair_blocks(&mut self, heights: Range<Height>) -> Result<bool, StorageError> {
-        let committee = self.context.cluster.committee();
+        let committee = &self.context.current_nodes.borrow().committee().clone();
         for _ in 0..self.peers.len() {
             let peer = self.peers[0];
             let mut source = PeerSource::new(
