@@ -96,7 +96,13 @@ fn no_mutation_causes_a_panic_or_a_large_allocation() {
         std::env::var("DIMORA_FUZZ_CASES").map_or(DEFAULT_CASE_COUNT, |text| text.parse().unwrap());
     std::thread::scope(|scope| {
         for target in TARGETS {
-            scope.spawn(move || fuzz_target(target, case_count));
+            // Opening a data directory costs as much as about 100 inputs of another target.
+            let divisor = if target.name == "data_directory" {
+                10
+            } else {
+                1
+            };
+            scope.spawn(move || fuzz_target(target, case_count / divisor));
         }
     });
 }
