@@ -81,21 +81,14 @@ impl Listener {
             .create("handshakes", MAX_HANDSHAKE_COUNT);
         let (listener, handshakes) = (Arc::new(self), ConnectionPool::new(limit));
         loop {
-            match socket.accept().await {
-                Ok((stream, address)) => {
-                    let (listener, slot) = (listener.clone(), handshakes.insert());
-                    tokio::spawn(async move {
-                        let handshake = timeout(HANDSHAKE_TIMEOUT, listener.route(stream, address));
-                        if !matches!(slot.run_until_evicted(handshake).await, Some(Ok(true))) {
-                            listener.context.metrics.failed_handshakes.inc();
-                        }
-                    });
+            let (stream, address) = accept_connection(&socket).await;
+            let (listener, slot) = (listener.clone(), handshakes.insert());
+            tokio::spawn(async move {
+                let handshake = timeout(HANDSHAKE_TIMEOUT, listener.route(stream, address));
+                if !matches!(slot.run_until_evicted(handshake).await, Some(Ok(true))) {
+                    listener.context.metrics.failed_handshakes.inc();
                 }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                }
-            }
+            });
         }
     }
 
@@ -118,5 +111,15 @@ impl Listener {
         };
         tracing::info!(%address, %error, "a handshake failed");
         false
+    }
+}
+
+pub async fn accept_connection(socket: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match socket.accept().await {
+            Ok(connection) => return connection,
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        sleep(ACCEPT_RETRY_DELAY).await;
     }
 }

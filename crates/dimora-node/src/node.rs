@@ -51,7 +51,7 @@ impl Node {
         if let Some(path) = &config.archive_directory {
             storage.archive = Some(Arc::new(lock_directory(path)?));
         }
-        let store = Store::open(disk.clone(), &cluster, storage)?;
+        let store = Store::open(disk, &cluster, storage)?;
         tracing::info!(
             %node,
             address = %socket.address,
@@ -138,16 +138,15 @@ impl Node {
             bank_runtime,
         };
         accept_runtime.spawn(listener.run(socket.listen(&accept_runtime)?));
-        let http_socket = http_socket
-            .map(|socket| socket.listen(&accept_runtime))
-            .transpose()?;
-        let sources = monitor::Sources {
-            context: context.clone(),
-            reader: store.reader,
-            disk,
-            wall_clock: hooks.wall_clock,
-        };
-        accept_runtime.spawn(monitor::run(sources, http_socket));
+        if let Some(socket) = http_socket {
+            let socket = socket.listen(&accept_runtime)?;
+            accept_runtime.spawn(monitor::run(
+                context.clone(),
+                store.reader,
+                hooks.wall_clock,
+                socket,
+            ));
+        }
         Ok(Self {
             context,
             threads,

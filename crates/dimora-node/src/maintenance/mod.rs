@@ -24,7 +24,7 @@ use crate::peers::OutboundLinks;
 /// How often the thread looks for the stop signal.
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETENTION_INTERVAL: Duration = Duration::from_secs(1);
-const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const LOW_SPACE_PERCENT: u64 = 15;
 
 /// The pause after a scrub pass. It is the shorter one while damage remains, doubling each time.
@@ -96,9 +96,15 @@ impl MaintenanceThread {
     }
 
     fn check_space(&mut self) -> Result<Duration, StorageError> {
-        if let Some(space) = self.maintenance.get_disk_space()?
-            && space.available_bytes < space.total_bytes / 100 * LOW_SPACE_PERCENT
-        {
+        let Some(space) = self.maintenance.get_disk_space()? else {
+            return Ok(SPACE_CHECK_INTERVAL);
+        };
+        let metrics = &self.context.metrics;
+        metrics
+            .disk_available_bytes
+            .set(space.available_bytes as i64);
+        metrics.disk_size_bytes.set(space.total_bytes as i64);
+        if space.available_bytes < space.total_bytes / 100 * LOW_SPACE_PERCENT {
             tracing::warn!(
                 available_gib = space.available_bytes >> 30,
                 total_gib = space.total_bytes >> 30,

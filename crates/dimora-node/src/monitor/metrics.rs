@@ -32,6 +32,8 @@ pub struct Metrics {
     pub served_block_bytes: Counter,
     pub repaired_segments: Counter,
     pub damaged_segments: Gauge,
+    pub disk_available_bytes: Gauge,
+    pub disk_size_bytes: Gauge,
     pub receipt_seconds: Histogram,
     pub commit_seconds: Histogram,
     pub execution_seconds: Histogram,
@@ -56,7 +58,9 @@ impl Metrics {
                 "executed_transfers",
                 "Transfers executed, rejections and repeats included",
             ),
-            refusals: RefusalCounters(builder.create("refusals", "Refused requests and queries")),
+            refusals: RefusalCounters::new(
+                builder.create("refusals", "Refused requests and queries"),
+            ),
             complaints: builder.create("complaints", "Complaints of this node about the master"),
             outdated_disk_events: builder.create(
                 "outdated_disk_events",
@@ -72,6 +76,9 @@ impl Metrics {
             ),
             repaired_segments: builder
                 .create("repaired_segments", "Log segments rewritten or fetched"),
+            disk_available_bytes: builder
+                .create("disk_available_bytes", "Free space of the data disk"),
+            disk_size_bytes: builder.create("disk_size_bytes", "Size of the data disk"),
             damaged_segments: builder.create(
                 "damaged_segments",
                 "Log segments that the last scrub could not repair",
@@ -122,10 +129,20 @@ impl Builder {
     }
 }
 
+type CauseFamily = Family<[(&'static str, &'static str); 1], Counter>;
+
 #[derive(Clone)]
-pub struct RefusalCounters(Family<[(&'static str, &'static str); 1], Counter>);
+pub struct RefusalCounters(CauseFamily);
 
 impl RefusalCounters {
+    /// Starts the transient causes at zero, since Prometheus sees no increase in a new series.
+    fn new(family: CauseFamily) -> Self {
+        for cause in ["overloaded", "no_quorum", "not_ready"] {
+            family.get_or_create_owned(&[("cause", cause)]);
+        }
+        Self(family)
+    }
+
     pub fn record(&self, refusal: &Refusal) {
         let cause = match refusal {
             Refusal::Overloaded => "overloaded",

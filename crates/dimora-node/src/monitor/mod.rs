@@ -1,30 +1,46 @@
 //! What an operator sees: logs, metrics, health checks and the status page.
 
 pub mod events;
+mod http;
 pub mod limit;
 pub mod logging;
 pub mod metrics;
+mod page_data;
+mod scrape;
+mod timeline;
 
 use std::sync::Arc;
 
-use dimora_storage::{Disk, Reader};
+use dimora_storage::Reader;
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
+use self::timeline::Timeline;
 use crate::context::Context;
 use crate::hooks::WallClock;
 
-/// The parts of the node that monitoring reads.
-#[allow(dead_code)]
-pub struct Sources {
-    pub context: Arc<Context>,
-    pub reader: Reader,
-    pub disk: Arc<dyn Disk>,
-    pub wall_clock: WallClock,
+struct Monitor {
+    context: Arc<Context>,
+    reader: Reader,
+    timeline: Mutex<Timeline>,
 }
 
-pub async fn run(_sources: Sources, _http_socket: Option<TcpListener>) {
-    let _ = (
-        logging::get_suppressed_line_count(),
-        &_sources.context.metrics.registry,
-    );
+/// Serves HTTP on `socket`, and records the timeline that the status page plots.
+pub async fn run(
+    context: Arc<Context>,
+    reader: Reader,
+    wall_clock: WallClock,
+    socket: TcpListener,
+) {
+    let monitor = Arc::new(Monitor {
+        context,
+        reader,
+        timeline: Mutex::default(),
+    });
+    tokio::spawn(http::serve(monitor.clone(), socket));
+    loop {
+        let status = monitor.context.get_status();
+        monitor.timeline.lock().record_sample(wall_clock(), &status);
+        tokio::time::sleep(timeline::SAMPLE_INTERVAL).await;
+    }
 }

@@ -5,5 +5,6 @@ mod config_file;
 mod failures;
 mod fixture;
 mod maintenance;
+mod monitoring;
 mod peer_links;
 mod settlement;

@@ -27,7 +27,9 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 pub fn run_node() -> Result<()> {
     let setup: NodeSetup = read_message(&mut stdin())?;
     let mut config = NodeConfig::load(Path::new(&setup.config_path))?;
-    (config.listen_address, config.http_address) = (setup.listen_address.clone(), None);
+    config.listen_address = setup.listen_address.clone();
+    // The node logs the port of its status page, which the system chooses.
+    config.http_address = Some((std::net::Ipv4Addr::LOCALHOST, 0).into());
     let _log_guard = start_logging(config.log_format);
     let injector = Arc::new(FaultInjector::default());
     injector.set_faults(setup.faults.clone())?;

@@ -1,0 +1,158 @@
+//! The read-only HTTP endpoints. They have no authentication, and so are on loopback by default.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::response::{Html, IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use dimora_storage::StorageError;
+use dimora_types::View;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::Monitor;
+use crate::connection_pool::ConnectionPool;
+use crate::listener::accept_connection;
+
+const MAX_HTTP_CONNECTION_COUNT: usize = 64;
+
+/// The core publishes its status ten times a second.
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
+
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+const PAGE: &str = concat!(
+    include_str!("page/index.html"),
+    "<style>",
+    include_str!("page/style.css"),
+    "</style><script>",
+    include_str!("page/plot.js"),
+    include_str!("page/page.js"),
+    "</script>",
+);
+
+/// The page loads nothing from another origin.
+const PAGE_POLICY: &str = "default-src 'none'; connect-src 'self'; img-src data:; \
+    style-src 'unsafe-inline'; script-src 'unsafe-inline'; frame-ancestors 'none'";
+
+#[derive(Clone)]
+struct HttpState {
+    monitor: Arc<Monitor>,
+    /// Has one permit, so that HTTP clients occupy at most one thread with disk reads.
+    disk_reader: Arc<Semaphore>,
+}
+
+pub async fn serve(monitor: Arc<Monitor>, socket: TcpListener) {
+    let limit = monitor
+        .context
+        .metrics
+        .limits
+        .create("http_connections", MAX_HTTP_CONNECTION_COUNT);
+    let connections = ConnectionPool::new(limit);
+    let router = Router::new()
+        .route(
+            "/",
+            get(([(CONTENT_SECURITY_POLICY, PAGE_POLICY)], Html(PAGE))),
+        )
+        .route("/metrics", get(get_metrics))
+        .route("/healthz", get(check_health))
+        .route("/readyz", get(check_readiness))
+        .route("/api/overview", get(get_overview))
+        .route("/api/replacements", get(list_replacements))
+        .route("/api/evidence/{view}", get(get_evidence))
+        .with_state(HttpState {
+            monitor,
+            disk_reader: Arc::new(Semaphore::new(1)),
+        });
+    loop {
+        let (stream, _) = accept_connection(&socket).await;
+        let (slot, service) = (
+            connections.insert(),
+            TowerToHyperService::new(router.clone()),
+        );
+        // With a timer, hyper closes a connection that sends no request head for 30 s.
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .serve_connection(TokioIo::new(stream), service);
+        tokio::spawn(async move { slot.run_until_evicted(connection).await });
+    }
+}
+
+async fn get_metrics(State(state): State<HttpState>) -> Result<impl IntoResponse, StatusCode> {
+    let text = state
+        .monitor
+        .encode_metrics()
+        .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
+    Ok(([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], text))
+}
+
+async fn check_health(State(state): State<HttpState>) -> (StatusCode, String) {
+    let mut status = state.monitor.context.status.subscribe();
+    match timeout(HEALTH_TIMEOUT, status.changed()).await {
+        Ok(_) => (StatusCode::OK, "healthy\n".to_owned()),
+        Err(_) => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            format!("the core thread has not reported for {HEALTH_TIMEOUT:?}\n"),
+        ),
+    }
+}
+
+async fn check_readiness(State(state): State<HttpState>) -> (StatusCode, String) {
+    match state.monitor.context.check_availability() {
+        Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
+        Err(refusal) => (StatusCode::SERVICE_UNAVAILABLE, format!("{refusal}\n")),
+    }
+}
+
+#[derive(Deserialize)]
+struct OverviewQuery {
+    /// The sequence number of the newest sample that the page already has.
+    #[serde(default)]
+    after: u64,
+}
+
+async fn get_overview(State(state): State<HttpState>, query: Query<OverviewQuery>) -> Response {
+    Json(state.monitor.build_overview(query.after)).into_response()
+}
+
+async fn list_replacements(State(state): State<HttpState>) -> Response {
+    state
+        .read_disk(|monitor| monitor.list_replacements().map(Some))
+        .await
+}
+
+async fn get_evidence(State(state): State<HttpState>, Path(view): Path<u64>) -> Response {
+    state
+        .read_disk(move |monitor| monitor.find_evidence(View(view)))
+        .await
+}
+
+impl HttpState {
+    async fn read_disk<T: Serialize>(
+        self,
+        read: impl FnOnce(&Monitor) -> Result<Option<T>, StorageError> + Send + 'static,
+    ) -> Response {
+        let permit = self.disk_reader.acquire_owned().await;
+        let respond = move || {
+            let _permit = permit;
+            match read(&self.monitor) {
+                Ok(Some(value)) => Json(value).into_response(),
+                Ok(None) => StatusCode::NOT_FOUND.into_response(),
+                Err(error) => {
+                    (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response()
+                }
+            }
+        };
+        let response = tokio::task::spawn_blocking(respond).await;
+        response.unwrap_or_else(|_| StatusCode::SERVICE_UNAVAILABLE.into_response())
+    }
+}

@@ -1,0 +1,54 @@
+//! The last two minutes of the watchdog's measurements, so that a page opened after an incident
+//! still shows it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use dimora_types::{InstanceMeasurement, ReplicaStatus, Timestamp, View};
+use serde::Serialize;
+
+pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_SAMPLE_COUNT: usize = 600;
+
+#[derive(Clone, Serialize)]
+pub struct Sample {
+    /// Increases by one per sample, unlike `time`, which follows the wall clock.
+    sequence: u64,
+    time: Timestamp,
+    view: View,
+    instances: Vec<InstanceMeasurement>,
+    worst_bank_delay_ms: u64,
+}
+
+#[derive(Default)]
+pub struct Timeline(VecDeque<Sample>);
+
+impl Timeline {
+    pub fn record_sample(&mut self, time: Timestamp, status: &ReplicaStatus) {
+        let sequence = self.0.back().map_or(1, |sample| sample.sequence + 1);
+        if self.0.len() == MAX_SAMPLE_COUNT {
+            self.0.pop_front();
+        }
+        let worst_bank_delays = status.watchdog.worst_banks.iter().map(|bank| bank.delay_ms);
+        self.0.push_back(Sample {
+            sequence,
+            time,
+            view: status.view,
+            instances: status.watchdog.instances.clone(),
+            worst_bank_delay_ms: worst_bank_delays.max().unwrap_or(0),
+        });
+    }
+
+    /// Returns the samples after `sequence`, or all of them if `sequence` is from an earlier run.
+    pub fn get_samples_after(&self, sequence: u64) -> Vec<Sample> {
+        let is_known = self
+            .0
+            .back()
+            .is_some_and(|newest| sequence <= newest.sequence);
+        self.0
+            .iter()
+            .filter(|sample| !is_known || sample.sequence > sequence)
+            .cloned()
+            .collect()
+    }
+}

@@ -1,0 +1,154 @@
+# Run with: promtool test rules deploy/alerts-test.yml
+# Each alert fires for the target `bad`, and not for the target `good`.
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+tests:
+  - interval: 10s
+    input_series:
+      - { series: 'up{job="dimora",instance="bad"}', values: 0x200 }
+      - { series: 'up{job="dimora",instance="good"}', values: 1x98 0 1x100 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraNodeDown",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_voting_nodes{instance="bad"}', values: 8x200 }
+      - { series: 'dimora_quorum_nodes{instance="bad"}', values: 9x200 }
+      - { series: 'dimora_voting_nodes{instance="good"}', values: 9x200 }
+      - { series: 'dimora_quorum_nodes{instance="good"}', values: 9x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraNoQuorum",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_block_height{instance="bad"}', values: 7x200 }
+      - { series: 'dimora_ready{instance="bad"}', values: 1x200 }
+      - { series: 'dimora_block_height{instance="good"}', values: 7+10x200 }
+      - { series: 'dimora_ready{instance="good"}', values: 1x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraLedgerStalled",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_voting_nodes{instance="bad"}', values: 9x200 }
+      - { series: 'dimora_quorum_nodes{instance="bad"}', values: 9x200 }
+      - { series: 'dimora_voting_nodes{instance="good"}', values: 10x200 }
+      - { series: 'dimora_quorum_nodes{instance="good"}', values: 9x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraQuorumMarginLow",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_role{role="voting",instance="bad"}', values: 0x200 }
+      - { series: 'dimora_role{role="voting",instance="good"}', values: 1x170 0x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraNodeNotVoting",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_view{instance="bad"}', values: 3x190 4x10 }
+      - { series: 'dimora_view{instance="good"}', values: 3x10 4x190 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraMasterReplaced",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_view{instance="bad"}', values: 3x150 8x50 }
+      - { series: 'dimora_view{instance="good"}', values: 3x150 7x50 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraFrequentReplacements",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_agreement_lag_seconds{agreement="0",instance="bad"}', values: 0.6x200 }
+      - { series: 'dimora_agreement_lag_seconds{agreement="1",instance="good"}', values: 0.6x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraMasterLagging",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_receipt_seconds_bucket{le="0.25",instance="bad"}', values: 0+0x200 }
+      - { series: 'dimora_receipt_seconds_bucket{le="2.0",instance="bad"}', values: 0+100x200 }
+      - { series: 'dimora_receipt_seconds_bucket{le="+Inf",instance="bad"}', values: 0+100x200 }
+      - { series: 'dimora_receipt_seconds_bucket{le="0.25",instance="good"}', values: 0+100x200 }
+      - { series: 'dimora_receipt_seconds_bucket{le="2.0",instance="good"}', values: 0+100x200 }
+      - { series: 'dimora_receipt_seconds_bucket{le="+Inf",instance="good"}', values: 0+100x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraSlowReceipts",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_commit_seconds_bucket{le="0.004",instance="bad"}', values: 0+0x200 }
+      - { series: 'dimora_commit_seconds_bucket{le="0.128",instance="bad"}', values: 0+100x200 }
+      - { series: 'dimora_commit_seconds_bucket{le="+Inf",instance="bad"}', values: 0+100x200 }
+      - { series: 'dimora_commit_seconds_bucket{le="0.004",instance="good"}', values: 0+100x200 }
+      - { series: 'dimora_commit_seconds_bucket{le="0.128",instance="good"}', values: 0+100x200 }
+      - { series: 'dimora_commit_seconds_bucket{le="+Inf",instance="good"}', values: 0+100x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraSlowDisk",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_disk_available_bytes{instance="bad"}', values: 1000000-100x200 }
+      - { series: 'dimora_disk_available_bytes{instance="good"}', values: 1000000-1x200 }
+      - { series: 'dimora_disk_size_bytes{instance="good"}', values: 2000000x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraDiskLow",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_outdated_disk_events_total{instance="bad"}', values: 1x200 }
+      - { series: 'dimora_outdated_disk_events_total{instance="good"}', values: 0x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraDiskOutdated",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_limit_hits_total{limit="pending_bytes",instance="bad"}', values: 0+50x200 }
+      - { series: 'dimora_limit_hits_total{limit="pending_bytes",instance="good"}', values: 0x190 5000x10 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraLimitHit",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_invalid_messages_total{peer="3",instance="bad"}', values: 0x190 2x10 }
+      - { series: 'dimora_invalid_messages_total{peer="3",instance="good"}', values: 2x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraInvalidMessages",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_damaged_segments{instance="bad"}', values: 1x200 }
+      - { series: 'dimora_damaged_segments{instance="good"}', values: 0x100 1x100 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraDamagedSegments",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]

@@ -1,0 +1,106 @@
+# Prometheus alert rules for Dimora nodes. docs/monitoring.md has a runbook entry for each.
+groups:
+  - name: dimora
+    rules:
+      - alert: DimoraNodeDown
+        expr: up{job="dimora"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
+
+      - alert: DimoraNoQuorum
+        expr: dimora_voting_nodes < dimora_quorum_nodes
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} reaches only {{ $value }} voting nodes and refuses writes"
+
+      - alert: DimoraLedgerStalled
+        expr: changes(dimora_block_height[30s]) == 0 and dimora_ready == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has a quorum but executes no blocks"
+
+      - alert: DimoraQuorumMarginLow
+        expr: dimora_voting_nodes == dimora_quorum_nodes
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The ledger stalls if one more node fails, as seen by {{ $labels.instance }}"
+
+      - alert: DimoraNodeNotVoting
+        expr: dimora_role{role="voting"} == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not voted for 10 minutes"
+
+      - alert: DimoraMasterReplaced
+        expr: delta(dimora_view[10m]) > 0
+        labels: { severity: info }
+        annotations:
+          summary: "The master primary was replaced, as seen by {{ $labels.instance }}"
+
+      - alert: DimoraFrequentReplacements
+        expr: dimora_view - min_over_time(dimora_view[30m]) > 4
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} saw {{ $value }} replacements in 30 minutes"
+
+      - alert: DimoraMasterLagging
+        expr: avg_over_time(dimora_agreement_lag_seconds{agreement="0"}[2m]) > 0.25
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} sees the master lag, and it is not being replaced"
+
+      - alert: DimoraSlowReceipts
+        expr: histogram_quantile(0.99, rate(dimora_receipt_seconds_bucket[5m])) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 time to a receipt on {{ $labels.instance }} is over 1 s"
+
+      - alert: DimoraSlowDisk
+        expr: histogram_quantile(0.99, rate(dimora_commit_seconds_bucket[5m])) > 0.064
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 group commit on {{ $labels.instance }} takes over 64 ms"
+
+      - alert: DimoraDiskLow
+        expr: >-
+          dimora_disk_available_bytes < 0.15 * dimora_disk_size_bytes
+          or predict_linear(dimora_disk_available_bytes[6h], 3 * 86400) < 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The data directory of {{ $labels.instance }} is running out of space"
+
+      - alert: DimoraDiskOutdated
+        expr: dimora_outdated_disk_events_total > 0 unless dimora_outdated_disk_events_total offset 1h > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} started with an old, empty or damaged disk"
+
+      - alert: DimoraDamagedSegments
+        expr: dimora_damaged_segments > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot repair {{ $value }} log segments"
+
+      - alert: DimoraLimitHit
+        expr: rate(dimora_limit_hits_total[2m]) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps hitting its limit {{ $labels.limit }}"
+
+      - alert: DimoraInvalidMessages
+        expr: increase(dimora_invalid_messages_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Node {{ $labels.peer }} sent invalid messages to {{ $labels.instance }}"
