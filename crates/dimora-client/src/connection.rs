@@ -51,7 +51,7 @@ async fn serve_connection(
         dispatcher.handle_connected(id.node, now)
     });
     let sent_count = AtomicUsize::new(0);
-tokio::select! {
+    tokio::select! {
         result = read_messages(session, id, reader, &sent_count) => result,
         result = write_messages(writer, messages, &sent_count) => result,
     }
@@ -59,17 +59,19 @@ tokio::select! {
 
 async fn write_messages(
     mut writer: FrameWriter,
-    mut messages: mpsc::Receiver<ClientMessage>, sent_count: &AtomicUsize,
+    mut messages: mpsc::Receiver<ClientMessage>,
+    sent_count: &AtomicUsize,
 ) -> Result<Infallible, NodeFailure> {
     loop {
         writer.queue_message(&messages.recv().await.ok_or(TransportError::Closed)?);
         let mut message_count = 1;
-while writer.queued_bytes() < MAX_WRITE_BYTES
+        while writer.queued_bytes() < MAX_WRITE_BYTES
             && let Ok(message) = messages.try_recv()
         {
             writer.queue_message(&message);
-message_count += 1; }
-sent_count.fetch_add(message_count, Ordering::Relaxed);
+            message_count += 1;
+        }
+        sent_count.fetch_add(message_count, Ordering::Relaxed);
         writer.flush().await?;
     }
 }
@@ -77,22 +79,25 @@ sent_count.fetch_add(message_count, Ordering::Relaxed);
 async fn read_messages(
     session: &Arc<Session>,
     id: ConnectionId,
-    mut reader: FrameReader, sent_count: &AtomicUsize,
+    mut reader: FrameReader,
+    sent_count: &AtomicUsize,
 ) -> Result<Infallible, NodeFailure> {
     let node = id.node;
     let mut answer_count = 0;
-loop {
-let message = reader.read_message().await?;
-answer_count += match &message {
-    NodeMessage::Receipts { proofs, .. } => proofs.len().max(1),
-    NodeMessage::ProtocolError { .. } => 0,
-    _ => 1,
-};
-// Otherwise a node could keep the client busy with valid receipts that it never asked for.
-if answer_count > sent_count.load(Ordering::Relaxed) {
-    return Err(NodeFailure::Misbehaving("more answers than messages".to_owned()));
-}
-match message {
+    loop {
+        let message = reader.read_message().await?;
+        answer_count += match &message {
+            NodeMessage::Receipts { proofs, .. } => proofs.len().max(1),
+            NodeMessage::ProtocolError { .. } => 0,
+            _ => 1,
+        };
+        // Otherwise a node could keep the client busy with valid receipts that it never asked for.
+        if answer_count > sent_count.load(Ordering::Relaxed) {
+            return Err(NodeFailure::Misbehaving(
+                "more answers than messages".to_owned(),
+            ));
+        }
+        match message {
             NodeMessage::Receipts {
                 certificate,
                 proofs,

@@ -20,8 +20,8 @@ pub enum Lie {
     /// The valid receipt of the previous request.
     StaleReceipt,
     /// The true receipt, twice in one message.
-RepeatedReceipt,
-/// History with another reference, which no balance reveals.
+    RepeatedReceipt,
+    /// History with another reference, which no balance reveals.
     AlteredHistory,
     /// A refusal of every history query.
     ConcealedHistory,
@@ -132,8 +132,13 @@ impl MockCluster {
             Some(Lie::BrokenSignatures) => {
                 Arc::make_mut(&mut certificate).replies[0].signature.0[0] ^= 1;
             }
-            Some(Lie::RepeatedReceipt) => return NodeMessage::Receipts { certificate, proofs: vec![proof; 2] },
-Some(Lie::StaleReceipt) => Receipt { certificate, proof } = state.receipts[0].clone(),
+            Some(Lie::RepeatedReceipt) => {
+                return NodeMessage::Receipts {
+                    certificate,
+                    proofs: vec![proof; 2],
+                };
+            }
+            Some(Lie::StaleReceipt) => Receipt { certificate, proof } = state.receipts[0].clone(),
             _ => {}
         }
         NodeMessage::Receipts {

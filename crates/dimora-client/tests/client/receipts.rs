@@ -9,7 +9,10 @@ use crate::mock::{Lie, MockCluster, create_transfer};
 async fn forged_receipt_is_never_reported_and_its_sender_is_left() {
     for lie in [
         Lie::AlteredOutcome,
-        Lie::SelfCertified, Lie::BrokenSignatures, Lie::RepeatedReceipt] {
+        Lie::SelfCertified,
+        Lie::BrokenSignatures,
+        Lie::RepeatedReceipt,
+    ] {
         let mock = MockCluster::start().await;
         mock.set_lie(0, lie);
         let client = mock.create_client(1);

@@ -140,8 +140,7 @@ async fn start_nodes(
         }
         if status.has_quorum {
             let quorum_age = quorum_since.get_or_insert_with(Instant::now).elapsed();
-            let is_complete = status.voting_node_count == status.nodes.len();
-            if (is_complete || quorum_age >= STRAGGLER_TIMEOUT)
+            if (status.is_complete() || quorum_age >= STRAGGLER_TIMEOUT)
                 && is_ordering(layout, cluster).await?
             {
                 return Ok(status);

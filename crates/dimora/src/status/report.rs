@@ -111,6 +111,15 @@ impl Claims<'_> {
 }
 
 impl StatusReport {
+    /// Returns true if every node votes, on every lane.
+    pub fn is_complete(&self) -> bool {
+        self.voting_node_count == self.nodes.len()
+            && self
+                .nodes
+                .iter()
+                .all(|node| node.recovering_lanes.is_empty())
+    }
+
     /// `answers` has one element per node.
     pub fn new(cluster: &ClusterFile, answers: &[Result<ReplicaStatus, NodeFailure>]) -> Self {
         let (committee, quorum) = (cluster.committee(), cluster.committee().quorum());
@@ -196,7 +205,7 @@ impl StatusReport {
             view,
             master_primary: view.map(|view| committee.get_master_primary(view)),
             block_height: claims.find_vouched(|status| status.block_height),
-            ledger_time: ledger_time.map(format_time),
+            ledger_time: ledger_time.filter(|time| time.0 > 0).map(format_time),
             has_quorum: voting_node_count >= quorum,
             voting_node_count,
             quorum,

@@ -8,13 +8,10 @@ use super::report::{BankReport, InstanceReport, NodeReport, StatusReport};
 
 impl fmt::Display for StatusReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let (Some(view), Some(primary), Some(height), Some(time)) = (
-            self.view,
-            self.master_primary,
-            self.block_height,
-            &self.ledger_time,
-        ) {
+        if let (Some(view), Some(primary)) = (self.view, self.master_primary) {
             writeln!(formatter, "Master    node {primary}, view {view}")?;
+        }
+        if let (Some(height), Some(time)) = (self.block_height, &self.ledger_time) {
             writeln!(formatter, "Ledger    block {height} at {time}")?;
         }
         let (voting_count, node_count) = (self.voting_node_count, self.nodes.len());

@@ -5,7 +5,7 @@ use std::process::{Child, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::fixture::{Fixture, allocate_ports, wait_until};
+use crate::fixture::{Fixture, allocate_ports};
 
 const INIT: &str = "cluster init --name test --nodes nodes.csv --banks banks.csv \
     --operator operator.key.pub --json";
@@ -89,9 +89,9 @@ fn owners_deploy_a_cluster_from_public_keys() {
                 .unwrap(),
         )
     });
-    wait_until("all nodes vote", || {
-        fixture.get_status()["voting_node_count"] == 4
-    });
+    fixture
+        .run("status --cluster cluster.toml --wait 60s")
+        .expect_code(0);
     fixture
         .run_as_bank(1, "transfer send --to BBBBDEFF --amount 12.50")
         .expect_code(0);

@@ -9,12 +9,22 @@ use crate::fixture::Fixture;
 fn bank_guide_runs_word_for_word() {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/bank-guide.md");
     let guide = std::fs::read_to_string(path).unwrap();
-    let blocks = guide.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    let blocks = guide
+        .split("```sh\n")
+        .skip(1)
+        .map(|rest| rest.split_once("```").unwrap().0);
     let fixture = Fixture::new();
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_dimora")).parent().unwrap();
     let output = Command::new("bash")
         .args(["-exc", &blocks.collect::<String>()])
-        .env("PATH", format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap()))
+        .env(
+            "PATH",
+            format!(
+                "{}:{}",
+                binary_directory.display(),
+                std::env::var("PATH").unwrap()
+            ),
+        )
         .current_dir(fixture.get_path("."))
         .output()
         .unwrap();

@@ -19,6 +19,10 @@ fn ledger_survives_4_failures_stalls_at_5_and_resumes() {
     assert_ne!(status["master_primary"], master);
     assert!(status["nodes"][master as usize]["error"].is_string());
 
+    cluster
+        .run("status --cluster cluster.toml --wait 1ms")
+        .expect_error(3, "not every node");
+
     cluster.signal_node(victims[4], Signal::KILL);
     let send = format!(
         "transfer send --to bank-2 --amount 10 --id {}",
