@@ -12,6 +12,10 @@ use crate::token_bucket::TokenBucket;
 
 const MAX_ANONYMOUS_CONNECTION_COUNT: usize = 256;
 
+/// The rates at which connections are read. Even a refused request costs decoding and hashing.
+const MEMBER_BYTES_PER_S: usize = 64 << 20;
+const ANONYMOUS_BYTES_PER_S: usize = 2 << 20;
+
 /// For this long after an invalid signature, a member's requests are verified one by one.
 const SUSPICION_DURATION: Duration = Duration::from_secs(30);
 
@@ -22,6 +26,7 @@ const SUSPECT_REQUEST_COST: f64 = 20.0;
 /// of the member that was served last.
 #[derive(Clone)]
 pub struct MemberLimits {
+    bytes: Limit,
     writes: Limit,
     reads: Limit,
     queries: Limit,
@@ -31,6 +36,7 @@ pub struct MemberLimits {
 impl MemberLimits {
     pub fn new(limits: &Limits, config: BankLimits) -> Self {
         Self {
+            bytes: limits.create("bank_bytes_per_s", MEMBER_BYTES_PER_S),
             writes: limits.create("bank_writes_per_s", config.writes_per_s.get() as usize),
             reads: limits.create("bank_reads_per_s", config.reads_per_s.get() as usize),
             queries: limits.create("bank_queries_per_s", config.queries_per_s.get() as usize),
@@ -67,6 +73,7 @@ impl RateLimit {
 
 pub struct Member {
     pub connections: ConnectionPool,
+    bytes: RateLimit,
     writes: RateLimit,
     reads: RateLimit,
     queries: RateLimit,
@@ -77,6 +84,7 @@ impl Member {
     pub fn new(limits: &MemberLimits) -> Self {
         Self {
             connections: ConnectionPool::new(limits.connections.clone()),
+            bytes: RateLimit::new(&limits.bytes),
             writes: RateLimit::new(&limits.writes),
             reads: RateLimit::new(&limits.reads),
             queries: RateLimit::new(&limits.queries),
@@ -88,6 +96,7 @@ impl Member {
         let connections = limits.create("anonymous_connections", MAX_ANONYMOUS_CONNECTION_COUNT);
         Self::new(&MemberLimits {
             connections,
+            bytes: limits.create("anonymous_bytes_per_s", ANONYMOUS_BYTES_PER_S),
             ..member_limits.clone()
         })
     }
@@ -116,6 +125,17 @@ impl Member {
             },
             now,
         )
+    }
+
+    /// Charges bytes that have been read. Over the limit, returns when reading may resume.
+    pub fn charge_bytes(&self, byte_count: usize, now: Instant) -> Option<Instant> {
+        let mut bucket = self.bytes.bucket.lock();
+        let debt = bucket.charge(byte_count as f64, now);
+        self.bytes.limit.set_usage(bucket.used_tokens() as usize);
+        (!debt.is_zero()).then(|| {
+            self.bytes.limit.record_hit();
+            now + debt
+        })
     }
 
     pub fn charge_query(&self, now: Instant) -> Result<(), Refusal> {

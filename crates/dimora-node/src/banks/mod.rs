@@ -1,7 +1,7 @@
 //! The service that banks, operators and anonymous observers connect to.
 //!
-//! Invariant: every admitted request ends in exactly one message to each connection that waits for
-//! it, which is a receipt or a refusal. A refusal is never an outcome: the request may still settle.
+//! Invariant: each connection that waits for an admitted request gets a receipt or a refusal.
+//! A refusal is never an outcome: the request may still settle.
 
 mod member;
 mod outbox;
@@ -101,7 +101,9 @@ impl BankService {
         let key = incoming.key;
         let member = self.get_member(&key);
         let slot = member.connections.insert();
-        if let Some(Err(error)) = slot.run_until_evicted(session::run(&self, incoming)).await
+        if let Some(Err(error)) = slot
+            .run_until_evicted(session::run(&self, &member, incoming))
+            .await
             && error.is_notable()
         {
             let owner = self.context.directory.read().identify(&key);

@@ -1,6 +1,6 @@
 //! The messages that wait for one client connection.
 //!
-//! A session does not read while its writes are blocked, so only the requests that it has already
+//! A session does not read while its outbox has messages, so only the requests that it has already
 //! admitted can add messages. At the limit a message is dropped, and the client resends.
 
 use std::sync::Arc;

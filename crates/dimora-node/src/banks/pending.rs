@@ -152,3 +152,6 @@ impl PendingTable {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -196,3 +196,44 @@ async fn expire_requests(context: Arc<Context>, pending: Arc<Mutex<PendingTable>
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use dimora_types::{MerklePath, NodeId, Outcome, TransferResult, TransferStatus};
+
+    use super::*;
+
+    fn split_proofs(proof_count: usize, transfer_count: usize) -> Vec<Vec<OutcomeProof>> {
+        let status = TransferStatus::Settled;
+        let result = TransferResult {
+            status,
+            height: u64::MAX,
+            is_duplicate: true,
+        };
+        let proof = OutcomeProof {
+            request_digest: Digest::default(),
+            lane: NodeId(0),
+            outcome: Outcome::Transfers(vec![result; transfer_count]),
+            path: MerklePath {
+                index: 0,
+                siblings: vec![Digest::default(); 16],
+            },
+        };
+        split_into_messages(std::iter::repeat_n(proof, proof_count))
+    }
+
+    #[test]
+    fn messages_respect_the_limits_on_proofs_and_bytes() {
+        let lengths: Vec<_> = split_proofs(2100, 1).iter().map(Vec::len).collect();
+        assert_eq!(lengths, [1024, 1024, 52]);
+
+        let groups = split_proofs(300, 8192);
+        assert!(groups.len() > 1);
+        assert_eq!(groups.iter().map(Vec::len).sum::<usize>(), 300);
+        assert!(
+            groups
+                .iter()
+                .all(|group| measure_encoded_len(group) <= MAX_PROOF_BYTES + 4)
+        );
+    }
+}

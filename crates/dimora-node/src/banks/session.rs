@@ -4,15 +4,17 @@
 //! rights on connections that are already open.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_transport::{Connection, FrameWriter, Incoming, TransportError};
+use dimora_transport::{Connection, FrameReader, FrameWriter, Incoming, TransportError};
 use dimora_types::{
-    ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeMessage, PublicKey, Refusal, SignedRequest,
+    ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeMessage, PublicKey, Refusal, SignedRequest, decode,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
+use super::member::Member;
 use super::outbox::Outbox;
 use super::pending::Registration;
 use super::queries::QuerySession;
@@ -24,17 +26,17 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// One write takes no further message beyond this size.
 const TARGET_WRITE_BYTES: usize = 64 << 10;
 
-/// The messages that a session handles before the thread's other sessions get a turn.
-const MAX_TURN_MESSAGE_COUNT: usize = 64;
+/// A message is charged as at least this size, so that the byte rate also bounds their number.
+const MIN_CHARGED_BYTES: usize = 512;
+
+/// The charged bytes after which the thread's other sessions get a turn.
+const TARGET_TURN_BYTES: usize = 64 * MIN_CHARGED_BYTES;
 
 /// A connection without traffic in either direction is closed, since its client may be gone.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// An unregistered key needs only to be told so, which an ordinary request's size allows.
 const MAX_ANONYMOUS_FRAME_BYTES: usize = 64 << 10;
-
-/// The pause per message without effect, which bounds the CPU that one connection can waste.
-const REFUSAL_DELAY: Duration = Duration::from_micros(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum SessionError {
@@ -63,11 +65,14 @@ struct Session<'a> {
     outbox: Outbox,
     queries: QuerySession,
     writer: FrameWriter,
-    /// The messages of the current turn that were answered at once.
-    immediate_response_count: u32,
 }
 
-pub async fn run(service: &BankService, incoming: Incoming) -> Result<Infallible, SessionError> {
+/// Serves the connection until it fails. Its traffic is charged to `member`.
+pub async fn run(
+    service: &BankService,
+    member: &Member,
+    incoming: Incoming,
+) -> Result<Infallible, SessionError> {
     let key = incoming.key;
     let is_registered = service.context.directory.read().identify(&key).is_some();
     let max_frame_bytes = if is_registered {
@@ -86,21 +91,18 @@ pub async fn run(service: &BankService, incoming: Incoming) -> Result<Infallible
         outbox,
         queries,
         writer,
-        immediate_response_count: 0,
     };
-    let idle_timer = sleep(IDLE_TIMEOUT);
-    tokio::pin!(idle_timer);
+    // A new connection inherits the member's debt, so reconnecting does not reset the limit.
+    let mut resume_at = member.charge_bytes(0, Instant::now());
+    let mut idle_timer = pin!(sleep(IDLE_TIMEOUT));
     loop {
         tokio::select! {
+            // Nothing is read while responses wait, which is what bounds the outbox.
+            biased;
             Some(response) = responses.recv() => session.queue_response(response),
-            message = reader.read_message() => {
-                session.handle_message(message).await?;
-                for _ in 1..MAX_TURN_MESSAGE_COUNT {
-                    if !reader.has_buffered_frame() {
-                        break;
-                    }
-                    session.handle_message(reader.read_message().await).await?;
-                }
+            first_message = read_message(&mut reader, resume_at) => {
+                let byte_count = session.handle_messages(first_message, &mut reader).await?;
+                resume_at = member.charge_bytes(byte_count, Instant::now());
             }
             () = &mut idle_timer => return Err(SessionError::Idle),
         }
@@ -113,21 +115,53 @@ pub async fn run(service: &BankService, incoming: Incoming) -> Result<Infallible
         idle_timer
             .as_mut()
             .reset(tokio::time::Instant::now() + IDLE_TIMEOUT);
-        session.end_turn().await;
+        if reader.has_buffered_frame() {
+            tokio::task::yield_now().await;
+        }
     }
 }
 
+/// A message and the bytes that it is charged as.
+type ReadResult = Result<(ClientMessage, usize), TransportError>;
+
+/// Waits until `resume_at`, if it is set, and reads one message. Cancellation loses no data.
+async fn read_message(reader: &mut FrameReader, resume_at: Option<Instant>) -> ReadResult {
+    if let Some(resume_at) = resume_at {
+        sleep_until(resume_at.into()).await;
+    }
+    let frame = reader.read_frame().await?;
+    Ok((decode(frame)?, frame.len().max(MIN_CHARGED_BYTES)))
+}
+
 impl Session<'_> {
-    async fn handle_message(
+    /// Handles one turn's messages, and returns the bytes to charge for them.
+    async fn handle_messages(
         &mut self,
-        message: Result<ClientMessage, TransportError>,
-    ) -> Result<(), SessionError> {
+        first_message: ReadResult,
+        reader: &mut FrameReader,
+    ) -> Result<usize, SessionError> {
+        let (mut result, mut turn_bytes) = (first_message, 0);
+        loop {
+            let (message, byte_count) = match result {
+                Ok(message) => message,
+                Err(error) => return Err(self.report_error(error.into()).await),
+            };
+            self.handle_message(message);
+            turn_bytes += byte_count;
+            if turn_bytes >= TARGET_TURN_BYTES || !reader.has_buffered_frame() {
+                return Ok(turn_bytes);
+            }
+            result = read_message(reader, None).await;
+        }
+    }
+
+    fn handle_message(&mut self, message: ClientMessage) {
         let context = &self.service.context;
         let response = match message {
-            Ok(ClientMessage::Submit { request, is_resend }) => {
+            ClientMessage::Submit { request, is_resend } => {
                 let request_digest = request.digest();
                 let Err(refusal) = self.admit_request(request, is_resend) else {
-                    return Ok(());
+                    return;
                 };
                 context.metrics.refusals.record(&refusal);
                 NodeMessage::Refusal {
@@ -135,13 +169,13 @@ impl Session<'_> {
                     refusal,
                 }
             }
-            Ok(ClientMessage::Query { id, query }) => {
+            ClientMessage::Query { id, query } => {
                 let charge = self
                     .service
                     .get_member(&self.key)
                     .charge_query(Instant::now());
                 match charge.and_then(|()| self.queries.start_query(id, query)) {
-                    Ok(()) => return Ok(()),
+                    Ok(()) => return,
                     Err(refusal) => {
                         context.metrics.refusals.record(&refusal);
                         NodeMessage::Answer {
@@ -151,14 +185,11 @@ impl Session<'_> {
                     }
                 }
             }
-            Ok(ClientMessage::Ping) => NodeMessage::Pong {
+            ClientMessage::Ping => NodeMessage::Pong {
                 refusal: context.check_availability().err(),
             },
-            Err(error) => return Err(self.report_error(error.into()).await),
         };
-        self.immediate_response_count += 1;
         self.queue_response(response);
-        Ok(())
     }
 
     fn admit_request(&self, request: Arc<SignedRequest>, is_resend: bool) -> Result<(), Refusal> {
@@ -225,15 +256,5 @@ impl Session<'_> {
             flush.await.map_err(|_| SessionError::SlowReader)??;
         }
         Ok(())
-    }
-
-    /// Lets the other sessions run. The pause is at least one timer tick, so it is taken only once
-    /// a turn's worth of messages has been answered at once.
-    async fn end_turn(&mut self) {
-        if self.immediate_response_count as usize >= MAX_TURN_MESSAGE_COUNT {
-            sleep(REFUSAL_DELAY * std::mem::take(&mut self.immediate_response_count)).await;
-        } else {
-            tokio::task::coop::consume_budget().await;
-        }
     }
 }

@@ -74,3 +74,34 @@ impl<S: Subscriber> Layer<S> for RateLimitLayer {
         is_allowed
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    struct NameRecorder(Arc<Mutex<Vec<&'static str>>>);
+
+    impl<S: Subscriber> Layer<S> for NameRecorder {
+        fn on_event(&self, event: &Event<'_>, _context: Context<'_, S>) {
+            self.0.lock().push(event.metadata().name());
+        }
+    }
+
+    #[test]
+    fn flood_of_one_statement_does_not_hide_another() {
+        let names = Arc::<Mutex<Vec<_>>>::default();
+        let subscriber = tracing_subscriber::registry()
+            .with(NameRecorder(names.clone()))
+            .with(RateLimitLayer::default());
+        tracing::subscriber::with_default(subscriber, || {
+            (0..1000).for_each(|_| tracing::warn!(name: "frequent", "frequent"));
+            tracing::warn!(name: "rare", "rare");
+        });
+        let names = names.lock();
+        assert!((65..200).contains(&names.len()), "{} lines", names.len());
+        assert_eq!(names.last(), Some(&"rare"));
+        assert_eq!(get_suppressed_line_count(), 1001 - names.len() as u64);
+    }
+}

@@ -174,13 +174,11 @@ async fn read_keep_alives(
     mut reader: FrameReader,
     silence: &SilenceTimer,
 ) -> Result<Infallible, LinkError> {
-    // A correct peer sends one per interval, and a few at once after a stall.
+    // It is well under the keep-alive interval, and keeps a flood of frames from costing CPU.
     const MIN_READ_INTERVAL: Duration = Duration::from_millis(50);
     loop {
         reader.read_frame().await?;
         silence.reset();
-        if reader.has_buffered_frame() {
-            sleep(MIN_READ_INTERVAL).await;
-        }
+        sleep(MIN_READ_INTERVAL).await;
     }
 }

@@ -8,8 +8,12 @@ use dimora_types::{
     AdminAction, Answer, BankId, ClientMessage, Currency, HistoryRange, NodeMessage, NodeQuery,
     Operation, Refusal, SecretKey, Signature, SignedRequest, Submitter, UnsignedRequest,
 };
+use tokio::time::timeout;
 
-use crate::fixture::{Cluster, create_transfer, get_bank_key, get_node_key, wait_until};
+use crate::fixture::{
+    Cluster, TEST_TIMEOUT, create_transfer, get_bank_key, get_node_key, wait_until,
+};
+use crate::monitoring::{poll_until, read_metric};
 
 const BANK_1: Submitter = Submitter::Bank(BankId(1));
 
@@ -229,4 +233,55 @@ async fn further_connection_of_a_bank_closes_its_oldest() {
     assert!(matches!(first.receive().await, Err(TransportError::Closed)));
     second.query(NodeQuery::Status).await.unwrap();
     other_bank.query(NodeQuery::Status).await.unwrap();
+}
+
+#[tokio::test]
+async fn client_that_does_not_read_is_disconnected_and_its_outbox_stays_small() {
+    let mut cluster = Cluster::create();
+    cluster.start_node_with(0, |config, _| {
+        config.bank_limits.queries_per_s = NonZeroU32::MAX
+    });
+    let mut slow_bank = cluster.connect(0, get_bank_key(1)).await;
+    let query = ClientMessage::Query {
+        id: 0,
+        query: NodeQuery::Status,
+    };
+    let flood = async {
+        while slow_bank.0.writer.flush().await.is_ok() {
+            (0..1000).for_each(|_| slow_bank.0.writer.queue_message(&query));
+        }
+    };
+    timeout(TEST_TIMEOUT, flood).await.unwrap();
+    let series = "dimora_limit_usage{limit=\"client_outbox_messages\",peer=\"\"}";
+    assert!(read_metric(&cluster, 0, series).await <= 64.0);
+    cluster
+        .connect(0, get_bank_key(2))
+        .await
+        .query(NodeQuery::Status)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn flood_from_an_unregistered_key_is_throttled() {
+    let mut cluster = Cluster::create();
+    cluster.start_node(0);
+    let mut stranger = cluster.connect(0, SecretKey::generate()).await.0;
+    tokio::spawn(async move {
+        while stranger.writer.flush().await.is_ok() {
+            (0..1000).for_each(|_| stranger.writer.queue_message(&ClientMessage::Ping));
+        }
+    });
+    let series = "dimora_limit_hits_total{limit=\"anonymous_bytes_per_s\",peer=\"\"}";
+    poll_until(async || read_metric(&cluster, 0, series).await > 0.0).await;
+    cluster
+        .connect(0, get_bank_key(1))
+        .await
+        .query(NodeQuery::Status)
+        .await
+        .unwrap();
+    assert_eq!(
+        read_metric(&cluster, 0, &series.replace("anonymous", "bank")).await,
+        0.0
+    );
 }

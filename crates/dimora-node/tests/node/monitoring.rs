@@ -27,7 +27,7 @@ async fn fetch_path(cluster: &Cluster, index: u8, path: &str) -> (u16, String) {
     )
 }
 
-async fn read_metric(cluster: &Cluster, index: u8, series: &str) -> f64 {
+pub async fn read_metric(cluster: &Cluster, index: u8, series: &str) -> f64 {
     let (_, text) = fetch_path(cluster, index, "/metrics").await;
     let value = text
         .lines()
@@ -38,7 +38,7 @@ async fn read_metric(cluster: &Cluster, index: u8, series: &str) -> f64 {
         .unwrap()
 }
 
-async fn poll_until(mut is_satisfied: impl AsyncFnMut() -> bool) {
+pub async fn poll_until(mut is_satisfied: impl AsyncFnMut() -> bool) {
     let poll = async {
         while !is_satisfied().await {
             sleep(std::time::Duration::from_millis(20)).await;
