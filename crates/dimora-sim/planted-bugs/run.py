@@ -1,0 +1,117 @@
+#!/usr/bin/env python3
+"""Plants each bug of bugs.toml in a copy of the workspace, and runs seeds until one fails.
+
+Prints one Markdown table row per bug. A bug counts as caught only if the failing seed passes on
+the unmodified code. Exits with 1 if a bug is missed.
+"""
+
+import argparse
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
+WORKSPACE = SCRIPT_DIRECTORY.parents[2]
+FAILURE_PATTERN = re.compile(r"^seed (\d+): (\w+) is violated", re.MULTILINE)
+
+
+@dataclass(frozen=True)
+class Bug:
+    name: str
+    summary: str
+    edits: list[list[str]]
+
+
+def load_bugs() -> list[Bug]:
+    tables = tomllib.loads((SCRIPT_DIRECTORY / "bugs.toml").read_text())
+    return [Bug(name, **table) for name, table in tables.items()]
+
+
+def compute_edited_files(bug: Bug, workspace: Path) -> dict[Path, str]:
+    """Returns the new content of each file that `bug` edits."""
+    contents: dict[Path, str] = {}
+    for file_name, text, replacement in bug.edits:
+        path = workspace / "crates" / file_name
+        content = contents.get(path) or path.read_text()
+        pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", text)))
+        parts = re.split(pattern, content)
+        if len(parts) != 2:
+            sys.exit(f"{bug.name}: {text!r} occurs {len(parts) - 1} times in {file_name}")
+        contents[path] = replacement.join(parts)
+    return contents
+
+
+def build_simulator(workspace: Path, job_count: int) -> Path:
+    command = ["cargo", "build", "--quiet", "--profile=simulation", "--package=dimora-sim"]
+    command += [f"--jobs={job_count}", f"--target-dir={workspace / 'target'}"]
+    result = subprocess.run(command, cwd=workspace, capture_output=True, text=True, check=False)
+    if result.returncode != 0:
+        sys.exit(result.stderr)
+    return workspace / "target/simulation/dimora-sim"
+
+
+def find_failure(binary: Path, seeds: range, job_count: int) -> tuple[int, str] | None:
+    """Returns the lowest failing seed and the property that it violates."""
+    command = [str(binary), "run", f"--first={seeds.start}", f"--count={len(seeds)}"]
+    command += [f"--jobs={job_count}", "--max-failures=1"]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    failures = [(int(seed), name) for seed, name in FAILURE_PATTERN.findall(result.stdout)]
+    if result.returncode != 0 and not failures:
+        sys.exit(f"the simulator exited with {result.returncode}: {result.stderr}")
+    return min(failures, default=None)
+
+
+def run_bugs(bugs: list[Bug], workspace: Path, seed_count: int, job_count: int) -> bool:
+    """Returns True if every bug is caught."""
+    unmodified = workspace / "unmodified-simulator"
+    shutil.copy(build_simulator(workspace, job_count), unmodified)
+    print("| bug | first failing seed | violation |\n|---|---|---|")
+    caught_count = 0
+    for bug in bugs:
+        contents = compute_edited_files(bug, workspace)
+        originals = {path: path.read_text() for path in contents}
+        for path, content in contents.items():
+            path.write_text(content)
+        binary = build_simulator(workspace, job_count)
+        for path, content in originals.items():
+            path.write_text(content)
+        failure = find_failure(binary, range(seed_count), job_count)
+        if failure is None:
+            print(f"| {bug.summary} | MISSED in {seed_count} seeds | |", flush=True)
+            continue
+        seed, violation = failure
+        if find_failure(unmodified, range(seed, seed + 1), 1):
+            sys.exit(f"seed {seed} fails on the unmodified code too")
+        print(f"| {bug.summary} | {seed} | `{violation}` |", flush=True)
+        caught_count += 1
+    return caught_count == len(bugs)
+
+
+def main() -> None:
+    bugs = {bug.name: bug for bug in load_bugs()}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="the bugs to plant (default: all)")
+    parser.add_argument("--seeds", type=int, default=5000, help="the most seeds per bug")
+    parser.add_argument("--jobs", type=int, default=8, help="the number of threads")
+    parser.add_argument("--check", action="store_true", help="only check that the edits apply")
+    arguments = parser.parse_args()
+    if unknown_names := set(arguments.names) - set(bugs):
+        parser.error(f"bugs.toml has no {sorted(unknown_names)}")
+    selected = [bugs[name] for name in arguments.names or bugs]
+    for bug in selected:
+        compute_edited_files(bug, WORKSPACE)
+    if arguments.check:
+        return
+    with tempfile.TemporaryDirectory(prefix="dimora-planted-") as directory:
+        workspace = Path(directory) / "workspace"
+        shutil.copytree(WORKSPACE, workspace, ignore=shutil.ignore_patterns("target", ".git"))
+        sys.exit(0 if run_bugs(selected, workspace, arguments.seeds, arguments.jobs) else 1)
+
+
+if __name__ == "__main__":
+    main()
