@@ -67,6 +67,7 @@ fn count_coverage(run: &SeedRun) -> Counters {
         ("replacements", record.replacements.len() as u64),
         ("crashes at a disk operation", record.write_crash_count),
         ("outdated disks detected", recoveries.count() as u64),
+        ("log segments repaired", record.repaired_segment_count),
         ("invalid messages rejected", record.invalid_message_count),
         ("invalid receipts rejected", record.invalid_receipt_count),
     ];

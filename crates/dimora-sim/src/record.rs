@@ -20,6 +20,7 @@ pub struct Record {
     pub invalid_message_count: u64,
     /// The number of crashes at a disk operation.
     pub write_crash_count: u64,
+    pub repaired_segment_count: u64,
     pub step_count: u64,
     /// A hash of the times of all steps. Two runs of one seed have the same.
     pub fingerprint: u64,

@@ -19,6 +19,7 @@ mod handle;
 mod invalid_requests;
 mod mutate;
 mod mutation;
+mod rewind;
 mod spec;
 mod stall;
 mod starve;

@@ -16,6 +16,7 @@ use super::flood::Flood;
 use super::forge::Forge;
 use super::invalid_requests::InvalidRequests;
 use super::mutate::Mutate;
+use super::rewind::Rewind;
 use super::stall::Stall;
 use super::starve::Starve;
 use super::throttle::Throttle;
@@ -61,6 +62,8 @@ pub enum BehaviorSpec {
     Mutate { probability: f64 },
     /// Adds replayed requests to its lane, and then one with an invalid signature.
     InvalidRequests,
+    /// As a new primary, builds on an old certificate, to drop cuts that are prepared.
+    Rewind,
 }
 
 impl BehaviorSpec {
@@ -85,6 +88,7 @@ impl BehaviorSpec {
             Self::Unvotable => Box::new(Unvotable),
             Self::Withhold { to } => Box::new(Withhold { targets: to }),
             Self::Equivocate => Box::<Equivocate>::default(),
+            Self::Rewind => Box::<Rewind>::default(),
             Self::Forge => Box::<Forge>::default(),
             Self::Flood { messages_per_s } => Box::new(Flood::new(messages_per_s)),
             Self::Mutate { probability } => Box::new(Mutate { probability }),

@@ -143,9 +143,10 @@ impl Workload {
                 let query = self.random.choose_value(&queries);
                 (bank, self.build_query(query))
             }
-            // A transfer is sent again, regrouped, and sometimes with another amount.
+            // A transfer is sent again, regrouped, and sometimes with another time or amount.
             (7..=9, Some((payer, mut transfer))) => {
                 transfer.amount.0 += u64::from(self.random.draw_bool(0.25));
+                transfer.created_at = self.random.choose_value(&[transfer.created_at, now]);
                 transfer.is_linked = false;
                 (
                     payer,

@@ -3,7 +3,8 @@
 //! This is the weakest behaviour that the `Disk` trait allows: any subset of the unsynced changes
 //! survives, and an unsynced write is torn at any byte.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use crate::random::Random;
 
@@ -58,23 +59,55 @@ impl FileChange {
     }
 }
 
+/// An unsynced change, with what it takes to undo it.
+#[derive(Clone, Debug)]
+struct UnsyncedChange {
+    change: FileChange,
+    previous_size: usize,
+    /// Restores the bytes that `change` overwrote or cut off.
+    restoration: FileChange,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Inode {
     pub content: Vec<u8>,
-    synced_content: Vec<u8>,
-    unsynced_changes: Vec<FileChange>,
+    unsynced_changes: Vec<UnsyncedChange>,
+    /// Each open file holds a clone.
+    pub reference: Arc<()>,
 }
 
 impl Inode {
     pub fn apply_change(&mut self, change: FileChange) {
+        let previous_size = self.content.len();
+        let (start, end) = match &change {
+            FileChange::Write { offset, bytes } => (*offset, offset + bytes.len()),
+            FileChange::Resize(size) => (*size, usize::MAX),
+        };
+        let offset = start.min(previous_size);
+        let bytes = self.content[offset..end.min(previous_size)].to_vec();
         change.apply_to(&mut self.content);
-        self.unsynced_changes.push(change);
+        let restoration = FileChange::Write { offset, bytes };
+        self.unsynced_changes.push(UnsyncedChange {
+            change,
+            previous_size,
+            restoration,
+        });
     }
 
     pub fn sync_content(&mut self) {
-        for change in self.unsynced_changes.drain(..) {
-            change.apply_to(&mut self.synced_content);
+        self.unsynced_changes.clear();
+    }
+
+    /// Returns the content to its last synced state, and returns the changes made since.
+    fn undo_changes(&mut self) -> Vec<FileChange> {
+        for unsynced in self.unsynced_changes.iter().rev() {
+            self.content.resize(unsynced.previous_size, 0);
+            unsynced.restoration.apply_to(&mut self.content);
         }
+        self.unsynced_changes
+            .drain(..)
+            .map(|unsynced| unsynced.change)
+            .collect()
     }
 }
 
@@ -97,8 +130,8 @@ impl DirectoryChange {
 /// A copy of a whole disk.
 #[derive(Clone, Debug, Default)]
 pub struct DiskImage {
-    pub(super) inodes: Vec<Inode>,
-    /// Maps a file name to an index into `inodes`.
+    pub(super) inodes: BTreeMap<usize, Inode>,
+    /// Maps a file name to a key of `inodes`.
     pub(super) entries: BTreeMap<String, usize>,
     synced_entries: BTreeMap<String, usize>,
     unsynced_changes: Vec<DirectoryChange>,
@@ -113,6 +146,9 @@ impl DiskImage {
     pub(super) fn sync_entries(&mut self) {
         self.unsynced_changes.clear();
         self.synced_entries = self.entries.clone();
+        let linked: BTreeSet<usize> = self.entries.values().copied().collect();
+        self.inodes
+            .retain(|key, inode| linked.contains(key) || Arc::strong_count(&inode.reference) > 1);
     }
 
     pub(super) fn lose_power(&mut self, random: &mut Random) {
@@ -123,29 +159,36 @@ impl DiskImage {
             }
         }
         self.entries = self.synced_entries.clone();
-        for inode in &mut self.inodes {
+        for inode in self.inodes.values_mut() {
             for change in inode
-                .unsynced_changes
-                .drain(..)
+                .undo_changes()
+                .into_iter()
                 .filter(|_| !loses_everything)
             {
-                for part in change.tear(random) {
-                    part.apply_to(&mut inode.synced_content);
-                }
+                change
+                    .tear(random)
+                    .iter()
+                    .for_each(|part| part.apply_to(&mut inode.content));
             }
-            inode.content.clone_from(&inode.synced_content);
         }
+    }
+
+    /// Panics unless `key` is in `entries` or belongs to an open file.
+    pub(super) fn get_inode(&mut self, key: usize) -> &mut Inode {
+        self.inodes
+            .get_mut(&key)
+            .expect("an inode lives while it is linked or open")
     }
 
     /// Flips one bit. Every file is equally likely, so that small files are hit too, and the last
     /// 256 bytes are favoured, because damage there resembles a torn write.
     pub(super) fn flip_bit(&mut self, random: &mut Random) {
-        let has_content = |inode: &usize| !self.inodes[*inode].content.is_empty();
+        let has_content = |inode: &usize| !self.inodes[inode].content.is_empty();
         let candidates: Vec<usize> = self.entries.values().copied().filter(has_content).collect();
         if candidates.is_empty() {
             return;
         }
-        let inode = &mut self.inodes[random.choose_value(&candidates)];
+        let inode = self.get_inode(random.choose_value(&candidates));
         let size = inode.content.len();
         let span = if random.draw_bool(0.25) {
             size.min(256)
@@ -157,8 +200,5 @@ impl DiskImage {
             1 << random.draw_index(8),
         );
         inode.content[offset] ^= mask;
-        if let Some(byte) = inode.synced_content.get_mut(offset) {
-            *byte ^= mask;
-        }
     }
 }

@@ -2,9 +2,8 @@
 
 mod image;
 
-use std::collections::BTreeSet;
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use dimora_storage::{Disk, DiskFile};
 
@@ -19,22 +18,6 @@ struct State {
     /// The number of modifying operations that still succeed, if a failure is scheduled.
     remaining_operation_count: Option<u64>,
     has_failed: bool,
-    /// The inode of each file that has been opened, and whether it still is.
-    open_files: Vec<(usize, Weak<SimulatedFile>)>,
-}
-
-impl State {
-    /// Frees the content of removed files that are not open. The directory must be synced.
-    fn free_removed_inodes(&mut self) {
-        self.open_files.retain(|(_, file)| file.strong_count() > 0);
-        let open_inodes = self.open_files.iter().map(|(inode, _)| inode);
-        let used: BTreeSet<_> = self.image.entries.values().chain(open_inodes).collect();
-        for (index, inode) in self.image.inodes.iter_mut().enumerate() {
-            if !used.contains(&index) {
-                *inode = Inode::default();
-            }
-        }
-    }
 }
 
 /// A handle to one disk. Clones share the content.
@@ -100,14 +83,12 @@ impl SimulatedDisk {
     }
 
     fn open_inode(&self, inode: usize) -> Arc<dyn DiskFile> {
-        let file = Arc::new(SimulatedFile {
+        let _reference = self.lock_state().image.get_inode(inode).reference.clone();
+        Arc::new(SimulatedFile {
             disk: self.clone(),
             inode,
-        });
-        self.lock_state()
-            .open_files
-            .push((inode, Arc::downgrade(&file)));
-        file
+            _reference,
+        })
     }
 }
 
@@ -125,8 +106,8 @@ impl Disk for SimulatedDisk {
             if image.entries.contains_key(name) {
                 return Err(io::ErrorKind::AlreadyExists.into());
             }
-            let inode = image.inodes.len();
-            image.inodes.push(Inode::default());
+            let inode = image.inodes.last_key_value().map_or(0, |(key, _)| key + 1);
+            image.inodes.insert(inode, Inode::default());
             let added_entry = Some((name.to_owned(), inode));
             image.apply_change(DirectoryChange {
                 removed_name: None,
@@ -181,21 +162,20 @@ impl Disk for SimulatedDisk {
         self.modify_image(|image| {
             image.sync_entries();
             Ok(())
-        })?;
-        self.lock_state().free_removed_inodes();
-        Ok(())
+        })
     }
 }
 
 struct SimulatedFile {
     disk: SimulatedDisk,
     inode: usize,
+    _reference: Arc<()>,
 }
 
 impl SimulatedFile {
     fn modify_inode(&self, operation: impl FnOnce(&mut Inode)) -> io::Result<()> {
         self.disk.modify_image(|image| {
-            operation(&mut image.inodes[self.inode]);
+            operation(image.get_inode(self.inode));
             Ok(())
         })
     }
@@ -204,7 +184,7 @@ impl SimulatedFile {
 impl DiskFile for SimulatedFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let state = self.disk.lock_state();
-        let content = &state.image.inodes[self.inode].content;
+        let content = &state.image.inodes[&self.inode].content;
         let bytes = content
             .get(offset as usize..)
             .and_then(|rest| rest.get(..buffer.len()));
@@ -221,7 +201,7 @@ impl DiskFile for SimulatedFile {
     }
 
     fn get_size(&self) -> io::Result<u64> {
-        Ok(self.disk.lock_state().image.inodes[self.inode]
+        Ok(self.disk.lock_state().image.inodes[&self.inode]
             .content
             .len() as u64)
     }

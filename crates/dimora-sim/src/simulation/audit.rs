@@ -8,8 +8,9 @@ use crate::violation::{CheckResult, Property, Violation, require};
 
 impl Simulation {
     /// Requires that every running correct node serves its blocks and account entries, and that
-    /// they are the true ones. A node whose disk was damaged may lack some, but may not alter any.
-    pub fn audit_stores(&self) -> Result<(), Violation> {
+    /// they are the true ones. A damaged log is first given one pass of scrub and repair. A
+    /// damaged index may lack entries, but may not alter any.
+    pub fn audit_stores(&mut self) -> Result<(), Violation> {
         let result = self
             .get_correct_nodes()
             .into_iter()
@@ -17,20 +18,23 @@ impl Simulation {
         self.convert_result(result)
     }
 
-    fn audit_store(&self, node: NodeId) -> CheckResult {
+    fn audit_store(&mut self, node: NodeId) -> CheckResult {
+        let describe =
+            |error: StorageError| (Property::Durability, format!("node {node}: {error}"));
+        if self.hosts[node.index()].process.is_some() {
+            self.maintain_store(node.index()).map_err(describe)?;
+        }
         let host = &self.hosts[node.index()];
         let Some(process) = &host.process else {
             return Ok(());
         };
-        let describe =
-            |error: StorageError| (Property::Durability, format!("node {node}: {error}"));
         for expected in self.history.blocks().take(host.durable_height as usize) {
             let height = expected.height();
             let is_correct = match process.reader.read_block(height).map_err(describe)? {
                 Some(block) => {
                     block.proposal == expected.proposal && block.batches == expected.batches
                 }
-                None => host.has_lost_data,
+                None => false,
             };
             require!(
                 Durability,

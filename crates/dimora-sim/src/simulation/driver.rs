@@ -71,6 +71,7 @@ impl Simulation {
             // A poll is obsolete if an earlier one has replaced it.
             Task::Poll if process.next_poll > now => return Ok(()),
             Task::Poll => return self.poll_core(host),
+            Task::Maintain => return self.run_maintenance(host),
             Task::Input(input) => self.deliver_input(host, input),
             Task::Commit { writes, then_send } => self.commit_writes(host, &writes, then_send)?,
             Task::Execute(block) => self.execute_block(host, block)?,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::{Envelope, Input, Now, Replica};
-use dimora_storage::{ExecutedBlock, Executor, LogWriter, Reader};
+use dimora_storage::{ExecutedBlock, Executor, LogWriter, Maintenance, Reader};
 use dimora_types::{Block, Digest, GroupCommit, Height, NodeId, SignedRequest, Timestamp};
 
 use crate::adversary::{Adversary, AdversaryHandle};
@@ -24,6 +24,7 @@ pub fn convert_to_wall_time(time: Duration) -> Timestamp {
 pub enum Task {
     Input(Input),
     Poll,
+    Maintain,
     Commit {
         writes: Box<GroupCommit>,
         then_send: Vec<Envelope>,
@@ -76,6 +77,7 @@ pub struct Process {
     pub writer: LogWriter,
     pub executor: Executor,
     pub reader: Reader,
+    pub maintenance: Maintenance,
     pub started_at: Duration,
     /// The time of the earliest scheduled [`Task::Poll`].
     pub next_poll: Duration,

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use dimora_consensus::{Replica, ReplicaOptions};
 
-use dimora_storage::{StorageError, Store, StoreOptions};
+use dimora_storage::{Maintenance, Retention, StorageError, Store, StoreOptions};
 use dimora_types::{NodeId, RecoveredState};
 
-use super::host::Process;
+use super::host::{Process, Task};
+use super::maintenance::MAINTENANCE_INTERVAL;
 use super::messaging::CONNECTION_TIMEOUT;
 use super::{Simulation, Step};
 use crate::adversary::Adversary;
@@ -153,12 +154,21 @@ impl Simulation {
             seed: self.random.draw_u64().into(),
             ..self.config.store.clone()
         };
-        let Store {
-            writer,
-            executor,
-            reader,
-            recovered,
-        } = match Store::open(disk, &self.cluster, options) {
+        let opened = Store::open(disk, &self.cluster, options).and_then(|store| {
+            Ok((
+                Maintenance::new(store.reader.clone(), Retention::KeepAll)?,
+                store,
+            ))
+        });
+        let (
+            maintenance,
+            Store {
+                writer,
+                executor,
+                reader,
+                recovered,
+            },
+        ) = match opened {
             Ok(store) => store,
             Err(error) => return self.handle_storage_error(index, &error),
         };
@@ -195,6 +205,7 @@ impl Simulation {
             writer,
             executor,
             reader,
+            maintenance,
             started_at: self.now,
             next_poll: Duration::MAX,
             executor_busy_until: self.now,
@@ -204,6 +215,7 @@ impl Simulation {
             waiting_requests: HashSet::new(),
         });
         self.schedule_poll(index, self.now);
+        self.schedule_task(index, self.now + MAINTENANCE_INTERVAL, Task::Maintain);
         self.schedule_connection_update();
         Ok(())
     }

@@ -10,6 +10,7 @@ mod driver;
 mod faults;
 mod host;
 mod lifecycle;
+mod maintenance;
 mod messaging;
 mod progress;
 

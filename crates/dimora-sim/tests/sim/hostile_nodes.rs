@@ -49,6 +49,22 @@ fn twins_do_not_split_the_ledger() -> TestResult {
 }
 
 #[test]
+fn new_primary_cannot_drop_prepared_cuts() -> TestResult {
+    let (mut simulation, _) = start_cluster(build_small_config(1, 4))?;
+    let node = simulation.committee().get_master_primary(View(1));
+    simulation.start_fault(Fault::Hostile {
+        node,
+        behavior: BehaviorSpec::Rewind,
+    });
+    simulation.run_for(from_s(1))?;
+    simulation.resign_primary(simulation.get_master_primary());
+    simulation.run_for(from_s(1))?;
+    simulation.check_progress(from_s(10))?;
+    assert_eq!(simulation.get_view(), View(2));
+    Ok(())
+}
+
+#[test]
 fn withheld_data_reaches_the_starved_nodes() -> TestResult {
     let simulation = run_behavior(&BehaviorSpec::Withhold {
         to: vec![NodeId(5), NodeId(6)],
