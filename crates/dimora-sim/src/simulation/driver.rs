@@ -4,12 +4,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_consensus::{Core, Effect, Envelope, Event, Input, Recipient, build_block_messages};
-use dimora_types::{Block, GroupCommit, Height, NodeId, Role, SignedBatch, View};
+use dimora_consensus::{Core, Effect, Envelope, Input, Recipient, build_block_messages};
+use dimora_types::{Block, GroupCommit, Height, NodeId, SignedBatch};
 
 use super::host::{Process, Task};
 use super::{Simulation, Step};
-use crate::record::Replacement;
 use crate::violation::{CheckResult, Property, require};
 
 /// The messages that the sockets of a paused process hold.
@@ -253,63 +252,6 @@ impl Simulation {
                 )?;
             }
         }
-        Ok(())
-    }
-
-    fn record_event(&mut self, node: NodeId, event: Event) -> CheckResult {
-        self.print_trace(format_args!("node {node}: {event:?}"));
-        match event {
-            Event::InvalidMessage { peer, cause } => {
-                let is_faulty = self.hosts[peer.index()].is_faulty;
-                require!(
-                    CorrectMessages,
-                    is_faulty,
-                    "node {node} blames correct node {peer}: {cause}"
-                );
-                self.record.invalid_message_count += 1;
-                return Ok(());
-            }
-            Event::RoleChanged(Role::Voting | Role::CatchingUp) => {
-                let host = &mut self.hosts[node.index()];
-                if let Some(loss) = host.unnoticed_loss.take() {
-                    loss.check_invisible(node)?;
-                    host.signed_messages = Default::default();
-                }
-            }
-            Event::DiskOutdated { .. } => {
-                self.hosts[node.index()].unnoticed_loss = None;
-                let has_lost_data = self.hosts[node.index()].has_lost_data;
-                require!(
-                    Durability,
-                    has_lost_data,
-                    "node {node} has an intact disk, but {event:?}"
-                );
-            }
-            Event::ReplacementVoted {
-                view,
-                rule: Some(rule),
-            } => {
-                self.replacement_rules.entry(view).or_insert(rule);
-            }
-            Event::ViewEntered {
-                instance,
-                view,
-                primary,
-            } if instance.is_master() && view.master > self.get_view() => {
-                self.record.replacements.push(Replacement {
-                    at: self.now,
-                    view: view.master,
-                    old_primary: self.get_master_primary(),
-                    new_primary: primary,
-                    rule: self
-                        .replacement_rules
-                        .get(&View(view.master.0 - 1))
-                        .copied(),
-                });
-            }
-            _ => {}
-        }
-        self.record.events.push((self.now, node, event));
         Ok(())
     }
 }

@@ -7,6 +7,7 @@
 mod audit;
 mod clients;
 mod driver;
+mod events;
 mod faults;
 mod host;
 mod lifecycle;

@@ -1,0 +1,67 @@
+//! Checks and records what correct nodes report.
+
+use dimora_consensus::Event;
+use dimora_types::{NodeId, Role, View};
+
+use super::Simulation;
+use crate::record::Replacement;
+use crate::violation::{CheckResult, require};
+
+impl Simulation {
+    pub(super) fn record_event(&mut self, node: NodeId, event: Event) -> CheckResult {
+        self.print_trace(format_args!("node {node}: {event:?}"));
+        match event {
+            Event::InvalidMessage { peer, cause } => {
+                let is_faulty = self.hosts[peer.index()].is_faulty;
+                require!(
+                    CorrectMessages,
+                    is_faulty,
+                    "node {node} blames correct node {peer}: {cause}"
+                );
+                self.record.invalid_message_count += 1;
+                return Ok(());
+            }
+            Event::RoleChanged(Role::Voting | Role::CatchingUp) => {
+                let host = &mut self.hosts[node.index()];
+                if let Some(loss) = host.unnoticed_loss.take() {
+                    loss.check_invisible(node)?;
+                    host.signed_messages = Default::default();
+                }
+            }
+            Event::DiskOutdated { .. } => {
+                self.hosts[node.index()].unnoticed_loss = None;
+                let has_lost_data = self.hosts[node.index()].has_lost_data;
+                require!(
+                    Durability,
+                    has_lost_data,
+                    "node {node} has an intact disk, but {event:?}"
+                );
+            }
+            Event::ReplacementVoted {
+                view,
+                rule: Some(rule),
+            } => {
+                self.replacement_rules.entry(view).or_insert(rule);
+            }
+            Event::ViewEntered {
+                instance,
+                view,
+                primary,
+            } if instance.is_master() && view.master > self.get_view() => {
+                self.record.replacements.push(Replacement {
+                    at: self.now,
+                    view: view.master,
+                    old_primary: self.get_master_primary(),
+                    new_primary: primary,
+                    rule: self
+                        .replacement_rules
+                        .get(&View(view.master.0 - 1))
+                        .copied(),
+                });
+            }
+            _ => {}
+        }
+        self.record.events.push((self.now, node, event));
+        Ok(())
+    }
+}
