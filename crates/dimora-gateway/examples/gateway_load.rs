@@ -16,9 +16,9 @@ use hdrhistogram::Histogram;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
-/// Requests in this period open the connections, and their latency is not recorded.
+/// The latency of requests in this period is not recorded.
 const WARM_UP: Duration = Duration::from_secs(2);
 
 #[derive(Parser)]
@@ -33,22 +33,25 @@ struct Arguments {
     transfers_per_s: f64,
     #[arg(long, default_value_t = 20)]
     duration_s: u64,
+    /// A request that finds them all busy waits, and that counts as added latency
+    #[arg(long, default_value_t = 6000)]
+    connection_count: usize,
 }
 
 struct Generator {
     arguments: Arguments,
     authorization: String,
     idle_connections: Mutex<Vec<SendRequest<Body>>>,
+    /// One permit per idle connection.
+    permits: Semaphore,
 }
 
 impl Generator {
     /// Pays 0.01 EUR and returns the ledger's share of the latency.
     async fn send_transfer(&self) -> Result<Duration> {
-        let idle_connection = self.idle_connections.lock().unwrap().pop();
-        let mut connection = match idle_connection {
-            Some(connection) => connection,
-            None => self.open_connection().await?,
-        };
+        let _permit = self.permits.acquire().await?;
+        let connection = self.idle_connections.lock().unwrap().pop();
+        let mut connection = connection.context("a connection has failed")?;
         let (id, payee) = (TransferId::generate(), &self.arguments.payee);
         let body = format!(
             r#"{{"id":"{id}","payee":"{payee}","amount":"0.01","currency":"EUR","reference":"{}"}}"#,
@@ -73,12 +76,14 @@ impl Generator {
         Ok(Duration::from_secs_f64(ledger_ms / 1000.0))
     }
 
-    async fn open_connection(&self) -> Result<SendRequest<Body>> {
+    async fn open_connection(&self) -> Result<()> {
         let stream = TcpStream::connect(self.arguments.address).await?;
         stream.set_nodelay(true)?;
         let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);
-        Ok(sender)
+        self.idle_connections.lock().unwrap().push(sender);
+        self.permits.add_permits(1);
+        Ok(())
     }
 }
 
@@ -94,11 +99,15 @@ fn main() -> Result<()> {
         arguments,
         authorization,
         idle_connections: Mutex::default(),
+        permits: Semaphore::new(0),
     });
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(2)
         .enable_all()
         .build()?;
+    for _ in 0..generator.arguments.connection_count {
+        runtime.block_on(generator.open_connection())?;
+    }
 
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let start = Instant::now();

@@ -18,7 +18,8 @@ use super::routes::build_router;
 use super::state::Gateway;
 use super::token::Token;
 
-/// Further connections wait in the listen backlog.
+/// Further connections are closed at once. In the listen backlog they would wait for
+/// `IDLE_TIMEOUT` behind idle ones.
 const MAX_CONNECTION_COUNT: usize = 16_384;
 const LISTEN_BACKLOG: u32 = 4096;
 /// A connection that sends no complete request header for this long is closed.
@@ -58,12 +59,12 @@ pub async fn serve(
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     let mut shutdown = pin!(shutdown);
     loop {
-        let (permit, accepted) = tokio::select! {
+        let accepted = tokio::select! {
             () = &mut shutdown => break,
-            pair = async { (permits.clone().acquire_owned().await, listener.accept().await) } => pair,
+            accepted = listener.accept() => accepted,
         };
-        match accepted {
-            Ok((stream, _)) => {
+        match (accepted, permits.clone().try_acquire_owned()) {
+            (Ok((stream, _)), Ok(permit)) => {
                 let service = TowerToHyperService::new(router.clone());
                 let connection = builder.serve_connection(TokioIo::new(stream), service);
                 let connection = connections.watch(connection);
@@ -74,7 +75,13 @@ pub async fn serve(
                     drop(permit);
                 });
             }
-            Err(error) => {
+            (Ok(_), Err(_)) => {
+                tracing::warn!(
+                    limit = MAX_CONNECTION_COUNT,
+                    "closing a connection beyond the limit"
+                );
+            }
+            (Err(error), _) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             }
