@@ -75,7 +75,11 @@ impl LogWriter {
     }
 
     fn write_group(&mut self, group: &GroupCommit, is_final: bool) -> Result<()> {
-        let sequence = self.sequences.log.max(self.sequences.journal) + 1;
+        let sequence = self
+            .sequences
+            .log
+            .max(self.sequences.journal)
+            .saturating_add(1);
         let writes_log = self.encode_log_records(group, is_final)?;
         if writes_log {
             self.sequences.log = sequence;

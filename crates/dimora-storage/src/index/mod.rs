@@ -8,8 +8,10 @@
 
 mod bucket;
 mod entry;
+mod flush;
 mod memtable;
 mod merge;
+mod prober;
 mod run;
 mod run_writer;
 
@@ -18,11 +20,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bucket::FilterMask;
 pub(crate) use entry::{Key, KeyHasher};
+pub(crate) use flush::IndexFlush;
 use hashbrown::HashTable;
 use memtable::Memtable;
 use merge::{MERGE_INPUT_COUNT, Merge, select_inputs};
+use prober::Prober;
 pub(crate) use run::{RUN_NAMES, Run, RunDescriptor};
-use run_writer::RunWriter;
 
 use crate::directory::DataDirectory;
 use crate::error::Result;
@@ -30,9 +33,6 @@ use crate::worker::{JobHandle, Worker};
 
 /// With two, small merges go on during a large one.
 const MERGE_WORKER_COUNT: usize = 2;
-
-/// The masks of this many probes fit in the first-level cache.
-const PROBE_GROUP_SIZE: usize = 256;
 
 #[derive(Clone, Copy)]
 pub(crate) struct IndexPolicy {
@@ -83,6 +83,7 @@ pub(crate) struct Index {
     frozen: Option<Arc<Memtable>>,
     /// Hashes that neither `frozen` nor a run holds. See [`Self::prepare_lookups`].
     absent_hashes: HashTable<u64>,
+    prober: Prober,
     /// Oldest first.
     runs: Arc<Vec<Run>>,
     /// Runs that are no longer read, but that the last checkpoint may list.
@@ -99,17 +100,6 @@ pub(crate) enum Lookup {
         hash: u64,
         key: Key,
     },
-}
-
-/// An index's part of a checkpoint.
-pub(crate) struct IndexFlush {
-    directory: DataDirectory,
-    policy: IndexPolicy,
-    memtable: Arc<Memtable>,
-    output_number: u64,
-    pub descriptors: Vec<RunDescriptor>,
-    /// To remove once the checkpoint is durable.
-    pub obsolete_numbers: Vec<u64>,
 }
 
 impl Index {
@@ -140,6 +130,7 @@ impl Index {
             merge_slots: (0..MERGE_WORKER_COUNT)
                 .map(start_slot)
                 .collect::<Result<_>>()?,
+            prober: Prober::new(context.uses_threads),
             context,
             policy,
             active: Memtable::default(),
@@ -164,36 +155,21 @@ impl Index {
     /// Speeds up the next lookups of `keys` by probing the filters for all of them at once.
     pub fn prepare_lookups(&mut self, keys: impl Iterator<Item = Key>) -> Result<()> {
         self.absent_hashes.clear();
-        let mut hashes = keys.map(|key| self.context.hasher.hash_key(&key));
-        let mut probes = Vec::with_capacity(PROBE_GROUP_SIZE);
-        loop {
-            probes.clear();
-            probes.extend(
-                hashes
-                    .by_ref()
-                    .take(PROBE_GROUP_SIZE)
-                    .map(|hash| (hash, FilterMask::new(hash))),
-            );
-            if probes.is_empty() {
-                return Ok(());
-            }
-            let mut candidates = [false; PROBE_GROUP_SIZE];
-            self.runs
-                .iter()
-                .try_for_each(|run| run.mark_candidates(&probes, &mut candidates))?;
-            for (&(hash, _), is_candidate) in probes.iter().zip(candidates) {
-                let is_frozen = || {
-                    self.frozen
-                        .as_ref()
-                        .is_some_and(|frozen| frozen.contains_hash(hash))
-                };
-                if !is_candidate && !is_frozen() {
-                    self.absent_hashes
-                        .entry(hash, |other| *other == hash, |other| *other)
-                        .insert(hash);
-                }
+        let hashes: Vec<_> = keys.map(|key| self.context.hasher.hash_key(&key)).collect();
+        let candidates = self.prober.find_candidates(&self.runs, &hashes)?;
+        for (hash, is_candidate) in hashes.into_iter().zip(candidates) {
+            if !is_candidate
+                && !self
+                    .frozen
+                    .as_ref()
+                    .is_some_and(|frozen| frozen.contains_hash(hash))
+            {
+                self.absent_hashes
+                    .entry(hash, |other| *other == hash, |other| *other)
+                    .insert(hash);
             }
         }
+        Ok(())
     }
 
     pub fn get(&self, key: &Key) -> Result<Option<Vec<u8>>> {
@@ -350,21 +326,5 @@ impl Lookup {
             Self::InMemory(value) => Ok(Some(value)),
             Self::InRuns { runs, hash, key } => search_runs(&runs, hash, &key),
         }
-    }
-}
-
-impl IndexFlush {
-    /// Writes the memtable as a run, unless it is empty, and adds the run to `descriptors`.
-    pub fn write_run(&mut self) -> Result<Option<Run>> {
-        let entry_count = self.memtable.entry_count();
-        if entry_count == 0 {
-            return Ok(None);
-        }
-        let mut writer = RunWriter::create(&self.directory, self.output_number, entry_count)?;
-        let mut entries = self.memtable.sort_entries();
-        entries.try_for_each(|(hash, entry)| writer.add_entry(hash, entry.bytes))?;
-        let run = writer.finish(&self.directory, 0, self.memtable.retain_until)?;
-        self.descriptors.push(run.descriptor);
-        self.policy.load_filter(run).map(Some)
     }
 }

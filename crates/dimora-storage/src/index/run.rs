@@ -55,7 +55,13 @@ pub(super) fn get_bucket_offset(index: u64) -> u64 {
 impl Run {
     pub fn open(directory: &DataDirectory, descriptor: RunDescriptor) -> Result<Self> {
         let file = directory.open_file(&RUN_NAMES.format_name(descriptor.number))?;
-        if file.salt != descriptor.salt || file.get_size()? != descriptor.size_bytes {
+        let has_valid_counts = (1..=descriptor.size_bytes / BUCKET_BYTES as u64)
+            .contains(&descriptor.bucket_count)
+            && descriptor.entry_count <= descriptor.size_bytes;
+        if !has_valid_counts
+            || file.salt != descriptor.salt
+            || file.get_size()? != descriptor.size_bytes
+        {
             return Err(file.report_damage(0));
         }
         Ok(Self {

@@ -168,7 +168,7 @@ impl Maintenance {
         let (size_bytes, blocks) = (scan.segment.file.get_size()?, &scan.segment.table.blocks);
         let stored_end = blocks
             .last_key_value()
-            .map_or(heights.start, |(height, _)| height + 1);
+            .map_or(heights.start, |(height, _)| height.saturating_add(1));
         if heights.end.saturating_sub(stored_end) > MAX_FETCHED_BLOCK_COUNT {
             return Ok(self.report_gap(stored_end..heights.end));
         }

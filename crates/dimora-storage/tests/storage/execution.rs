@@ -8,7 +8,7 @@ use crate::script::{Script, create_options, list_files, read_file};
 
 #[test]
 fn results_match_the_model_across_merges_and_restarts() {
-    let script = Script::generate(200, 30, 3600);
+    let script = Script::generate(200, 40, 3600);
     let outcomes = script.steps.iter().flat_map(|step| &step.outcomes);
     let has_duplicate = |outcome: &&Outcome| matches!(outcome, Outcome::Transfers(results) if results.iter().any(|r| r.is_duplicate));
     assert!(outcomes.filter(has_duplicate).count() > 200);

@@ -4,5 +4,6 @@ mod crash;
 mod execution;
 mod format;
 mod maintenance;
+mod mutation;
 mod script;
 mod verify;
