@@ -33,6 +33,11 @@ pub enum StorageError {
     NonConsecutiveBlock { height: Height, last_height: Height },
     #[error("block {0} is not in the log")]
     MissingBlock(Height),
+    #[error(
+        "an index is damaged, and rebuilding it needs block {0}, which is pruned or damaged: \
+         restore a backup, or start again to fetch the blocks from peers"
+    )]
+    IncompleteLog(Height),
     #[error("the target directory must be empty, but it holds {0}")]
     NonEmptyTarget(String),
     #[error("archiving is configured without an archive directory")]

@@ -83,6 +83,10 @@ impl Executor {
             None => {
                 self.discard_state()?;
                 self.replay_blocks(block.height() - 1)?;
+                let next_height = self.state.ledger.height() + 1;
+                if next_height < block.height() {
+                    return Err(StorageError::IncompleteLog(next_height));
+                }
                 self.execute_once(block)?
             }
         };

@@ -145,3 +145,32 @@ fn pruning_keeps_the_blocks_that_a_restart_replays() {
     .unwrap();
     assert_eq!(store.reader.get_first_height(), 1);
 }
+
+#[test]
+fn a_pruned_store_stops_when_its_id_index_is_damaged() {
+    let (script, disk) = (Script::new(60), SimulatedDisk::default());
+    let options = StoreOptions {
+        id_filter_bytes: 0,
+        ..create_options()
+    };
+    let mut store = Store::open(Arc::new(disk.clone()), &script.cluster.file, options).unwrap();
+    script.advance_store(&mut store, 40);
+    apply_retention(
+        &store.reader,
+        Retention::Prune {
+            local_segment_count: 0,
+        },
+    )
+    .unwrap();
+    list_files(&disk, ".run")
+        .iter()
+        .for_each(|name| flip_bit(&disk, name, 70));
+    let result = (41..=60).try_for_each(|height| {
+        store.writer.commit(&script.build_group(height))?;
+        script.execute_block(&mut store, height)
+    });
+    assert!(
+        matches!(result, Err(StorageError::IncompleteLog(1))),
+        "{result:?}"
+    );
+}
