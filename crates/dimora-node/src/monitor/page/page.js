@@ -130,7 +130,7 @@ function renderTables({ regions, bank_names, status }) {
     .map(({ bank, delay_ms }) => [bank_names[bank], createDelay(delay_ms)]);
   getElement("banks").replaceChildren(
     bankRows.length > 0
-      ? createTable(["Bank", "Delay by the master"], bankRows)
+      ? createTable(["Bank", "Longest recent delay"], bankRows)
       : createElement("p", ["The master has delayed no bank recently."], "note"),
   );
 
@@ -161,7 +161,7 @@ function renderPlots(newSamples) {
       .reverse();
   const markers = samples
     .filter((sample, index) => index > 0 && sample.view > samples[index - 1].view)
-    .map(({ time, view }) => ({ time, label: `view ${view}` }));
+    .map(({ time, view }) => ({ time, label: `view ${view - 1} ends` }));
   drawPlot(getElement("rate-plot"), createInstanceSeries("transfers_per_s"), markers, 10);
   const bankSeries = createSeries("bank", (sample) => sample.worst_bank_delay_ms);
   drawPlot(getElement("lag-plot"), [bankSeries, ...createInstanceSeries("lag_ms")], markers, LAG_MARGIN_MS);
@@ -180,7 +180,7 @@ function renderReplacements(replacements) {
       href: `api/evidence/${verdict.view}`,
       download: `evidence-${verdict.view}.json`,
     });
-    const children = [createElement("summary", [title]), createElement("p", [explanation]), link];
+    const children = [createElement("summary", [title]), createElement("pre", [explanation]), link];
     return Object.assign(createElement("details", children), { open: index === 0 });
   });
   const placeholder = createElement("p", ["The ledger holds no evidence of a recent replacement."], "note");
