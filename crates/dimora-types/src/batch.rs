@@ -5,10 +5,10 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::batch_verifier::BatchVerifier;
 use crate::encoding::decode_list;
 use crate::hash::{Digest, Hasher, Link, Tip};
 use crate::ids::{Height, NodeId, Timestamp};
-use crate::keys::BatchVerifier;
 use crate::request::SignedRequest;
 use crate::signed::{Signable, Signed};
 
@@ -106,7 +106,7 @@ impl Batch {
     pub fn verify_requests(&self, cluster_id: &Digest) -> bool {
         let mut verifier = BatchVerifier::default();
         self.add_signatures(cluster_id, &mut verifier);
-        self.requests.is_empty() || verifier.verify()
+        verifier.verify()
     }
 }
 

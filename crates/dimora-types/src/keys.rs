@@ -8,7 +8,7 @@ use std::sync::Arc;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
+use ed25519_zebra::VerificationKey;
 
 use crate::encoding::implement_hex_text;
 use crate::hash::{Digest, Hasher};
@@ -120,23 +120,4 @@ pub fn compute_signing_digest(cluster_id: &Digest, content: &Digest) -> Digest {
         .add(cluster_id)
         .add(content)
         .finish()
-}
-
-/// Checks many signatures at once, at a third to a half of the cost of single checks.
-#[derive(Default)]
-pub struct BatchVerifier(batch::Verifier);
-
-impl BatchVerifier {
-    pub fn add(&mut self, key: &PublicKey, message: &Digest, signature: &Signature) {
-        self.0.queue((
-            VerificationKeyBytes::from(key.0),
-            signature.0.into(),
-            &message.0,
-        ));
-    }
-
-    /// Returns true if every added signature is valid.
-    pub fn verify(self) -> bool {
-        self.0.verify(rand::rng()).is_ok()
-    }
 }
