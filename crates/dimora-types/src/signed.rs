@@ -7,6 +7,7 @@ use std::sync::OnceLock;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::batch_verifier::BatchVerifier;
 use crate::committee::Committee;
 use crate::hash::{Digest, hash_value};
 use crate::ids::NodeId;
@@ -65,8 +66,7 @@ impl<T: Signable> Signed<T> {
 }
 
 impl<T> Signed<T> {
-    /// Returns true if the signer is in `committee` and the signature is valid. Success is cached,
-    /// so a network thread can do the work before the core asks.
+    /// Returns true if the signer is in `committee` and the signature is valid. Success is cached.
     pub fn verify(&self, committee: &Committee) -> bool {
         let cluster_id = *committee.cluster_id();
         let mut keys = committee.get_accepted_keys(self.signer);
@@ -82,6 +82,33 @@ impl<T> Signed<T> {
         };
         self.verified_under.get_or_init(|| (*key, cluster_id));
         true
+    }
+
+    /// Checks `messages` in one batch under their signers' current keys. If all are valid, then
+    /// [`Signed::verify`] finds them cached; otherwise it checks each alone.
+    pub fn verify_together<'a>(messages: impl Iterator<Item = &'a Self>, committee: &Committee)
+    where
+        T: 'a,
+    {
+        let unverified: Vec<_> = messages
+            .filter(|message| message.verified_under.get().is_none())
+            .filter_map(|message| Some((message, committee.get_key(message.signer)?)))
+            .collect();
+        let mut verifier = BatchVerifier::default();
+        for (message, key) in &unverified {
+            verifier.add(
+                key,
+                &compute_signing_digest(committee.cluster_id(), &message.digest),
+                &message.signature,
+            );
+        }
+        if verifier.verify() {
+            for (message, key) in unverified {
+                message
+                    .verified_under
+                    .get_or_init(|| (*key, *committee.cluster_id()));
+            }
+        }
     }
 
     pub fn signer(&self) -> NodeId {

@@ -63,6 +63,7 @@ impl Replica {
         }
         let earliest = self.commits.started_at + self.config.commit_interval;
         if self.outbox.has_pending_commit()
+            || !self.unchecked_statements.is_empty()
             || (self.commits.has_new_votes && self.may_sign_statements())
         {
             return Some(earliest);

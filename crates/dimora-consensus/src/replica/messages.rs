@@ -1,10 +1,8 @@
 //! Routes each peer message to its handler, and counts the invalid ones.
 
-use std::sync::Arc;
+use dimora_types::{NodeId, PeerMessage, Phase};
 
-use dimora_types::{NodeId, PeerMessage, Phase, SignedStatement};
-
-use super::{MessageResult, Replica};
+use super::Replica;
 use crate::api::Event;
 
 impl Replica {
@@ -53,31 +51,5 @@ impl Replica {
     pub(super) fn report_invalid_message(&mut self, peer: NodeId, cause: &'static str) {
         self.peers[peer].invalid_message_count += 1;
         self.outbox.report(Event::InvalidMessage { peer, cause });
-    }
-
-    fn handle_statement(&mut self, from: NodeId, statement: Arc<SignedStatement>) -> MessageResult {
-        let newest = self.peers[from].statement.as_ref();
-        if newest.is_some_and(|newest| newest.sequence >= statement.sequence) {
-            return Ok(());
-        }
-        if statement.signer() != from || !statement.is_authentic(&self.committee) {
-            return Err("invalid statement");
-        }
-        self.record_statement(statement);
-        Ok(())
-    }
-
-    /// Counts every ack and vote of a node's newest statement.
-    pub(super) fn record_statement(&mut self, statement: Arc<SignedStatement>) {
-        for lane in &mut self.lanes {
-            lane.record_ack(&statement);
-        }
-        for (instance, votes) in self.instances.iter_mut().zip(&statement.votes) {
-            instance.record_votes(&statement);
-            self.view_changes.has_new_votes |= votes.voted_view > instance.view();
-        }
-        let signer = statement.signer();
-        self.peers[signer].statement = Some(statement);
-        self.needs_advance = true;
     }
 }

@@ -16,16 +16,18 @@ mod recovery;
 mod repair;
 mod restore;
 mod serve;
+mod statements;
 mod view_change;
 
 pub use serve::MAX_BLOCK_FETCH_COUNT;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
     Committee, Height, InstanceId, NodeId, ReplicaStatus, Role, SecretKey, Signable, Signed,
-    SignedRequest,
+    SignedRequest, SignedStatement,
 };
 use dimora_watchdog::Watchdog;
 
@@ -66,6 +68,8 @@ pub struct Replica {
     pub(crate) watchdog: Watchdog,
     pub(crate) replacement: Replacement,
     pub(crate) outbox: Outbox,
+    /// The newest statement of each peer that has sent one since the last group commit.
+    unchecked_statements: BTreeMap<NodeId, Arc<SignedStatement>>,
     delivery: Delivery,
     replies: ReplyCollector,
     admission: admission::AdmissionQueue,
@@ -175,15 +179,14 @@ impl Core for Replica {
         while self.outbox.effects.is_empty() && !self.is_halted {
             if self.needs_advance {
                 self.advance();
+            } else if now.uptime < self.get_deadline() {
+                break;
+            } else if !self.unchecked_statements.is_empty() {
+                self.check_statements();
             } else if now.uptime >= self.next_tick_at {
                 self.handle_tick();
-            } else if self
-                .get_commit_deadline()
-                .is_some_and(|deadline| deadline <= now.uptime)
-            {
-                self.start_group_commit();
             } else {
-                break;
+                self.start_group_commit();
             }
         }
         self.outbox.effects.pop_front()

@@ -73,6 +73,7 @@ impl Replica {
             ),
             replacement: Replacement::new(&committee),
             outbox: Outbox::default(),
+            unchecked_statements: Default::default(),
             delivery: Delivery::new(tip),
             replies: ReplyCollector::new(tip.height),
             admission: admission::AdmissionQueue::new(node_count),
