@@ -17,7 +17,8 @@ pub const MAX_BATCH_REQUEST_COUNT: usize = 1024;
 /// The limit on the encoded requests of one batch. The largest request fits.
 pub const MAX_BATCH_BYTES: usize = 2 << 20;
 
-/// A batch, signed by its lane's owner.
+/// A batch, signed by its lane's owner. The signature serves only to relay it before it is
+/// certified. Afterwards its digest identifies it, and the signature need not be valid.
 pub type SignedBatch = Signed<Batch>;
 
 #[derive(Clone, Debug, BorshSerialize)]

@@ -48,11 +48,14 @@ impl Replica {
         if !is_useful || !lane.is_admissible(&stored, &self.config) {
             return Ok(());
         }
-        // A batch from the ledger's history may be signed by a key that has been revoked since.
-        let is_authentic = batch.verify(&self.committee)
-            || (lane.is_certified(batch.tip()) && batch.verify(&self.committee.with_all_keys()));
-        if batch.signer() != batch.lane() || !is_authentic {
-            return Err("batch without its owner's signature");
+        if batch.signer() != batch.lane() {
+            return Err("batch signed by another node than its owner");
+        }
+        // The connection or a certificate usually vouches for the batch. A relay is not to blame
+        // for an invalid signature, since it has not had to check it either.
+        let is_vouched_for = from == batch.lane() || lane.is_certified(batch.tip());
+        if !is_vouched_for && !batch.verify(&self.committee) {
+            return Ok(());
         }
         if batch.payload_bytes() > MAX_BATCH_BYTES {
             return Err("batch over the size limit");
