@@ -107,7 +107,12 @@ impl Deployment {
             ));
         }
         let keys = vec![create_key(&directory.join("operators/operator-0.key"))?];
-        let spec = ClusterSpec::new("testbed", nodes, banks, OperatorSet { threshold: 1, keys });
+        let mut spec =
+            ClusterSpec::new("testbed", nodes, banks, OperatorSet { threshold: 1, keys });
+        spec.id_window_s = scenario
+            .cluster
+            .id_window_s
+            .map_or(spec.id_window_s, Into::into);
         let deployment = Self {
             directory,
             cluster: ClusterFile::new(spec)?,
@@ -117,13 +122,14 @@ impl Deployment {
             &deployment.cluster.to_toml(),
         )?;
         for index in 0..node_count {
-            deployment.write_node_files(index, |target| get_route(index, target))?;
+            deployment.write_node_files(scenario, index, |target| get_route(index, target))?;
         }
         Ok(deployment)
     }
 
     fn write_node_files(
         &self,
+        scenario: &Scenario,
         index: usize,
         get_route: impl Fn(usize) -> Option<String>,
     ) -> Result<()> {
@@ -135,11 +141,18 @@ impl Deployment {
             &self.get_node_path(index, CLUSTER_FILE_NAME),
             &toml::to_string(&spec)?,
         )?;
-        let config = toml::toml! {
+        let mut config = toml::toml! {
             cluster_file = CLUSTER_FILE_NAME
             key_file = "node.key"
             data_directory = "data"
         };
+        if let Some(mib) = scenario.cluster.pruned_log_mib {
+            config.extend(toml::toml! {
+                [storage]
+                prune = true
+                local_log_mib = mib
+            });
+        }
         create_file(&self.get_node_path(index, "node.toml"), &config.to_string())
     }
 

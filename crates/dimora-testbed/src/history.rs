@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{BankId, Digest, Height, Transfer, TransferId, TransferResult};
+use dimora_types::{
+    AccountState, BankId, Currency, Digest, Height, Transfer, TransferId, TransferResult,
+};
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct History {
@@ -84,6 +86,20 @@ pub struct AccountSnapshot {
     pub balance: i64,
     pub reserved: u64,
     pub entry_count: u64,
+}
+
+impl AccountSnapshot {
+    /// Returns the account in the workload's currency. A bank that has never held money has none.
+    pub fn find(accounts: &[AccountState]) -> Self {
+        let account = accounts
+            .iter()
+            .find(|account| account.currency == Currency::EUR);
+        account.map_or_else(Self::default, |it| Self {
+            balance: it.balance.0,
+            reserved: it.reserved.0,
+            entry_count: it.entry_count,
+        })
+    }
 }
 
 impl Exchange {

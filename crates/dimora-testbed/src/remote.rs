@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use dimora_client::{Client, ClientConfig, ClusterContext};
-use dimora_types::{BankId, Height, ReplicaStatus};
+use dimora_types::{Height, ReplicaStatus};
 use tokio::runtime::Runtime;
 
-use crate::audit::{apply_evidence, fetch_evidence, read_statements};
-use crate::checker::{Account, LedgerImage, Violations};
+use crate::audit::query_ledger;
+use crate::checker::Violations;
 use crate::clock::RunClock;
 use crate::deployment::Deployment;
 use crate::fault_log::FaultLog;
@@ -30,12 +30,13 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 pub struct RemoteCluster {
     deployment: Deployment,
     region: Option<usize>,
-    observer: Client,
+    is_pruned: bool,
     statuses: Receiver<ReplicaStatus>,
     status: Option<ReplicaStatus>,
     clock: Option<RunClock>,
     views: ViewLog,
-    runtime: Runtime,
+    /// Polls the nodes' status.
+    _runtime: Runtime,
 }
 
 impl RemoteCluster {
@@ -84,12 +85,12 @@ impl RemoteCluster {
         Ok(Self {
             deployment,
             region,
-            observer,
+            is_pruned: scenario.cluster.pruned_log_mib.is_some(),
             statuses,
             status: None,
             clock: None,
             views: ViewLog::default(),
-            runtime,
+            _runtime: runtime,
         })
     }
 }
@@ -149,28 +150,14 @@ impl ClusterUnderTest for RemoteCluster {
         openings: &[AccountSnapshot],
         violations: &Violations,
     ) -> Result<Audit> {
-        let banks: Vec<_> = (1..=openings.len() as u32).map(BankId).collect();
-        let statements = read_statements(&self.deployment, &banks, openings)?.into_iter();
-        let accounts = statements.zip(openings).map(|(entries, opening)| Account {
-            opening: *opening,
-            entries,
-        });
-        let ledger = LedgerImage {
-            accounts: accounts.collect(),
-            ..LedgerImage::default()
-        };
         let mut views = self.views.clone();
-        for evidence in self
-            .runtime
-            .block_on(fetch_evidence(&self.observer, views.first))
-        {
-            apply_evidence(
-                &evidence,
-                self.deployment.cluster.committee(),
-                &mut views,
-                violations,
-            );
-        }
+        let ledger = query_ledger(
+            &self.deployment,
+            openings,
+            self.is_pruned,
+            &mut views,
+            violations,
+        )?;
         let faults = FaultLog {
             is_incomplete: true,
             ..FaultLog::default()

@@ -7,8 +7,8 @@ use dimora_client::Client;
 use dimora_types::{Committee, Evidence, View};
 use dimora_watchdog::verify_evidence;
 
-pub use replay::replay_ledger;
-pub use statements::read_statements;
+pub use replay::{StoredLogs, replay_ledger};
+pub use statements::{query_ledger, read_statements};
 
 use crate::checker::{ViolationKind, Violations};
 use crate::terms::ViewLog;
@@ -33,7 +33,7 @@ pub async fn fetch_evidence(client: &Client, first_view: View) -> Vec<Evidence> 
 }
 
 /// Verifies `evidence`, and notes its rule and its banks with the view that it ended.
-pub fn apply_evidence(
+fn apply_evidence(
     evidence: &Evidence,
     committee: &Committee,
     views: &mut ViewLog,

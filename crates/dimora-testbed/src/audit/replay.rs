@@ -75,29 +75,44 @@ fn read_chain(deployment: &Deployment, node: usize) -> Result<(Reader, BTreeMap<
     Ok((reader, chain))
 }
 
-/// Reads the data directories of all nodes, which must have stopped. A hostile node alters only
-/// what it sends, so its disk has to agree too.
+pub struct StoredLogs {
+    readers: Vec<Reader>,
+    pub chains: BTreeMap<usize, BTreeMap<Height, Digest>>,
+}
+
+impl StoredLogs {
+    /// Reads the data directories of all nodes, which must have stopped. A hostile node alters only
+    /// what it sends, so its disk has to agree too.
+    pub fn open(deployment: &Deployment, violations: &Violations) -> Self {
+        let mut logs = Self {
+            readers: Vec::new(),
+            chains: BTreeMap::new(),
+        };
+        let nodes = (0..deployment.cluster.nodes().len()).into_par_iter();
+        let results: Vec<_> = nodes.map(|node| read_chain(deployment, node)).collect();
+        for (node, result) in results.into_iter().enumerate() {
+            match result {
+                Ok((reader, chain)) => {
+                    logs.readers.push(reader);
+                    logs.chains.insert(node, chain);
+                }
+                Err(error) => violations.add(
+                    ViolationKind::NodeFailure,
+                    format!("cannot read node {node}: {error:#}"),
+                ),
+            }
+        }
+        logs
+    }
+}
+
 pub fn replay_ledger(
     deployment: &Deployment,
+    StoredLogs { readers, chains }: StoredLogs,
     openings: &[AccountSnapshot],
     views: &mut ViewLog,
     violations: &Violations,
 ) -> Result<LedgerImage> {
-    let (mut readers, mut chains) = (Vec::new(), BTreeMap::new());
-    let nodes = (0..deployment.cluster.nodes().len()).into_par_iter();
-    let results: Vec<_> = nodes.map(|node| read_chain(deployment, node)).collect();
-    for (node, result) in results.into_iter().enumerate() {
-        match result {
-            Ok((reader, chain)) => {
-                readers.push(reader);
-                chains.insert(node, chain);
-            }
-            Err(error) => violations.add(
-                ViolationKind::NodeFailure,
-                format!("cannot read node {node}: {error:#}"),
-            ),
-        }
-    }
     let accounts = openings.iter().map(|opening| Account {
         opening: *opening,
         entries: Vec::new(),
@@ -157,6 +172,7 @@ pub fn replay_ledger(
     }
     Ok(LedgerImage {
         accounts: store.accounts,
+        balance_changes: Vec::new(),
         chains,
     })
 }

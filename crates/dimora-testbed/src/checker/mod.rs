@@ -9,6 +9,7 @@ mod liveness;
 mod ordering;
 #[cfg(test)]
 mod tests;
+mod totals;
 mod transfers;
 mod violation;
 
@@ -24,10 +25,18 @@ use crate::history::{AccountSnapshot, History};
 /// The ledger as the nodes hold it after a run.
 #[derive(Clone, Debug, Default)]
 pub struct LedgerImage {
-    /// Indexed by the bank's id minus 1.
+    /// Indexed by the bank's id minus 1. Empty if the ledger is pruned.
     pub accounts: Vec<Account>,
+    /// Takes the place of `accounts` if the ledger is pruned.
+    pub balance_changes: Vec<BalanceChange>,
     /// The chain hashes that each node stores, by node index. Empty for a remote cluster.
     pub chains: BTreeMap<usize, BTreeMap<Height, Digest>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct BalanceChange {
+    pub opening: i64,
+    pub closing: i64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -65,8 +74,22 @@ impl From<&AccountEntry> for Entry {
 
 /// Checks P1, P2 and exactly-once execution.
 pub fn check_safety(history: &History, ledger: &LedgerImage, violations: &Violations) {
-    let mut calls = vec![Vec::new(); ledger.accounts.len()];
-    let mut reads = vec![Vec::new(); ledger.accounts.len()];
+    rayon::scope(|scope| {
+        scope.spawn(|_| ordering::check_real_time_order(history, violations));
+        scope.spawn(|_| transfers::check_links(&history.transfers, violations));
+        scope.spawn(|_| chains::check_chains(history, ledger, violations));
+        scope.spawn(|_| accounts::check_conservation(&ledger.accounts, violations));
+        if ledger.accounts.is_empty() {
+            totals::check_totals(history, &ledger.balance_changes, violations);
+        } else {
+            check_entries(history, &ledger.accounts, violations);
+        }
+    });
+}
+
+fn check_entries(history: &History, accounts: &[Account], violations: &Violations) {
+    let mut calls = vec![Vec::new(); accounts.len()];
+    let mut reads = vec![Vec::new(); accounts.len()];
     history
         .transfers
         .iter()
@@ -76,16 +99,12 @@ pub fn check_safety(history: &History, ledger: &LedgerImage, violations: &Violat
         .iter()
         .for_each(|read| reads[read.bank.0 as usize - 1].push(read));
     rayon::scope(|scope| {
-        let banks = (1..).map(BankId).zip(&ledger.accounts);
+        let banks = (1..).map(BankId).zip(accounts);
         for ((bank, account), (calls, reads)) in banks.zip(calls.into_iter().zip(reads)) {
             scope.spawn(move |_| {
                 accounts::check_account(bank, account, &calls, &reads, violations);
                 transfers::check_transfers(bank, account, calls, violations);
             });
         }
-        scope.spawn(|_| accounts::check_conservation(&ledger.accounts, violations));
-        scope.spawn(|_| ordering::check_real_time_order(history, violations));
-        transfers::check_links(&history.transfers, violations);
-        chains::check_chains(history, ledger, violations);
     });
 }

@@ -53,6 +53,7 @@ impl Run {
                     };
                     2
                 ],
+                balance_changes: Vec::new(),
                 chains: (0..4).map(|node| (node, chain.clone())).collect(),
             },
             terms: Vec::new(),
@@ -337,4 +338,25 @@ fn unanswered_request_is_a_violation_only_with_a_quorum() {
         .quorum_outages_us
         .push(3 * SECOND_US + 1..OPEN_END_US);
     assert_eq!(run.list_violations(), []);
+}
+
+#[test]
+fn pruned_ledger_is_checked_by_its_closing_balances() {
+    // The correct payer ends with 70. A lost transfer leaves 80, and a doubled one 60.
+    for (closing, expected_kinds) in [
+        (70, vec![]),
+        (80, vec![WrongBalance]),
+        (60, vec![WrongBalance]),
+    ] {
+        let mut run = Run::build_correct();
+        run.add_call(4, 1, 10, TransferStatus::Settled).purpose = Purpose::Replay;
+        run.ledger.accounts.clear();
+        run.ledger.balance_changes = [closing, 200 - closing]
+            .map(|closing| BalanceChange {
+                opening: 100,
+                closing,
+            })
+            .into();
+        assert_eq!(run.list_violations(), expected_kinds);
+    }
 }

@@ -20,7 +20,7 @@ use super::arrivals::{Arrivals, Shard};
 use super::bank::BankSet;
 use super::connector::RegionConnector;
 use super::pool::BankPlacement;
-use super::recorder::{Recorder, find_snapshot};
+use super::recorder::Recorder;
 use crate::child::{read_message, write_message};
 use crate::clock::RunClock;
 use crate::deployment::Deployment;
@@ -178,7 +178,7 @@ async fn read_opening(bank: BankId, client: &Client) -> Result<(BankId, AccountS
             result => {
                 let accounts =
                     result.with_context(|| format!("bank {bank} cannot read its account"))?;
-                return Ok((bank, find_snapshot(&accounts.value)));
+                return Ok((bank, AccountSnapshot::find(&accounts.value)));
             }
         }
     }

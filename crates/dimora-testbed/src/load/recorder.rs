@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dimora_types::{AccountState, Currency, Outcome, Receipt};
+use dimora_types::{Outcome, Receipt};
 use parking_lot::Mutex;
 
 use crate::clock::RunClock;
@@ -65,25 +65,6 @@ impl Recorder {
     }
 }
 
-impl From<&AccountState> for AccountSnapshot {
-    fn from(account: &AccountState) -> Self {
-        let (balance, reserved) = (account.balance.0, account.reserved.0);
-        Self {
-            balance,
-            reserved,
-            entry_count: account.entry_count,
-        }
-    }
-}
-
-/// A bank that has never held money has no account yet.
-pub fn find_snapshot(accounts: &[AccountState]) -> AccountSnapshot {
-    let account = accounts
-        .iter()
-        .find(|account| account.currency == Currency::EUR);
-    account.map(AccountSnapshot::from).unwrap_or_default()
-}
-
 impl Drop for OpenRequest {
     fn drop(&mut self) {
         let response = match &self.receipt {
@@ -126,7 +107,7 @@ impl Drop for OpenRequest {
             }
             Calls::Read(call) => {
                 let result = match outcome {
-                    Some(Outcome::Accounts(accounts)) => Some(find_snapshot(accounts)),
+                    Some(Outcome::Accounts(accounts)) => Some(AccountSnapshot::find(accounts)),
                     _ => None,
                 };
                 history.reads.push(ReadCall {

@@ -7,10 +7,10 @@ use dimora_types::BankId;
 
 use super::LocalCluster;
 use super::disk_events::measure_directory_bytes;
-use crate::audit::{read_statements, replay_ledger};
-use crate::checker::{Entry, ViolationKind, Violations};
+use crate::audit::{StoredLogs, query_ledger, read_statements, replay_ledger};
+use crate::checker::{Account, LedgerImage, ViolationKind, Violations};
 use crate::history::AccountSnapshot;
-use crate::report::Observations;
+use crate::report::{NodeUsage, Observations};
 use crate::runner::Audit;
 use crate::scenario::Action;
 
@@ -38,34 +38,29 @@ impl LocalCluster {
         std::thread::sleep(Duration::from_micros(
             evidence_due_us.saturating_sub(self.get_elapsed_us()),
         ));
-        let statements = self
-            .read_statement_samples(openings)
-            .unwrap_or_else(|error| {
-                violations.add(ViolationKind::Unanswered, format!("{error:#}"));
-                Vec::new()
-            });
-
-        let faults = self.faults.clone();
-        self.kill_nodes(&self.list_nodes().collect::<Vec<_>>(), false)?;
-        self.unexpected_exits
-            .iter()
-            .for_each(|exit| violations.add(ViolationKind::NodeFailure, exit));
-        for usage in &mut usages {
-            usage.disk_bytes =
-                measure_directory_bytes(&self.deployment.get_node_path(usage.index, "data"));
-        }
-        let mut views = self.views.clone();
-        let ledger = replay_ledger(&self.deployment, openings, &mut views, violations)?;
-        for (bank, entries) in statements {
-            if !ledger.accounts[bank.0 as usize - 1]
-                .entries
-                .starts_with(&entries)
-            {
-                let description =
-                    format!("the statement of bank {bank} differs from the stored blocks");
-                violations.add(ViolationKind::WrongBalance, description);
+        let (faults, mut views) = (self.faults.clone(), self.views.clone());
+        let ledger = if self.scenario.cluster.pruned_log_mib.is_some() {
+            let ledger = query_ledger(&self.deployment, openings, true, &mut views, violations)?;
+            LedgerImage {
+                chains: self.stop_nodes(&mut usages, violations)?.chains,
+                ..ledger
             }
-        }
+        } else {
+            let statements = self.read_statement_samples(openings, violations);
+            let logs = self.stop_nodes(&mut usages, violations)?;
+            let ledger = replay_ledger(&self.deployment, logs, openings, &mut views, violations)?;
+            for (bank, statement) in statements {
+                if !ledger.accounts[bank.0 as usize - 1]
+                    .entries
+                    .starts_with(&statement.entries)
+                {
+                    let description =
+                        format!("the statement of bank {bank} differs from the stored blocks");
+                    violations.add(ViolationKind::WrongBalance, description);
+                }
+            }
+            ledger
+        };
         let observations = Observations {
             faults,
             nodes: usages,
@@ -78,21 +73,39 @@ impl LocalCluster {
         })
     }
 
+    fn stop_nodes(
+        &mut self,
+        usages: &mut [NodeUsage],
+        violations: &Violations,
+    ) -> Result<StoredLogs> {
+        self.kill_nodes(&self.list_nodes().collect::<Vec<_>>(), false)?;
+        self.unexpected_exits
+            .iter()
+            .for_each(|exit| violations.add(ViolationKind::NodeFailure, exit));
+        for usage in usages {
+            usage.disk_bytes =
+                measure_directory_bytes(&self.deployment.get_node_path(usage.index, "data"));
+        }
+        Ok(StoredLogs::open(&self.deployment, violations))
+    }
+
     /// Reads the statements of a few banks from the running nodes, to check their indexes too.
     fn read_statement_samples(
         &self,
         openings: &[AccountSnapshot],
-    ) -> Result<Vec<(BankId, Vec<Entry>)>> {
+        violations: &Violations,
+    ) -> Vec<(BankId, Account)> {
         let ranks = (0..STATEMENT_SAMPLE_COUNT).map(|shift| self.scenario.banks.count >> shift);
         let has_quorum = !self.faults.has_open_outage();
         let banks: Vec<_> = ranks
             .filter(|rank| has_quorum && *rank > 1)
             .map(BankId)
             .collect();
-        Ok(banks
-            .iter()
-            .copied()
-            .zip(read_statements(&self.deployment, &banks, openings)?)
-            .collect())
+        let statements =
+            read_statements(&self.deployment, &banks, openings).unwrap_or_else(|error| {
+                violations.add(ViolationKind::Unanswered, format!("{error:#}"));
+                Vec::new()
+            });
+        banks.into_iter().zip(statements).collect()
     }
 }

@@ -13,6 +13,7 @@ mod selector;
 mod tests;
 mod values;
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -64,11 +65,18 @@ fn get_default_drain_s() -> Quantity {
 #[serde(default, deny_unknown_fields)]
 pub struct Cluster {
     pub node_count: usize,
+    pub id_window_s: Option<NonZeroU64>,
+    /// Turns pruning on: each node keeps about this much of its log.
+    pub pruned_log_mib: Option<u32>,
 }
 
 impl Default for Cluster {
     fn default() -> Self {
-        Self { node_count: 13 }
+        Self {
+            node_count: 13,
+            id_window_s: None,
+            pruned_log_mib: None,
+        }
     }
 }
 
