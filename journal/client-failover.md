@@ -26,8 +26,9 @@ are resent at a time, and the others move when a sample convicts the entry node.
 oldest request and the rest are random. If they were simply the oldest four, an entry node could
 order exactly those in time, hold everything else and never be blamed.
 
-Two cases leave no trace in the lane. A node that orders a request and withholds the receipt is
-left if it has not delivered 250 ms after another node did. A node that delays everything by less
+Three cases leave no trace in the lane. A node that orders a request and withholds the receipt is
+left if it has not delivered 250 ms after another node did. A node that holds requests and fails
+them just before the resend is left the third time. A node that delays everything by less
 than 500 ms is found by a probe: about every 20 s one ordered read goes through another node and is
 compared with the median of the last 9 requests. Sending real payments through the candidate was
 rejected, because it puts a far or hostile node on the path of payments that were doing well.
@@ -39,7 +40,7 @@ From the model in `dispatch/tests`: virtual time, 13 nodes, 200 ms to a receipt,
 | case | first version | now |
 |---|---|---|
 | 3 s stall, 3,000 requests: resends, new connections, moves | 16, 4, 0 | the same |
-| 4 censoring nodes ranked first, 500 requests/s: longest wait | 2.43 s | at most 1.5 s |
+| 4 censoring nodes ranked first, 500 requests/s: longest wait | 2.43 s | 1.16 s |
 | 4 nodes that withhold receipts, 1 request/s: wait of later requests | 1.02 s | 0.2 s |
 | every node overloaded: open connections | over 6 | at most 6 |
 
@@ -47,10 +48,11 @@ From the model in `dispatch/tests`: virtual time, 13 nodes, 200 ms to a receipt,
 
 - **Demoting the guilty was not enough.** The third to fifth holders get a request at the same
   moment, so none of them is overtaken, and the bank moved from one censor to the next. The node
-  that did the work is now promoted to first.
+  that did the work is now promoted to first, which alone took 2.43 s to 1.41 s.
 - **The second stage was planned for 1 s.** A connection takes three round trips (TCP, TLS, hello),
   260 ms to the farthest region, and the receipt can take 300 ms more. That is 1.56 s, so the stage
-  is at 750 ms.
+  is at 750 ms. A bank with more than 4 pending requests skips to it at 500 ms, because its other
+  requests need one more round trip after the sample: 1.41 s became 1.16 s.
 - **Back-off does not stop the first wave.** I expected under 900 sends for 9,000 requests when
   every node is overloaded, and counted 3,901. A node that has not refused yet gets the whole
   backlog once. Starting each new node with a small window would prevent that, but would let a

@@ -20,7 +20,7 @@ pub struct ClientConfig {
     /// The time after which a request fails early if f+1 nodes are down or have no quorum.
     /// `None` keeps retrying until `timeout`.
     pub unavailable_timeout: Option<Duration>,
-    /// An unanswered request goes to a second node after this time, and to f+1 after 1.5 times it.
+    /// The time after which an unanswered request goes to other nodes: to f+1 by 1.5 times it.
     pub resend_delay: Duration,
     /// The limit on the TCP connection and the TLS handshake together.
     pub connect_timeout: Duration,

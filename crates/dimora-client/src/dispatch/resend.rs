@@ -89,7 +89,9 @@ impl Dispatcher {
             self.remove_holder(sequence, holder.node);
         }
         let age = now.saturating_sub(self.pending[&sequence].submitted_at);
-        let is_late = age >= self.config.resend_delay * 3 / 2;
+        // Requests outside the window move only after the sample's receipt, one round trip later.
+        let has_backlog = self.pending.len() > RESEND_WINDOW;
+        let is_late = has_backlog || age >= self.config.resend_delay * 3 / 2;
         let holder_count = if is_late { self.router.weak_quorum } else { 2 };
         while self.pending[&sequence].holders.len() < holder_count && self.add_holder(sequence, now)
         {
