@@ -116,13 +116,16 @@ impl Command {
             reporter.finish_report(submission.counts())
         };
         let result = tokio::select! {
-            result = send_all => result,
+            // The signal handlers are installed before anything is sent.
+            biased;
             _ = wait_for_termination() => Err(anyhow::anyhow!("interrupted")),
+            result = send_all => result,
         };
+        // Finishing moves the bar to its end, so the position is read first.
+        let answered_count = progress.position();
         progress.finish_and_clear();
         // Part of the file may be paid by now, so no failure is reported as bad input.
         let status = result.unwrap_or_else(|error| {
-            let answered_count = progress.position();
             print_diagnostic(format_args!(
                 "error: {error:#} after {answered_count} of {transfer_count} transfers"
             ));

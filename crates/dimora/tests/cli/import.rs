@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::fixture::Fixture;
@@ -175,4 +176,28 @@ fn import_without_a_cluster_is_unknown_and_stops_sending() {
         .expect_json(3);
     assert_eq!(report["counts"]["unknown"], 9000);
     assert_eq!(report["transfers"][8999]["reason"], "not_sent");
+}
+
+#[test]
+fn interrupted_import_reports_its_progress() {
+    let fixture = Fixture::start_cluster(4);
+    fixture.write_file("payments.csv", &build_cent_payments(50_000));
+    let mut command =
+        fixture.build_command(&format!("transfer import payments.csv --json {BANK_1}"));
+    let mut child = command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    BufReader::new(child.stdout.as_mut().unwrap())
+        .read_line(&mut String::new())
+        .unwrap();
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    let output = child.wait_with_output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(3), "{stderr}");
+    assert!(
+        stderr.contains("interrupted after") && !stderr.contains("after 50000"),
+        "{stderr}"
+    );
 }
