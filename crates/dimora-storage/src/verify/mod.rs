@@ -1,6 +1,7 @@
 //! Offline verification of a data directory or a backup. It writes nothing to either.
 
 mod files;
+mod replay;
 mod unique_ids;
 
 use std::path::{Path, PathBuf};
@@ -12,16 +13,14 @@ use dimora_types::{
     TransferKey,
 };
 use rayon::prelude::*;
-use unique_ids::UniqueIdChecker;
+use replay::Replay;
 
 use crate::chain::{ChainError, check_block};
 use crate::directory::DataDirectory;
 use crate::disk::{Disk, FileDisk};
 use crate::error::{IoContext, StorageError};
 use crate::executed_block::ExecutedBlock;
-use crate::executor::Executor;
 use crate::log::LogReader;
-use crate::options::StoreOptions;
 use crate::state::Checkpoint;
 
 /// Signatures are checked on all cores, for about this many bytes of blocks at a time.
@@ -186,49 +185,6 @@ impl LedgerReport {
         if is_certified {
             self.certified_height = block.height();
         }
-    }
-}
-
-struct Replay {
-    executor: Executor,
-    unique_ids: UniqueIdChecker,
-    /// Last, so that it is removed after the others have stopped writing.
-    _scratch_directory: tempfile::TempDir,
-}
-
-impl Replay {
-    fn start(
-        log: &Arc<LogReader>,
-        cluster: &ClusterFile,
-        options: &VerifyOptions,
-    ) -> Result<Self, StorageError> {
-        let parent = options
-            .scratch_directory
-            .clone()
-            .unwrap_or_else(std::env::temp_dir);
-        let scratch = tempfile::TempDir::with_prefix_in("dimora-verify-", &parent);
-        let scratch =
-            scratch.add_context("create a directory in", &parent.display().to_string())?;
-        let options = StoreOptions::default();
-        let open = |name| {
-            let disk = FileDisk::open(&scratch.path().join(name)).add_context("create", name)?;
-            Ok::<_, StorageError>(DataDirectory::new(
-                Arc::new(disk),
-                *cluster.cluster_id(),
-                options.seed,
-            ))
-        };
-        Ok(Self {
-            executor: Executor::open(log.clone(), open("state")?, cluster, &options)?,
-            unique_ids: UniqueIdChecker::new(open("ids")?, cluster, &options)?,
-            _scratch_directory: scratch,
-        })
-    }
-
-    fn execute(&mut self, block: &Block) -> Result<ExecutedBlock, VerifyError> {
-        let executed = self.executor.execute(block)?;
-        self.unique_ids.check_block(block, &executed)?;
-        Ok(executed)
     }
 }
 

@@ -11,4 +11,5 @@ mod import;
 mod node_replacement;
 mod outages;
 mod payments;
+mod storage;
 mod watchdog;
