@@ -1,0 +1,43 @@
+# The simulator: its design, and what it found
+
+## Problem
+
+The core, the store and the ledger were written before any of them had run together. We needed at least 100,000 runs with mixed faults on a dozen shared cores, within the hour, and evidence that a passing run means something.
+
+## Design choices
+
+**Real signatures.** A fake scheme would have needed a switch in `dimora-types`, and could not test forgeries. Instead messages travel as shared pointers, and `Signed` caches a successful check, so a signature costs one signing and no verification. In a profile of 200 seeds, signing was about 19% and verification (of what is read back from disk) about 11%. Removing both would have gained 1.4x, so they stayed. Shared pointers skip the decoder, so 2% of the messages are also encoded and decoded, and mutations go through the decoder.
+
+**Cheap seeds.** Cost follows the number of statements, which is n² per group commit. So 80% of the seeds have 4 nodes, and most commit every 20 to 80 ms instead of every 4 ms. A seed costs about 0.14 core-seconds and covers 12 simulated seconds.
+
+**Small limits.** With the production window of 512 proposals and segments of 128 MiB, a run of 12 s would never reach a limit. The catch-up bug below appeared only with a small byte budget.
+
+**Check the cause, not only the harm.** Two ledgers diverge only if several rare things coincide. A correct node that signs twice for one slot, or finds its intact disk old, is one rare thing. With those checks a vote that is sent before its fsync fails within the first few seeds.
+
+**End in a bare quorum.** "Progress after healing" passes with f nodes that are silently useless. Stopping f other nodes at the end exposes them. This stage found the first bug.
+
+**Plant bugs by text edit.** Feature flags would put hostile code in production crates, and patch files break on every reformatting. The edits ignore white space and must match exactly once.
+
+## Bugs found
+
+None broke agreement or lost a saved transfer. All were in recovery and catch-up, the parts furthest from PBFT's proof. Seeds are as first seen; they shift with the code, so each cause has a scripted test or a permanent check.
+
+| seeds | symptom | cause | fix |
+|---|---|---|---|
+| 10, 23, 89 | a node recovered and reported `voting`, but with f others down every lane but its own stalled | it asked for empty batches for only 10 s, so a lane that had not passed its floor by then never did while idle | it asks each lane's owner until that lane has passed; a lane whose owner is down costs nothing. The status lists such lanes |
+| 170 | a wiped node voted at once | all peers had restarted. They journal others' statements only at a checkpoint, and had forgotten its | the probe also reads the statements in their certificates, which they journal at once |
+| 90, 5627 | a sequence number was used twice after two losses of data. A peer with the higher one ignores the node | the gap of 2^32 was added to what the peers still knew, which can be the same twice | sequence numbers jump to the cluster's clock at every start. My first fix read the clock before any peer had sent one (5627) |
+| 109, 287, 436 | a node stayed in `recovering` for ever | one peer had voted for the next view alone, which put the floor in a view that nobody would enter | see below |
+| 1589 | a wiped node's lane was stuck for good | no peer could show a statement, so it signed a second first batch, and f+1 peers had acked the old one | f+1 acks of its lane beyond its disk also prove a loss. One ack would let a hostile peer send every node into recovery |
+| 552, 1162 | a node far behind gained one block per 400 ms, less than the arrival rate | with the lane's memory full, a refused batch broke the chain of digests that identifies the next ones | take the batch and evict the highest instead, and size the ranges to the budget |
+| 2205 | a recovered node sent a vote of an old view after promising a newer one | it repeated the statement from its old disk just before signing a new one. Harmless, but indistinguishable from a broken promise | never repeat a statement that is about to be replaced |
+
+**The floor in the next view.** My first idea was to ignore a view that fewer than f+1 peers have voted for. That is unsafe at n = 4: the node itself, one correct peer and one liar may have entered it, and the node's forgotten view change would later justify a base below what it helps commit in the old view. So the cluster has to move. The recovering node adds its own vote, which makes f+1 once all peers have answered. It votes for the next view only, or f hostile answers could drive the view number anywhere. The price is that f hostile nodes and one lost disk, which are f+1 faults, can cause one replacement.
+
+## Wrong guesses in the simulator itself
+
+- I required a node's prepare and commit votes at one height to name the same proposal. Under an equivocating primary a correct node prepares one branch and then commits the certified one. 26 of the first 200 seeds failed on it.
+- Seed 552 went away when I raised a byte budget that I had made too small for a window of empty batches, and I wrote it off. Seed 1162 brought it back, and it was real.
+- Two of the first 23 planted bugs went unseen in 1,500 seeds. Nobody noticed voters that do not check a new view's base, because random mutation makes a bad base but no proposals that extend it; the `rewind` behaviour does both. Nobody noticed a short id window, because a resent transfer kept its creation time and was refused as too old; half now get a new one.
+- The first test of forged catch-up data passed without one forged block being examined: the node had learned the true digests from the forgers' own commit certificates. It failed only its assertion that something had been rejected.
+- The simulated disk kept removed files, and two copies of the rest. Runs of simulated hours took tens of gigabytes.
