@@ -31,6 +31,8 @@ None broke agreement or lost a saved transfer. All were in recovery and catch-up
 | 1589 | a wiped node's lane was stuck for good | no peer could show a statement, so it signed a second first batch, and f+1 peers had acked the old one | f+1 acks of its lane beyond its disk also prove a loss. One ack would let a hostile peer send every node into recovery |
 | 552, 1162 | a node far behind gained one block per 400 ms, less than the arrival rate | with the lane's memory full, a refused batch broke the chain of digests that identifies the next ones | take the batch and evict the highest instead, and size the ranges to the budget |
 | 2205 | a recovered node sent a vote of an old view after promising a newer one | it repeated the statement from its old disk just before signing a new one. Harmless, but indistinguishable from a broken promise | never repeat a statement that is about to be replaced |
+| 13749 | a recovery took 59 s | it waits for two windows of proposals, and those waited for empty batches, which a lane window of 4 on a 180 ms round trip makes slow | while heartbeats are requested, a primary also proposes an unchanged cut |
+| 14844 | a panic on overflow | a node that had signed the greatest sequence number while hostile was shown it after a restart | the number saturates |
 
 **The floor in the next view.** My first idea was to ignore a view that fewer than f+1 peers have voted for. That is unsafe at n = 4: the node itself, one correct peer and one liar may have entered it, and the node's forgotten view change would later justify a base below what it helps commit in the old view. So the cluster has to move. The recovering node adds its own vote, which makes f+1 once all peers have answered. It votes for the next view only, or f hostile answers could drive the view number anywhere. The price is that f hostile nodes and one lost disk, which are f+1 faults, can cause one replacement.
 

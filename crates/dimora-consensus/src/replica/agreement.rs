@@ -133,7 +133,8 @@ impl Replica {
         let (parent, cut) = instance.get_proposal_parent(self.config.proposal_window)?;
         let mut pairs = self.lanes.iter().zip(&cut.0);
         let has_work = pairs.any(|(lane, tip)| lane.certified().height > tip.height)
-            || instance.get_required_heights(parent.height).is_some();
+            || instance.get_required_heights(parent.height).is_some()
+            || self.announcements.are_heartbeats_requested;
         has_work.then(|| self.proposer.ready_at[instance.id().index()])
     }
 
@@ -181,7 +182,8 @@ impl Replica {
             // After a restart the primary may first have to learn the certificates again.
             Some(required) => (self.lanes.iter().zip(&parent_cut.0).zip(required))
                 .all(|((lane, old), height)| lane.certified().height.max(old.height) >= height),
-            None => cut != *parent_cut,
+            // A recovery waits for a number of proposals, which then need not wait for the lanes.
+            None => cut != *parent_cut || self.announcements.are_heartbeats_requested,
         };
         is_useful.then(|| Proposal {
             instance: id,

@@ -126,7 +126,8 @@ impl Replica {
 
     fn sign_statement(&mut self) -> JournalRecord {
         self.commits.has_new_votes = false;
-        self.commits.sequence += 1;
+        // A peer can show this node any number that its key has signed, even the greatest.
+        self.commits.sequence = self.commits.sequence.saturating_add(1);
         self.commits.signed_at = self.now.uptime;
         let statement = self.sign(Statement {
             sequence: self.commits.sequence,
