@@ -32,6 +32,8 @@ pub struct NodeConfig {
     /// The least time between two rounds of signature checks that are not full. Larger rounds
     /// cost less per signature.
     pub verify_interval: Duration,
+    /// The least time between two wake-ups of a network thread.
+    pub wake_interval: Duration,
     pub consensus: dimora_consensus::Config,
     pub storage: StoreOptions,
     /// Holds the sealed segments that [`Retention::Archive`] has moved.
@@ -62,6 +64,7 @@ impl NodeConfig {
             catch_up_bytes_per_s: 64 << 20,
             verifier_thread_count: const { NonZeroUsize::new(2).unwrap() },
             verify_interval: Duration::from_millis(2),
+            wake_interval: Duration::from_micros(500),
             consensus: dimora_consensus::Config::default(),
             storage: StoreOptions::default(),
             archive_directory: None,

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
@@ -47,13 +48,23 @@ impl Threads {
 
     /// Runs `main_task` on a new single-threaded runtime until it returns or the node stops. The
     /// runtime's other tasks are then dropped, which closes their sockets.
+    ///
+    /// The thread polls its sockets at most once per `wake_interval` unless it has work left. A wake-up
+    /// costs more than a small message does, so under load one should serve several.
     pub fn spawn_runtime(
         &mut self,
         name: &'static str,
+        wake_interval: Duration,
         main_task: impl Future<Output = Result<(), NodeError>> + Send + 'static,
     ) -> Result<Handle, NodeError> {
+        let next_wake_at = Mutex::new(Instant::now());
         let runtime = Builder::new_current_thread()
             .enable_all()
+            .on_thread_park(move || {
+                let mut next_wake_at = next_wake_at.lock();
+                thread::sleep(next_wake_at.saturating_duration_since(Instant::now()));
+                *next_wake_at = Instant::now() + wake_interval;
+            })
             .thread_name("read")
             .build();
         let runtime = runtime.map_err(NodeError::Spawn)?;

@@ -88,8 +88,8 @@ impl Node {
         });
 
         let mut threads = Threads::default();
-        let accept_runtime = threads.spawn_runtime("accept", pending())?;
-        let bank_runtime = threads.spawn_runtime("banks", pending())?;
+        let accept_runtime = threads.spawn_runtime("accept", Duration::ZERO, pending())?;
+        let bank_runtime = threads.spawn_runtime("banks", config.wake_interval, pending())?;
         let outbound = Arc::new(OutboundLinks::new(&context));
         let verifier = Verifier::spawn(&mut threads, &context, &config)?;
         let banks = BankService::new(
@@ -116,7 +116,8 @@ impl Node {
             ),
             receipts: banks.spawn_receipt_dispatcher(&bank_runtime),
         };
-        let peer_runtime = threads.spawn_runtime("core", driver.run(inbox))?;
+        let peer_runtime =
+            threads.spawn_runtime("core", config.wake_interval, driver.run(inbox))?;
 
         spawn_maintenance(
             &mut threads,

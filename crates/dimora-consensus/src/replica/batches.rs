@@ -11,11 +11,18 @@ use crate::config::VerificationPolicy;
 use crate::lane::{StoredBatch, Verification, adopt_cut_certificate};
 
 /// How long a batch may be stored by a quorum and not certified before every node verifies it.
-const VERIFIER_TIMEOUT: Duration = Duration::from_millis(50);
+const VERIFIER_TIMEOUT: Duration = Duration::from_millis(75);
 
 /// How long every node then keeps verifying that lane, so that a verifier that withholds its work
 /// delays the lane at most once in this time.
 const FALLBACK_DURATION: Duration = Duration::from_secs(10);
+
+/// A node takes on the work of others only while fewer of its own checks are outstanding. Otherwise
+/// an overload would make every node verify everything, and deepen itself.
+const MAX_SPARE_SIGNATURE_COUNT: usize = 512;
+
+/// After this long it takes the work on regardless, so that no lane starves.
+const STARVATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 struct LaneDuty {
@@ -27,11 +34,18 @@ struct LaneDuty {
 
 /// Which lanes this node verifies at present.
 #[derive(Debug)]
-pub struct VerificationDuty(Vec<LaneDuty>);
+pub struct VerificationDuty {
+    lanes: Vec<LaneDuty>,
+    /// The signatures that the driver has been asked to check and has not answered for.
+    outstanding_count: usize,
+}
 
 impl VerificationDuty {
     pub fn new(lane_count: usize) -> Self {
-        Self(vec![LaneDuty::default(); lane_count])
+        Self {
+            lanes: vec![LaneDuty::default(); lane_count],
+            outstanding_count: 0,
+        }
     }
 }
 
@@ -82,6 +96,8 @@ impl Replica {
 
     /// An invalid batch is never counted as verified, so its lane stops there (L3).
     pub(super) fn handle_verified(&mut self, batch: &SignedBatch, is_valid: bool) {
+        let count = &mut self.verification.outstanding_count;
+        *count = count.saturating_sub(batch.requests().len());
         if is_valid {
             self.lanes[batch.lane().index()].record_valid(batch.tip());
         } else {
@@ -103,13 +119,14 @@ impl Replica {
     pub(super) fn advance_lanes(&mut self) {
         let time_limit = self.now.wall.max(self.peers.attested_clock);
         let mut has_certified = false;
-        for (lane, duty) in self.lanes.iter_mut().zip(&self.verification.0) {
+        for (lane, duty) in self.lanes.iter_mut().zip(&self.verification.lanes) {
             has_certified |= lane.certify(&self.committee);
             if self.role != Role::Voting {
                 continue;
             }
             if duty.is_verifier {
                 for batch in lane.start_verification() {
+                    self.verification.outstanding_count += batch.requests().len();
                     self.outbox.effects.push_back(Effect::VerifyBatch(batch));
                 }
             }
@@ -126,14 +143,20 @@ impl Replica {
     /// certificate needs f+1 verifiers.
     pub(super) fn assign_verification(&mut self) {
         let (uptime, node_count) = (self.now.uptime, self.committee.node_count());
-        for (owner, (lane, duty)) in self.lanes.iter().zip(&mut self.verification.0).enumerate() {
+        let has_spare_capacity = self.verification.outstanding_count < MAX_SPARE_SIGNATURE_COUNT;
+        for (owner, (lane, duty)) in self
+            .lanes
+            .iter()
+            .zip(&mut self.verification.lanes)
+            .enumerate()
+        {
             let stored_height = lane.find_stored_height(&self.committee);
             let unverified = duty.unverified.or(Some((stored_height, uptime)));
             duty.unverified = unverified.filter(|(height, _)| *height > lane.certified().height);
-            if duty
+            let wait = duty
                 .unverified
-                .is_some_and(|(_, since)| uptime >= since + VERIFIER_TIMEOUT)
-            {
+                .map_or(Duration::ZERO, |(_, since)| uptime - since);
+            if wait >= VERIFIER_TIMEOUT {
                 duty.fallback_until = uptime + FALLBACK_DURATION;
             }
             let ring = (owner..owner + node_count).map(|index| NodeId((index % node_count) as u8));
@@ -143,7 +166,8 @@ impl Replica {
                 .any(|node| node == self.node);
             duty.is_verifier = self.config.verification == VerificationPolicy::All
                 || is_designated
-                || uptime < duty.fallback_until;
+                || (uptime < duty.fallback_until && has_spare_capacity)
+                || wait >= STARVATION_TIMEOUT;
         }
     }
 }

@@ -26,8 +26,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Committee, Height, InstanceId, NodeId, ReplicaStatus, Role, SecretKey, Signable, Signed,
-    SignedRequest, SignedStatement,
+    Committee, Height, InstanceId, NodeId, PeerMessage, ReplicaStatus, Role, SecretKey, Signable,
+    Signed, SignedRequest, SignedStatement,
 };
 use dimora_watchdog::Watchdog;
 
@@ -152,7 +152,16 @@ impl Core for Replica {
         if self.is_halted {
             return;
         }
-        self.needs_advance = true;
+        // These are most of the messages, and they give `advance` nothing to do.
+        self.needs_advance |= !matches!(
+            input,
+            Input::Message {
+                message: PeerMessage::Statement(_)
+                    | PeerMessage::Reply(_)
+                    | PeerMessage::Progress(_),
+                ..
+            }
+        );
         match input {
             Input::Message { from, message } => self.handle_message(from, message),
             Input::Link { peer, is_connected } => self.handle_link(peer, is_connected),
