@@ -202,3 +202,23 @@ fn check_directory(input: &[u8]) -> bool {
     let is_executed = store.executor.execute(&IMAGE.next_block).is_ok();
     is_verified & is_readable & is_executed & store.executor.write_checkpoint().is_ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[ignore = "opens the directory about 56,000 times, which takes minutes"]
+    fn no_single_altered_byte_causes_a_panic() {
+        let mut refused_count = 0;
+        for (index, region) in (0u16..).zip(&IMAGE.regions) {
+            for offset in 0..region.covered.len() as u16 {
+                for mask in [0x01, 0xc0] {
+                    let patch = [&index.to_le_bytes()[..], &offset.to_le_bytes(), &[mask]].concat();
+                    refused_count += usize::from(!check_directory(&patch));
+                }
+            }
+        }
+        assert!(refused_count > 0, "the patches do not reach the store");
+    }
+}
