@@ -121,6 +121,14 @@ impl Replica {
         certified_requests.contains(&request.digest())
     }
 
+    /// Returns the age of the oldest uncertified batch of this node's lane, which grows when the
+    /// other nodes cannot keep up with the lane. It does not depend on any primary.
+    pub(super) fn get_certification_delay(&self) -> Option<Duration> {
+        let lane = &self.lanes[self.node.index()];
+        let oldest = lane.store.get(lane.certified().height + 1)?;
+        Some(self.peers.median_clock?.duration_since(oldest.timestamp()))
+    }
+
     /// Returns the uptime at which this node next seals a batch, if it has a reason to.
     pub(super) fn get_seal_deadline(&self) -> Option<Duration> {
         let lane = &self.lanes[self.node.index()];

@@ -9,9 +9,11 @@ mod pending;
 mod queries;
 mod receipts;
 mod session;
+mod share;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dimora_storage::Reader;
 use dimora_transport::{Incoming, Refusal as HandshakeRefusal};
@@ -32,6 +34,7 @@ use crate::monitor::limit::Limit;
 use crate::pipeline::VerificationQueue;
 
 const MAX_CLIENT_CONNECTION_COUNT: usize = 16_384;
+const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A request whose signature has not been checked yet.
 pub struct Submission {
@@ -68,7 +71,7 @@ impl BankService {
     ) -> Arc<Self> {
         let limits = &context.metrics.limits;
         let member_limits = MemberLimits::new(limits, config.bank_limits);
-        let pending_bytes = limits.create("pending_bytes", config.consensus.lane_budget_bytes);
+        let pending_bytes = config.consensus.lane_budget_bytes;
         Arc::new(Self {
             context: context.clone(),
             verifier,
@@ -85,6 +88,7 @@ impl BankService {
     }
 
     pub fn spawn_receipt_dispatcher(&self, runtime: &Handle) -> ReceiptDispatcher {
+        runtime.spawn(adjust_shares(self.context.clone(), self.pending.clone()));
         ReceiptDispatcher::spawn(runtime, &self.context, self.pending.clone())
     }
 
@@ -131,5 +135,17 @@ impl BankService {
             .entry(*key)
             .or_insert_with(create)
             .clone()
+    }
+}
+
+async fn adjust_shares(context: Arc<Context>, pending: Arc<Mutex<PendingTable>>) {
+    loop {
+        tokio::time::sleep(LOAD_SAMPLE_INTERVAL).await;
+        let delay_ms = context.get_status().certification_delay_ms;
+        context
+            .metrics
+            .certification_delay_ms
+            .set_usage(delay_ms as usize);
+        pending.lock().adjust_share();
     }
 }

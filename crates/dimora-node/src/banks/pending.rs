@@ -1,9 +1,8 @@
 //! The requests that this node has admitted and not yet answered, and the admission policy.
 //!
-//! While the node is congested, a member is admitted only if it has nothing pending or holds less
-//! than half of the mean of the members that do. So overload is refused at once, and falls on the
-//! banks that cause it. A stalled master does not count as congestion until half of the table is
-//! full, because lanes must keep flowing during a replacement (R4).
+//! A member is admitted within its [`MemberShare`], and always if it has nothing pending. The share
+//! follows the queues that load causes. A stalled master is not one of them until half of the table
+//! is full, because lanes must keep flowing during a replacement (R4).
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -12,18 +11,23 @@ use std::time::Instant;
 use dimora_types::{Digest, NodeMessage, Refusal, SignedRequest, Submitter};
 
 use super::outbox::Outbox;
+use super::share::{LoadSample, MemberShare};
 use crate::monitor::limit::Limit;
 use crate::monitor::metrics::{Metrics, RefusalCounters};
 
-/// The largest request that a member with nothing pending gets admitted during congestion.
-const SMALL_REQUEST_BYTES: usize = 32 << 10;
+/// The last quarter of the table is reserved for members that have nothing pending, and for
+/// requests up to this size.
+const SMALL_REQUEST_BYTES: usize = 4 << 10;
 
 pub struct PendingTable {
     requests: HashMap<Digest, PendingRequest>,
     /// Holds only the members that have a pending request.
     member_bytes: HashMap<Submitter, usize>,
     total_bytes: Limit,
-    queue_delays: [Limit; 2],
+    share: MemberShare,
+    /// Its usage is the part of the largest share that has been taken away.
+    share_reduction: Limit,
+    queue_delays: [Limit; 3],
     refusals: RefusalCounters,
 }
 
@@ -44,13 +48,18 @@ pub enum Registration {
 }
 
 impl PendingTable {
-    pub fn new(total_bytes: Limit, metrics: &Metrics) -> Self {
+    pub fn new(capacity_bytes: usize, metrics: &Metrics) -> Self {
         Self {
             requests: HashMap::new(),
             member_bytes: HashMap::new(),
-            total_bytes,
+            total_bytes: metrics.limits.create("pending_bytes", capacity_bytes),
+            share: MemberShare::new(capacity_bytes),
+            share_reduction: metrics
+                .limits
+                .create("bank_share_bytes", capacity_bytes / 2),
             queue_delays: [
                 metrics.admission_delay_ms.clone(),
+                metrics.certification_delay_ms.clone(),
                 metrics.execution_delay_ms.clone(),
             ],
             refusals: metrics.refusals.clone(),
@@ -94,23 +103,35 @@ impl PendingTable {
     }
 
     fn find_blocking_limit(&self, submitter: Submitter, byte_count: usize) -> Option<&Limit> {
-        let (used_bytes, capacity) = (self.total_bytes.usage(), self.total_bytes.capacity());
-        if used_bytes + byte_count > capacity {
-            return Some(&self.total_bytes);
-        }
         let member_bytes = self.member_bytes.get(&submitter).copied().unwrap_or(0);
-        // A large request counts in full, so that idle members cannot fill the table with them.
-        let is_within_share = byte_count <= SMALL_REQUEST_BYTES && member_bytes == 0
-            || member_bytes + byte_count <= used_bytes / (2 * self.member_bytes.len().max(1));
-        if is_within_share || used_bytes == 0 {
-            return None;
+        if member_bytes > 0 && member_bytes + byte_count > self.share.bytes() {
+            return Some(&self.share_reduction);
         }
-        let is_half_full = used_bytes > capacity / 2;
-        let delay = self
-            .queue_delays
-            .iter()
-            .find(|delay| delay.usage() > delay.capacity());
-        delay.or(is_half_full.then_some(&self.total_bytes))
+        let capacity = self.total_bytes.capacity();
+        let may_use_reserve = member_bytes == 0 && byte_count <= SMALL_REQUEST_BYTES;
+        let usable_bytes = if may_use_reserve {
+            capacity
+        } else {
+            capacity / 4 * 3
+        };
+        (self.total_bytes.usage() + byte_count > usable_bytes).then_some(&self.total_bytes)
+    }
+
+    /// Samples the load. The caller does this every 100 ms.
+    pub fn adjust_share(&mut self) {
+        let get_ratio = |limit: &Limit| limit.usage() as f64 / limit.capacity() as f64;
+        let table_pressure = 2.0 * get_ratio(&self.total_bytes);
+        self.share.record_sample(LoadSample {
+            pressure: self
+                .queue_delays
+                .iter()
+                .map(get_ratio)
+                .fold(table_pressure, f64::max),
+            pending_bytes: self.total_bytes.usage(),
+            max_member_bytes: self.member_bytes.values().copied().max().unwrap_or(0),
+        });
+        self.share_reduction
+            .set_usage(self.share_reduction.capacity() - self.share.bytes());
     }
 
     pub fn remove(&mut self, digest: &Digest) -> Option<PendingRequest> {
@@ -153,5 +174,7 @@ impl PendingTable {
     }
 }
 
+#[cfg(test)]
+mod overload_tests;
 #[cfg(test)]
 mod tests;

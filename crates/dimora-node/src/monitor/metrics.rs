@@ -9,8 +9,9 @@ use prometheus_client::registry::{Metric, Registry};
 
 use super::limit::{Limit, Limits};
 
-/// The queueing delays above which the node counts as congested, and admits only fair shares.
+/// The queueing delays above which the node counts as congested, and reduces each bank's share.
 const MAX_ADMISSION_DELAY_MS: usize = 50;
+const MAX_CERTIFICATION_DELAY_MS: usize = 400;
 const MAX_EXECUTION_DELAY_MS: usize = 200;
 
 pub type LabelledCounter = Family<[(&'static str, String); 1], Counter>;
@@ -19,6 +20,7 @@ pub struct Metrics {
     pub registry: Registry,
     pub limits: Limits,
     pub admission_delay_ms: Limit,
+    pub certification_delay_ms: Limit,
     pub execution_delay_ms: Limit,
     pub executed_requests: Counter,
     pub executed_transfers: Counter,
@@ -51,6 +53,8 @@ impl Metrics {
             |start, count| Histogram::new(exponential_buckets(start, 2.0, count));
         Self {
             admission_delay_ms: limits.create("admission_delay_ms", MAX_ADMISSION_DELAY_MS),
+            certification_delay_ms: limits
+                .create("certification_delay_ms", MAX_CERTIFICATION_DELAY_MS),
             execution_delay_ms: limits.create("execution_delay_ms", MAX_EXECUTION_DELAY_MS),
             limits,
             executed_requests: builder.create("executed_requests", "Signed requests executed"),

@@ -18,7 +18,7 @@ struct Fixture {
 impl Fixture {
     fn new(capacity_bytes: usize) -> Self {
         let metrics = Metrics::new();
-        let table = PendingTable::new(metrics.limits.create("pending", capacity_bytes), &metrics);
+        let table = PendingTable::new(capacity_bytes, &metrics);
         let (outbox, responses) = Outbox::create(metrics.limits.create("outbox", 1));
         Self {
             cluster: TestCluster::new(4, 1),
@@ -63,27 +63,30 @@ impl Fixture {
 fn congestion_refuses_the_busiest_bank_and_admits_small_ones() {
     let mut fixture = Fixture::new(1 << 20);
     assert_eq!(fixture.count_admitted(1, 400), 400);
-    fixture.metrics.admission_delay_ms.set_usage(51);
+    fixture.metrics.certification_delay_ms.set_usage(1000);
+    (0..2).for_each(|_| fixture.table.adjust_share());
     assert_eq!(fixture.count_admitted(1, 10), 0);
     assert_eq!(fixture.count_admitted(2, 10), 10);
-    assert!((3..300).all(|payer| fixture.try_admit(payer, 1)));
     assert!(
-        !fixture.try_admit(300, 8192),
-        "a large request of an idle bank exceeds its share"
+        fixture.try_admit(3, 8192),
+        "a bank with nothing pending may exceed its share once"
     );
+    assert!(!fixture.try_admit(3, 1));
 
-    fixture.metrics.admission_delay_ms.set_usage(0);
+    fixture.metrics.certification_delay_ms.set_usage(0);
+    (0..5).for_each(|_| fixture.table.adjust_share());
     assert_eq!(fixture.count_admitted(1, 10), 10);
 }
 
 #[test]
-fn one_bank_gets_half_of_the_table_and_all_banks_no_more_than_all_of_it() {
+fn one_bank_gets_half_of_the_table_and_a_quarter_is_reserved_for_idle_banks() {
     let request_bytes = Fixture::new(0).sign_transfers(1, 1).encoded_len();
     let mut fixture = Fixture::new(20 * request_bytes);
-    assert_eq!(fixture.count_admitted(1, 30), 11);
+    assert_eq!(fixture.count_admitted(1, 30), 10);
+    assert_eq!(fixture.count_admitted(2, 30), 5);
     assert_eq!(
-        (2..30).filter(|payer| fixture.try_admit(*payer, 1)).count(),
-        9
+        (3..30).filter(|payer| fixture.try_admit(*payer, 1)).count(),
+        5
     );
 }
 
