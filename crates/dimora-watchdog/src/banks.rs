@@ -26,6 +26,15 @@ struct BankStatistics {
     delay_expiry_ms: u64,
 }
 
+impl BankStatistics {
+    fn advance_episode(&mut self, time: Duration) {
+        if convert_to_ms(time) >= self.episode_end_ms {
+            self.late_episodes <<= 1;
+            self.episode_end_ms = convert_to_ms(time + EPISODE_LENGTH);
+        }
+    }
+}
+
 pub struct BankTable {
     /// Indexed by bank id, and grown on demand up to `max_bank_id`.
     banks: Vec<BankStatistics>,
@@ -45,7 +54,10 @@ impl BankTable {
     /// Records that the master proposed a batch `delay` after its clock started.
     pub fn record_proposed(&mut self, banks: &[BankId], delay: Duration, time: Duration) {
         self.batch_count += u32::from(!banks.is_empty());
-        self.update_banks(banks, delay, time, |statistics| statistics.batch_count += 1);
+        self.update_banks(banks, delay, time, |statistics| {
+            statistics.advance_episode(time);
+            statistics.batch_count += 1;
+        });
         if self.batch_count >= 2 * FREQUENCY_HALF_LIFE {
             self.batch_count /= 2;
             self.banks
@@ -58,11 +70,17 @@ impl BankTable {
     pub fn record_overtaken(&mut self, banks: &[BankId], delay: Duration, time: Duration) -> bool {
         let mut has_fired = false;
         self.update_banks(banks, delay, time, |statistics| {
+            statistics.advance_episode(time);
             statistics.late_episodes |= 1;
             let recent_episodes = statistics.late_episodes & ((1 << EPISODE_COUNT) - 1);
             has_fired |= recent_episodes.count_ones() >= LATE_EPISODE_COUNT;
         });
         has_fired
+    }
+
+    /// Records that a batch is still held after `delay`.
+    pub fn record_held(&mut self, banks: &[BankId], delay: Duration, time: Duration) {
+        self.update_banks(banks, delay, time, |_| {});
     }
 
     /// Forgets the episodes, which describe the previous primary.
@@ -81,7 +99,8 @@ impl BankTable {
         f64::from(count + 1) / f64::from(self.batch_count + 2)
     }
 
-    /// Returns up to `count` banks with the greatest recent delays, worst first.
+    /// Returns up to `count` banks with the greatest recent delays, worst first. Of the banks of
+    /// one held batch, the quietest is the least likely to be there by chance and comes first.
     pub fn list_worst_banks(&self, count: usize, time: Duration) -> Vec<BankDelay> {
         let time_ms = convert_to_ms(time);
         let mut delays: Vec<_> = (0..)
@@ -94,7 +113,12 @@ impl BankTable {
                 delay_ms: statistics.delay_ms,
             })
             .collect();
-        delays.sort_by_key(|delay| Reverse(delay.delay_ms));
+        delays.sort_by_key(|delay| {
+            (
+                Reverse(delay.delay_ms),
+                self.banks[delay.bank.0 as usize].batch_count,
+            )
+        });
         delays.truncate(count);
         delays
     }
@@ -114,10 +138,6 @@ impl BankTable {
                     .resize((index + 1).next_power_of_two(), BankStatistics::default());
             }
             let statistics = &mut self.banks[index];
-            if time_ms >= statistics.episode_end_ms {
-                statistics.late_episodes <<= 1;
-                statistics.episode_end_ms = time_ms + convert_to_ms(EPISODE_LENGTH);
-            }
             if delay_ms >= statistics.delay_ms || time_ms >= statistics.delay_expiry_ms {
                 statistics.delay_ms = delay_ms;
                 statistics.delay_expiry_ms = time_ms + convert_to_ms(DELAY_RETENTION);

@@ -268,6 +268,8 @@ impl Watchdog {
                 (false, false) => continue,
             };
             let banks = lane.get_banks(height);
+            self.banks
+                .record_held(banks.unwrap_or_default(), delay, time);
             let hold = Hold {
                 lane: NodeId(index),
                 height,

@@ -253,7 +253,7 @@ impl Case {
             .run_until(Duration::from_secs(40), |simulation| {
                 simulation.get_view() >= last_view
             })?;
-        run.advance(2000)?;
+        run.advance(1000)?;
         victim_load
             .into_iter()
             .for_each(|load| run.simulation.stop_load(load));
@@ -295,6 +295,11 @@ impl Case {
                 .iter()
                 .position(|bank| *bank == victim.get_bank());
             victim_rank = Some(index.context("the evidence does not name the victim")? + 1);
+            let is_held_repeatedly = delay_ms.is_some();
+            ensure!(
+                index == Some(0) || !is_held_repeatedly,
+                "the victim is at index {index:?}"
+            );
         }
         let first_vote = record.events.iter().find(|(at, _, event)| {
             *at > attack_at && matches!(event, dimora_consensus::Event::ReplacementVoted { .. })

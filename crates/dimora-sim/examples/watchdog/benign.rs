@@ -5,16 +5,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use dimora_sim::adversary::BehaviorSpec;
-use dimora_sim::{CrashKind, Fault, Load, Mix, SimulationConfig};
+use dimora_sim::{CrashKind, Fault, Load, Mix};
 use dimora_types::NodeId;
 
 use crate::attacks::Victim;
 use crate::run::{BUSY_RATE, Run, delay_links};
 
-/// The last four in the succession but one, which lead no instance in the first views.
+/// Nodes that lead no instance in the first views.
 const ACCUSERS: [NodeId; 4] = [NodeId(2), NodeId(6), NodeId(9), NodeId(12)];
-/// The pacing of the cases that last minutes. It makes them six times cheaper to simulate.
-pub const COARSE_INTERVAL: Duration = Duration::from_millis(25);
 
 pub struct Case {
     pub name: &'static str,
@@ -210,10 +208,10 @@ pub fn start_framing(run: &mut Run) {
 
 impl Case {
     pub fn run_script(&self, seed: u64) -> Result<Run> {
-        let config = SimulationConfig::new(seed, 13);
         let mut run = match self.is_long {
-            true => Run::start_with(config.with_interval(COARSE_INTERVAL), 20.0)?,
-            false => Run::start_with(config, BUSY_RATE)?,
+            true => Run::start_coarse(seed, 20.0)?,
+            false if cfg!(test) => Run::start_coarse(seed, BUSY_RATE / 5.0)?,
+            false => Run::start(seed, BUSY_RATE)?,
         };
         run.start_sampling();
         (self.script)(&mut run)?;

@@ -15,8 +15,11 @@ use dimora_types::{InstanceId, InstanceMeasurement, NodeId, PeerMessage};
 pub const BANK_COUNT: u32 = 2400;
 /// At this rate each lane seals a batch in most intervals, as it does at the production peak.
 pub const BUSY_RATE: f64 = 1000.0;
+/// The pacing of the cases that last minutes, and of the benign cases' tests. It is six times
+/// cheaper to simulate.
+pub const COARSE_INTERVAL: Duration = Duration::from_millis(25);
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
-const WARM_UP_MS: u64 = 3000;
+const WARM_UP_MS: u64 = 1000;
 
 /// Every node's view of the instances at one moment. A node that is down has none.
 pub struct Sample {
@@ -32,12 +35,19 @@ pub struct Run {
 }
 
 impl Run {
-    /// Returns a cluster with the production intervals that has served `requests_per_s` for 3 s.
+    /// Returns a cluster that has served `requests_per_s` for 1 s.
     pub fn start(seed: u64, requests_per_s: f64) -> Result<Self> {
         Self::start_with(SimulationConfig::new(seed, 13), requests_per_s)
     }
 
-    pub fn start_with(config: SimulationConfig, requests_per_s: f64) -> Result<Self> {
+    pub fn start_coarse(seed: u64, requests_per_s: f64) -> Result<Self> {
+        Self::start_with(
+            SimulationConfig::new(seed, 13).with_interval(COARSE_INTERVAL),
+            requests_per_s,
+        )
+    }
+
+    fn start_with(config: SimulationConfig, requests_per_s: f64) -> Result<Self> {
         let simulation = Simulation::new(SimulationConfig {
             bank_count: BANK_COUNT,
             ..config

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use dimora_sim::Random;
-use dimora_sim::{CrashKind, Fault, LinkConditions, SimulationConfig};
+use dimora_sim::{CrashKind, Fault, LinkConditions};
 use rayon::prelude::*;
 
-use crate::benign::{COARSE_INTERVAL, move_master_away, slow_all_disks, start_framing};
+use crate::benign::{move_master_away, slow_all_disks, start_framing};
 use crate::run::{Run, delay_links};
 
 const SEED_DURATION: Duration = Duration::from_secs(20 * 60);
@@ -34,10 +34,7 @@ pub fn run_seeds(seeds: Range<u64>) -> Result<()> {
 
 /// Returns the number of fault periods. In every fourth seed, four nodes try to frame the master.
 fn run_seed(seed: u64, duration: Duration) -> Result<usize> {
-    let mut run = Run::start_with(
-        SimulationConfig::new(seed, 13).with_interval(COARSE_INTERVAL),
-        10.0,
-    )?;
+    let mut run = Run::start_coarse(seed, 10.0)?;
     let (mut random, is_framed) = (Random::new(seed), seed.is_multiple_of(4));
     if is_framed {
         start_framing(&mut run);

@@ -82,6 +82,8 @@ fn overtake_names_the_held_bank_even_in_cooldown() {
     let status = observer.watchdog.get_status(observer.now);
     assert!((900..=1100).contains(&status.instances[0].lag_ms));
     assert!(status.instances[1].lag_ms <= 100);
+    assert_eq!(status.worst_banks[0].bank, finding.banks[0]);
+    assert_eq!(status.worst_banks[0].delay_ms, 1000);
 }
 
 #[test]
