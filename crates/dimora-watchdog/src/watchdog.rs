@@ -134,6 +134,9 @@ impl Watchdog {
     pub fn record_commit(&mut self, instance: InstanceId, heights: &[Height], now: Duration) {
         self.record_certified(heights, now);
         let time = self.clock.get_time(now);
+        if !instance.is_master() {
+            self.measure_ordering_latency(heights, time);
+        }
         let Some(committed_heights) = self.committed_heights.get_mut(instance.index()) else {
             return;
         };
@@ -227,6 +230,25 @@ impl Watchdog {
 
     fn is_in_cooldown(&self, now: Duration) -> bool {
         !self.get_cooldown_remaining(now).is_zero()
+    }
+
+    /// Times the newest batch that a backup is the first instance to commit.
+    fn measure_ordering_latency(&mut self, heights: &[Height], time: Duration) {
+        let lanes = self
+            .lanes
+            .iter()
+            .zip(heights)
+            .zip(&self.committed_heights[0]);
+        let certified_at = lanes
+            .filter(|((lane, height), master_height)| {
+                **height > lane.backup_height().max(**master_height)
+            })
+            .filter_map(|((lane, height), _)| lane.get_certification_time(*height))
+            .max();
+        if let Some(certified_at) = certified_at {
+            self.liveness_rules
+                .record_ordering_latency(time - certified_at);
+        }
     }
 
     fn record_master_commit(&mut self, heights: &[Height], now: Duration) {

@@ -152,6 +152,16 @@ pub const CASES: &[Case] = &[
     },
     Case {
         max_replacement_count: 1,
+        max_wait_ms: 10_000,
+        ..define_case("successor with slow disks everywhere", |run| {
+            run.start_faults(slow_all_disks(run, 300));
+            run.advance(4000)?;
+            run.simulation.crash_node(run.get_master(), CrashKind::Kill);
+            run.advance(10_000)
+        })
+    },
+    Case {
+        max_replacement_count: 1,
         ..define_long_case("master pauses 3 s every 30 s", |run| {
             repeat_pause(run, 3000, 30_000, 20)
         })

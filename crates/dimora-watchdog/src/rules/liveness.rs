@@ -2,7 +2,8 @@
 //!
 //! A new primary has taken over once it has proposed the backlog: everything that the backups had
 //! committed when its view began. Until then it gets `NEW_VIEW_TIMEOUT` and no lag budget, so
-//! hostile successors cannot each hold the same requests for a whole budget (R3).
+//! hostile successors cannot each hold the same requests for a whole budget (R3). A view change
+//! takes about as many rounds as ordering does, so the timeout grows with the backups' latency.
 
 use std::time::Duration;
 
@@ -12,6 +13,8 @@ use crate::findings::Violation;
 use crate::limits::{DISCONNECTION, NEW_VIEW_TIMEOUT, NO_PROGRESS, RECONNECTION_GRACE};
 use crate::watchdog::Conditions;
 
+/// The new-view timeout is at least this multiple of the ordering latency, up to `NO_PROGRESS`.
+const LATENCY_MULTIPLE: u32 = 3;
 const MAX_TIMEOUT_DOUBLING_COUNT: usize = 6;
 
 struct Takeover {
@@ -25,6 +28,8 @@ pub struct LivenessRules {
     failed_view_count: usize,
     /// f+1: so many failures in a row include a correct primary, whose timeout was too short.
     failures_per_doubling: usize,
+    /// A moving average of the time from a certificate to its first commit by a backup.
+    ordering_latency: Duration,
     quorum_lost_at: Duration,
     primary_connected_at: Duration,
     progress_at: Duration,
@@ -36,6 +41,7 @@ impl LivenessRules {
             takeover: None,
             failed_view_count: 0,
             failures_per_doubling,
+            ordering_latency: Duration::ZERO,
             quorum_lost_at: Duration::ZERO,
             primary_connected_at: Duration::ZERO,
             progress_at: Duration::ZERO,
@@ -64,6 +70,13 @@ impl LivenessRules {
                 .all(|(height, required)| height >= required)
         };
         self.takeover.take_if(is_covered);
+    }
+
+    pub fn record_ordering_latency(&mut self, latency: Duration) {
+        // A commit that spans a view change measures the view change.
+        if self.takeover.is_none() {
+            self.ordering_latency = (self.ordering_latency + latency) / 2;
+        }
     }
 
     pub fn record_master_commit(&mut self, time: Duration) {
@@ -104,8 +117,10 @@ impl LivenessRules {
         }
         let doubling_count = self.failed_view_count.saturating_sub(1) / self.failures_per_doubling;
         let backoff = 1 << doubling_count.min(MAX_TIMEOUT_DOUBLING_COUNT);
+        let new_view_timeout =
+            (self.ordering_latency * LATENCY_MULTIPLE).clamp(NEW_VIEW_TIMEOUT, NO_PROGRESS);
         let (since, timeout) = match &self.takeover {
-            Some(takeover) => (takeover.started_at, NEW_VIEW_TIMEOUT * backoff),
+            Some(takeover) => (takeover.started_at, new_view_timeout * backoff),
             None => (self.progress_at, NO_PROGRESS * backoff),
         };
         let measured = time - since;
