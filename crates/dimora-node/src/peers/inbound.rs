@@ -30,6 +30,11 @@ use crate::token_bucket::TokenBucket;
 /// A link's window holds one largest message, or this many small ones.
 const WINDOW_MESSAGE_COUNT: usize = 32;
 
+/// The window of a link that has used more than [`BUSY_CPU_US`] of its burst. Its messages may each
+/// cost a certificate check, and every message of a correct peer waits behind the whole window.
+const BUSY_WINDOW_MESSAGE_COUNT: usize = 2;
+const BUSY_CPU_US: f64 = 10_000.0;
+
 /// The shares of the core thread that the links of f peers can take together.
 const CONTROL_CPU_SHARE: f64 = 0.24;
 const BULK_CPU_SHARE: f64 = 0.60;
@@ -174,7 +179,7 @@ impl InboundLink {
                 .inc_by(frame.len() as u64);
             let window_cost = frame
                 .len()
-                .max(MAX_PEER_MESSAGE_BYTES / WINDOW_MESSAGE_COUNT);
+                .max(MAX_PEER_MESSAGE_BYTES / self.get_window_message_count());
             let permit = self
                 .window_bytes
                 .clone()
@@ -193,6 +198,14 @@ impl InboundLink {
                 };
                 self.context.send_to_core(CoreEvent::Message(delivery));
             }
+        }
+    }
+
+    fn get_window_message_count(&self) -> usize {
+        if self.cpu_budget_us.lock().used_tokens() > BUSY_CPU_US {
+            BUSY_WINDOW_MESSAGE_COUNT
+        } else {
+            WINDOW_MESSAGE_COUNT
         }
     }
 

@@ -33,11 +33,11 @@ impl Display for Replacement {
         let rule = self
             .rule
             .map_or("no evidence".to_owned(), |rule| rule.to_string());
-        let verdict = if self.is_false { "FALSE" } else { "justified" };
+        let verdict = if self.is_false { " (FALSE)" } else { "" };
         let detection = format_optional_ms(self.detection_ms);
         write!(
             formatter,
-            "at {at_s:.2} s, node {old_primary} -> {new_primary}, {rule}, {verdict}, "
+            "at {at_s:.2} s, node {old_primary} -> {new_primary}, {rule}{verdict}, "
         )?;
         write!(formatter, "after {detection}, stall {stall_ms:.0} ms")?;
         match bank_ranks.len() {
