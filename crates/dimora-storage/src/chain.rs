@@ -12,8 +12,8 @@ pub enum ChainError {
     ForgedProposal,
     #[error("it lacks a batch of lane {0} that its cut covers")]
     MissingBatch(NodeId),
-    #[error("a batch of lane {0} is not signed by the lane's owner")]
-    ForgedBatch(NodeId),
+    #[error("lane {0} holds a batch of another lane")]
+    ForeignBatch(NodeId),
     #[error("its batches are not those of its cut in execution order")]
     WrongBatches,
 }
@@ -39,8 +39,8 @@ pub(crate) fn assemble_block(
         while tip != parent_tip.unwrap_or(Tip::GENESIS) {
             let batch = find_batch(&tip.digest).filter(|batch| batch.tip() == tip);
             let batch = batch.ok_or(ChainError::MissingBatch(lane))?;
-            if (batch.lane(), batch.signer()) != (lane, lane) {
-                return Err(ChainError::ForgedBatch(lane));
+            if batch.lane() != lane {
+                return Err(ChainError::ForeignBatch(lane));
             }
             tip = batch.parent();
             batches.push(batch);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dimora_ledger::TransferSource;
 use dimora_types::{
     AccountEntry, BankId, Block, BlockCertificate, Direction, Evidence, Height, HistoryRange,
-    MAX_PAGE_ENTRY_COUNT, SignedBatch, Transfer, View,
+    MAX_PAGE_ENTRY_COUNT, Transfer, View,
 };
 use parking_lot::Mutex;
 
@@ -100,7 +100,9 @@ impl Reader {
         let mut resolver = TransferResolver {
             log: &self.log,
             block: None,
-            batch: None,
+            request_position: None,
+            payer: None,
+            transfers: Vec::new(),
         };
         let selected = stored_entries
             .into_iter()
@@ -122,11 +124,14 @@ impl Reader {
     }
 }
 
-/// Reads the transfers that history entries point at. Neighbouring entries often share a batch.
+/// Reads the transfers that history entries point at. Neighbouring entries often share one request.
 struct TransferResolver<'a> {
     log: &'a LogReader,
     block: Option<StoredBlock>,
-    batch: Option<(usize, Arc<SignedBatch>)>,
+    /// The height and the index of the request that holds `payer` and `transfers`.
+    request_position: Option<(Height, u32)>,
+    payer: Option<BankId>,
+    transfers: Vec<Transfer>,
 }
 
 impl TransferResolver<'_> {
@@ -177,26 +182,21 @@ impl TransferResolver<'_> {
         height: Height,
         source: TransferSource,
     ) -> Result<Option<(BankId, Transfer)>> {
-        let block = match &mut self.block {
-            Some(block) if block.record.proposal.height() == height => block,
-            slot => {
-                self.batch = None;
-                slot.insert(self.log.find_block(height)?)
-            }
-        };
-        let Some((batch_index, request_index)) = block.locate_request(source.request_index) else {
-            return Ok(None);
-        };
-        let (_, batch) = match &mut self.batch {
-            Some(cached) if cached.0 == batch_index => cached,
-            slot => slot.insert((
-                batch_index,
-                block.read_batch(&block.record.batches[batch_index])?,
-            )),
-        };
-        Ok(batch.requests().get(request_index).and_then(|request| {
-            let transfer = request.transfers().nth(source.transfer_index.into())?;
-            Some((request.submitter().as_bank()?, transfer))
-        }))
+        let position = (height, source.request_index);
+        if self.request_position != Some(position) {
+            let block = match &mut self.block {
+                Some(block) if block.record.proposal.height() == height => block,
+                slot => slot.insert(self.log.find_block(height)?),
+            };
+            let request = block.read_request(source.request_index)?;
+            (self.payer, self.transfers) =
+                (request.submitter().as_bank(), request.transfers().collect());
+            self.request_position = Some(position);
+        }
+        Ok(self.payer.zip(
+            self.transfers
+                .get(usize::from(source.transfer_index))
+                .cloned(),
+        ))
     }
 }

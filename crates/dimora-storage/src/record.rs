@@ -181,12 +181,20 @@ impl RecordFile {
 
     /// Reads and decodes the record at `offset`, which must be of `kind`.
     pub fn read_value<T: BorshDeserialize>(&self, offset: u64, kind: RecordKind) -> Result<T> {
+        self.decode_at(
+            offset,
+            &self.read_record(offset, kind)?[RECORD_HEADER_BYTES..],
+        )
+    }
+
+    /// Returns the verified record at `offset`, with its header.
+    pub fn read_record(&self, offset: u64, kind: RecordKind) -> Result<Vec<u8>> {
         let mut length = [0; 4];
         self.read_at(offset.saturating_add(4), &mut length)?;
         let length = RECORD_HEADER_BYTES + u32::from_le_bytes(length) as usize;
         let bytes = self.read_bytes(offset, length)?;
         match self.parse_record(offset, &bytes) {
-            Some(record) if record.has_kind(kind) => self.decode_at(offset, record.payload),
+            Some(record) if record.has_kind(kind) => Ok(bytes),
             _ => Err(self.report_damage(offset)),
         }
     }

@@ -188,6 +188,13 @@ impl SignedRequest {
         (0..self.transfer_count()).map(move |_| skip_transfer(&mut reader).expect(VALIDATED))
     }
 
+    /// Moves `reader` past one encoded request.
+    pub(crate) fn skip_encoding(reader: &mut &[u8]) -> io::Result<()> {
+        let length = read_varint::<usize>(reader)?.saturating_add(SIGNATURE_BYTES);
+        *reader = reader.get(length..).ok_or(io::ErrorKind::UnexpectedEof)?;
+        Ok(())
+    }
+
     fn get_transfer_bytes(&self) -> &[u8] {
         &self.get_operation_bytes()[1 + get_varint_len(self.transfer_count() as u64)..]
     }

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{Block, BlockCertificate, Height, SignedBatch, SignedProposal};
+use dimora_types::{Block, BlockCertificate, Height, SignedBatch, SignedProposal, SignedRequest};
 
 use crate::commit::{CommitScanner, Sequences};
 use crate::directory::NamePattern;
 use crate::error::{Result, StorageError};
-use crate::record::{Record, RecordFile, RecordKind};
+use crate::record::{RECORD_HEADER_BYTES, Record, RecordFile, RecordKind};
 
 pub(crate) const SEGMENT_NAMES: NamePattern = NamePattern {
     prefix: "segment",
@@ -55,6 +55,8 @@ pub(crate) struct Segment {
 pub(crate) struct StoredBlock {
     pub file: RecordFile,
     pub record: BlockRecord,
+    /// The offset and the record of the batch that `read_request` read last.
+    cached_batch: Option<(u64, Vec<u8>)>,
 }
 
 impl StoredBlock {
@@ -64,22 +66,36 @@ impl StoredBlock {
         if record.proposal.height() != height {
             return Err(file.report_damage(offset));
         }
-        Ok(Self { file, record })
+        Ok(Self {
+            file,
+            record,
+            cached_batch: None,
+        })
     }
 
-    /// Converts an index into the block's requests to a batch index and an index in that batch.
-    pub fn locate_request(&self, request_index: u32) -> Option<(usize, usize)> {
-        let mut remainder = request_index as usize;
-        for (batch_index, reference) in self.record.batches.iter().enumerate() {
-            match remainder.checked_sub(reference.request_count.into()) {
-                Some(next) => remainder = next,
-                None => return Some((batch_index, remainder)),
+    /// Reads the request at `request_index` among the block's requests.
+    pub fn read_request(&mut self, request_index: u32) -> Result<SignedRequest> {
+        let mut index = request_index as usize;
+        for BatchReference {
+            offset,
+            request_count,
+        } in self.record.batches.iter().copied()
+        {
+            if let Some(remainder) = index.checked_sub(request_count.into()) {
+                index = remainder;
+                continue;
             }
+            let (_, bytes) = match &mut self.cached_batch {
+                Some(cached) if cached.0 == offset => cached,
+                slot => slot.insert((offset, self.file.read_record(offset, RecordKind::Batch)?)),
+            };
+            let request = SignedBatch::decode_request(&bytes[RECORD_HEADER_BYTES..], index);
+            return request.map_err(|_| self.file.report_damage(offset));
         }
-        None
+        Err(StorageError::MissingBlock(self.record.proposal.height()))
     }
 
-    pub fn read_batch(&self, reference: &BatchReference) -> Result<Arc<SignedBatch>> {
+    fn read_batch(&self, reference: &BatchReference) -> Result<Arc<SignedBatch>> {
         self.file.read_value(reference.offset, RecordKind::Batch)
     }
 
