@@ -153,3 +153,43 @@ impl Jobs {
 fn count_signatures(batch: &SignedBatch) -> usize {
     batch.requests().len().max(1)
 }
+
+#[cfg(test)]
+mod tests {
+    use dimora_ledger::testing::{TestCluster, derive_test_key};
+    use dimora_types::{
+        BankId, Batch, NodeId, Operation, Query, Signed, Submitter, Timestamp, Tip,
+    };
+
+    use super::*;
+    use crate::monitor::limit::Limits;
+
+    #[test]
+    fn backlog_of_one_lane_takes_only_its_share_of_a_round() {
+        let cluster = TestCluster::new(4, 1);
+        let operation = Operation::Query {
+            nonce: [0; 16],
+            query: Query::Accounts,
+        };
+        let requests = vec![cluster.sign_request(Submitter::Bank(BankId(1)), &operation); 100];
+        let queue = VerificationQueue::new(4, Duration::ZERO, Limits::default().create("test", 1));
+        for lane in [[NodeId(0); 10].as_slice(), &[NodeId(3)]].concat() {
+            let batch = Batch::new(lane, Tip::default(), Timestamp(1), requests.clone());
+            let key = derive_test_key(Submitter::Node(lane));
+            queue.push_batch(Arc::new(Signed::sign(
+                batch,
+                lane,
+                &key,
+                cluster.file.cluster_id(),
+            )));
+        }
+        let mut jobs = queue.jobs.lock();
+        let lanes: Vec<_> = jobs
+            .take_round()
+            .batches
+            .iter()
+            .map(|batch| batch.lane().0)
+            .collect();
+        assert_eq!((lanes, jobs.signature_count), (vec![0, 0, 0, 3], 700));
+    }
+}
