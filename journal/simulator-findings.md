@@ -33,6 +33,8 @@ None broke agreement or lost a saved transfer. All were in recovery and catch-up
 | 2205 | a recovered node sent a vote of an old view after promising a newer one | it repeated the statement from its old disk just before signing a new one. Harmless, but indistinguishable from a broken promise | never repeat a statement that is about to be replaced |
 | 13749 | a recovery took 59 s | it waits for two windows of proposals, and those waited for empty batches, which a lane window of 4 on a 180 ms round trip makes slow | while heartbeats are requested, a primary also proposes an unchanged cut |
 | 14844 | a panic on overflow | a node that had signed the greatest sequence number while hostile was shown it after a restart | the number saturates |
+| 3221 | a node that was catching up stopped at one block for good | no peer had a certificate for the next 72 blocks, so only a descendant could vouch for them, and each retry asked for the same first 32 | after a second timeout it also looks further ahead for a certificate, and works down from it |
+| 39817, 56621 | the lane of a node with an old disk was stuck for good | f+1 peers had acked its lost batch, but not all of them answered the probe in time | one such ack holds the first batch back for 1 s, in which the node fetches its lost ones. Any quorum of answers includes one |
 
 **The floor in the next view.** My first idea was to ignore a view that fewer than f+1 peers have voted for. That is unsafe at n = 4: the node itself, one correct peer and one liar may have entered it, and the node's forgotten view change would later justify a base below what it helps commit in the old view. So the cluster has to move. The recovering node adds its own vote, which makes f+1 once all peers have answered. It votes for the next view only, or f hostile answers could drive the view number anywhere. The price is that f hostile nodes and one lost disk, which are f+1 faults, can cause one replacement.
 

@@ -13,7 +13,7 @@ use crate::instance::ProposalStore;
 use crate::lane::Lane;
 
 /// Committed proposals are kept this far above the last block and below the newest one.
-const KEPT_PROPOSAL_COUNT: Height = 1024;
+pub const KEPT_PROPOSAL_COUNT: Height = 1024;
 
 /// The limits on the delivered blocks that stay in memory for peers that are slightly behind.
 const RECENT_BLOCK_COUNT: usize = 192;

@@ -10,6 +10,7 @@ use dimora_types::{Fetch, Height, NodeId};
 
 use super::Replica;
 use super::serve::MAX_BLOCK_FETCH_COUNT;
+use crate::delivery::KEPT_PROPOSAL_COUNT;
 use crate::tally::find_nth_highest;
 
 /// Ranges are fetched in parallel when f+1 peers are this many blocks ahead. Smaller gaps are filled
@@ -31,6 +32,8 @@ pub struct BlockSync {
     /// The height of the last block when the timeout began, and the uptime then.
     waiting_since: (Height, Duration),
     timeout_counts: Vec<usize>,
+    /// The timeouts since the node last advanced.
+    stall_count: Height,
 }
 
 impl BlockSync {
@@ -40,6 +43,7 @@ impl BlockSync {
             ranges: VecDeque::new(),
             waiting_since: (0, Duration::ZERO),
             timeout_counts: vec![0; node_count],
+            stall_count: 0,
         }
     }
 
@@ -67,11 +71,15 @@ impl Replica {
             None => sync.waiting_since.0 < height,
         };
         sync.ranges.retain(|(last_height, _)| *last_height > height);
+        if sync.waiting_since.0 < height {
+            sync.stall_count = 0;
+        }
         if has_advanced || !is_waiting {
             sync.waiting_since = (height, uptime);
         } else if uptime >= sync.waiting_since.1 + RANGE_TIMEOUT {
             sync.waiting_since = (height, uptime);
             self.retry_oldest_range();
+            self.search_certificate();
         }
         if target > height + START_DISTANCE.min(self.config.proposal_window) {
             self.request_ranges(target);
@@ -99,6 +107,22 @@ impl Replica {
         match self.block_sync.ranges.front_mut() {
             Some(range) => range.1 = peer,
             None => self.block_sync.timeout_counts[peer.index()] += 1,
+        }
+    }
+
+    /// The next blocks may have a certificate on no peer, so that only a descendant vouches for
+    /// them. Looks further ahead at each timeout, and then works down from the first one found.
+    fn search_certificate(&mut self) {
+        let (height, count) = (self.delivery.height(), Height::from(MAX_BLOCK_FETCH_COUNT));
+        let distance = self.block_sync.stall_count * count % KEPT_PROPOSAL_COUNT;
+        self.block_sync.stall_count += 1;
+        let last_height = match self.delivery.find_missing_ancestor() {
+            Some(tip) if tip.height < height + KEPT_PROPOSAL_COUNT => tip.height,
+            _ => height + count + distance,
+        };
+        if self.block_sync.stall_count > 1 && last_height > height + count {
+            let first_height = last_height - count + 1;
+            self.request_blocks(first_height, last_height, first_height);
         }
     }
 

@@ -179,7 +179,12 @@ impl Replica {
         let statements = recovery.responses.values().flatten();
         let ack_heights =
             statements.map(|statement| statement.acks[self.node.index()].stored.height);
-        let acked_height = find_nth_highest(ack_heights, self.committee.weak_quorum()).unwrap_or(0);
+        let acked_height =
+            find_nth_highest(ack_heights.clone(), self.committee.weak_quorum()).unwrap_or(0);
+        // One is reason enough to fetch them before adding a batch, which would fork the lane.
+        if ack_heights.max() > Some(recovery.stored_lane_height) {
+            recovery.lane_resumes_at = uptime + LANE_RESUME_DELAY;
+        }
         recovery.has_lost_data |=
             peer_sequence > stored_sequence || acked_height > recovery.stored_lane_height;
         if recovery.has_lost_data {

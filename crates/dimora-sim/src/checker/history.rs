@@ -17,6 +17,13 @@ use crate::violation::{CheckResult, Property, require};
 /// How far ledger time may be ahead of the fastest clock of any correct node.
 const MAX_LEDGER_TIME_LEAD: Duration = Duration::from_secs(60);
 
+/// Returns the digests that identify `block`. They do not cover its batches' signatures, which may
+/// differ between nodes.
+pub(crate) fn list_tips(block: &Block) -> Vec<Tip> {
+    let batch_tips = block.batches.iter().map(|batch| batch.tip());
+    batch_tips.chain([block.proposal.tip()]).collect()
+}
+
 struct Entry {
     block: Arc<Block>,
     header: BlockHeader,
@@ -95,14 +102,6 @@ impl History {
     ) -> CheckResult {
         let height = block.height();
         if let Some(entry) = self.get_entry(height) {
-            let list_tips = |block: &Block| -> Vec<Tip> {
-                block
-                    .batches
-                    .iter()
-                    .map(|batch| batch.tip())
-                    .chain([block.proposal.tip()])
-                    .collect()
-            };
             let (expected, actual) = (list_tips(&entry.block), list_tips(block));
             require!(
                 Agreement,

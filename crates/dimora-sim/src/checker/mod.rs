@@ -6,5 +6,6 @@ mod rollback;
 mod signatures;
 
 pub use history::History;
+pub(crate) use history::list_tips;
 pub(crate) use rollback::UnnoticedLoss;
 pub(crate) use signatures::SignedMessages;

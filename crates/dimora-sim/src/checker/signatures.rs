@@ -68,6 +68,16 @@ impl SignedMessages {
         }
     }
 
+    /// Describes the node's newest acks, each as a height and the start of a digest.
+    pub fn format_acks(&self) -> String {
+        let acks = self
+            .newest_statement
+            .iter()
+            .flat_map(|statement| &statement.acks);
+        let acks = acks.map(|ack| format!(" {}:{:02x}", ack.stored.height, ack.stored.digest.0[0]));
+        acks.collect()
+    }
+
     /// Forgets the node's own lane, which it may have to fork after losing its disk: a batch that
     /// no quorum has stored cannot be recovered.
     pub fn forget_batches(&mut self) {

@@ -41,6 +41,7 @@ pub fn draw_config(random: &mut Random) -> SimulationConfig {
     store.checkpoint_transfer_count = random.choose_value(&[20, 100, 1000]);
     store.checkpoint_block_count = random.choose_value(&[16, 64, 1000]);
     store.id_filter_bytes = random.choose_value(&[0, store.id_filter_bytes]);
+    store.startup_verification_bytes = random.choose_value(&[0, store.startup_verification_bytes]);
     config
 }
 

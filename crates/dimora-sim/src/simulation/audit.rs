@@ -4,6 +4,7 @@ use dimora_storage::{HistoryPage, StorageError};
 use dimora_types::{HistoryRange, MAX_PAGE_ENTRY_COUNT, NodeId};
 
 use super::Simulation;
+use crate::checker::list_tips;
 use crate::violation::{CheckResult, Property, Violation, require};
 
 impl Simulation {
@@ -30,12 +31,8 @@ impl Simulation {
         };
         for expected in self.history.blocks().take(host.durable_height as usize) {
             let height = expected.height();
-            let is_correct = match process.reader.read_block(height).map_err(describe)? {
-                Some(block) => {
-                    block.proposal == expected.proposal && block.batches == expected.batches
-                }
-                None => false,
-            };
+            let block = process.reader.read_block(height).map_err(describe)?;
+            let is_correct = block.is_some_and(|block| list_tips(&block) == list_tips(expected));
             require!(
                 Durability,
                 is_correct,

@@ -82,7 +82,8 @@ impl Simulation {
             };
             let _ = write!(
                 detail,
-                "\n  node {node}{mark}: {role:?}, block {height}, instances {instances:?}, recovering lanes {:?}",
+                "\n  node {node}{mark}: {role:?}, block {height}, instances {instances:?}, acks{}, recovering lanes {:?}",
+                self.hosts[node.index()].signed_messages.format_acks(),
                 status.recovering_lanes
             );
         }

@@ -107,3 +107,38 @@ fn recovery_ends_although_one_peer_has_voted_for_the_next_view() -> TestResult {
     wipe_node(&mut simulation);
     check_bare_quorum(&mut simulation, NODE, from_s(15))
 }
+
+/// Keeps a node from forming block certificates.
+struct DropReplies;
+
+impl Behavior for DropReplies {
+    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
+        let is_reply = matches!(
+            input,
+            Input::Message {
+                message: PeerMessage::Reply(_),
+                ..
+            }
+        );
+        (!is_reply).then_some(input)
+    }
+}
+
+#[test]
+fn catch_up_passes_blocks_whose_certificates_no_peer_has() -> TestResult {
+    let (mut simulation, _) = start_cluster(build_small_config(5, 4))?;
+    simulation.crash_node(NODE, CrashKind::Kill);
+    let adversaries = [0, 1, 3].map(|index| simulation.get_adversary(NodeId(index)).clone());
+    let behaviors = adversaries
+        .clone()
+        .map(|handle| handle.start_custom(Box::new(DropReplies)));
+    simulation.run_for(from_s(15))?;
+    adversaries
+        .iter()
+        .zip(behaviors)
+        .for_each(|(handle, behavior)| handle.stop(behavior));
+    // Far more blocks follow than a node keeps proposals of.
+    assert!(simulation.run_until(from_s(200), |s| s.history().height() > 3000)?);
+    simulation.start_node(NODE);
+    simulation.check_progress(from_s(30))
+}
