@@ -36,6 +36,8 @@ struct Arguments {
     /// A request that finds them all busy waits, and that counts as added latency
     #[arg(long, default_value_t = 6000)]
     connection_count: usize,
+    #[arg(long, default_value_t = 8)]
+    thread_count: usize,
 }
 
 struct Generator {
@@ -102,7 +104,7 @@ fn main() -> Result<()> {
         permits: Semaphore::new(0),
     });
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(2)
+        .worker_threads(generator.arguments.thread_count)
         .enable_all()
         .build()?;
     for _ in 0..generator.arguments.connection_count {

@@ -15,6 +15,9 @@ use crate::options::ClientOptions;
 use crate::output::{Output, print_diagnostic};
 use crate::signals::wait_for_termination;
 
+/// A block answers hundreds of requests at once, and the threads share that burst of responses.
+const MAX_DEFAULT_THREAD_COUNT: usize = 8;
+
 /// Serve a bank's HTTP API, with its key
 #[derive(Args)]
 #[command(after_help = "Example:
@@ -30,9 +33,9 @@ pub struct Command {
     /// The bearer token, created if missing [default: the key file with the extension .token]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// The number of worker threads
-    #[arg(long, value_name = "COUNT", default_value = "2")]
-    threads: NonZeroUsize,
+    /// The number of worker threads [default: one per core, up to 8]
+    #[arg(long, value_name = "COUNT")]
+    threads: Option<NonZeroUsize>,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -48,11 +51,12 @@ impl Command {
         let _log_guard = start_logging(LogFormat::Text);
         // Each unanswered transfer holds a connection.
         raise_open_file_limit();
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let thread_count = self
+            .threads
+            .map_or(core_count.min(MAX_DEFAULT_THREAD_COUNT), NonZeroUsize::get);
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder
-            .worker_threads(self.threads.get())
-            .enable_all()
-            .build()?;
+        let runtime = builder.worker_threads(thread_count).enable_all().build()?;
         let result = runtime.spawn(self.run_server(output)).await;
         runtime.shutdown_background();
         result?

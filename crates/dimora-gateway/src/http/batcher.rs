@@ -1,14 +1,14 @@
 //! Groups concurrent single transfers under one signature.
 //!
-//! A transfer is sent at once unless a request was sent within the last `BATCH_INTERVAL`, so an
-//! idle gateway adds no delay, and a busy one signs at a bounded rate whatever the load.
+//! An idle gateway sends a transfer at once. A busy one signs one request per `BATCH_INTERVAL`,
+//! whatever the load.
 
 use std::time::Duration;
 
 use dimora_client::Client;
 use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, Transfer};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::report::{TransferReport, send_and_report};
 
@@ -59,13 +59,16 @@ impl Batcher {
 
 async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<QueuedTransfer>) {
     let mut batch = Vec::new();
+    // Unlike a sleep, an interval does not round each wait up to a second timer tick.
+    let mut interval = tokio::time::interval(BATCH_INTERVAL);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     while queue
         .recv_many(&mut batch, MAX_REQUEST_TRANSFER_COUNT)
         .await
         > 0
     {
         tokio::spawn(send_batch(client.clone(), std::mem::take(&mut batch)));
-        tokio::time::sleep(BATCH_INTERVAL).await;
+        interval.tick().await;
     }
 }
 
