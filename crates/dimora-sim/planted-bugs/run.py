@@ -41,15 +41,25 @@ def compute_edited_files(bug: Bug, workspace: Path) -> dict[Path, str]:
         pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", text)))
         parts = re.split(pattern, content)
         if len(parts) != 2:
-            sys.exit(f"{bug.name}: {text!r} occurs {len(parts) - 1} times in {file_name}")
+            sys.exit(
+                f"{bug.name}: {text!r} occurs {len(parts) - 1} times in {file_name}"
+            )
         contents[path] = replacement.join(parts)
     return contents
 
 
 def build_simulator(workspace: Path, job_count: int) -> Path:
-    command = ["cargo", "build", "--quiet", "--profile=simulation", "--package=dimora-sim"]
+    command = [
+        "cargo",
+        "build",
+        "--quiet",
+        "--profile=simulation",
+        "--package=dimora-sim",
+    ]
     command += [f"--jobs={job_count}", f"--target-dir={workspace / 'target'}"]
-    result = subprocess.run(command, cwd=workspace, capture_output=True, text=True, check=False)
+    result = subprocess.run(
+        command, cwd=workspace, capture_output=True, text=True, check=False
+    )
     if result.returncode != 0:
         sys.exit(result.stderr)
     return workspace / "target/simulation/dimora-sim"
@@ -60,7 +70,9 @@ def find_failure(binary: Path, seeds: range, job_count: int) -> tuple[int, str] 
     command = [str(binary), "run", f"--first={seeds.start}", f"--count={len(seeds)}"]
     command += [f"--jobs={job_count}", "--max-failures=1"]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
-    failures = [(int(seed), name) for seed, name in FAILURE_PATTERN.findall(result.stdout)]
+    failures = [
+        (int(seed), name) for seed, name in FAILURE_PATTERN.findall(result.stdout)
+    ]
     if result.returncode != 0 and not failures:
         sys.exit(f"the simulator exited with {result.returncode}: {result.stderr}")
     return min(failures, default=None)
@@ -96,9 +108,13 @@ def main() -> None:
     bugs = {bug.name: bug for bug in load_bugs()}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the bugs to plant (default: all)")
-    parser.add_argument("--seeds", type=int, default=5000, help="the most seeds per bug")
+    parser.add_argument(
+        "--seeds", type=int, default=5000, help="the most seeds per bug"
+    )
     parser.add_argument("--jobs", type=int, default=8, help="the number of threads")
-    parser.add_argument("--check", action="store_true", help="only check that the edits apply")
+    parser.add_argument(
+        "--check", action="store_true", help="only check that the edits apply"
+    )
     arguments = parser.parse_args()
     if unknown_names := set(arguments.names) - set(bugs):
         parser.error(f"bugs.toml has no {sorted(unknown_names)}")
@@ -109,8 +125,12 @@ def main() -> None:
         return
     with tempfile.TemporaryDirectory(prefix="dimora-planted-") as directory:
         workspace = Path(directory) / "workspace"
-        shutil.copytree(WORKSPACE, workspace, ignore=shutil.ignore_patterns("target", ".git"))
-        sys.exit(0 if run_bugs(selected, workspace, arguments.seeds, arguments.jobs) else 1)
+        shutil.copytree(
+            WORKSPACE, workspace, ignore=shutil.ignore_patterns("target", ".git")
+        )
+        sys.exit(
+            0 if run_bugs(selected, workspace, arguments.seeds, arguments.jobs) else 1
+        )
 
 
 if __name__ == "__main__":
