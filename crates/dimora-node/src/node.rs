@@ -99,10 +99,12 @@ impl Node {
             store.reader.clone(),
             hooks.response_filter,
         );
+        let inbound = InboundLinks::new(&context, &outbound);
         let driver = Driver {
             context: context.clone(),
             core,
             clock,
+            inbound: inbound.clone(),
             outbound: outbound.clone(),
             verifier,
             committer: spawn_committer(&mut threads, &context, store.writer, outbound.clone())?,
@@ -133,7 +135,7 @@ impl Node {
         let listener = Listener {
             context: context.clone(),
             acceptor: Acceptor::new(*cluster.cluster_id(), signer),
-            peers: InboundLinks::new(&context, &outbound),
+            peers: inbound,
             peer_runtime,
             banks,
             bank_runtime,

@@ -76,6 +76,9 @@ impl Recovery {
 
 impl Replica {
     pub(super) fn handle_probe(&mut self, from: NodeId, nonce: u128) -> MessageResult {
+        if !self.peers[from].has_fetch_budget(self.now.uptime) {
+            return Ok(());
+        }
         let own_statement = self.peers[self.node].statement.clone();
         let response = ProbeResponse {
             nonce,

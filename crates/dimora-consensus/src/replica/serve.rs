@@ -10,6 +10,10 @@ use crate::lane::build_cut_certificate;
 /// The most chain elements in one answer.
 const MAX_ELEMENT_COUNT: usize = 512;
 
+/// A byte of a certificate counts this many times against a peer's budget. Unlike a batch, it is
+/// assembled for the one answer, and it is encoded and sent by the threads that send the votes.
+const CONTROL_BYTE_WEIGHT: usize = 4;
+
 pub const MAX_BLOCK_FETCH_COUNT: u16 = 32;
 
 impl Replica {
@@ -84,7 +88,12 @@ impl Replica {
             if !self.peers[peer].has_fetch_budget(self.now.uptime) || self.is_disk_stalled() {
                 return;
             }
-            let byte_count = borsh::object_length(&message).unwrap_or(0);
+            let weight = if message.is_bulk() {
+                1
+            } else {
+                CONTROL_BYTE_WEIGHT
+            };
+            let byte_count = weight * borsh::object_length(&message).unwrap_or(0);
             self.peers[peer].charge_fetch_budget(byte_count, self.now.uptime);
             self.outbox
                 .send_after_commit(Recipient::Node(peer), message);

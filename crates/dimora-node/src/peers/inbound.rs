@@ -42,10 +42,15 @@ const BULK_CPU_SHARE: f64 = 0.60;
 /// The CPU time that a link may use at once, for instance for its backlog after a pause.
 const CPU_BURST_US: usize = 250_000;
 
+/// Charged to a peer's links for each invalid message. A few do no harm, and a stream of them
+/// leaves the peer a small fraction of its share.
+const INVALID_MESSAGE_PENALTY: Duration = Duration::from_millis(20);
+
 /// It is long, because a closed control connection tells the watchdog that the peer is unreachable,
 /// and a paused master primary must be judged by the rules that have a cooldown (P4).
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
+#[derive(Clone)]
 pub struct InboundLinks(Vec<Arc<InboundLink>>);
 
 pub struct InboundLink {
@@ -108,6 +113,12 @@ impl InboundLinks {
                 .filter_map(|(peer, channel)| create_link(peer, channel))
                 .collect(),
         )
+    }
+
+    pub fn penalize_peer(&self, peer: NodeId) {
+        for link in self.0.iter().filter(|link| link.peer == peer) {
+            link.charge_cpu(INVALID_MESSAGE_PENALTY);
+        }
     }
 
     /// Returns the link that `incoming` is authorized for, if its key is that of another node.

@@ -14,7 +14,7 @@ use crate::banks::{ReceiptDispatcher, Submission};
 use crate::context::{Context, check_availability};
 use crate::error::NodeError;
 use crate::monitor::events::record_event;
-use crate::peers::{BlockServer, OutboundLinks};
+use crate::peers::{BlockServer, InboundLinks, OutboundLinks};
 
 /// The events that are handled before the core's effects are collected.
 const MAX_ROUND_EVENT_COUNT: usize = 128;
@@ -25,6 +25,7 @@ pub struct Driver {
     pub context: Arc<Context>,
     pub core: Box<dyn Core>,
     pub clock: Clock,
+    pub inbound: InboundLinks,
     pub outbound: Arc<OutboundLinks>,
     pub verifier: Verifier,
     pub committer: Committer,
@@ -145,6 +146,9 @@ impl Driver {
                             | Event::QuorumChanged { .. }
                             | Event::ViewEntered { .. }
                     );
+                    if let Event::InvalidMessage { peer, .. } = event {
+                        self.inbound.penalize_peer(peer);
+                    }
                     record_event(&self.context.metrics, &event);
                 }
                 Effect::Halt(reason) => return Err(NodeError::Halted(reason)),

@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 
@@ -15,6 +16,8 @@ use super::relay::relay_connection;
 use crate::scenario::Network;
 
 const MAX_THREAD_COUNT: usize = 4;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Route {
     link: Arc<Link>,
@@ -156,19 +159,31 @@ fn list_pairs(
 async fn serve_proxy(listener: TcpListener, node_address: SocketAddr, links: [Arc<Link>; 2]) {
     loop {
         let Ok((client, _)) = listener.accept().await else {
-            tokio::time::sleep(Duration::from_millis(10)).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
             continue;
         };
         let [forward, backward] = links.clone();
         tokio::spawn(async move {
             client.set_nodelay(true)?;
-            forward.cross().await;
+            // Attempts that time out during a long partition must not pile up.
+            tokio::select! {
+                () = forward.cross() => {}
+                result = wait_for_close(&client) => return result,
+            }
             let server = connect_tcp(node_address).await;
             backward.cross().await;
             relay_connection(client, server?, &forward, &backward).await;
             io::Result::Ok(())
         });
     }
+}
+
+/// Polls, because a stream with unread data is always ready.
+async fn wait_for_close(stream: &TcpStream) -> io::Result<()> {
+    while !stream.ready(Interest::READABLE).await?.is_read_closed() {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 pub async fn connect_tcp(address: SocketAddr) -> io::Result<TcpStream> {

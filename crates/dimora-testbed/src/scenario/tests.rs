@@ -31,7 +31,8 @@ fn count_valid_files(directory: &Path) -> usize {
     let paths = fs::read_dir(directory)
         .unwrap()
         .map(|entry| entry.unwrap().path());
-    let paths = paths.filter(|path| path.extension().is_none_or(|extension| extension == "toml"));
+    let paths =
+        paths.filter(|path| path.is_dir() || path.extension().is_some_and(|it| it == "toml"));
     paths.map(|path| count_entry(&path)).sum()
 }
 
