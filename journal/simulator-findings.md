@@ -35,6 +35,8 @@ None broke agreement or lost a saved transfer. All were in recovery and catch-up
 | 14844 | a panic on overflow | a node that had signed the greatest sequence number while hostile was shown it after a restart | the number saturates |
 | 3221 | a node that was catching up stopped at one block for good | no peer had a certificate for the next 72 blocks, so only a descendant could vouch for them, and each retry asked for the same first 32 | after a second timeout it also looks further ahead for a certificate, and works down from it |
 | 39817, 56621 | the lane of a node with an old disk was stuck for good | f+1 peers had acked its lost batch, but not all of them answered the probe in time | one such ack holds the first batch back for 1 s, in which the node fetches its lost ones. Any quorum of answers includes one |
+| 66197 | the lane of a recovered node was stuck for good | under 70% loss its last batches lay scattered over the peers. They pieced 17 of them together and certified them after the owner had begun a fork from a lower height. The owner then waited for a certificate as high as its own dead ack | a node whose ack conflicts with a certified batch drops that branch. The lemma still holds, since the switch follows a certificate on the other branch |
+| 83953 | a node voted although a peer had shown it a newer statement | it ignored a peer's second answer to the probe, and the statement had reached that peer between the two | every answer counts |
 
 **The floor in the next view.** My first idea was to ignore a view that fewer than f+1 peers have voted for. That is unsafe at n = 4: the node itself, one correct peer and one liar may have entered it, and the node's forgotten view change would later justify a base below what it helps commit in the old view. So the cluster has to move. The recovering node adds its own vote, which makes f+1 once all peers have answered. It votes for the next view only, or f hostile answers could drive the view number anywhere. The price is that f hostile nodes and one lost disk, which are f+1 faults, can cause one replacement.
 

@@ -122,9 +122,29 @@ impl Lane {
     pub fn mark_certified(&mut self, tip: Tip) {
         self.store.mark_certified(tip, None);
         if tip.height > self.certified().height {
+            self.abandon_fork(tip);
             self.chain.advance_root(tip);
             self.extend_chain();
             self.store.prune_digests(self.next_block_height, tip.height);
+        }
+    }
+
+    /// If this node has acked a branch that conflicts with `certified`, that branch can never be
+    /// certified, so the node is free to ack the other one at once. Otherwise an owner that has
+    /// forked its lane after a loss of data would wait for its own dead batches for ever.
+    fn abandon_fork(&mut self, certified: Tip) {
+        let acked = self.own_ack.stored;
+        if acked.height > certified.height
+            && self.chain.contains(acked)
+            && !self.chain.contains(certified)
+        {
+            for height in certified.height + 1..=self.tip().height {
+                self.store.remove(height);
+            }
+            self.own_ack = Ack {
+                stored: certified,
+                verified_height: certified.height,
+            };
         }
     }
 

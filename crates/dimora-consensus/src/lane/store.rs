@@ -2,7 +2,7 @@
 //!
 //! Invariants: there is at most one batch per height; a batch whose height has a certified digest
 //! has that digest; and a batch that this node has acked is dropped only when a block holds it or
-//! another digest is certified at its height.
+//! another digest is certified at its height or at that of an ancestor.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -146,7 +146,7 @@ impl BatchStore {
         }
     }
 
-    fn remove(&mut self, height: Height) -> Option<StoredBatch> {
+    pub(super) fn remove(&mut self, height: Height) -> Option<StoredBatch> {
         self.pending
             .remove(&height)
             .inspect(|stored| self.pending_bytes -= stored.size_bytes)

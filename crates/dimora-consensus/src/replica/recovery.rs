@@ -100,11 +100,7 @@ impl Replica {
         from: NodeId,
         response: &ProbeResponse,
     ) -> MessageResult {
-        let is_answered = matches!(self.recovery.responses.get(&from), Some(Some(_)));
-        if response.nonce != self.recovery.nonce
-            || self.recovery.get_role().is_none()
-            || is_answered
-        {
+        if response.nonce != self.recovery.nonce || self.recovery.get_role().is_none() {
             return Ok(());
         }
         for (statement, signer) in [
@@ -132,9 +128,8 @@ impl Replica {
                 self.recovery.peer_sequence = statement.sequence;
             }
         }
-        self.recovery
-            .responses
-            .insert(from, response.own_statement.clone());
+        let statement = self.recovery.responses.entry(from).or_default();
+        *statement = statement.take().or(response.own_statement.clone());
         Ok(())
     }
 

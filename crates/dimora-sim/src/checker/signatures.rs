@@ -25,6 +25,9 @@ enum Slot {
 #[derive(Default)]
 pub struct SignedMessages {
     values: BTreeMap<Slot, Digest>,
+    /// Set after a loss of data. A batch that no reachable peer holds cannot be recovered, so the
+    /// node may have to sign another at its height.
+    pub may_fork_lane: bool,
     newest_statement: Option<Arc<SignedStatement>>,
     /// The highest commit vote in each instance. Later view changes must report a lock this high.
     commit_ranks: BTreeMap<InstanceId, Rank>,
@@ -38,7 +41,7 @@ impl SignedMessages {
             PeerMessage::Statement(statement) if statement.signer() == node => {
                 self.check_statement(node, statement)
             }
-            PeerMessage::Batch(batch) if batch.signer() == node => {
+            PeerMessage::Batch(batch) if batch.signer() == node && !self.may_fork_lane => {
                 self.claim_slot(node, Slot::Batch(batch.height()), batch.digest())
             }
             PeerMessage::Proposal(proposal) if proposal.signer() == node => {
@@ -76,13 +79,6 @@ impl SignedMessages {
             .flat_map(|statement| &statement.acks);
         let acks = acks.map(|ack| format!(" {}:{:02x}", ack.stored.height, ack.stored.digest.0[0]));
         acks.collect()
-    }
-
-    /// Forgets the node's own lane, which it may have to fork after losing its disk: a batch that
-    /// no quorum has stored cannot be recovered.
-    pub fn forget_batches(&mut self) {
-        self.values
-            .retain(|slot, _| !matches!(slot, Slot::Batch(_)));
     }
 
     fn check_statement(&mut self, node: NodeId, statement: &Arc<SignedStatement>) -> CheckResult {

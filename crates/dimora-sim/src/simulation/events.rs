@@ -26,6 +26,7 @@ impl Simulation {
                 if let Some(loss) = host.unnoticed_loss.take() {
                     loss.check_invisible(node)?;
                     host.signed_messages = Default::default();
+                    host.signed_messages.may_fork_lane = true;
                 }
             }
             Event::DiskOutdated { .. } => {

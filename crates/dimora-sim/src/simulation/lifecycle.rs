@@ -68,7 +68,7 @@ impl Simulation {
         host.has_lost_data = true;
         host.unnoticed_loss = Some(UnnoticedLoss::default());
         host.durable_height = 0;
-        host.signed_messages.forget_batches();
+        host.signed_messages.may_fork_lane = true;
         match damage {
             DiskDamage::Wipe => host.disk.restore_image(DiskImage::default()),
             DiskDamage::Rollback => host.disk.restore_image(host.saved_image.clone()),
@@ -124,8 +124,10 @@ impl Simulation {
     ) -> CheckResult {
         let host = &mut self.hosts[index];
         let (node, has_disk_failed) = (host.node, host.disk.has_failed());
-        let is_expected =
-            has_disk_failed || host.is_faulty || (host.has_lost_data && error.is_damage());
+        let is_expected = has_disk_failed
+            || host.is_faulty
+            || (host.has_lost_data
+                && (error.is_damage() || matches!(error, StorageError::IncompleteLog(_))));
         require!(
             NoHalt,
             is_expected,
