@@ -29,9 +29,15 @@ impl Collection {
         committee: &Committee,
     ) -> Option<BlockCertificate> {
         let is_match = |reply: &&Arc<Reply>| *reply.content() == header;
-        if self.replies.values().filter(is_match).count() < committee.weak_quorum() {
+        let matching = self
+            .replies
+            .values()
+            .filter(is_match)
+            .take(committee.weak_quorum());
+        if matching.clone().count() < committee.weak_quorum() {
             return None;
         }
+        Reply::verify_together(matching.map(Arc::as_ref), committee);
         let mut replies = Vec::new();
         self.replies.retain(|&node, reply| {
             if *reply.content() != header || replies.len() == committee.weak_quorum() {

@@ -25,6 +25,7 @@ pub struct CommitState {
     /// The blocks of the group commit that is in flight, if one is.
     in_flight: Option<Vec<Arc<Block>>>,
     started_at: Duration,
+    completed_at: Duration,
     /// The journal's growth since the last checkpoint, and the uptime of that checkpoint.
     journal_bytes: usize,
     checkpoint_at: Option<Duration>,
@@ -61,7 +62,7 @@ impl Replica {
         if self.commits.in_flight.is_some() {
             return None;
         }
-        let earliest = self.commits.started_at + self.config.commit_interval;
+        let earliest = self.commits.completed_at + self.config.commit_interval;
         if self.outbox.has_pending_commit()
             || !self.unchecked_statements.is_empty()
             || (self.commits.has_new_votes && self.may_sign_statements())
@@ -158,6 +159,7 @@ impl Replica {
     }
 
     pub(super) fn handle_durable(&mut self) {
+        self.commits.completed_at = self.now.uptime;
         let blocks = self.commits.in_flight.take().into_iter().flatten();
         self.outbox.effects.extend(blocks.map(Effect::Execute));
     }
