@@ -36,8 +36,8 @@ const BUSY_WINDOW_MESSAGE_COUNT: usize = 2;
 const BUSY_CPU_US: f64 = 10_000.0;
 
 /// The shares of the core thread that the links of f peers can take together.
-const CONTROL_CPU_SHARE: f64 = 0.24;
-const BULK_CPU_SHARE: f64 = 0.60;
+const CONTROL_CPU_SHARE: f64 = 0.32;
+const BULK_CPU_SHARE: f64 = 0.52;
 
 /// The CPU time that a link may use at once, for instance for its backlog after a pause.
 const CPU_BURST_US: usize = 250_000;

@@ -1,7 +1,7 @@
 //! The links between nodes.
 //!
 //! A node sends to each peer over two connections that it dials, so that votes never queue behind
-//! batches. Each frame is one `PeerMessage`. An empty frame is a keep-alive, and keep-alives are
+//! large batches. Each frame is one `PeerMessage`. An empty frame is a keep-alive, and keep-alives are
 //! all that flows back. Any message may be dropped: the core repairs gaps from the peers' state.
 
 mod block_server;

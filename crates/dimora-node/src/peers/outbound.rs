@@ -19,6 +19,10 @@ use crate::context::Context;
 const CONTROL_QUEUE_BYTES: usize = MAX_PEER_MESSAGE_BYTES;
 const BULK_QUEUE_BYTES: usize = 4 * MAX_PEER_MESSAGE_BYTES;
 
+/// A new batch up to this size shares one write with the statement that follows it. It delays that
+/// statement by under 1 ms at 1 Gbit/s and 12 peers, and saves each side a system call.
+const MAX_INLINE_BATCH_BYTES: usize = 8 << 10;
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
@@ -81,12 +85,14 @@ impl OutboundLinks {
 
     /// Encodes the message once and queues it for each recipient.
     pub fn send(&self, envelope: &Envelope) {
-        let channel = if envelope.message.is_bulk() {
+        let frame = Arc::new(encode(&envelope.message));
+        let is_small_broadcast =
+            envelope.recipient == Recipient::All && frame.len() <= MAX_INLINE_BATCH_BYTES;
+        let channel = if envelope.message.is_bulk() && !is_small_broadcast {
             Channel::Bulk
         } else {
             Channel::Control
         };
-        let frame = Arc::new(encode(&envelope.message));
         for link in self.0.iter().filter(|link| link.channel == channel) {
             if [Recipient::All, Recipient::Node(link.peer)].contains(&envelope.recipient) {
                 link.queue.push(frame.clone());
