@@ -1,0 +1,24 @@
+# Four peers that flood
+
+## Problem
+
+In `scenarios/faults/hostile-flood.toml` four nodes send replayed, mutated and expensive messages as fast as they can. Correct banks should keep a p99 under 500 ms. Each link already had a window and a CPU budget, and the simulator, which does not model CPU time, passed. On real processes p99 was 2 s, and each correct node sent 1.1 GB in 30 s instead of about 0.15 GB.
+
+## Steps
+
+One run each, at 4,000 signed requests/s of one transfer, on a shared 32-core host with the data on tmpfs. Each row includes the ones above it.
+
+| change | p50 | p99 | all nodes sent |
+|---|---|---|---|
+| none | 388 ms | 1,989 ms | 19.7 GB |
+| a link that has used 10 ms of its CPU burst gets a window of 2 messages instead of 32 | 365 ms | 1,489 ms | 21.3 GB |
+| a probe is checked against the fetch budget before its answer is built; certificates count 4 times in that budget | 291 ms | 734 ms | 20.0 GB |
+| an invalid message costs its sender's links 20 ms of CPU budget | 245 ms | 592 ms | 5.9 GB |
+
+The first guess was the window: eight hostile links could queue 256 messages ahead of every vote. It helped little. A profile then showed a fifth of a correct node's CPU in `BatchStore::find_link`: every probe was answered with a certificate of all lanes and their ancestors, and the answer was thrown away afterwards if the budget was empty.
+
+## What remains
+
+The third row is what a flood of valid messages only can still do, since the penalty does not apply to it.
+
+From the sixth second of the flood on, p99 is about 330 ms. The rest of the tail is in the first seconds. The flooding nodes are entry nodes for about 30% of the banks, their lanes slow down with their links, and each of those banks waits for its 500 ms resend before it moves away.

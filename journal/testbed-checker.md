@@ -1,0 +1,28 @@
+# Checking a history of millions of transfers
+
+## Problem
+
+One minute of the reference scenario is 2.4 million transfers. The checker has to find one lost or doubled transfer or one stale read among them, in seconds, and must not share the ledger's mistakes.
+
+## Options
+
+1. **A general linearizability search.** It is exponential in the number of concurrent operations, and about 8,000 are in flight at any time. Not tried.
+2. **Run the ledger's state machine on the blocks and compare outcomes.** Fast, but a bug in duplicate detection is then in both copies.
+3. **Take the account entries as a claim and check them.** Every receipt names its block, so the order is given and nothing has to be searched. The checker recomputes balances from the entries, merges entries and answers by (payer, id), and checks real-time order with one table of the earliest receipt per height.
+
+The third is built. The state machine only produces the entries, and the certified state hashes tie those to what the nodes computed. The first design compared positions within a block. Heights turned out to be enough: a block is complete before its first receipt exists, so a request sent after that receipt must be in a strictly later block. That mattered because statements carry heights only, so the same checker runs unchanged on a remote cluster that it can read only as a bank.
+
+With pruning there are no entries. Each closing balance is then compared with the bank's receipts, which still exposes a lost or doubled transfer but not which one.
+
+## Definitions that had to be chosen
+
+- **A paused primary.** The watchdog must replace one that stays paused, and must keep one that pauses for a second. If every pause counted as "down", the second kind of scenario could never fail. A pause or a partition justifies a replacement only if it lasts 2 s.
+- **An offline bank's backlog** is scheduled at its return. Otherwise the worst bank's wait measures the bank's own outage.
+- **Throughput** is divided by the span of the receipts when that exceeds the load's duration. Dividing by the duration alone credits an overloaded cluster with the offered rate as long as it drains in the end.
+- **A quorum outage** starts after the kill has completed and ends before the restart begins, and nodes count as connected through relays. Every error in it makes the P5 check more lenient, never wrong.
+
+## Power loss
+
+SIGKILL leaves the page cache intact, so it tests no fsync. FUSE and device-mapper need privileges. Buffering writes in the node until a sync would make a plain `kill` lose data too. So writes go to the real files, and an undo log in the node's process keeps what they replaced. At a power loss the log is applied and one write is torn.
+
+The lock that stops all I/O is not held during the real fsync. If it were, the power would wait for every sync in progress, and nearly all unsynced data at any moment belongs to one.
