@@ -62,6 +62,11 @@ From the model in `dispatch/tests`: virtual time, 13 nodes, 200 ms to a receipt,
   node would be asked for ever. The client tries one more.
 - **A rate limit on connections can starve too.** With 2 attempts a second and four dead nodes
   ranked first, the dead ones took every attempt. The node whose failure is oldest now goes first.
+- **Closing idle connections caused a storm of its own.** In a quorum outage the nodes that had
+  refused were closed after 3 s and then needed again: 64 handshakes a minute for a quiet bank in the
+  model, and up to 4,800 a second from 2,400 banks in the testbed, which a host short of CPU never
+  recovered from. A connection to a node that will be retried now stays open (at most 12 handshakes
+  for the whole outage), and the connect timeout grows so that slow handshakes are not restarted.
 
 ## What remains
 

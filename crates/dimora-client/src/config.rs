@@ -22,7 +22,7 @@ pub struct ClientConfig {
     pub unavailable_timeout: Option<Duration>,
     /// The time after which an unanswered request goes to other nodes: to f+1 by 1.5 times it.
     pub resend_delay: Duration,
-    /// The limit on the TCP connection and the TLS handshake together.
+    /// The limit on the TCP connection and the TLS handshake together. It triples after failures.
     pub connect_timeout: Duration,
     /// The time after which an unused connection to the entry node is closed.
     pub idle_timeout: Duration,

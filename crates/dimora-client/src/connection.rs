@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use dimora_transport::{Channel, Connection, FrameReader, FrameWriter, TransportError};
 use dimora_types::{ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeId, NodeMessage};
@@ -24,9 +25,10 @@ pub(crate) struct ConnectionId {
 pub(crate) async fn run_connection(
     session: Arc<Session>,
     id: ConnectionId,
+    timeout: Duration,
     messages: mpsc::Receiver<ClientMessage>,
 ) {
-    let Err(failure) = serve_connection(&session, id, messages).await;
+    let Err(failure) = serve_connection(&session, id, timeout, messages).await;
     tracing::debug!(node = %id.node, %failure, "connection ended");
     session.update_from(id, |dispatcher, now| {
         dispatcher.handle_disconnected(id.node, failure, now)
@@ -36,10 +38,10 @@ pub(crate) async fn run_connection(
 async fn serve_connection(
     session: &Arc<Session>,
     id: ConnectionId,
+    timeout: Duration,
     messages: mpsc::Receiver<ClientMessage>,
 ) -> Result<Infallible, NodeFailure> {
     let endpoint = session.context.get_endpoint(id.node);
-    let timeout = session.connect_timeout;
     // The handshake's state is large and short-lived, so it stays out of the task's allocation.
     let handshake = session
         .dialer

@@ -24,7 +24,7 @@ pub(crate) struct Session {
     pub context: Arc<ClusterContext>,
     pub identity: Identity,
     pub dialer: Dialer,
-    pub connect_timeout: Duration,
+    connect_timeout: Duration,
     /// The limit on the messages that wait for one connection. A node that exceeds it has stopped
     /// reading, and is disconnected.
     queue_capacity: usize,
@@ -135,7 +135,7 @@ impl Session {
                 Effect::Complete(callback, result) => callback(result),
                 Effect::Answer(callback, result) => callback(result),
                 Effect::SignProbe => self.sign_probe(),
-                Effect::Connect(_) | Effect::Send(..) | Effect::Close(_) => {}
+                Effect::Connect { .. } | Effect::Send(..) | Effect::Close(_) => {}
             }
         }
         for id in overflowed {
@@ -151,7 +151,14 @@ impl Session {
         overflowed: &mut Vec<ConnectionId>,
     ) -> bool {
         match effect {
-            Effect::Connect(node) => self.spawn_connection(state, *node),
+            Effect::Connect {
+                node,
+                timeout_factor,
+            } => self.spawn_connection(
+                state,
+                *node,
+                self.connect_timeout.saturating_mul(*timeout_factor),
+            ),
             Effect::Close(node) => state.connections[node.index()] = None,
             Effect::Send(node, message) => {
                 let message = std::mem::replace(message, ClientMessage::Ping);
@@ -169,7 +176,7 @@ impl Session {
         true
     }
 
-    fn spawn_connection(self: &Arc<Self>, state: &mut State, node: NodeId) {
+    fn spawn_connection(self: &Arc<Self>, state: &mut State, node: NodeId, timeout: Duration) {
         state.next_serial += 1;
         let id = ConnectionId {
             node,
@@ -178,7 +185,7 @@ impl Session {
         let (sender, receiver) = mpsc::channel(self.queue_capacity);
         let task = self
             .runtime
-            .spawn(run_connection(self.clone(), id, receiver))
+            .spawn(run_connection(self.clone(), id, timeout, receiver))
             .abort_handle();
         state.connections[node.index()] = Some(ConnectionHandle {
             serial: id.serial,

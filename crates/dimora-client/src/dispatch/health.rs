@@ -12,6 +12,7 @@ use crate::error::NodeFailure;
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_millis(1500);
+const MAX_TIMEOUT_FACTOR: u32 = 3;
 /// The age after which a failure no longer describes the node.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(10);
 
@@ -68,6 +69,12 @@ impl NodeHealth {
 
     pub fn has_capacity(&self, now: Duration) -> bool {
         !self.is_blocked(now) && self.outstanding_count < self.window
+    }
+
+    /// A node that is too busy to finish handshakes in time only gets busier if they are restarted,
+    /// so the connect timeout grows with its failures.
+    pub fn get_timeout_factor(&self) -> u32 {
+        self.failure_count.saturating_add(1).min(MAX_TIMEOUT_FACTOR)
     }
 
     pub fn failed_at(&self) -> Option<Duration> {

@@ -36,7 +36,11 @@ pub(crate) type ReceiptCallback = Box<dyn FnOnce(Result<Receipt, ClientError>) +
 pub(crate) type AnswerCallback = Box<dyn FnOnce(Result<Answer, NodeFailure>) + Send>;
 
 pub(crate) enum Effect {
-    Connect(NodeId),
+    /// `timeout_factor` multiplies [`ClientConfig::connect_timeout`].
+    Connect {
+        node: NodeId,
+        timeout_factor: u32,
+    },
     Send(NodeId, ClientMessage),
     Close(NodeId),
     Complete(ReceiptCallback, Result<Receipt, ClientError>),

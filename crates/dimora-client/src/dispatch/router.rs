@@ -140,7 +140,11 @@ impl Router {
             let health = self.health_mut(node);
             health.connection = ConnectionState::Connecting;
             health.last_used_at = now;
-            self.effects.push(Effect::Connect(node));
+            let timeout_factor = health.get_timeout_factor();
+            self.effects.push(Effect::Connect {
+                node,
+                timeout_factor,
+            });
         }
     }
 
@@ -182,14 +186,19 @@ impl Router {
     pub fn check_connections(&mut self, idle_timeout: Duration, now: Duration) -> Vec<NodeId> {
         let entry_node = self.get_entry_node();
         let mut silent_nodes = Vec::new();
+        let mut push_back_count = 0;
         for index in 0..self.ranking.len() {
             let node = self.ranking[index];
+            let is_searched = push_back_count <= self.weak_quorum;
             let health = self.health_mut(node);
+            push_back_count += usize::from(health.is_pushing_back());
             let silence = now.saturating_sub(health.silent_since);
             if health.connection != ConnectionState::Open {
                 continue;
             } else if health.outstanding_count == 0 {
-                let limit = if node == entry_node {
+                // A node that has refused will be asked again, and a handshake costs it far more.
+                let will_be_retried = is_searched && health.get_failure(now).is_some();
+                let limit = if node == entry_node || will_be_retried {
                     idle_timeout
                 } else {
                     SECONDARY_IDLE_TIMEOUT

@@ -206,6 +206,23 @@ fn outage_causes_no_storm_and_ends_within_5_s_of_a_quorum() {
 }
 
 #[test]
+fn long_outage_reuses_its_connections() {
+    for request_count in [12, 60, 6000] {
+        let mut model = create_default_model();
+        model.modes.fill(Mode::Refusing(NO_QUORUM));
+        model.run(60_000, request_count);
+        assert!(
+            model.connect_count <= 12,
+            "{request_count} requests: {}",
+            model.connect_count
+        );
+        model.modes.fill(Mode::Correct);
+        model.run(20_000, 20);
+        assert!(model.count_connections() <= 2);
+    }
+}
+
+#[test]
 fn overload_of_every_node_makes_the_client_back_off() {
     let mut model = create_default_model();
     model.modes.fill(Mode::Refusing(Refusal::Overloaded));

@@ -195,7 +195,7 @@ impl Model {
     fn apply_effects(&mut self) {
         for effect in self.dispatcher.take_effects() {
             match effect {
-                Effect::Connect(node) => {
+                Effect::Connect { node, .. } => {
                     self.connect_count += 1;
                     self.inboxes[node.index()] = Some(vec![(self.now, Message::Handshake)]);
                 }
