@@ -73,6 +73,22 @@ shared host; an earlier run, with the load generator itself 100 ms late, had p50
 links each had 32 expensive messages ahead of every correct one, and their 250 ms bursts added up.
 A budget needs a bound on what is queued too, in cost and not in messages.
 
+## Peers behind banks
+
+After a restart or a partition every bank connects at once, and a peer's handshake waited behind
+theirs. That is the worst order: banks keep reconnecting until the peers have a quorum, and a peer
+gives up after 3 s. A second port for nodes would fix it, at the price of a second address per node
+in the cluster file and the firewall. Instead a node names itself in the ALPN field of its first
+message, and other handshakes start one per turn of the event loop.
+
+| 3,000 client handshakes queued, three runs | peer connected after, ms | all clients answered after, ms |
+|---|---|---|
+| one queue | 639, 456, 473 | 645, 467, 479 |
+| peers first | 46, 7, 3 | 495, 582, 574 |
+
+The field is not authenticated, so this helps against a crowd of banks and not against an attacker,
+who has to be stopped by a firewall.
+
 ## A test that hung
 
 The first framing test waited for a close that never came. `async move` captured only

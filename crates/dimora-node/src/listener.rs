@@ -1,6 +1,7 @@
 //! Accepts connections, authenticates them and passes them to the peer or the bank service.
 //!
 //! Handshakes have a thread of their own, so a flood of them delays neither votes nor receipts.
+//! Clients' handshakes start one at a time, so a peer's handshake does not queue behind them.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use dimora_transport::{Acceptor, Channel, Refusal};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::banks::BankService;
@@ -28,6 +30,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub struct Listener {
     pub context: Arc<Context>,
     pub acceptor: Acceptor,
+    /// The FIFO queue of the clients that wait for their handshake.
+    pub client_queue: Mutex<()>,
     pub peers: InboundLinks,
     pub peer_runtime: Handle,
     pub banks: Arc<BankService>,
@@ -94,7 +98,12 @@ impl Listener {
 
     /// Returns true if a service has taken the connection.
     async fn route(&self, stream: TcpStream, address: SocketAddr) -> bool {
-        let error = match self.acceptor.accept(stream).await {
+        let client_turn = async {
+            let _turn = self.client_queue.lock().await;
+            // The runtime polls its sockets and runs every other ready task before this resumes.
+            tokio::task::yield_now().await;
+        };
+        let error = match self.acceptor.accept(stream, client_turn).await {
             Err(error) => error,
             Ok(incoming) if incoming.channel == Channel::Client => {
                 self.bank_runtime

@@ -135,6 +135,7 @@ impl Node {
         let listener = Listener {
             context: context.clone(),
             acceptor: Acceptor::new(*cluster.cluster_id(), signer),
+            client_queue: Default::default(),
             peers: inbound,
             peer_runtime,
             banks,

@@ -5,34 +5,49 @@ use std::io;
 use std::sync::Arc;
 
 use dimora_types::{Digest, PublicKey};
+use rustls::ServerConfig;
 use tokio::net::TcpStream;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 
 use crate::connector::BoxedStream;
 use crate::error::TransportError;
 use crate::frame::Connection;
 use crate::hello::{Channel, Hello, HelloResponse, Refusal, VersionRange};
-use crate::tls::{HandshakeSigner, build_server_config, parse_key};
+use crate::tls::{HandshakeSigner, PEER_PROTOCOL, build_server_config, parse_key};
 
 #[derive(Clone)]
 pub struct Acceptor {
     cluster_id: Digest,
-    tls: TlsAcceptor,
+    tls: Arc<ServerConfig>,
 }
 
 impl Acceptor {
     pub fn new(cluster_id: Digest, signer: Arc<dyn HandshakeSigner>) -> Self {
         Self {
             cluster_id,
-            tls: build_server_config(signer).into(),
+            tls: build_server_config(signer),
         }
     }
 
     /// Authenticates the dialer, and refuses it if its cluster or wire versions do not match. The
     /// caller applies a timeout.
-    pub async fn accept(&self, socket: TcpStream) -> Result<Incoming, TransportError> {
+    ///
+    /// A dialer that does not claim to be a node waits for `client_turn` before any cryptography
+    /// is spent on it. The claim is not authenticated, and decides nothing else.
+    pub async fn accept(
+        &self,
+        socket: TcpStream,
+        client_turn: impl Future<Output = ()>,
+    ) -> Result<Incoming, TransportError> {
         socket.set_nodelay(true)?;
-        let stream = self.tls.accept(Box::new(socket) as BoxedStream).await?;
+        let start =
+            LazyConfigAcceptor::new(Default::default(), Box::new(socket) as BoxedStream).await?;
+        let claims_to_be_node = (start.client_hello().alpn().into_iter().flatten())
+            .any(|protocol| protocol == PEER_PROTOCOL);
+        if !claims_to_be_node {
+            client_turn.await;
+        }
+        let stream = start.into_stream(self.tls.clone()).await?;
         let key_info = stream
             .get_ref()
             .1

@@ -60,7 +60,11 @@ impl Dialer {
         max_frame_bytes: usize,
     ) -> Result<Connection, TransportError> {
         let socket = self.connector.connect(endpoint, channel).await?;
-        let tls = TlsConnector::from(build_client_config(self.signer.clone(), endpoint.key));
+        let tls = TlsConnector::from(build_client_config(
+            self.signer.clone(),
+            endpoint.key,
+            channel,
+        ));
         // The pinned key identifies the server, so the name is neither sent nor checked.
         let unused_name = ServerName::from(std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED));
         let mut connection = Connection::new(tls.connect(unused_name, socket).await?.into());

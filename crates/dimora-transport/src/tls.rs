@@ -22,8 +22,13 @@ use rustls::{
     PeerIncompatible, ServerConfig, SignatureAlgorithm, SignatureScheme,
 };
 
+use crate::hello::Channel;
+
 /// The DER prefix of an Ed25519 SubjectPublicKeyInfo (RFC 8410). The 32 key bytes follow it.
 const KEY_INFO_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+
+/// The ALPN name that a node offers, so that the acceptor can serve it first. It is never selected.
+pub(crate) const PEER_PROTOCOL: &[u8] = b"dimora-peer";
 
 /// A client computes a key share for the first group and for the first classical one. By default
 /// the latter is P-384, which costs more than the rest of the key exchange and is never selected.
@@ -60,6 +65,7 @@ impl HandshakeSigner for SecretKey {
 pub(crate) fn build_client_config(
     signer: Arc<dyn HandshakeSigner>,
     server_key: PublicKey,
+    channel: Channel,
 ) -> Arc<ClientConfig> {
     let resolver = AlwaysResolvesClientRawPublicKeys::new(build_identity(signer));
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
@@ -70,6 +76,9 @@ pub(crate) fn build_client_config(
         .with_client_cert_resolver(Arc::new(resolver));
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
+    if channel != Channel::Client {
+        config.alpn_protocols.push(PEER_PROTOCOL.to_vec());
+    }
     Arc::new(config)
 }
 

@@ -87,7 +87,7 @@ impl MockCluster {
     async fn serve(self: Arc<Self>, node: NodeId, socket: TcpStream) -> Result<(), TransportError> {
         let key = Arc::new(derive_test_key(Submitter::Node(node)));
         let acceptor = Acceptor::new(*self.cluster.file.cluster_id(), key);
-        let incoming = acceptor.accept(socket).await?;
+        let incoming = acceptor.accept(socket, async {}).await?;
         let mut connection = incoming.admit(MAX_CLIENT_MESSAGE_BYTES).await?;
         loop {
             let response = match connection.reader.read_message().await? {

@@ -36,8 +36,11 @@ async fn start_server(signer: impl HandshakeSigner) -> (Endpoint, AcceptTask) {
         key: signer.public_key(),
     };
     let acceptor = Acceptor::new(CLUSTER_ID, Arc::new(signer));
-    let task =
-        tokio::spawn(async move { acceptor.accept(listener.accept().await.unwrap().0).await });
+    let task = tokio::spawn(async move {
+        acceptor
+            .accept(listener.accept().await.unwrap().0, async {})
+            .await
+    });
     (endpoint, task)
 }
 
@@ -231,4 +234,32 @@ async fn plaintext_client_is_rejected() {
     let mut socket = TcpStream::connect(&endpoint.address).await.unwrap();
     socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
     assert!(matches!(server.await.unwrap(), Err(TransportError::Io(_))));
+}
+
+#[tokio::test]
+async fn only_clients_wait_for_their_turn() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let endpoint = Endpoint {
+        node: NodeId(0),
+        address,
+        key: make_key(1).public_key(),
+    };
+    let acceptor = Acceptor::new(CLUSTER_ID, Arc::new(make_key(1)));
+    for channel in [Channel::Control, Channel::Bulk, Channel::Client] {
+        let mut has_waited = false;
+        let accept = async {
+            let socket = listener.accept().await.unwrap().0;
+            let incoming = acceptor
+                .accept(socket, async { has_waited = true })
+                .await
+                .unwrap();
+            incoming.admit(MAX_FRAME_BYTES).await.unwrap()
+        };
+        let dialer = make_dialer(CLUSTER_ID, make_key(2));
+        tokio::join!(dialer.connect(&endpoint, channel, MAX_FRAME_BYTES), accept)
+            .0
+            .unwrap();
+        assert_eq!(has_waited, channel == Channel::Client);
+    }
 }
