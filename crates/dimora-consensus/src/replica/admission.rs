@@ -78,8 +78,12 @@ impl Replica {
         request: Arc<SignedRequest>,
         is_resend: bool,
     ) -> Admission {
-        if self.is_halted || self.role != Role::Voting || !self.has_quorum() {
-            let voting_node_count = self.count_voting_nodes(self.now.uptime);
+        // The status reports the same count, so a node that shows a quorum also admits requests.
+        let voting_node_count = self.count_voting_nodes(self.now.uptime);
+        if self.is_halted
+            || self.role != Role::Voting
+            || voting_node_count < self.committee.quorum()
+        {
             return Admission::Unavailable {
                 role: self.role,
                 voting_node_count,
