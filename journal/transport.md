@@ -71,7 +71,8 @@ The first version bounded only the average. At n = 4 one flooder never reached i
 little: the core thread went from 17% to 41% of a core, and p50 stayed at 41 ms (1,000 transfers/s,
 shared host; an earlier run, with the load generator itself 100 ms late, had p50 1.1 s). That was taken as enough, wrongly. With four flooders at n = 13, p99 was 2 s: eight
 links each had 32 expensive messages ahead of every correct one, and their 250 ms bursts added up.
-A budget needs a bound on what is queued too, in cost and not in messages.
+A budget needs a bound on what is queued too, in cost and not in messages. A link that has
+used 10 ms of its burst may now queue 2 messages, and an invalid message costs it 20 ms.
 
 ## Peers behind banks
 
