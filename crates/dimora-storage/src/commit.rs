@@ -165,18 +165,23 @@ impl<'a> CommitScanner<'a> {
     /// After the scan has stopped, returns true if it stopped at a commit that had been durable.
     pub fn has_stopped_at_damage(&self) -> Result<bool> {
         // The first commit is durable before the file gets its name.
-        Ok(self.end == FILE_HEADER_BYTES || self.find_later_header()?.is_some())
+        Ok(self.end == FILE_HEADER_BYTES || self.find_header(self.end + 1)?.is_some())
     }
 
     /// After the scan has stopped, moves to the next valid commit header. Returns false if there
     /// is none.
     pub fn skip_damage(&mut self) -> Result<bool> {
-        let offset = self.find_later_header()?;
+        let offset = self.find_header(self.end + 1)?;
         self.end = offset.unwrap_or(self.end);
         Ok(offset.is_some())
     }
 
-    fn find_later_header(&self) -> Result<Option<u64>> {
+    /// Returns true if a commit was begun after the last one that the scan has returned.
+    pub fn has_next_header(&self) -> Result<bool> {
+        Ok(self.find_header(self.end)?.is_some())
+    }
+
+    fn find_header(&self, first_offset: u64) -> Result<Option<u64>> {
         const PATTERN: [u8; 5] = [
             HEADER_PAYLOAD_BYTES as u8,
             0,
@@ -184,7 +189,7 @@ impl<'a> CommitScanner<'a> {
             0,
             RecordKind::CommitHeader as u8,
         ];
-        for chunk_offset in (self.end + 1..self.size).step_by(SEARCH_CHUNK_BYTES as usize) {
+        for chunk_offset in (first_offset..self.size).step_by(SEARCH_CHUNK_BYTES as usize) {
             let length = SEARCH_CHUNK_BYTES + COMMIT_HEADER_BYTES as u64;
             let length = length.min(self.size - chunk_offset);
             let chunk = self.file.read_bytes(chunk_offset, length as usize)?;

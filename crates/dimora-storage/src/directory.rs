@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::Digest;
+use dimora_types::{Digest, encode};
 use siphasher::sip::SipHasher13;
 
-use crate::disk::Disk;
-use crate::error::{IoContext, Result};
+use crate::disk::{Disk, DiskFile};
+use crate::error::{IoContext, Result, tolerate_damage};
 use crate::record::{FILE_HEADER_BYTES, RecordFile, RecordKind};
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -101,8 +101,36 @@ impl DataDirectory {
             .disk
             .create_file(&temporary_name)
             .add_context("create", name)?;
+        self.initialize_file(name, file, 0)
+    }
+
+    /// Starts a new file on the blocks of `spare_name`, which is created if it does not exist. The
+    /// caller renames it to `name`.
+    pub fn reuse_file(&self, spare_name: &str, name: &str) -> Result<RecordFile> {
+        let previous_salt = tolerate_damage(self.open_file(spare_name))?.map(|spare| spare.salt);
+        let file = if previous_salt.is_some() {
+            self.disk.open_file(spare_name)
+        } else {
+            self.remove_file(spare_name)?;
+            self.disk.create_file(spare_name)
+        };
+        self.initialize_file(
+            name,
+            file.add_context("open", spare_name)?,
+            previous_salt.unwrap_or(0),
+        )
+    }
+
+    /// The salt depends on `previous_salt`, so that old content stays invalid even if a seed repeats.
+    fn initialize_file(
+        &self,
+        name: &str,
+        file: Arc<dyn DiskFile>,
+        previous_salt: u64,
+    ) -> Result<RecordFile> {
         let number = self.created_file_count.fetch_add(1, Ordering::Relaxed);
-        let salt = SipHasher13::new_with_key(&self.seed.to_le_bytes()).hash(&number.to_le_bytes());
+        let salt = SipHasher13::new_with_key(&self.seed.to_le_bytes())
+            .hash(&encode(&(number, previous_salt)));
         RecordFile::initialize(name, file, self.cluster_id, salt)
     }
 

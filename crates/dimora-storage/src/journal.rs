@@ -1,11 +1,24 @@
 //! The consensus journal: one file of opaque records, appended to or replaced atomically.
+//!
+//! Each commit is one LZ4 block, since votes repeat the same digests and certificates the same
+//! statements. A replacement overwrites the file before last under a new salt, which invalidates
+//! its old content. Allocating and freeing its blocks instead would stall every sync on the device.
+
+use dimora_types::encode;
 
 use crate::commit::{CommitScanner, CommitWriter, Sequences};
 use crate::directory::DataDirectory;
 use crate::error::Result;
-use crate::record::RecordKind;
+use crate::record::{RawBytes, Record, RecordFile, RecordKind};
 
 pub(crate) const JOURNAL_NAME: &str = "journal";
+/// The file that the next replacement overwrites.
+const SPARE_NAME: &str = "journal.spare";
+/// The name of the old journal while it swaps places with the spare file.
+const PREVIOUS_NAME: &str = "journal.previous";
+
+/// No LZ4 block expands by more than this factor.
+const MAX_EXPANSION: usize = 255;
 
 pub(crate) struct Journal {
     pub commits: CommitWriter,
@@ -20,21 +33,38 @@ impl Journal {
         records: &[Vec<u8>],
         sequences: Sequences,
     ) -> Result<Self> {
-        let commits = CommitWriter::new(directory.create_file(JOURNAL_NAME)?);
+        let commits = CommitWriter::new(directory.reuse_file(SPARE_NAME, JOURNAL_NAME)?);
         let mut journal = Self {
             commits,
             sequence: 0,
         };
         journal.append(records, sequences)?;
-        directory.publish_file(&journal.commits.file)?;
+        journal.commits.file.sync()?;
+        let has_previous = directory.contains_file(JOURNAL_NAME)?;
+        if has_previous {
+            directory.rename_file(JOURNAL_NAME, PREVIOUS_NAME)?;
+        }
+        directory.rename_file(SPARE_NAME, JOURNAL_NAME)?;
+        if has_previous {
+            directory.rename_file(PREVIOUS_NAME, SPARE_NAME)?;
+        }
         Ok(journal)
     }
 
     /// Writes `records` as one commit. The caller syncs the file.
     pub fn append(&mut self, records: &[Vec<u8>], sequences: Sequences) -> Result<()> {
-        self.commits.add_record(RecordKind::Journal, records);
+        let block = lz4_flex::block::compress_prepend_size(&encode(records));
+        self.commits
+            .add_record(RecordKind::Journal, &RawBytes(&block));
         self.sequence = sequences.journal;
         self.commits.write_commit(sequences)
+    }
+
+    /// Frees the spare file and the old content behind the last commit, so that every byte of a
+    /// closed directory is covered by a checksum.
+    pub fn release_space(self, directory: &DataDirectory) -> Result<()> {
+        self.commits.file.set_size(self.commits.written_bytes())?;
+        directory.remove_file(SPARE_NAME)
     }
 
     /// Returns the journal and its records, given the sequences in the log's last commit.
@@ -43,6 +73,10 @@ impl Journal {
     /// journal's last commit without its log commit. That commit is cut like a torn one. Any other
     /// commit that one file names and the other lacks is damage.
     pub fn recover(directory: &DataDirectory, log: Sequences) -> Result<(Self, Vec<Vec<u8>>)> {
+        if !directory.contains_file(JOURNAL_NAME)? && directory.contains_file(PREVIOUS_NAME)? {
+            // A replacement was interrupted, and so never acknowledged.
+            directory.rename_file(PREVIOUS_NAME, JOURNAL_NAME)?;
+        }
         let file = directory.open_file(JOURNAL_NAME)?;
         let mut scanner = CommitScanner::new(&file)?;
         let (mut records, mut sequence, mut orphan_offset) = (Vec::new(), 0, None);
@@ -56,13 +90,12 @@ impl Journal {
                 break;
             }
             for record in &commit.records {
-                records.extend(file.decode_at::<Vec<Vec<u8>>>(record.offset, record.payload)?);
+                records.extend(decompress_records(&file, record)?);
             }
             sequence = commit.sequences.journal;
         }
         let end = orphan_offset.unwrap_or(scanner.valid_bytes());
-        let has_later_commit =
-            orphan_offset.is_some() && scanner.valid_bytes() < file.get_size()?;
+        let has_later_commit = orphan_offset.is_some() && scanner.has_next_header()?;
         if has_later_commit || sequence < log.journal || scanner.has_stopped_at_damage()? {
             return Err(file.report_damage(end));
         }
@@ -74,4 +107,15 @@ impl Journal {
             records,
         ))
     }
+}
+
+fn decompress_records(file: &RecordFile, record: &Record<'_>) -> Result<Vec<Vec<u8>>> {
+    let bytes = lz4_flex::block::uncompressed_size(record.payload)
+        .ok()
+        .filter(|(size, block)| *size <= MAX_EXPANSION * block.len())
+        .and_then(|(size, block)| lz4_flex::block::decompress(block, size).ok());
+    file.decode_at(
+        record.offset,
+        &bytes.ok_or_else(|| file.report_damage(record.offset))?,
+    )
 }

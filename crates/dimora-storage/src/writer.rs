@@ -62,7 +62,8 @@ impl LogWriter {
     /// Writes the waiting certificates and a final commit to both files, so that the next start
     /// reports damage in the last group commit instead of taking it for a torn tail.
     pub fn close(mut self) -> Result<()> {
-        self.write_guarded(&GroupCommit::default(), true)
+        self.write_guarded(&GroupCommit::default(), true)?;
+        self.journal.release_space(&self.log.directory)
     }
 
     fn write_guarded(&mut self, group: &GroupCommit, is_final: bool) -> Result<()> {
