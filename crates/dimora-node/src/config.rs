@@ -52,6 +52,7 @@ impl NodeConfig {
         let public_key = key.public_key();
         let node = cluster.committee().find_node(&public_key);
         let node = node.ok_or(ConfigError::UnknownKey(public_key))?;
+        let node_count = cluster.committee().node_count();
         Ok(Self {
             listen_address: cluster.nodes()[node.index()].address.clone(),
             cluster,
@@ -63,15 +64,24 @@ impl NodeConfig {
             bank_limits: BankLimits::default(),
             catch_up_bytes_per_s: 64 << 20,
             verifier_thread_count: const { NonZeroUsize::new(2).unwrap() },
-            verify_interval: Duration::from_millis(2),
+            verify_interval: Duration::from_millis(3),
             wake_interval: Duration::from_micros(500),
             consensus: dimora_consensus::Config::default(),
-            storage: StoreOptions::default(),
+            storage: stagger_checkpoints(node, node_count),
             archive_directory: None,
             retention: Retention::KeepAll,
             scrub_bytes_per_s: 32 << 20,
         })
     }
+}
+
+/// Gives each node another checkpoint period. All execute the same blocks, so they would otherwise
+/// write and merge their indexes at the same moment, and no quorum could hide the delay.
+fn stagger_checkpoints(node: NodeId, node_count: usize) -> StoreOptions {
+    let mut options = StoreOptions::default();
+    options.checkpoint_transfer_count -=
+        options.checkpoint_transfer_count * u64::from(node.0) / (3 * node_count as u64);
+    options
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
