@@ -53,9 +53,11 @@ impl Journal {
 
     /// Writes `records` as one commit. The caller syncs the file.
     pub fn append(&mut self, records: &[Vec<u8>], sequences: Sequences) -> Result<()> {
-        let block = lz4_flex::block::compress_prepend_size(&encode(records));
-        self.commits
-            .add_record(RecordKind::Journal, &RawBytes(&block));
+        if !records.is_empty() {
+            let block = lz4_flex::block::compress_prepend_size(&encode(records));
+            self.commits
+                .add_record(RecordKind::Journal, &RawBytes(&block));
+        }
         self.sequence = sequences.journal;
         self.commits.write_commit(sequences)
     }
