@@ -18,7 +18,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::scenario::{Action, Banks, Interval, Rate, Scenario, Traffic};
 
-/// The banks whose rank is congruent to `index` modulo `count`.
+/// Shard 0 is the busiest bank alone, and the other banks go to the other shards in turn.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Shard {
     pub index: u32,
@@ -29,7 +29,15 @@ impl Shard {
     pub fn list_ranks(self, ranks: Interval) -> impl Iterator<Item = u32> {
         ranks
             .to_range()
-            .filter(move |rank| rank % self.count == self.index)
+            .filter(move |rank| self.find_index(*rank) == self.index)
+    }
+
+    /// Returns the index of the shard that has the bank of `rank`.
+    fn find_index(self, rank: u32) -> u32 {
+        let index = rank
+            .checked_sub(2)
+            .and_then(|offset| offset.checked_rem(self.count - 1));
+        index.map_or(0, |index| index + 1)
     }
 }
 
@@ -185,7 +193,9 @@ impl Arrivals {
         let build_burst = |count: u32| {
             // The differences of rounded cumulative shares add up to exactly `count`.
             let count_before = |index: u32| {
-                let earlier = payers.to_range().filter(|rank| rank % shard.count < index);
+                let earlier = payers
+                    .to_range()
+                    .filter(|rank| shard.find_index(*rank) < index);
                 (f64::from(count) * earlier.map(get_weight).sum::<f64>() / total_weight).round()
                     as u32
             };

@@ -14,7 +14,6 @@ use dimora_types::BankId;
 use futures::{StreamExt, TryStreamExt};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::runtime::Handle;
 
 use super::arrivals::{Arrivals, Shard};
 use super::bank::BankSet;
@@ -25,12 +24,10 @@ use crate::child::{read_message, write_message};
 use crate::clock::RunClock;
 use crate::deployment::Deployment;
 use crate::history::{AccountSnapshot, History};
-use crate::network::Reachability;
+use crate::network::{EventLoop, Reachability, sleep_until};
 use crate::scenario::Scenario;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
-/// Arrivals that are closer together than this share one wake-up.
-const MIN_SLEEP: Duration = Duration::from_micros(200);
 const OPENING_READ_CONCURRENCY: usize = 256;
 const OPENING_READ_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -41,7 +38,6 @@ pub struct GeneratorSetup {
     pub directory: String,
     pub shard: Shard,
     pub placement: BankPlacement,
-    pub thread_count: usize,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -70,10 +66,8 @@ pub fn run_generator() -> Result<()> {
         load_factor: setup.load_factor,
         ..Scenario::parse(&setup.scenario_text)?
     };
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(setup.thread_count)
-        .enable_all()
-        .build()?;
+    let event_loop = EventLoop::start("load")?;
+    let runtime = event_loop.handle();
     let network = scenario.get_network();
     let connectors: Vec<_> = (0..network.region_count())
         .map(|it| RegionConnector::new(&network, it))
@@ -96,12 +90,8 @@ pub fn run_generator() -> Result<()> {
     };
     let recorder = Recorder::new(clock);
     let bank_set = BankSet::new(&scenario, clients, recorder.clone());
-    let (arrivals, handle) = (
-        Arrivals::new(&scenario, setup.shard),
-        runtime.handle().clone(),
-    );
-    let scheduled_set = bank_set.clone();
-    thread::spawn(move || send_arrivals(arrivals, clock, &scheduled_set, &handle));
+    let arrivals = Arrivals::new(&scenario, setup.shard);
+    runtime.spawn(send_arrivals(arrivals, clock, bank_set.clone()));
     let is_stopped = AtomicBool::new(false);
     thread::scope(|scope| {
         scope.spawn(|| {
@@ -126,7 +116,7 @@ pub fn run_generator() -> Result<()> {
         }
         anyhow::Ok(())
     })?;
-    drop(runtime);
+    drop(event_loop);
     write_message(
         &mut stdout(),
         &GeneratorReport::Stopped(recorder.take_history()),
@@ -184,14 +174,14 @@ async fn read_opening(bank: BankId, client: &Client) -> Result<(BankId, AccountS
     }
 }
 
-fn send_arrivals(arrivals: Arrivals, clock: RunClock, bank_set: &Arc<BankSet>, runtime: &Handle) {
+async fn send_arrivals(arrivals: Arrivals, clock: RunClock, bank_set: Arc<BankSet>) {
     for arrival in arrivals {
         let remaining = clock.get_remaining(arrival.time);
-        if !remaining.is_zero() {
-            thread::sleep(remaining.max(MIN_SLEEP));
-        }
+        sleep_until(Instant::now() + remaining).await;
+        // In a burst, the requests so far are sent and receipts are read before more are made.
+        tokio::task::coop::consume_budget().await;
         let bank_set = bank_set.clone();
-        runtime.spawn(async move {
+        tokio::spawn(async move {
             if let Err(error) = bank_set.serve_arrival(arrival).await {
                 eprintln!("error: cannot build a request: {error:#}");
                 std::process::exit(2);

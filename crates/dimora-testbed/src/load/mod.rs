@@ -1,7 +1,7 @@
 //! Open-loop load through the client library, with one client and one key per bank.
 //!
 //! The banks are divided among generator processes, because each may connect to every node and a
-//! process has a limited number of file descriptors.
+//! process has a limited number of file descriptors. One thread of a generator does all its work.
 
 mod arrivals;
 mod bank;

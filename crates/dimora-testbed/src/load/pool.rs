@@ -15,9 +15,12 @@ use crate::clock::RunClock;
 use crate::deployment::Deployment;
 use crate::history::{AccountSnapshot, History};
 use crate::network::Reachability;
-use crate::scenario::Scenario;
+use crate::scenario::{Action, Interval, Rate, Scenario};
 
 const RESERVED_DESCRIPTOR_COUNT: u64 = 128;
+/// The load that keeps one generator about half busy.
+const GENERATOR_REQUESTS_PER_S: f64 = 20_000.0;
+const GENERATOR_TRANSFERS_PER_S: f64 = 250_000.0;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum BankPlacement {
@@ -57,6 +60,30 @@ fn raise_descriptor_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
+/// Each generator adds wake-ups, so there are only as many as the peak load needs.
+fn estimate_generator_count(scenario: &Scenario) -> u32 {
+    let default_size = scenario.banks.get_request_size(1);
+    let estimate = |rate: Rate, size: Interval| {
+        rate.peak()
+            * (1.0 / GENERATOR_TRANSFERS_PER_S).max(1.0 / size.mean() / GENERATOR_REQUESTS_PER_S)
+    };
+    let phases = scenario
+        .phases
+        .iter()
+        .map(|it| estimate(it.transfers_per_s, default_size));
+    let events = scenario
+        .events
+        .iter()
+        .filter_map(|event| match &event.action {
+            Action::Traffic(it) => Some(estimate(
+                it.transfers_per_s?,
+                it.size.unwrap_or(default_size),
+            )),
+            _ => None,
+        });
+    ((phases.fold(0.0, f64::max) + events.sum::<f64>()) * scenario.load_factor).ceil() as u32
+}
+
 impl GeneratorPool {
     pub fn start(
         scenario: &Scenario,
@@ -67,10 +94,10 @@ impl GeneratorPool {
             .saturating_sub(RESERVED_DESCRIPTOR_COUNT)
             .max(1);
         let connection_count = u64::from(scenario.banks.count) * scenario.node_count() as u64;
-        let count = connection_count.div_ceil(descriptor_count) as u32;
-        let thread_count = (available_parallelism()?.get() / 3)
-            .div_ceil(count as usize)
-            .max(1);
+        // The first shard has one bank, so the others must have the descriptors for all.
+        let count = 1 + connection_count.div_ceil(descriptor_count) as u32;
+        let max_count = (available_parallelism()?.get() / 4) as u32;
+        let count = count.max(estimate_generator_count(scenario).min(max_count));
         let (sender, reports) = mpsc::channel();
         let mut processes = Vec::new();
         for index in 0..count {
@@ -88,7 +115,6 @@ impl GeneratorPool {
                     .to_owned(),
                 shard: Shard { index, count },
                 placement,
-                thread_count,
             });
             processes.push(process);
         }

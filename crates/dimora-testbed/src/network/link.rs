@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::timer::sleep_until;
+use super::event_loop::sleep_until;
 
 /// How far a sender may run ahead of a bandwidth limit before its socket is no longer read.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(2);

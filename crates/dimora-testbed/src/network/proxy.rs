@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Runtime;
 
+use super::event_loop::EventLoop;
 use super::link::{Capacity, Link, LinkConditions};
 use super::partition::Reachability;
 use super::relay::relay_connection;
 use crate::scenario::Network;
 
-const MAX_THREAD_COUNT: usize = 4;
+const CORES_PER_THREAD: usize = 10;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -35,18 +35,17 @@ struct Impairment {
 pub struct PeerNetwork {
     routes: BTreeMap<(usize, usize), Route>,
     impairments: BTreeMap<usize, Impairment>,
-    _runtime: Runtime,
+    _event_loops: Vec<EventLoop>,
 }
 
 impl PeerNetwork {
     /// Starts proxies to the nodes that listen on `node_addresses`.
     pub fn start(network: &Network, node_addresses: &[SocketAddr]) -> io::Result<Self> {
-        let thread_count =
-            (std::thread::available_parallelism()?.get() / 4).clamp(1, MAX_THREAD_COUNT);
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(thread_count)
-            .enable_all()
-            .build()?;
+        let thread_count = (std::thread::available_parallelism()?.get() / CORES_PER_THREAD).max(1);
+        let event_loops = (0..thread_count).map(|_| EventLoop::start("proxy"));
+        let event_loops = event_loops.collect::<io::Result<Vec<_>>>()?;
+        // By target, because one source may send most of the data.
+        let get_handle = |target: usize| event_loops[target % thread_count].handle();
         let regions = network.get_node_regions();
         let build_capacities = || -> Vec<_> {
             regions
@@ -68,7 +67,8 @@ impl PeerNetwork {
                     .collect(),
                 is_blocked: false,
             };
-            let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)))?;
+            let listener =
+                get_handle(target).block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)))?;
             let (link, proxy_address) =
                 (Link::new(base_conditions.clone()), listener.local_addr()?);
             routes.insert(
@@ -83,12 +83,12 @@ impl PeerNetwork {
         }
         for (source, target, listener) in listeners {
             let links = [(source, target), (target, source)].map(|pair| routes[&pair].link.clone());
-            runtime.spawn(serve_proxy(listener, node_addresses[target], links));
+            get_handle(target).spawn(serve_proxy(listener, node_addresses[target], links));
         }
         Ok(Self {
             routes,
             impairments: BTreeMap::new(),
-            _runtime: runtime,
+            _event_loops: event_loops,
         })
     }
 

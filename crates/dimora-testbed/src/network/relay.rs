@@ -5,8 +5,8 @@ use std::time::Instant;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Semaphore, mpsc};
 
+use super::event_loop::sleep_until;
 use super::link::Link;
-use super::timer::sleep_until;
 
 /// The bytes in flight in one direction: the equivalent of the TCP window.
 const WINDOW_BYTES: usize = 8 << 20;

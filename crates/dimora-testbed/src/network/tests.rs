@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
@@ -7,14 +7,16 @@ use tokio::time::timeout;
 use super::link::Capacity;
 use super::*;
 
+static EVENT_LOOP: LazyLock<EventLoop> = LazyLock::new(|| EventLoop::start("test").unwrap());
+
 /// Returns the client's end, the server's end and the forward link.
 fn connect_streams(conditions: LinkConditions) -> (DuplexStream, DuplexStream, Arc<Link>) {
     let ((client, relay_input), (relay_output, server)) = (duplex(4096), duplex(4096));
     let (forward, backward) = (Link::new(conditions), Link::new(LinkConditions::default()));
     let link = forward.clone();
-    tokio::spawn(
-        async move { relay_connection(relay_input, relay_output, &forward, &backward).await },
-    );
+    EVENT_LOOP.handle().spawn(async move {
+        relay_connection(relay_input, relay_output, &forward, &backward).await
+    });
     (client, server, link)
 }
 
@@ -53,6 +55,24 @@ async fn blocked_link_hides_data_and_the_close_until_it_opens() {
     let mut received_bytes = Vec::new();
     server.read_to_end(&mut received_bytes).await.unwrap();
     assert_eq!(received_bytes, [2]);
+}
+
+#[tokio::test]
+async fn timer_wakes_every_task_and_none_early() {
+    let start = Instant::now();
+    let tasks = (0..200).map(|index| {
+        let deadline = start + Duration::from_micros(index * 7919 % 20_000);
+        EVENT_LOOP.handle().spawn(async move {
+            sleep_until(deadline).await;
+            Instant::now() >= deadline
+        })
+    });
+    let results = timeout(
+        Duration::from_secs(30),
+        futures::future::try_join_all(tasks),
+    )
+    .await;
+    assert_eq!(results.unwrap().unwrap(), [true; 200]);
 }
 
 fn build_reachability(sides: &[&[usize]], is_one_way: bool) -> Reachability {
