@@ -32,6 +32,13 @@ struct BankFault {
     window: Range<Duration>,
 }
 
+/// An arrival whose request is signed, unless it is a read.
+pub struct PreparedArrival {
+    pub arrival: Arrival,
+    transfers: Vec<Transfer>,
+    request: Option<Arc<SignedRequest>>,
+}
+
 /// The banks of one generator.
 pub struct BankSet {
     settings: Banks,
@@ -85,7 +92,25 @@ impl BankSet {
         })
     }
 
-    pub async fn serve_arrival(&self, arrival: Arrival) -> Result<()> {
+    pub fn prepare_arrival(&self, arrival: Arrival) -> Result<PreparedArrival> {
+        let transfers =
+            self.build_transfers(&arrival, &mut SmallRng::seed_from_u64(arrival.seed))?;
+        let request = (!transfers.is_empty())
+            .then(|| self.sign_transfers(arrival.bank, &transfers, Purpose::Payment))
+            .transpose()?;
+        Ok(PreparedArrival {
+            arrival,
+            transfers,
+            request,
+        })
+    }
+
+    pub async fn serve_arrival(&self, prepared: PreparedArrival) -> Result<()> {
+        let PreparedArrival {
+            arrival,
+            transfers,
+            request,
+        } = prepared;
         // An offline bank's backlog is scheduled for the moment of its return.
         let return_time = self
             .find_fault(&arrival, BankFaultMode::Offline)
@@ -97,15 +122,13 @@ impl BankSet {
             arrival.bank,
             return_time.unwrap_or(arrival.time).as_micros() as u64,
         );
-        if arrival.transfer_count == 0 {
+        let Some(request) = request else {
             return self.read_account(bank, scheduled_us).await;
-        }
-        let mut rng = SmallRng::seed_from_u64(arrival.seed);
-        let transfers = self.build_transfers(&arrival, &mut rng)?;
+        };
         let payment = async {
             let receipt = self
-                .send_transfers(bank, &transfers, Purpose::Payment, scheduled_us)
-                .await?;
+                .submit_transfers(bank, request, &transfers, Purpose::Payment, scheduled_us)
+                .await;
             let Some(Outcome::Transfers(results)) = receipt.as_ref().map(Receipt::outcome) else {
                 return Ok(());
             };
@@ -141,7 +164,7 @@ impl BankSet {
             .is_some()
         {
             extras.push((
-                self.build_transfers(&arrival, &mut rng)?,
+                self.build_transfers(&arrival, &mut SmallRng::seed_from_u64(!arrival.seed))?,
                 Purpose::BadSignature,
             ));
         }
@@ -219,6 +242,18 @@ impl BankSet {
         purpose: Purpose,
         scheduled_us: u64,
     ) -> Result<Option<Receipt>> {
+        let request = self.sign_transfers(payer, transfers, purpose)?;
+        Ok(self
+            .submit_transfers(payer, request, transfers, purpose, scheduled_us)
+            .await)
+    }
+
+    fn sign_transfers(
+        &self,
+        payer: BankId,
+        transfers: &[Transfer],
+        purpose: Purpose,
+    ) -> Result<Arc<SignedRequest>> {
         let operation = Operation::Transfers(transfers.to_vec());
         let mut request = self.get_client(payer).sign(&operation)?;
         if purpose == Purpose::BadSignature {
@@ -228,17 +263,27 @@ impl BankSet {
                 UnsignedRequest::new(Submitter::Bank(payer), request.public_key(), &operation)?;
             request = Arc::new(unsigned.with_signature(Signature(signature)));
         }
+        Ok(request)
+    }
+
+    async fn submit_transfers(
+        &self,
+        payer: BankId,
+        request: Arc<SignedRequest>,
+        transfers: &[Transfer],
+        purpose: Purpose,
+        scheduled_us: u64,
+    ) -> Option<Receipt> {
         let calls = transfers
             .iter()
             .map(|transfer| TransferCall::new(payer, transfer, purpose));
-        Ok(self
-            .submit_request(
-                payer,
-                request,
-                Calls::Transfers(calls.collect()),
-                scheduled_us,
-            )
-            .await)
+        self.submit_request(
+            payer,
+            request,
+            Calls::Transfers(calls.collect()),
+            scheduled_us,
+        )
+        .await
     }
 
     async fn resolve_transfer(&self, payer: BankId, transfer: &Transfer) -> Result<()> {

@@ -20,11 +20,12 @@ use super::bank::BankSet;
 use super::connector::RegionConnector;
 use super::pool::BankPlacement;
 use super::recorder::Recorder;
+use super::schedule::start_schedule;
 use crate::child::{read_message, write_message};
 use crate::clock::RunClock;
 use crate::deployment::Deployment;
 use crate::history::{AccountSnapshot, History};
-use crate::network::{EventLoop, Reachability, sleep_until};
+use crate::network::{EventLoop, Reachability};
 use crate::scenario::Scenario;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -91,7 +92,7 @@ pub fn run_generator() -> Result<()> {
     let recorder = Recorder::new(clock);
     let bank_set = BankSet::new(&scenario, clients, recorder.clone());
     let arrivals = Arrivals::new(&scenario, setup.shard);
-    runtime.spawn(send_arrivals(arrivals, clock, bank_set.clone()));
+    start_schedule(arrivals, clock, &bank_set, runtime);
     let is_stopped = AtomicBool::new(false);
     thread::scope(|scope| {
         scope.spawn(|| {
@@ -171,21 +172,5 @@ async fn read_opening(bank: BankId, client: &Client) -> Result<(BankId, AccountS
                 return Ok((bank, AccountSnapshot::find(&accounts.value)));
             }
         }
-    }
-}
-
-async fn send_arrivals(arrivals: Arrivals, clock: RunClock, bank_set: Arc<BankSet>) {
-    for arrival in arrivals {
-        let remaining = clock.get_remaining(arrival.time);
-        sleep_until(Instant::now() + remaining).await;
-        // In a burst, the requests so far are sent and receipts are read before more are made.
-        tokio::task::coop::consume_budget().await;
-        let bank_set = bank_set.clone();
-        tokio::spawn(async move {
-            if let Err(error) = bank_set.serve_arrival(arrival).await {
-                eprintln!("error: cannot build a request: {error:#}");
-                std::process::exit(2);
-            }
-        });
     }
 }

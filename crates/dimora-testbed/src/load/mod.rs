@@ -1,7 +1,8 @@
 //! Open-loop load through the client library, with one client and one key per bank.
 //!
 //! The banks are divided among generator processes, because each may connect to every node and a
-//! process has a limited number of file descriptors. One thread of a generator does all its work.
+//! process has a limited number of file descriptors. A generator has one thread that signs and one
+//! for everything else.
 
 mod arrivals;
 mod bank;
@@ -9,6 +10,7 @@ mod connector;
 mod generator;
 mod pool;
 mod recorder;
+mod schedule;
 #[cfg(test)]
 mod tests;
 

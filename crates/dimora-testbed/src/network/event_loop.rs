@@ -49,7 +49,10 @@ impl EventLoop {
             })
             .build()?;
         let handle = runtime.handle().clone();
-        let timer = runtime.block_on(async { Timer::new() })?;
+        let timer = {
+            let _context = runtime.enter();
+            Timer::new()?
+        };
         let (stop_sender, stop_receiver) = oneshot::channel();
         let thread = thread::Builder::new()
             .name(name.to_owned())
