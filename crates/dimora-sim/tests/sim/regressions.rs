@@ -1,6 +1,7 @@
 //! One scripted test for each bug that a random seed has found.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, Context};
@@ -141,4 +142,57 @@ fn catch_up_passes_blocks_whose_certificates_no_peer_has() -> TestResult {
     assert!(simulation.run_until(from_s(200), |s| s.history().height() > 3000)?);
     simulation.start_node(NODE);
     simulation.check_progress(from_s(30))
+}
+
+/// Holds back the batches of `NODE`'s lane. Once released, it delivers the first one only.
+struct HoldBatches {
+    is_released: Arc<AtomicBool>,
+    first_input: Option<Input>,
+}
+
+impl Behavior for HoldBatches {
+    fn filter_input(&mut self, input: Input, context: &mut Context) -> Option<Input> {
+        match &input {
+            Input::Message {
+                message: PeerMessage::Batch(batch),
+                ..
+            } if batch.lane() == NODE => {
+                if !self.is_released.load(Ordering::Relaxed) {
+                    self.first_input.get_or_insert(input);
+                    return None;
+                }
+            }
+            _ if self.is_released.load(Ordering::Relaxed) => {
+                self.first_input
+                    .take()
+                    .into_iter()
+                    .for_each(|first| context.inject_input(first));
+            }
+            _ => {}
+        }
+        Some(input)
+    }
+}
+
+#[test]
+fn owner_drops_its_fork_when_its_lost_batch_is_certified() -> TestResult {
+    let (mut simulation, load) = start_cluster(build_small_config(6, 4))?;
+    simulation.stop_load(load);
+    simulation.check_progress(from_s(5))?;
+    let is_released = Arc::new(AtomicBool::new(false));
+    for peer in [0, 1, 3].map(NodeId) {
+        let behavior = HoldBatches {
+            is_released: is_released.clone(),
+            first_input: None,
+        };
+        simulation
+            .get_adversary(peer)
+            .start_custom(Box::new(behavior));
+    }
+    simulation.submit_probe(NODE);
+    simulation.run_for(from_ms(200))?;
+    wipe_node(&mut simulation);
+    simulation.run_for(from_s(10))?;
+    is_released.store(true, Ordering::Relaxed);
+    check_bare_quorum(&mut simulation, NODE, from_s(15))
 }
