@@ -152,23 +152,18 @@ struct HoldBatches {
 
 impl Behavior for HoldBatches {
     fn filter_input(&mut self, input: Input, context: &mut Context) -> Option<Input> {
-        match &input {
-            Input::Message {
-                message: PeerMessage::Batch(batch),
-                ..
-            } if batch.lane() == NODE => {
-                if !self.is_released.load(Ordering::Relaxed) {
-                    self.first_input.get_or_insert(input);
-                    return None;
-                }
+        if self.is_released.load(Ordering::Relaxed) {
+            if let Some(first_input) = self.first_input.take() {
+                context.inject_input(first_input);
             }
-            _ if self.is_released.load(Ordering::Relaxed) => {
-                self.first_input
-                    .take()
-                    .into_iter()
-                    .for_each(|first| context.inject_input(first));
-            }
-            _ => {}
+        } else if let Input::Message {
+            message: PeerMessage::Batch(batch),
+            ..
+        } = &input
+            && batch.lane() == NODE
+        {
+            self.first_input.get_or_insert(input);
+            return None;
         }
         Some(input)
     }
