@@ -14,6 +14,7 @@ use dimora_types::{
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use tokio::sync::Semaphore;
 use uuid::Uuid;
 
 use super::arrivals::Arrival;
@@ -25,6 +26,10 @@ use crate::scenario::{Action, BankFaultMode, Banks, IdOrder, Interval, Scenario}
 const MAX_AMOUNT: f64 = 1e6;
 const ACCEPT_PROBABILITY: f64 = 0.9;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// A bank that retries keeps at most this many requests in its client. The rest of a backlog waits
+/// in order, and counts that time as latency. Without the limit, each would poll a full client.
+const MAX_IN_FLIGHT_COUNT: usize = 32_768;
 
 struct BankFault {
     payers: Interval,
@@ -39,14 +44,19 @@ pub struct PreparedArrival {
     request: Option<Arc<SignedRequest>>,
 }
 
+struct Bank {
+    client: Client,
+    in_flight: Semaphore,
+    /// What the bank sent last, if it replays.
+    last_transfers: Mutex<Vec<Transfer>>,
+}
+
 /// The banks of one generator.
 pub struct BankSet {
     settings: Banks,
     faults: Vec<BankFault>,
-    /// For all banks, by id minus 1, since any may be the payee of a two-phase transfer.
-    clients: Vec<Client>,
-    /// By id minus 1: the transfers that a replaying bank sent last.
-    last_transfers: Vec<Mutex<Vec<Transfer>>>,
+    /// All banks, by id minus 1, since any may be the payee of a two-phase transfer.
+    banks: Vec<Bank>,
     recorder: Arc<Recorder>,
 }
 
@@ -67,21 +77,22 @@ impl BankSet {
                     window,
                 })
             });
-        let (faults, last_transfers) = (
-            faults.collect(),
-            clients.iter().map(|_| Mutex::default()).collect(),
-        );
+        let faults = faults.collect();
+        let banks = clients.into_iter().map(|client| Bank {
+            client,
+            in_flight: Semaphore::new(MAX_IN_FLIGHT_COUNT),
+            last_transfers: Mutex::default(),
+        });
         Arc::new(Self {
             settings,
             faults,
-            clients,
-            last_transfers,
+            banks: banks.collect(),
             recorder,
         })
     }
 
-    fn get_client(&self, bank: BankId) -> &Client {
-        &self.clients[bank.0 as usize - 1]
+    fn get_bank(&self, bank: BankId) -> &Bank {
+        &self.banks[bank.0 as usize - 1]
     }
 
     fn find_fault(&self, arrival: &Arrival, mode: BankFaultMode) -> Option<&BankFault> {
@@ -206,7 +217,7 @@ impl BankSet {
     /// Returns `transfers` and those of the bank's previous request, in reverse order.
     fn regroup_transfers(&self, bank: BankId, transfers: &[Transfer]) -> Vec<Transfer> {
         let previous = std::mem::replace(
-            &mut *self.last_transfers[bank.0 as usize - 1].lock(),
+            &mut *self.get_bank(bank).last_transfers.lock(),
             transfers.to_vec(),
         );
         previous
@@ -220,7 +231,7 @@ impl BankSet {
 
     async fn read_account(&self, bank: BankId, scheduled_us: u64) -> Result<()> {
         let nonce = TransferId::generate();
-        let request = self.get_client(bank).sign(&Operation::Query {
+        let request = self.get_bank(bank).client.sign(&Operation::Query {
             nonce: nonce.0,
             query: Query::Accounts,
         })?;
@@ -255,7 +266,7 @@ impl BankSet {
         purpose: Purpose,
     ) -> Result<Arc<SignedRequest>> {
         let operation = Operation::Transfers(transfers.to_vec());
-        let mut request = self.get_client(payer).sign(&operation)?;
+        let mut request = self.get_bank(payer).client.sign(&operation)?;
         if purpose == Purpose::BadSignature {
             let Signature(mut signature) = request.signature();
             signature[32] ^= 1;
@@ -302,7 +313,8 @@ impl BankSet {
             created_at: read_wall_clock(),
         };
         let request = self
-            .get_client(transfer.payee)
+            .get_bank(transfer.payee)
+            .client
             .sign(&Operation::Resolve(vec![resolution]))?;
         let call = TransferCall {
             is_linked: false,
@@ -331,8 +343,13 @@ impl BankSet {
         let retries_overloaded =
             self.settings.retry_overloaded && matches!(calls, Calls::Transfers(_));
         let mut record = self.recorder.open_request(calls, scheduled_us);
+        let _permit = if retries_overloaded {
+            self.get_bank(bank).in_flight.acquire().await.ok()
+        } else {
+            None
+        };
         loop {
-            let error = match self.get_client(bank).submit(request.clone()).await {
+            let error = match self.get_bank(bank).client.submit(request.clone()).await {
                 Ok(receipt) => return Some(record.receipt.insert(receipt).clone()),
                 Err(error) => error,
             };
