@@ -93,8 +93,6 @@ pub struct ClusterSample {
     /// One correct node's measurements, by instance. The master is first.
     pub instance_lag_ms: Vec<u64>,
     pub instance_transfers_per_s: Vec<u64>,
-    /// The number of blocks by which the last running node trails the first.
-    pub max_block_lag: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -138,15 +136,10 @@ pub struct Observations {
 impl ClusterSample {
     pub fn new(status: Option<&ReplicaStatus>, max_rss_mib: f64) -> Self {
         let instances = || status.iter().flat_map(|status| &status.watchdog.instances);
-        let nodes = status.iter().flat_map(|status| &status.nodes);
-        let heights = nodes
-            .filter(|node| node.role.is_some())
-            .map(|node| node.block_height);
         Self {
             max_rss_mib,
             instance_lag_ms: instances().map(|it| it.lag_ms).collect(),
             instance_transfers_per_s: instances().map(|it| it.transfers_per_s).collect(),
-            max_block_lag: heights.clone().max().unwrap_or(0) - heights.min().unwrap_or(0),
         }
     }
 }
