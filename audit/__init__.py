@@ -1,0 +1,1 @@
+"""An independent check of Dimora's guarantees. It uses only the CLI and the HTTP gateway."""

@@ -1,0 +1,101 @@
+"""The command line. The exit code is 1 if a guarantee was violated."""
+
+import argparse
+import asyncio
+import gc
+import resource
+import sys
+import traceback
+from collections import Counter
+from pathlib import Path
+
+from .bank import Bank
+from .check_offline import check_documents, check_ledgers
+from .checker import check_history, print_summary
+from .faults import FaultInjector
+from .history import History, Violation
+from .product import Gateway, Product
+from .workload import Workload
+
+MAX_PRINTED_COUNT_PER_RULE = 3
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m audit")
+    commands = parser.add_subparsers(dest="command", required=True)
+    local = commands.add_parser("local", help="start 13 nodes and inject faults")
+    local.add_argument("--steps", nargs="+", default=[], help="default: all, shuffled")
+    attach = commands.add_parser("attach", help="use a running cluster")
+    attach.add_argument("--duration-s", type=float, default=60)
+    for command in (local, attach):
+        command.add_argument("directory", type=Path, help="cluster.toml and banks/")
+        command.add_argument("--binary", type=Path, default="target/release/dimora")
+        command.add_argument("--seed", type=int, default=0)
+        command.add_argument("--transfers-per-s", type=float, default=2500)
+        command.add_argument("--first-bank", type=int, default=1)
+        command.add_argument("--bank-count", type=int, default=8)
+        command.add_argument("--history", type=Path, help="write the history here")
+    commands.add_parser("check", help="check a history").add_argument("path", type=Path)
+    return parser.parse_args()
+
+
+async def record_and_check(
+    options: argparse.Namespace, product: Product
+) -> list[Violation]:
+    history, is_local = History(), options.command == "local"
+    ranks = range(options.first_bank, options.first_bank + options.bank_count)
+    gateways = [Gateway(product, f"bank-{rank}") for rank in ranks]
+    banks = [Bank(gateway, history) for gateway in gateways]
+    violations = []
+    try:
+        if is_local:
+            await product.run_checked("local", "start", "--dir", product.directory)
+        for gateway in gateways:
+            await asyncio.to_thread(gateway.start)
+        faults = (
+            FaultInjector(product, gateways, history, options.seed).run(options.steps)
+            if is_local
+            else asyncio.sleep(options.duration_s)
+        )
+        await Workload(banks, history, options.seed).run(
+            options.transfers_per_s, faults
+        )
+        receipts = [receipt for bank in banks for receipt in bank.receipts]
+        violations += await check_documents(product, history, receipts, options.seed)
+    except ExceptionGroup as errors:
+        traceback.print_exception(errors)
+        return [Violation("incomplete_run", repr(errors.exceptions))]
+    finally:
+        for gateway in gateways:
+            gateway.kill()
+        if is_local:
+            await product.run_checked("local", "stop", "--dir", product.directory)
+        if options.history:
+            history.save(options.history)
+    if is_local:
+        violations += await check_ledgers(product, history)
+    print_summary(history)
+    return violations + list(check_history(history))
+
+
+def main() -> int:
+    options = parse_options()
+    # A collection over millions of records would pause the load for seconds.
+    gc.disable()
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    if options.command == "check":
+        violations = list(check_history(History.load(options.path)))
+    else:
+        product = Product(options.binary.resolve(), options.directory.resolve())
+        violations = asyncio.run(record_and_check(options, product))
+    counts: Counter[str] = Counter()
+    for rule, detail in violations:
+        counts[rule] += 1
+        if counts[rule] <= MAX_PRINTED_COUNT_PER_RULE:
+            print(f"VIOLATION {rule}: {detail[:2000]}")
+    print(f"violations: {dict(counts) or 'none'}")
+    return 1 if violations else 0
+
+
+sys.exit(main())

@@ -1,0 +1,45 @@
+"""Runs every check on a history, and summarizes it."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from .check_accounts import Account, check_accounts
+from .check_timing import check_faults, check_real_time_order
+from .check_transfers import check_transfers, group_by_key
+from .history import History, Violation
+
+
+def check_history(history: History) -> Iterator[Violation]:
+    accounts = {
+        bank: Account(opening, history.statements[bank])
+        for bank, opening in history.opening_reads.items()
+    }
+    keys = group_by_key(history)
+    yield from check_faults(history)
+    yield from check_real_time_order(history, keys)
+    yield from check_transfers(keys, accounts)
+    yield from check_accounts(history, accounts)
+
+
+def print_summary(history: History) -> None:
+    calls = history.calls
+    transfer_count = len({call.transfer.key for call in calls})
+    entry_count = sum(map(len, history.statements.values()))
+    duration_s = calls[-1].end_s - calls[0].start_s
+    print(
+        f"{duration_s:.0f} s: {transfer_count} transfers, {len(calls)} calls, "
+        f"{sum(call.is_duplicate for call in calls)} duplicates, "
+        f"{len(history.reads)} balance reads, {entry_count} statement entries"
+    )
+    outcomes = Counter(f"{call.kind} {call.reason or call.status}" for call in calls)
+    print(", ".join(f"{name}: {count}" for name, count in sorted(outcomes.items())))
+    for fault in history.faults:
+        waits = (
+            call.end_s - call.start_s
+            for call in calls
+            if call.end_s > fault.start_s and call.start_s < fault.end_s
+        )
+        print(
+            f"{fault.name}: view {fault.first_view} to {fault.last_view}, "
+            f"longest call {max(waits, default=0):.2f} s"
+        )

@@ -1,0 +1,181 @@
+"""Faults on a cluster that `dimora local start` runs. Each step ends with all nodes voting."""
+
+import asyncio
+import fcntl
+import os
+import random
+import shutil
+import signal
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+from pathlib import Path
+
+from .history import Fault, History, Json
+from .product import Gateway, Product
+
+NODE_COUNT = 13
+MAX_FAULTY = 4
+ALL_NODES = list(range(NODE_COUNT))
+
+
+class FaultInjector:
+    def __init__(
+        self, product: Product, gateways: list[Gateway], history: History, seed: int
+    ) -> None:
+        self.product = product
+        self.gateways = gateways
+        self.history = history
+        self.random = random.Random(seed)
+        self.step_name = ""
+        self.status: Json = {}
+        kill, pause, term = signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM
+        self.steps: dict[str, Callable[[], Awaitable[None]]] = {
+            "no_fault": partial(self.interrupt, kill, 0, False),
+            "kill_master": partial(self.interrupt, kill, 1, True),
+            "pause_master": partial(self.interrupt, pause, 1, True),
+            "terminate_master": partial(self.interrupt, term, 1, True),
+            "kill_four_with_master": partial(self.interrupt, kill, 4, True),
+            "pause_four_with_master": partial(self.interrupt, pause, 4, True),
+            "kill_four": partial(self.interrupt, kill, 4, False),
+            "kill_five": partial(self.interrupt, kill, 5, False),
+            "pause_five": partial(self.interrupt, pause, 5, False),
+            "kill_all": partial(self.interrupt, kill, NODE_COUNT, True),
+            "wipe_disks": partial(self.damage_disks, shutil.rmtree, False),
+            "flip_bits": partial(self.damage_disks, self.flip_bits, False),
+            "kill_all_and_wipe": partial(self.damage_disks, shutil.rmtree, True),
+            "kill_all_and_flip": partial(self.damage_disks, self.flip_bits, True),
+            "old_disks": self.restore_old_disks,
+            "restore_backup": self.restore_backup,
+            "kill_all_repeatedly": self.kill_all_repeatedly,
+            "handover": self.hand_over,
+            "kill_gateways": self.kill_gateways,
+        }
+
+    async def run(self, step_names: list[str]) -> None:
+        """Runs the named steps, or else all steps in a random order."""
+        shuffled = self.random.sample(list(self.steps), len(self.steps))
+        for self.step_name in step_names or shuffled:
+            await asyncio.sleep(self.random.uniform(1, 3))
+            self.status = await self.product.run_checked("status", "--wait", "90s")
+            print(f"view {self.status['view']}: {self.step_name}", flush=True)
+            await self.steps[self.step_name]()
+        await self.product.run_checked("status", "--wait", "90s")
+
+    def get_path(self, node: int, name: str) -> Path:
+        return self.product.directory / f"node-{node}" / name
+
+    def select_nodes(self, count: int, has_master: bool) -> list[int]:
+        master = self.status["master_primary"]
+        others = [node for node in ALL_NODES if node != master]
+        return [master] * has_master + self.random.sample(others, count - has_master)
+
+    async def send_signal(self, nodes: list[int], number: signal.Signals) -> None:
+        """Returns once the signal has taken effect. A running node locks its pid file."""
+        for node in nodes:
+            os.kill(int(self.get_path(node, "node.pid").read_text()), number)
+        if number in (signal.SIGKILL, signal.SIGTERM):
+            for node in nodes:
+                with self.get_path(node, "node.pid").open() as pid_file:
+                    await asyncio.to_thread(fcntl.flock, pid_file, fcntl.LOCK_EX)
+        else:
+            await asyncio.sleep(0.05)
+
+    async def start_nodes(self) -> None:
+        directory = self.product.directory
+        await self.product.run_checked("local", "start", "--dir", directory)
+
+    async def hold_fault(self, nodes: list[int], duration_s: float) -> None:
+        """Records that `nodes` are down. A master that is down gets P3's 20 s to be replaced."""
+        start_s, view = time.monotonic(), self.status["view"]
+        is_master_affected = self.status["master_primary"] in nodes
+        is_quorum_lost = len(nodes) > MAX_FAULTY
+        await asyncio.sleep(duration_s)
+        while True:
+            _, status = await self.product.run_command("status", "--timeout", "500ms")
+            last_view = status["view"] or view
+            is_waiting = is_master_affected and not is_quorum_lost and last_view == view
+            if not is_waiting or time.monotonic() - start_s > 20:
+                break
+        interval = (self.step_name, start_s, time.monotonic())
+        self.history.faults.append(
+            Fault(*interval, is_master_affected, is_quorum_lost, view, last_view)
+        )
+
+    async def interrupt(
+        self, number: signal.Signals, count: int, has_master: bool
+    ) -> None:
+        nodes = self.select_nodes(count, has_master)
+        await self.send_signal(nodes, number)
+        await self.hold_fault(nodes, 11 if count > MAX_FAULTY else 5)
+        if number == signal.SIGSTOP:
+            await self.send_signal(nodes, signal.SIGCONT)
+        else:
+            await self.start_nodes()
+
+    def flip_bits(self, directory: Path) -> None:
+        """Flips one bit in a non-zero byte of each of up to four files."""
+        paths = sorted(path for path in directory.iterdir() if path.stat().st_size)
+        for path in self.random.sample(paths, min(len(paths), 4)):
+            content = bytearray(path.read_bytes())
+            offsets = (self.random.randrange(len(content)) for _ in range(100_000))
+            offset = next((offset for offset in offsets if content[offset]), 0)
+            content[offset] ^= 1 << self.random.randrange(8)
+            path.write_bytes(content)
+            print(f"  flipped a bit at offset {offset} of {path}", flush=True)
+
+    async def damage_disks(
+        self, damage: Callable[[Path], None], is_full_restart: bool
+    ) -> None:
+        nodes = self.select_nodes(MAX_FAULTY, self.random.random() < 0.5)
+        await self.send_signal(ALL_NODES if is_full_restart else nodes, signal.SIGKILL)
+        for node in nodes:
+            await asyncio.to_thread(damage, self.get_path(node, "data"))
+        await self.start_nodes()
+
+    async def restore_old_disks(self) -> None:
+        nodes = self.select_nodes(MAX_FAULTY, True)
+        await self.send_signal(nodes, signal.SIGSTOP)
+        for node in nodes:
+            data, old = self.get_path(node, "data"), self.get_path(node, "old")
+            await asyncio.to_thread(partial(shutil.copytree, data, old))
+        await self.send_signal(nodes, signal.SIGCONT)
+        await asyncio.sleep(self.random.uniform(1, 6))
+        await self.send_signal(nodes, signal.SIGKILL)
+        for node in nodes:
+            shutil.rmtree(self.get_path(node, "data"))
+            self.get_path(node, "old").rename(self.get_path(node, "data"))
+        await self.start_nodes()
+
+    async def restore_backup(self) -> None:
+        """Restores one running node's backup on another node."""
+        source, target = self.select_nodes(2, False)
+        backup, data = self.get_path(source, "backup"), self.get_path(target, "data")
+        run_checked = self.product.run_checked
+        await run_checked("backup", "create", self.get_path(source, "data"), backup)
+        await self.send_signal([target], signal.SIGKILL)
+        shutil.rmtree(data)
+        await run_checked("backup", "restore", backup, data)
+        shutil.rmtree(backup)
+        await self.start_nodes()
+
+    async def kill_all_repeatedly(self) -> None:
+        """Kills all nodes during a replacement, three times."""
+        for _ in range(3):
+            self.status = await self.product.run_checked("status")
+            master, *others = self.select_nodes(NODE_COUNT, True)
+            await self.send_signal([master], signal.SIGKILL)
+            await asyncio.sleep(self.random.uniform(0.1, 0.8))
+            await self.send_signal(others, signal.SIGKILL)
+            await self.start_nodes()
+
+    async def hand_over(self) -> None:
+        master = self.status["master_primary"]
+        config_path = self.get_path(master, "node.toml")
+        await self.product.run_checked("node", "handover", "--config", config_path)
+        await self.hold_fault([master], 0)
+
+    async def kill_gateways(self) -> None:
+        for gateway in self.gateways:
+            gateway.kill()
+            await asyncio.to_thread(gateway.start)
