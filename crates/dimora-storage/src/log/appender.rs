@@ -1,6 +1,6 @@
 //! Encodes records into one segment. Each batch is written once, however often it is offered.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use dimora_types::{Block, BlockCertificate, Digest, Height, SignedBatch, SignedProposal};
@@ -21,7 +21,7 @@ pub(crate) struct LogAppender {
     pub commits: CommitWriter,
     first_height: Height,
     last_proposal: Option<Arc<SignedProposal>>,
-    /// The written batches above the last cut, with their offsets. The core bounds their number.
+    /// The written batches that a later block can include, with their offsets.
     pending_batches: HashMap<Digest, (u64, Arc<SignedBatch>)>,
     /// The offsets that the reader does not know yet.
     new_offsets: SegmentTable,
@@ -53,13 +53,15 @@ impl LogAppender {
     /// Continues an undamaged segment, cutting its torn tail.
     pub fn resume(scan: &SegmentScan) -> Result<Self> {
         let batches = scan.read_pending_batches()?.into_iter();
-        Ok(Self {
+        let mut appender = Self {
             commits: CommitWriter::resume(scan.segment.file.clone(), scan.valid_bytes)?,
             first_height: scan.segment.first_height,
             last_proposal: scan.last_proposal.clone(),
             pending_batches: batches.map(|entry| (entry.1.digest(), entry)).collect(),
             new_offsets: SegmentTable::default(),
-        })
+        };
+        appender.release_batches();
+        Ok(appender)
     }
 
     /// Writes the open commit of a created segment, and makes the segment durable under its name.
@@ -153,10 +155,37 @@ impl LogAppender {
         self.new_offsets
             .blocks
             .insert(height, self.commits.add_record(RecordKind::Block, &record));
-        self.pending_batches
-            .retain(|_, (_, batch)| is_above_cut(batch, Some(&block.proposal)));
         self.last_proposal = Some(record.proposal);
+        self.release_batches();
         Ok(())
+    }
+
+    /// Drops the batches up to the last cut, and the branches that conflict with it. The core's byte
+    /// budget does not cover those branches, and a hostile owner can add one with every block.
+    fn release_batches(&mut self) {
+        let Some(proposal) = self.last_proposal.as_deref() else {
+            return;
+        };
+        let mut dead_digests = HashSet::new();
+        self.pending_batches.retain(|digest, (_, batch)| {
+            let (tip, parent) = (proposal.cut.0.get(batch.lane().index()), batch.parent());
+            if tip.is_some_and(|tip| tip.height == parent.height && *tip != parent) {
+                dead_digests.insert(*digest);
+                return false;
+            }
+            is_above_cut(batch, Some(proposal))
+        });
+        if dead_digests.is_empty() {
+            return;
+        }
+        let mut batches = self.list_pending_batches();
+        batches.sort_by_key(|batch| batch.height());
+        for batch in batches {
+            if dead_digests.contains(&batch.parent().digest) {
+                dead_digests.insert(batch.digest());
+                self.pending_batches.remove(&batch.digest());
+            }
+        }
     }
 
     pub fn add_certificate(&mut self, certificate: &BlockCertificate) {

@@ -2,6 +2,7 @@ mod backup;
 mod bit_flip;
 mod crash;
 mod execution;
+mod forks;
 mod format;
 mod maintenance;
 mod mutation;
