@@ -21,9 +21,6 @@ const LIFETIMES: [(Rule, Duration); 5] = [
     (Rule::Lag, Duration::from_secs(2)),
 ];
 
-/// Peers count a complaint until it expires, and the view ends some round trips after that.
-const COMPLAINT_EFFECT_TIME: Duration = Duration::from_secs(5);
-
 #[derive(Clone, Copy, Debug)]
 pub struct Violation {
     pub rule: Rule,
@@ -34,8 +31,9 @@ pub struct Violation {
 pub struct Findings {
     /// For each entry of `LIFETIMES`, the last violation and its expiry.
     violations: [Option<(Violation, Duration)>; LIFETIMES.len()],
-    /// When the reported rule was last a fallible one, unless another rule has superseded it.
-    fallible_report_at: Option<Duration>,
+    /// Set if the last rule reported in this view is a fallible one. It has no time limit: a vote
+    /// does not expire, so hostile nodes can end the view long after the complaints have.
+    is_report_fallible: bool,
     cooldown_end: Duration,
 }
 
@@ -64,17 +62,12 @@ impl Findings {
             .flatten()
             .filter(|(_, expiry)| now < *expiry);
         let violation = current.or_else(|| live.next().map(|entry| entry.0))?;
-        let is_fallible = matches!(violation.rule, Rule::Lag | Rule::BankLatency);
-        self.fallible_report_at = is_fallible.then_some(now);
+        self.is_report_fallible = matches!(violation.rule, Rule::Lag | Rule::BankLatency);
         Some(violation)
     }
 
     pub fn end_view(&mut self, now: Duration) {
-        if self
-            .fallible_report_at
-            .take()
-            .is_some_and(|at| now < at + COMPLAINT_EFFECT_TIME)
-        {
+        if std::mem::take(&mut self.is_report_fallible) {
             self.cooldown_end = now + COOLDOWN;
         }
         self.violations = Default::default();

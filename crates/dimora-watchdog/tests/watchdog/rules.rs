@@ -67,6 +67,23 @@ fn a_view_that_ends_under_lag_starts_the_cooldown() {
     );
 }
 
+/// A vote does not expire, so f hostile nodes can complete a replacement at any time after one
+/// correct node has voted.
+#[test]
+fn a_view_that_ends_long_after_a_lag_complaint_starts_the_cooldown() {
+    let mut observer = Observer::new();
+    observer.run(3000, propose_nothing).unwrap();
+    for _ in 0..2400 {
+        observer.run(25, propose_all);
+    }
+    assert_eq!(observer.run(1000, propose_all), None);
+    observer.watchdog.record_view(View(1), observer.now);
+    assert_eq!(
+        observer.watchdog.get_cooldown_remaining(observer.now),
+        COOLDOWN
+    );
+}
+
 #[test]
 fn overtake_names_the_held_bank_even_in_cooldown() {
     let mut observer = create_observer_in_cooldown();
