@@ -121,17 +121,6 @@ impl Peers {
         let attested = find_nth_highest(clocks, committee.weak_quorum());
         self.attested_clock = self.attested_clock.max(attested.unwrap_or_default());
     }
-
-    /// Picks the `count` candidates that are most likely to answer, and charges each one fetch.
-    pub fn select_sources(&mut self, mut candidates: Vec<NodeId>, count: usize) -> Vec<NodeId> {
-        candidates.sort_by_key(|node| self[*node].unanswered_fetch_count);
-        candidates.truncate(count);
-        for node in &candidates {
-            let peer = &mut self[*node];
-            peer.unanswered_fetch_count = peer.unanswered_fetch_count.saturating_add(1);
-        }
-        candidates
-    }
 }
 
 impl Index<NodeId> for Peers {

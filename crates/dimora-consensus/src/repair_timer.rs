@@ -1,7 +1,8 @@
 //! Decides when to fetch something that peers claim to hold, and from whom.
 //!
-//! Each peer's claim has a timer of its own, so a false claim costs a few requests to the peer that
-//! made it and never postpones a fetch from a truthful one.
+//! Each peer's claim has a timer of its own. Peers can influence who is most likely to answer, so a
+//! gap that persists is also fetched from the peer that has been due longest. A truthful peer is
+//! thus asked after at most f others, whatever they claim or serve.
 
 use std::time::Duration;
 
@@ -76,9 +77,19 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
         if due_peers.is_empty() || unanswered_since.is_some_and(|at| uptime < at + RETRY_INTERVAL) {
             return Vec::new();
         }
-        let sources =
-            peers.select_sources(due_peers, if unanswered_since.is_some() { 2 } else { 1 });
+        let get_due_time = |node: &NodeId| self.claims[node.index()].map(|claim| claim.due_at);
+        due_peers.sort_by_key(get_due_time);
+        let preferred = (due_peers.iter().copied())
+            .min_by_key(|node| (peers[*node].unanswered_fetch_count, *node));
+        let longest_due = due_peers.into_iter().find(|node| Some(*node) != preferred);
+        let second = longest_due.filter(|node| {
+            unanswered_since.is_some()
+                || get_due_time(node).is_some_and(|due_at| uptime >= due_at + RETRY_INTERVAL)
+        });
+        let sources: Vec<_> = preferred.into_iter().chain(second).collect();
         for node in &sources {
+            let fetch_count = &mut peers[*node].unanswered_fetch_count;
+            *fetch_count = fetch_count.saturating_add(1);
             let claim = self.claims[node.index()]
                 .as_mut()
                 .expect("a due peer has a claim");
@@ -90,5 +101,65 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
         }
         self.last_fetch = Some((own_position, uptime));
         sources
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use dimora_types::{Committee, Digest, Progress, Role, SecretKey, Timestamp};
+
+    use super::*;
+
+    const TICK_INTERVAL: Duration = Duration::from_millis(25);
+    const TRUTHFUL_PEER: NodeId = NodeId(5);
+
+    fn record_claim(peer: &mut Peer, block_height: u64, uptime: Duration) {
+        let progress = Progress {
+            uptime_ms: 0,
+            clock: Timestamp::default(),
+            role: Role::Voting,
+            heartbeat_lanes: Vec::new(),
+            certified_heights: Vec::new(),
+            instances: Vec::new(),
+            block_height,
+        };
+        peer.is_connected = true;
+        peer.record_progress(Arc::new(progress), uptime);
+    }
+
+    /// Four peers withdraw and renew their claims in turn, which clears their back-off, and relay
+    /// other data, which clears their count of unanswered fetches. Each fetch from them yields
+    /// `served_count` elements.
+    fn measure_time_to_truthful_fetch(served_count: u64) -> Option<Duration> {
+        let keys = (0..13).map(|seed| (SecretKey::from_seed([seed; 32]).public_key(), "region"));
+        let committee = Committee::new(Digest::default(), &keys.collect::<Vec<_>>()).unwrap();
+        let mut peers = Peers::new(&committee);
+        let mut timer = RepairTimer::new(13, 2 * TICK_INTERVAL);
+        let (mut own_height, mut sources) = (0, Vec::new());
+        (0..400).map(|tick| tick * TICK_INTERVAL).find(|&uptime| {
+            record_claim(&mut peers[TRUTHFUL_PEER], 1000, uptime);
+            for node in (0..4).map(NodeId) {
+                let claim = if sources.contains(&node) { 0 } else { 1000 };
+                record_claim(&mut peers[node], claim, uptime);
+                peers[node].unanswered_fetch_count = 0;
+            }
+            let get_claim = |peer: &Peer| Some(peer.last_progress()?.block_height);
+            sources = timer.poll_sources(own_height, get_claim, &mut peers, uptime);
+            own_height += served_count * sources.len() as u64;
+            sources.contains(&TRUTHFUL_PEER)
+        })
+    }
+
+    #[test]
+    fn hostile_peers_cannot_attract_every_fetch() {
+        for served_count in [0, 1] {
+            let time = measure_time_to_truthful_fetch(served_count);
+            assert!(
+                time.is_some_and(|time| time <= 6 * RETRY_INTERVAL),
+                "served_count {served_count}: {time:?}"
+            );
+        }
     }
 }
