@@ -18,6 +18,11 @@ use proof::Proof;
 pub use proof::{adopt_cut_certificate, build_cut_certificate};
 pub use store::{BatchStore, StoredBatch, Verification};
 
+/// The ack floor of a node's own lane after a loss of data. Its next batch may fork the lane, and
+/// its forgotten acks may support the other branch. The floor is lifted once the other nodes alone
+/// have certified a new batch, because no other branch can be certified after that.
+pub const OWNER_ACK_FLOOR: Height = Height::MAX;
+
 #[derive(Debug)]
 pub struct Lane {
     id: NodeId,
@@ -30,6 +35,8 @@ pub struct Lane {
     own_ack: Ack,
     /// After a loss of data, the greatest height that this node may have acked and forgotten.
     pub ack_floor: Height,
+    /// The batch on the chain whose certificate will lift [`OWNER_ACK_FLOOR`].
+    floor_batch: Option<Tip>,
     /// The lane's height in the next block, whose batches are exempt from the byte budget.
     next_block_height: Height,
 }
@@ -44,6 +51,7 @@ impl Lane {
             proof: None,
             own_ack,
             ack_floor: 0,
+            floor_batch: None,
             next_block_height: 0,
         }
     }
@@ -65,6 +73,18 @@ impl Lane {
     pub fn get_batch_parent(&self, config: &Config) -> Option<Tip> {
         let has_room = self.tip().height < self.certified().height + config.lane_window / 2;
         (has_room && self.chain.permits_vote_after(self.own_ack.stored)).then(|| self.tip())
+    }
+
+    /// Returns true if the owner must sign a batch before it can ack its lane again.
+    pub fn needs_floor_batch(&self) -> bool {
+        self.ack_floor == OWNER_ACK_FLOOR && self.floor_batch.is_none()
+    }
+
+    /// Notes that the owner has just signed the batch at the tip.
+    pub fn record_own_batch(&mut self) {
+        if self.needs_floor_batch() {
+            self.floor_batch = Some(self.tip());
+        }
     }
 
     /// Returns the certified batch at `height`, if its digest is known.
@@ -123,9 +143,22 @@ impl Lane {
         self.store.mark_certified(tip, None);
         if tip.height > self.certified().height {
             self.abandon_fork(tip);
+            self.lift_owner_floor(tip);
             self.chain.advance_root(tip);
             self.extend_chain();
             self.store.prune_digests(self.next_block_height, tip.height);
+        }
+    }
+
+    fn lift_owner_floor(&mut self, certified: Tip) {
+        if !self.chain.contains(certified) {
+            self.floor_batch = None;
+        } else if (self
+            .floor_batch
+            .take_if(|tip| tip.height <= certified.height))
+        .is_some()
+        {
+            self.ack_floor = 0;
         }
     }
 

@@ -138,11 +138,11 @@ impl Replica {
         let lane = &self.lanes[self.node.index()];
         let clock = self.peers.median_clock?;
         lane.get_batch_parent(&self.config)?;
-        if self.role != Role::Voting || self.now.uptime < self.recovery.lane_resumes_at {
+        if self.role != Role::Voting || !self.may_extend_own_lane() {
             return None;
         }
         let sealed_at = self.admission.sealed_at;
-        if !self.admission.requests.is_empty() {
+        if !self.admission.requests.is_empty() || lane.needs_floor_batch() {
             return Some(sealed_at + self.config.batch_interval);
         }
         // An empty batch takes the same path as any other, so it exposes a dead primary (I5) and
@@ -172,6 +172,7 @@ impl Replica {
             let mut stored = StoredBatch::new(batch.clone(), false, Verification::Valid);
             stored.persist(&mut self.outbox.writes.batches);
             self.store_batch(stored);
+            self.lanes[self.node.index()].record_own_batch();
             self.outbox
                 .send_after_commit(Recipient::All, PeerMessage::Batch(batch));
             if self.admission.requests.is_empty() {

@@ -82,7 +82,8 @@ impl Replica {
 
     pub(super) fn handle_executed(&mut self, header: BlockHeader) {
         self.announcements.ledger_time = header.time;
-        if self.replies.record_execution(header) {
+        // Peers may still need the reply for a recent block, even if its certificate is here.
+        if self.replies.record_execution(header) || !self.block_sync.is_active() {
             let reply = self.sign(header);
             self.replies.record_reply(reply.clone());
             self.outbox

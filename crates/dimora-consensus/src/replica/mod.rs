@@ -11,6 +11,7 @@ mod block_sync;
 mod execution;
 mod group_commit;
 mod messages;
+mod own_lane;
 mod progress;
 mod recovery;
 mod repair;

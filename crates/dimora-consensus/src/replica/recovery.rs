@@ -18,7 +18,7 @@ use super::{MessageResult, Replica};
 use crate::api::{Event, Recipient};
 use crate::instance::Instance;
 use crate::journal::JournalRecord;
-use crate::lane::build_cut_certificate;
+use crate::lane::{OWNER_ACK_FLOOR, build_cut_certificate};
 use crate::tally::find_nth_highest;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -42,6 +42,8 @@ pub struct Recovery {
     responses: BTreeMap<NodeId, Option<Arc<SignedStatement>>>,
     /// The highest sequence number of this node that a peer has shown.
     peer_sequence: u64,
+    /// The same under the current key alone. The thief of a former key may have signed any number.
+    current_key_sequence: u64,
     /// The height of this node's own lane on its disk, at the start.
     pub stored_lane_height: Height,
     next_probe_at: Duration,
@@ -123,9 +125,12 @@ impl Replica {
             .chain(&response.certified.statements)
             .chain(response.locks.iter().flat_map(|lock| &lock.statements));
         for statement in statements.filter(|statement| statement.signer() == self.node) {
-            if statement.sequence > self.recovery.peer_sequence && statement.verify(&self.committee)
-            {
-                self.recovery.peer_sequence = statement.sequence;
+            let (recovery, sequence) = (&mut self.recovery, statement.sequence);
+            if sequence > recovery.current_key_sequence && statement.verify(&self.committee) {
+                recovery.peer_sequence = recovery.peer_sequence.max(sequence);
+                if statement.verify_under_current_key(&self.committee) {
+                    recovery.current_key_sequence = sequence;
+                }
             }
         }
         let statement = self.recovery.responses.entry(from).or_default();
@@ -143,8 +148,13 @@ impl Replica {
         if self.recovery.is_probe_complete {
             self.vote_for_floor_views();
         }
-        if self.recovery.get_role().is_some() && self.now.uptime >= self.recovery.next_probe_at {
-            self.recovery.next_probe_at = self.now.uptime + PROBE_INTERVAL;
+        if self.now.uptime < self.recovery.next_probe_at {
+            return;
+        }
+        self.recovery.next_probe_at = self.now.uptime + PROBE_INTERVAL;
+        if self.recovery.get_role().is_none() {
+            self.repeat_unacked_batches();
+        } else {
             for node in self.committee.nodes().filter(|node| *node != self.node) {
                 let response = self.recovery.responses.get(&node);
                 if response
@@ -216,10 +226,15 @@ impl Replica {
                 .iter()
                 .map(|instance| get_rank(instance.lock()).1 + margin);
             self.recovery.floor_heights = Some(heights.collect());
-            for lane in &mut self.lanes {
-                lane.ack_floor = lane.certified().height + 2 * self.config.lane_window;
+            // A peer holds no lane certificate after a restart, or for a tip that it has learned
+            // from a block. The master's highest lock covers every block.
+            let locked_cut = self.master().lock().map(|lock| lock.proposal.cut.heights());
+            for (index, lane) in self.lanes.iter_mut().enumerate() {
+                let locked_height = locked_cut.as_ref().map_or(0, |heights| heights[index]);
+                lane.ack_floor =
+                    lane.certified().height.max(locked_height) + 2 * self.config.lane_window;
             }
-            self.lanes[self.node.index()].ack_floor = 0;
+            self.lanes[self.node.index()].ack_floor = OWNER_ACK_FLOOR;
         }
         // This node can have entered a view only if 2f others had voted for it, and every 2f+1 peers
         // include a correct one of those. Further answers lower a bound that a false one has raised.
@@ -271,7 +286,10 @@ impl Replica {
     /// Its sequence number passes those of lost statements, even ones that no peer has shown:
     /// a peer that holds a higher one would ignore this node.
     fn resume_statements(&mut self) {
-        let known_sequence = self.commits.sequence.max(self.recovery.peer_sequence);
+        let known_sequence = self
+            .commits
+            .sequence
+            .max(self.recovery.current_key_sequence);
         let clock_sequence = self.peers.attested_clock.0.saturating_mul(SEQUENCES_PER_MS);
         self.commits.sequence = known_sequence.max(clock_sequence.min(u64::MAX / 2));
         self.commits.has_new_votes = true;

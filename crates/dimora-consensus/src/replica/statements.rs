@@ -22,7 +22,12 @@ impl Replica {
             .unchecked_statements
             .get(&from)
             .or(self.peers[from].statement.as_ref());
-        if newest.is_none_or(|newest| newest.sequence < statement.sequence) {
+        // The thief of a former key may have signed the greatest sequence number.
+        if newest.is_none_or(|newest| {
+            newest.sequence < statement.sequence
+                || (newest.sequence > statement.sequence
+                    && !newest.verify_under_current_key(&self.committee))
+        }) {
             self.unchecked_statements.insert(from, statement);
         }
         Ok(())

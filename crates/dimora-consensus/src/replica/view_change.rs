@@ -88,6 +88,8 @@ impl Replica {
             let statements = self.peers.get_statements();
             let statements = statements
                 .filter(|s| s.votes[id.index()].voted_view >= view)
+                // A statement under a revoked key would invalidate the certificate.
+                .filter(|s| s.verify(&self.committee))
                 .cloned();
             let certificate = ViewCertificate {
                 instance: id,

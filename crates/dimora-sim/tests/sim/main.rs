@@ -3,7 +3,9 @@
 mod backups;
 mod disk_faults;
 mod hostile_nodes;
+mod key_change;
 mod regressions;
+mod rejoining;
 mod seeds;
 mod support;
 mod view_changes;

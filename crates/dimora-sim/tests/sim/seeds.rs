@@ -11,8 +11,8 @@ use crate::support::{TestResult, build_small_config, from_s};
 /// Seeds that have failed. A change to the core shifts what a seed does, so each cause also has a
 /// scripted test in `regressions`.
 const FAILED_SEEDS: &[u64] = &[
-    10, 23, 89, 90, 109, 170, 287, 436, 1162, 1589, 2205, 3221, 5627, 13749, 14844, 39817, 56621,
-    66197, 83953,
+    10, 23, 89, 90, 109, 170, 171, 287, 436, 1162, 1589, 2205, 3221, 5627, 13749, 14844, 39817,
+    56621, 66197, 83953,
 ];
 
 fn check_seeds(seeds: impl IntoIterator<Item = u64>) {

@@ -1,0 +1,89 @@
+//! One core whose peers are scripted, because the simulator does not replace keys.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_consensus::{Config, Core, Effect, Input, Now, Replica, ReplicaOptions};
+use dimora_types::{
+    Committee, Digest, NodeId, PeerMessage, ProbeResponse, RecoveredState, SecretKey, Signed,
+    SignedStatement, Statement, Timestamp,
+};
+
+const PEER: NodeId = NodeId(1);
+
+fn derive_key(seed: u8) -> SecretKey {
+    SecretKey::from_seed([seed; 32])
+}
+
+fn build_committee(peer_key_seed: u8) -> Arc<Committee> {
+    let nodes = [0, peer_key_seed, 2, 3].map(|seed| (derive_key(seed).public_key(), "region"));
+    Arc::new(Committee::new(Digest::default(), &nodes).unwrap())
+}
+
+fn sign_statement(key_seed: u8, sequence: u64) -> Arc<SignedStatement> {
+    let statement = Statement {
+        sequence,
+        acks: vec![Default::default(); 4],
+        votes: vec![Default::default(); 2],
+    };
+    let key = derive_key(key_seed);
+    Arc::new(Signed::sign(statement, PEER, &key, &Digest::default()))
+}
+
+struct Driver {
+    replica: Replica,
+    now: Now,
+}
+
+impl Driver {
+    /// Delivers `message` from `PEER`, and returns the probe response that follows, if any.
+    fn deliver_message(&mut self, message: PeerMessage) -> Option<Arc<ProbeResponse>> {
+        let from = PEER;
+        self.replica
+            .handle_input(Input::Message { from, message }, self.now);
+        self.now.uptime += Duration::from_millis(100);
+        let mut response = None;
+        while let Some(effect) = self.replica.poll_effect(self.now) {
+            let Effect::Persist { then_send, .. } = effect else {
+                continue;
+            };
+            self.replica.handle_input(Input::Durable, self.now);
+            for envelope in then_send {
+                if let PeerMessage::ProbeResponse(sent) = envelope.message {
+                    response = Some(sent);
+                }
+            }
+        }
+        response
+    }
+
+    /// Delivers `statement`, and returns whether the core then holds it as the peer's newest.
+    fn offer_statement(&mut self, statement: Arc<SignedStatement>) -> bool {
+        self.deliver_message(PeerMessage::Statement(statement.clone()));
+        let response = self.deliver_message(PeerMessage::Probe { nonce: 1 });
+        response.unwrap().newest_statement == Some(statement)
+    }
+}
+
+#[test]
+fn statement_under_a_new_key_supersedes_any_sequence_number_of_a_stolen_key() {
+    let now = Now {
+        uptime: Duration::ZERO,
+        wall: Timestamp(1),
+    };
+    let options = ReplicaOptions {
+        config: Config::default(),
+        committee: build_committee(1),
+        node: NodeId(0),
+        key: derive_key(0),
+        nonce: 0,
+        cut_policy: None,
+    };
+    let replica = Replica::new(options, RecoveredState::default(), now).unwrap();
+    let mut driver = Driver { replica, now };
+    assert!(driver.offer_statement(sign_statement(1, u64::MAX)));
+    let input = Input::KeysChanged(build_committee(9));
+    driver.replica.handle_input(input, driver.now);
+    assert!(driver.offer_statement(sign_statement(9, 5)));
+    assert!(!driver.offer_statement(sign_statement(9, 4)));
+}

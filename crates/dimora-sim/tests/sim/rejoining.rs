@@ -1,0 +1,176 @@
+//! What a node signs after it has lost data, fallen behind or changed its key.
+
+use std::sync::{Arc, Mutex};
+
+use dimora_consensus::{Effect, Input, JournalRecord};
+use dimora_sim::adversary::{Behavior, Context, Verdict};
+use dimora_sim::{CrashKind, DiskDamage, Simulation};
+use dimora_types::{Height, NodeId, PeerMessage, Role, Tip, decode};
+
+use crate::support::*;
+
+const NODE: NodeId = NodeId(2);
+
+#[derive(Default)]
+struct Observations {
+    /// The acks of the node's last statement.
+    acks: Vec<Tip>,
+    ack_floors: Vec<Height>,
+    last_batch: Tip,
+    reply_count: usize,
+}
+
+struct Observe(Arc<Mutex<Observations>>);
+
+impl Behavior for Observe {
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
+        let mut observations = self.0.lock().unwrap();
+        match message {
+            PeerMessage::Statement(statement) => {
+                observations.acks = statement.acks.iter().map(|ack| ack.stored).collect();
+            }
+            PeerMessage::Batch(batch) if batch.lane() == NODE => {
+                observations.last_batch = batch.tip();
+            }
+            PeerMessage::Reply(_) => observations.reply_count += 1,
+            _ => {}
+        }
+        Verdict::Pass
+    }
+
+    fn filter_effect(&mut self, effect: Effect, _: &mut Context) -> Option<Effect> {
+        if let Effect::Persist { writes, .. } = &effect {
+            for bytes in &writes.journal_records {
+                if let Ok(JournalRecord::Floors { lanes, .. }) = decode(bytes) {
+                    self.0.lock().unwrap().ack_floors = lanes;
+                }
+            }
+        }
+        Some(effect)
+    }
+}
+
+fn observe_node(simulation: &Simulation) -> Arc<Mutex<Observations>> {
+    let observations = Arc::<Mutex<Observations>>::default();
+    let behavior = Box::new(Observe(observations.clone()));
+    simulation.get_adversary(NODE).start_custom(behavior);
+    observations
+}
+
+fn wipe_and_recover(simulation: &mut Simulation) -> TestResult {
+    simulation.damage_disk(NODE, DiskDamage::Wipe);
+    simulation.start_node(NODE);
+    let is_voting = |s: &Simulation| s.get_status(NODE).is_some_and(|s| s.role == Role::Voting);
+    assert!(simulation.run_until(from_s(30), is_voting)?);
+    assert!(has_reported_loss(simulation, NODE));
+    Ok(())
+}
+
+struct DropSentBatches;
+
+impl Behavior for DropSentBatches {
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
+        match message {
+            PeerMessage::Batch(_) => Verdict::Drop,
+            _ => Verdict::Pass,
+        }
+    }
+}
+
+struct DropReceivedBatches;
+
+impl Behavior for DropReceivedBatches {
+    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
+        match &input {
+            Input::Message {
+                message: PeerMessage::Batch(batch),
+                ..
+            } if batch.lane() == NODE => None,
+            _ => Some(input),
+        }
+    }
+}
+
+/// Node 3 could hold the lost batch and its ack, and certify it with the ack of node 0. An ack of
+/// the owner for a second batch would then certify that one too, with nodes 1 and 3.
+#[test]
+fn owner_does_not_ack_a_fork_of_its_lane_before_the_others_certify_it() -> TestResult {
+    let (mut simulation, load) = start_cluster(build_small_config(1, 4))?;
+    simulation.stop_load(load);
+    let observations = observe_node(&simulation);
+    let get_own_ack = || observations.lock().unwrap().acks[NODE.index()];
+    let handle = simulation.get_adversary(NODE).clone();
+    let behavior = handle.start_custom(Box::new(DropSentBatches));
+    simulation.submit_probe(NODE);
+    simulation.run_for(from_ms(200))?;
+    let forgotten_ack = get_own_ack();
+    simulation.crash_node(NODE, CrashKind::Kill);
+    handle.stop(behavior);
+    wipe_and_recover(&mut simulation)?;
+
+    let handle = simulation.get_adversary(NodeId(3)).clone();
+    let behavior = handle.start_custom(Box::new(DropReceivedBatches));
+    simulation.run_for(from_s(1))?;
+    simulation.submit_probe(NODE);
+    simulation.run_for(from_s(3))?;
+    let last_batch = observations.lock().unwrap().last_batch;
+    assert!(last_batch.height >= forgotten_ack.height && last_batch != forgotten_ack);
+    assert_eq!(get_own_ack(), Tip::GENESIS);
+
+    handle.stop(behavior);
+    check_bare_quorum(&mut simulation, NODE, from_s(15))
+}
+
+/// Lane certificates are not journaled, so the answers of restarted peers hold none.
+#[test]
+fn ack_floors_cover_the_forgotten_acks_after_a_restart_of_all_nodes() -> TestResult {
+    let (mut simulation, load) = start_cluster(build_small_config(2, 4))?;
+    let observations = observe_node(&simulation);
+    simulation.run_for(from_s(30))?;
+    simulation.stop_load(load);
+    simulation.run_for(from_ms(700))?;
+    let forgotten_acks = observations.lock().unwrap().acks.clone();
+    for node in simulation.committee().nodes() {
+        simulation.restart_node(node, CrashKind::Kill, from_ms(0));
+    }
+    wipe_and_recover(&mut simulation)?;
+    simulation.run_for(from_ms(100))?;
+    let floors = observations.lock().unwrap().ack_floors.clone();
+    assert_eq!(floors.len(), 4);
+    for (floor, ack) in floors.iter().zip(&forgotten_acks) {
+        assert!(*floor >= ack.height, "{floors:?}, {forgotten_acks:?}");
+    }
+    Ok(())
+}
+
+/// Makes a node learn of each commit from a block certificate.
+struct DropCommitVotes;
+
+impl Behavior for DropCommitVotes {
+    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
+        match input {
+            Input::Message {
+                message: PeerMessage::Statement(_) | PeerMessage::CommitCertificate(_),
+                ..
+            } => None,
+            input => Some(input),
+        }
+    }
+}
+
+/// f hostile nodes can complete a certificate with one correct reply. If it silenced f+1 correct
+/// nodes, the others would have no receipts for their banks.
+#[test]
+fn node_replies_to_a_recent_block_that_arrives_with_its_certificate() -> TestResult {
+    let (mut simulation, _) = start_cluster(build_small_config(3, 4))?;
+    let handle = simulation.get_adversary(NODE);
+    handle.start_custom(Box::new(DropCommitVotes));
+    simulation.run_for(from_ms(200))?;
+    let height = get_block_height(&simulation, NODE);
+    let observations = observe_node(&simulation);
+    simulation.run_for(from_s(1))?;
+    let block_count = (get_block_height(&simulation, NODE) - height) as usize;
+    assert!(block_count > 0);
+    assert_eq!(observations.lock().unwrap().reply_count, 3 * block_count);
+    Ok(())
+}
