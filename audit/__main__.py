@@ -11,6 +11,7 @@ from pathlib import Path
 
 from .bank import Bank
 from .check_offline import check_documents, check_ledgers
+from .check_testbed import check_testbed_run
 from .checker import check_history, print_summary
 from .faults import FaultInjector
 from .history import History, Violation
@@ -36,6 +37,9 @@ def parse_options() -> argparse.Namespace:
         command.add_argument("--bank-count", type=int, default=8)
         command.add_argument("--history", type=Path, help="write the history here")
     commands.add_parser("check", help="check a history").add_argument("path", type=Path)
+    testbed = commands.add_parser("testbed", help="check a testbed run's --history")
+    testbed.add_argument("scenario", type=Path)
+    testbed.add_argument("path", type=Path)
     return parser.parse_args()
 
 
@@ -86,6 +90,8 @@ def main() -> int:
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     if options.command == "check":
         violations = list(check_history(History.load(options.path)))
+    elif options.command == "testbed":
+        violations = check_testbed_run(options.scenario, options.path)
     else:
         product = Product(options.binary.resolve(), options.directory.resolve())
         violations = asyncio.run(record_and_check(options, product))

@@ -184,11 +184,13 @@ impl History {
         writes.chain(self.reads.iter().map(|read| (read.bank, &read.exchange)))
     }
 
-    /// Writes one row per transfer, resolution or read.
+    /// Writes one row per transfer, resolution or read. `height` is the block of the receipt, and
+    /// `status_height` the block in which the transfer reached its outcome.
     pub fn write_csv(&self, writer: &mut impl Write) -> io::Result<()> {
         writeln!(
             writer,
-            "bank,id,scheduled_s,completed_s,outcome,height,request_index,kind,reason,payee,amount"
+            "bank,id,scheduled_s,completed_s,outcome,height,request_index,kind,reason,payee,amount,\
+             status_height,is_duplicate"
         )?;
         for call in &self.transfers {
             let status = call.result.map(|result| result.status);
@@ -202,13 +204,17 @@ impl History {
             let reason = status
                 .and_then(|status| status.reason())
                 .unwrap_or_default();
-            writeln!(
+            write!(
                 writer,
                 "{},{reason},{},{}",
                 call.purpose.as_str(),
                 call.payee,
                 call.amount
             )?;
+            match call.result {
+                Some(result) => writeln!(writer, ",{},{}", result.height, result.is_duplicate)?,
+                None => writeln!(writer, ",,")?,
+            }
         }
         for read in &self.reads {
             write_columns(
@@ -222,7 +228,7 @@ impl History {
                 .result
                 .map(|it| it.balance.to_string())
                 .unwrap_or_default();
-            writeln!(writer, "read,,,{balance}")?;
+            writeln!(writer, "read,,,{balance},,")?;
         }
         Ok(())
     }

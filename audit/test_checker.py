@@ -1,0 +1,169 @@
+"""Shows that every rule can fail: each test alters one fact of a correct history.
+
+Run with `python3 -m unittest audit.test_checker`.
+"""
+
+import unittest
+from typing import Any
+
+from .check_testbed import Row, check_rows
+from .checker import check_history
+from .history import Call, Entry, Fault, History, Read, Transfer
+
+PAID = Transfer("a", "paid", "b", 60, "")
+UNCOVERED = Transfer("a", "uncovered", "b", 50, "")
+RESERVED = Transfer("a", "reserved", "b", 10, "", True, 9000)
+LINKED = [
+    Transfer("b", name, "a", 5, "", chain_index=1) for name in ("first", "second")
+]
+
+
+def build_history() -> History:
+    """Block n has ledger time n seconds. Its calls start at n s and take half a second."""
+    history = History(feed_sequences={"a": [4, 5]})
+    for transfer, kind, block, status, reason, height in (
+        (PAID, "submit", 2, "settled", None, 2),
+        (UNCOVERED, "submit", 3, "rejected", "insufficient_funds", 3),
+        (RESERVED, "submit", 4, "pending", None, 4),
+        (RESERVED, "accept", 5, "settled", None, 5),
+        (LINKED[0], "submit", 6, "settled", None, 6),
+        (LINKED[1], "submit", 6, "settled", None, 6),
+        (PAID, "submit", 7, "settled", None, 2),
+        (PAID._replace(amount=61), "submit", 7, "rejected", "id_conflict", 7),
+        (UNCOVERED, "lookup", 7, "rejected", "insufficient_funds", 3),
+    ):
+        times = (block, block + 0.5)
+        call = Call(transfer, kind, *times, status, reason, height, height < block)
+        history.calls.append(call)
+    for bank in "ab":
+        history.opening_reads[bank] = Read(bank, 1, 1.5, 1, 100, 0, 0, 0)
+        statement = history.statements[bank] = []
+        balance = 100
+        for transfer, kind, height in (
+            (PAID, "transfer", 2),
+            (RESERVED, "reservation", 4),
+            (RESERVED, "transfer", 5),
+            (LINKED[0], "transfer", 6),
+            (LINKED[1], "transfer", 6),
+        ):
+            is_debit = transfer.payer == bank
+            if kind == "transfer":
+                balance += -transfer.amount if is_debit else transfer.amount
+            position = (len(statement) + 1, height, height * 1000)
+            direction = "debit" if is_debit else "credit"
+            other = transfer.payee if is_debit else transfer.payer
+            details = (transfer.id, other, transfer.amount, balance, "")
+            statement.append(Entry._make((*position, kind, direction, *details)))
+    history.reads.append(Read("a", 8, 8.5, 8, 40, 0, 0, 5))
+    history.faults.append(Fault("kill_master", 1.9, 7, True, False, 0, 1))
+    return history
+
+
+def build_rows() -> list[Row]:
+    return [
+        Row(1, "x", 1, 1.5, "settled", 1, 0, "transfer", "", 2, 60, 1, False),
+        Row(
+            1,
+            "y",
+            2,
+            2.5,
+            "rejected",
+            2,
+            0,
+            "transfer",
+            "insufficient_funds",
+            2,
+            50,
+            2,
+            False,
+        ),
+        Row(1, "x", 3, 3.5, "settled", 3, 0, "replay", "", 2, 60, 1, True),
+        Row(2, "z", 4, 4.5, "read", 4, 0, "read", "", 0, 160, 0, False),
+    ]
+
+
+class CheckerTest(unittest.TestCase):
+    def assert_violation(self, history: History, rule: str) -> None:
+        self.assertIn(rule, {violation.rule for violation in check_history(history)})
+
+    def test_correct_histories_pass(self) -> None:
+        self.assertEqual(list(check_history(build_history())), [])
+        self.assertEqual(list(check_rows(build_rows(), {1: 100, 2: 100}, True)), [])
+
+    def test_altered_record_is_detected(self) -> None:
+        cases: list[tuple[str, str, int, dict[str, Any]]] = [
+            ("lost_transfer", "calls", 1, {"status": "settled"}),
+            ("rejected_but_executed", "calls", 0, {"status": "rejected"}),
+            ("changed_outcome", "calls", 8, {"height": 7}),
+            ("executed_twice", "calls", 6, {"is_duplicate": False}),
+            ("undetected_conflict", "calls", 7, {"status": "settled", "reason": None}),
+            ("unanswered_transfer", "calls", 1, {"status": "unknown"}),
+            ("stale_status", "calls", 8, {"status": "unknown", "reason": "not_found"}),
+            ("unjustified_rejection", "calls", 1, {"height": 1}),
+            ("wrong_resolution", "calls", 3, {"kind": "lookup"}),
+            ("reordered_transfer", "calls", 2, {"start_s": 5.9}),
+            ("stale_read", "reads", 0, {"height": 6}),
+            ("wrong_read", "reads", 0, {"balance": 35, "entry_count": 4}),
+            ("wrong_read", "reads", 0, {"reserved": 10}),
+            ("doubled_transfer", "statement", 1, {"id": "paid", "kind": "transfer"}),
+            ("phantom_transfer", "statement", 0, {"id": "unsigned"}),
+            ("altered_transfer", "statement", 0, {"reference": "altered"}),
+            ("wrong_resolution", "statement", 2, {"time_ms": 9000}),
+            ("statement_gap", "statement", 2, {"sequence": 4}),
+            ("wrong_balance", "statement", 0, {"balance": 41}),
+            ("overdraft", "statement", 1, {"amount": 41}),
+            ("not_conserved", "statement", 4, {"amount": 6}),
+            ("wrong_feed", "statement", 0, {"direction": "credit"}),
+            ("missed_replacement", "faults", 0, {"last_view": 0}),
+            ("missed_replacement", "faults", 0, {"end_s": 22}),
+            (
+                "excess_replacements",
+                "faults",
+                0,
+                {"is_master_affected": False, "last_view": 2},
+            ),
+            (
+                "stall_with_quorum",
+                "faults",
+                0,
+                {"is_master_affected": False, "end_s": 2},
+            ),
+            ("progress_without_quorum", "faults", 0, {"is_quorum_lost": True}),
+            ("no_refusal", "faults", 0, {"is_quorum_lost": True}),
+        ]
+        for rule, table, index, changes in cases:
+            with self.subTest(rule=rule, changes=changes):
+                history = build_history()
+                tables = vars(history) | {"statement": history.statements["a"]}
+                tables[table][index] = tables[table][index]._replace(**changes)
+                self.assert_violation(history, rule)
+
+    def test_partial_chain_is_detected(self) -> None:
+        history = build_history()
+        for statement in history.statements.values():
+            statement.pop()
+        self.assert_violation(history, "partial_chain")
+
+    def test_statements_in_different_orders_are_detected(self) -> None:
+        history = build_history()
+        entries = history.statements["a"]
+        entries[3:] = entries[3]._replace(id="second"), entries[4]._replace(id="first")
+        self.assert_violation(history, "no_single_order")
+
+    def test_altered_testbed_row_is_detected(self) -> None:
+        cases: list[tuple[str, int, dict[str, Any]]] = [
+            ("overdraft", 1, {"outcome": "settled", "reason": ""}),
+            ("unjustified_rejection", 1, {"amount": 40}),
+            ("unanswered_transfer", 1, {"end_s": 28}),
+            ("changed_outcome", 2, {"status_height": 3}),
+            ("executed_twice", 2, {"is_duplicate": False}),
+            ("phantom_transfer", 2, {"kind": "bad_signature"}),
+            ("wrong_read", 3, {"amount": 100}),
+            ("stale_read", 3, {"height": 3}),
+        ]
+        for rule, index, changes in cases:
+            with self.subTest(rule=rule):
+                rows = build_rows()
+                rows[index] = rows[index]._replace(**changes)
+                violations = check_rows(rows, {1: 100, 2: 100}, True)
+                self.assertIn(rule, {violation.rule for violation in violations})
