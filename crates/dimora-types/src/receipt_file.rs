@@ -12,7 +12,7 @@ use crate::cluster::ClusterFile;
 use crate::currency::Currency;
 use crate::encoding::{DecodeError, decode, encode};
 use crate::hash::Digest;
-use crate::ids::{BankId, NodeId};
+use crate::ids::{BankId, Height, NodeId};
 use crate::merkle::MerklePath;
 use crate::outcome::Outcome;
 use crate::receipt::{OutcomeProof, Receipt, ReceiptError};
@@ -49,6 +49,10 @@ pub struct TransferSummary {
     pub reference: Reference,
     pub status: String,
     pub reason: Option<String>,
+    /// The block in which the transfer reached `status`, which precedes a resend's own block.
+    pub height: Height,
+    /// True if an earlier request decided `status`, so that this receipt proves no further payment.
+    pub is_duplicate: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -129,6 +133,8 @@ fn summarize_transfers(request: &SignedRequest, outcome: &Outcome) -> Vec<Transf
             reference: transfer.reference,
             status: result.status.as_str().to_owned(),
             reason: result.status.reason().map(str::to_owned),
+            height: result.height,
+            is_duplicate: result.is_duplicate,
         });
     summaries.collect()
 }

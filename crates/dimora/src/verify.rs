@@ -136,6 +136,13 @@ fn verify_receipt(options: &ReceiptOptions, output: Output) -> CommandResult {
         if let Some(reason) = &transfer.reason {
             write!(text, " ({reason})")?;
         }
+        if transfer.is_duplicate {
+            let height = transfer.height;
+            write!(
+                text,
+                " in block {height}; this request is a duplicate and moved no money"
+            )?;
+        }
     }
     if let Outcome::Failed(failure) = receipt.outcome() {
         write!(

@@ -60,6 +60,23 @@ fn transfer_settles_once_and_its_receipt_verifies_offline() {
 }
 
 #[test]
+fn receipt_of_a_resend_does_not_pass_for_a_second_payment() {
+    let cluster = Fixture::start_cluster(4);
+    let id = format_id(1);
+    let send = format!("transfer send --to bank-2 --amount 5 --id {id} --receipt receipt.json");
+    let verify = "verify receipt receipt.json --cluster cluster.toml --json";
+    let [first, second] = [(); 2].map(|()| {
+        cluster.run_as_bank(1, &send).expect_json(0);
+        cluster.run(verify).expect_json(0)
+    });
+    assert_ne!(first["height"], second["height"]);
+    for (report, is_duplicate) in [(&first, false), (&second, true)] {
+        assert_eq!(report["transfers"][0]["is_duplicate"], is_duplicate);
+        assert_eq!(report["transfers"][0]["height"], first["height"]);
+    }
+}
+
+#[test]
 fn two_phase_transfer_waits_for_its_payee() {
     let cluster = Fixture::start_cluster(4);
     for (number, decision, status) in [(1, "accept", "settled"), (2, "reject", "rejected")] {
