@@ -81,6 +81,8 @@ pub(crate) struct Dispatcher {
     resent: Vec<u64>,
     queries: BTreeMap<u64, PendingQuery>,
     next_sequence: u64,
+    /// The requests before this one have used up three quarters of their timeout.
+    first_timely_sequence: u64,
     last_receipt_at: Duration,
     last_tick_at: Duration,
     statistics: ClientStatistics,
@@ -104,6 +106,7 @@ impl Dispatcher {
             resent: Vec::new(),
             queries: BTreeMap::new(),
             next_sequence: 0,
+            first_timely_sequence: 0,
             last_receipt_at: Duration::ZERO,
             last_tick_at: Duration::ZERO,
             statistics: ClientStatistics::default(),
@@ -235,17 +238,25 @@ impl Dispatcher {
         }
     }
 
-    /// Sends parked requests, oldest first, until no node can take more.
+    /// Sends parked requests, oldest first, until no node can take more. Those about to time out go
+    /// last: under overload, every request would otherwise be sent too late for its receipt.
     fn send_parked(&mut self, now: Duration) {
-        let mut next_sequence = 0;
+        if self.send_parked_from(self.first_timely_sequence, now) {
+            self.send_parked_from(0, now);
+        }
+    }
+
+    /// Returns false if a request found no node.
+    fn send_parked_from(&mut self, mut next_sequence: u64, now: Duration) -> bool {
         while let Some(&sequence) = self.parked.range(next_sequence..).next() {
             if self.add_holder(sequence, now) {
                 self.parked.remove(&sequence);
             } else if self.pending[&sequence].refusers.count() == 0 {
-                return;
+                return false;
             }
             next_sequence = sequence + 1;
         }
+        true
     }
 
     fn remove_request(&mut self, sequence: u64) -> Option<PendingRequest> {

@@ -24,6 +24,7 @@ impl Dispatcher {
             self.handle_disconnected(node, NodeFailure::Unreachable(cause), now);
         }
         self.expire_requests(now);
+        self.mark_late_requests(now);
         self.expire_queries(now);
         self.monitor_entry_node(now);
         self.select_overdue_requests(now);
@@ -57,6 +58,17 @@ impl Dispatcher {
                 return;
             };
             self.fail_request(sequence, error);
+        }
+    }
+
+    fn mark_late_requests(&mut self, now: Duration) {
+        let allowance = self.config.timeout / 4 * 3;
+        let late = self
+            .pending
+            .range(self.first_timely_sequence..)
+            .take_while(|(_, pending)| now.saturating_sub(pending.submitted_at) >= allowance);
+        if let Some((sequence, _)) = late.last() {
+            self.first_timely_sequence = sequence + 1;
         }
     }
 

@@ -306,3 +306,20 @@ fn requests_over_the_limit_fail_at_once() {
         [(_, Err(ClientError::TooManyPending { limit: 2 }))]
     ));
 }
+
+#[test]
+fn backlog_beyond_the_timeout_wastes_no_capacity() {
+    let mut model = create_default_model();
+    model.modes.fill(Mode::Limited(5));
+    model.run(40_000, 40_000);
+    model.run(11_000, 0);
+    let (receipt_count, execution_count) = (model.count_receipts(), model.count_executions());
+    assert!(
+        (2000..30_000).contains(&execution_count),
+        "{execution_count}"
+    );
+    assert!(
+        receipt_count * 100 >= execution_count * 95,
+        "{receipt_count} of {execution_count}"
+    );
+}

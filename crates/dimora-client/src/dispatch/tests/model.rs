@@ -33,6 +33,8 @@ pub enum Mode {
     /// Holds requests until just before the resend delay, and then closes the connection.
     DisconnectingLate,
     Refusing(Refusal),
+    /// Holds this many requests, and refuses the others as overloaded.
+    Limited(usize),
 }
 
 enum Message {
@@ -98,6 +100,10 @@ impl Model {
             .count()
     }
 
+    pub fn count_executions(&self) -> usize {
+        self.executions.len()
+    }
+
     pub fn create_request(&mut self) -> Arc<SignedRequest> {
         self.request_count += 1;
         let nonce = self.request_count.to_le_bytes();
@@ -158,6 +164,13 @@ impl Model {
                 .for_each(|(received_at, _)| *received_at = now);
             dispatcher.handle_connected(node, now);
         } else if !is_handshaking && !matches!(mode, Mode::Paused | Mode::DisconnectingLate) {
+            if let Mode::Limited(limit) = mode {
+                for (_, message) in inbox.split_off(limit.min(inbox.len())) {
+                    if let Message::Submit(digest) = message {
+                        dispatcher.handle_refusal(node, digest, Refusal::Overloaded, now);
+                    }
+                }
+            }
             inbox.retain(|(received_at, message)| match (message, &mode) {
                 (_, Mode::Refusing(_)) if now < *received_at + REFUSAL_TIME => true,
                 (Message::Submit(digest), Mode::Refusing(refusal)) => {
