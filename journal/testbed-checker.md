@@ -26,3 +26,9 @@ With pruning there are no entries. Each closing balance is then compared with th
 SIGKILL leaves the page cache intact, so it tests no fsync. FUSE and device-mapper need privileges. Buffering writes in the node until a sync would make a plain `kill` lose data too. So writes go to the real files, and an undo log in the node's process keeps what they replaced. At a power loss the log is applied and one write is torn.
 
 The lock that stops all I/O is not held during the real fsync. If it were, the power would wait for every sync in progress, and nearly all unsynced data at any moment belongs to one.
+
+To show that it sees a missing sync, file syncs were turned into no-ops for the last second before all four nodes of a small cluster went down. With `kill` the run passed. With `power_loss` the checker reported lost blocks, stale reads and nodes that never voted again.
+
+## The generator as the bottleneck
+
+The first run of `five-down.toml` at 40,000 requests/s saved nothing for its last 28 s, with a quorum up. The backlog of the outage had outgrown the client's limit of 131,072 requests per bank, and every refused request tried again ten times a second on the generator's threads. A bank's backlog now waits in order behind 32,768 requests in flight, and the same scenario drains. Two generator threads were then still 93% busy during the outage and up to 2 s late, so a scenario with events gets four times the generators that its steady load needs.
