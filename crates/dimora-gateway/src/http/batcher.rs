@@ -1,6 +1,7 @@
 //! Groups concurrent single transfers under one signature.
 //!
-//! An idle gateway sends a transfer at once. A busy one holds it for at most `BATCH_INTERVAL`.
+//! An idle gateway sends a transfer at once. A busy one signs one request per `BATCH_INTERVAL`,
+//! whatever the load.
 
 use std::time::Duration;
 
@@ -13,8 +14,6 @@ use crate::report::{TransferReport, send_and_report};
 
 /// See `journal/gateway-batching.md`.
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
-/// A batch of this size does not wait: it already saves 90% of the signatures.
-const SUFFICIENT_BATCH_SIZE: usize = 10;
 
 /// A report, and the time from signing its request to verifying the receipt.
 pub type TimedReport = (TransferReport, Duration);
@@ -68,16 +67,8 @@ async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<QueuedTr
         .await
         > 0
     {
-        while batch.len() < SUFFICIENT_BATCH_SIZE {
-            let free_count = MAX_REQUEST_TRANSFER_COUNT - batch.len();
-            tokio::select! {
-                biased;
-                _ = interval.tick() => break,
-                // A closed queue returns 0, which disables this branch.
-                1.. = queue.recv_many(&mut batch, free_count) => {}
-            }
-        }
         tokio::spawn(send_batch(client.clone(), std::mem::take(&mut batch)));
+        interval.tick().await;
     }
 }
 
