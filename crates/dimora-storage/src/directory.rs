@@ -107,7 +107,11 @@ impl DataDirectory {
     /// Starts a new file on the blocks of `spare_name`, which is created if it does not exist. The
     /// caller renames it to `name`.
     pub fn reuse_file(&self, spare_name: &str, name: &str) -> Result<RecordFile> {
-        let previous_salt = tolerate_damage(self.open_file(spare_name))?.map(|spare| spare.salt);
+        let previous_salt = if self.contains_file(spare_name)? {
+            tolerate_damage(self.open_file(spare_name))?.map(|spare| spare.salt)
+        } else {
+            None
+        };
         let file = if previous_salt.is_some() {
             self.disk.open_file(spare_name)
         } else {

@@ -65,6 +65,21 @@ fn transfer_survives_sigkill_of_every_node() {
 }
 
 #[test]
+fn intact_disk_is_never_logged_as_damaged() {
+    let cluster = Fixture::start_cluster(4);
+    cluster.signal_node(0, Signal::KILL);
+    for command in ["start", "stop", "start"] {
+        cluster
+            .run(&format!("local {command} --dir ."))
+            .expect_code(0);
+    }
+    for node in 0..4 {
+        let log = cluster.read_file(&format!("node-{node}/node.log"));
+        assert!(!log.contains("stored data is damaged"), "{log}");
+    }
+}
+
+#[test]
 fn stop_ends_a_paused_node_and_never_signals_a_stale_pid() {
     let cluster = Fixture::start_cluster(4);
     cluster.signal_node(1, Signal::STOP);
