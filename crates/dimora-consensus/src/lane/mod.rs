@@ -93,8 +93,7 @@ impl Lane {
             .store
             .get(height)
             .filter(|_| height <= self.store.delivered().height);
-        self.chain
-            .get_tip(height)
+        (Some(self.certified()).filter(|tip| tip.height == height))
             .or_else(|| self.store.get_certified_tip(height))
             .or_else(|| delivered.map(|batch| batch.tip()))
     }

@@ -132,7 +132,7 @@ impl Replica {
         }
         let (parent, cut) = instance.get_proposal_parent(self.config.proposal_window)?;
         let mut pairs = self.lanes.iter().zip(&cut.0);
-        let has_work = pairs.any(|(lane, tip)| lane.tip().height > tip.height)
+        let has_work = pairs.any(|(lane, tip)| lane.certified().height > tip.height)
             || instance.get_required_heights(parent.height).is_some()
             || self.announcements.are_heartbeats_requested;
         has_work.then(|| self.proposer.ready_at[instance.id().index()])
@@ -159,7 +159,7 @@ impl Replica {
         let instance = &self.instances[id.index()];
         let (parent, parent_cut) = instance.get_proposal_parent(self.config.proposal_window)?;
         let required_heights = instance.get_required_heights(parent.height);
-        let mut heights: Vec<_> = self.lanes.iter().map(|lane| lane.tip().height).collect();
+        let mut heights = self.get_certified_heights();
         if let Some(policy) = &mut self.proposer.policy {
             let context = CutContext {
                 instance: id,
