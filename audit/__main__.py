@@ -68,7 +68,7 @@ async def record_and_check(
         violations += await check_documents(product, history, receipts, options.seed)
     except ExceptionGroup as errors:
         traceback.print_exception(errors)
-        return [Violation("incomplete_run", repr(errors.exceptions))]
+        violations.append(Violation("incomplete_run", repr(errors.exceptions)))
     finally:
         for gateway in gateways:
             gateway.kill()

@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 
 from .history import (
     Call,
+    Entry,
     History,
     Json,
     Read,
@@ -18,6 +19,7 @@ from .history import (
 from .product import CONNECTION_ERRORS, Gateway
 
 RETRY_DELAY_S = 0.5
+PAGE_ENTRY_COUNT = 1000
 FEED_RECONNECT_INTERVAL_S = 7
 
 
@@ -138,12 +140,23 @@ class Bank:
         entries = self.history.statements.setdefault(self.name, [])
         after = self.history.opening_reads[self.name].entry_count
         while True:
-            path = f"/v1/accounts/EUR/statement?limit=1000&after={after}"
-            page = await self.gateway.send_request(path)
-            entries.extend(map(parse_entry, page.get("entries", [])))
-            after = entries[-1].sequence if entries else after
-            if page.get("next_after") is None:
+            page = await self.read_page(entries[-1].sequence if entries else after)
+            entries.extend(page)
+            if len(page) < PAGE_ENTRY_COUNT:
                 await asyncio.sleep(1)
+
+    async def read_page(self, after: int) -> list[Entry]:
+        path = f"/v1/accounts/EUR/statement?limit={PAGE_ENTRY_COUNT}&after={after}"
+        while "entries" not in (page := await self.gateway.send_request(path)):
+            await asyncio.sleep(RETRY_DELAY_S)
+        return [parse_entry(row) for row in page["entries"]]
+
+    async def reread_statement(self) -> None:
+        """Reads the whole statement again, now from the disks that have been through the faults."""
+        entries = self.history.reread_statements[self.name] = []
+        after = self.history.opening_reads[self.name].entry_count
+        while page := await self.read_page(entries[-1].sequence if entries else after):
+            entries.extend(page)
 
     async def follow_feed(self) -> None:
         """Reads the credit feed until cancelled, and resumes from its cursor periodically."""

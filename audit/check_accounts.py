@@ -106,6 +106,9 @@ def check_accounts(
         yield from account.check_entries()
     for read in history.reads:
         yield from accounts[read.bank].check_read(read)
+    for bank, entries in history.reread_statements.items():
+        if entries != history.statements[bank]:
+            yield Violation("changed_statement", f"{bank}: {len(entries)} entries")
     for bank, sequences in history.feed_sequences.items():
         entries = history.statements[bank]
         expected = [entry.sequence for entry in entries if entry.direction == "credit"]

@@ -45,17 +45,24 @@ class FaultInjector:
             "flip_bits": partial(self.damage_disks, self.flip_bits, False),
             "kill_all_and_wipe": partial(self.damage_disks, shutil.rmtree, True),
             "kill_all_and_flip": partial(self.damage_disks, self.flip_bits, True),
-            "old_disks": self.restore_old_disks,
+            "old_disks": partial(self.restore_old_disks, MAX_FAULTY),
+            "wipe_in_turns": self.wipe_in_turns,
+            "kill_during_recovery": self.kill_during_recovery,
             "restore_backup": self.restore_backup,
+            "restore_snapshot": partial(self.restore_backup, "--snapshot"),
             "kill_all_repeatedly": self.kill_all_repeatedly,
             "handover": self.hand_over,
             "kill_gateways": self.kill_gateways,
         }
+        self.default_step_names = list(self.steps)
+        # This exceeds the fault model and loses saved transfers, which the checker must report.
+        self.steps["roll_back_all"] = partial(self.restore_old_disks, NODE_COUNT)
 
     async def run(self, step_names: list[str]) -> None:
-        """Runs the named steps, or else all steps in a random order."""
-        shuffled = self.random.sample(list(self.steps), len(self.steps))
-        for self.step_name in step_names or shuffled:
+        """Runs the named steps, or else the default steps in a random order."""
+        self.random.shuffle(self.default_step_names)
+        for name in step_names or self.default_step_names:
+            self.step_name = name
             await asyncio.sleep(self.random.uniform(1, 3))
             self.status = await self.product.run_checked("status", "--wait", "90s")
             print(f"view {self.status['view']}: {self.step_name}", flush=True)
@@ -133,8 +140,25 @@ class FaultInjector:
             await asyncio.to_thread(damage, self.get_path(node, "data"))
         await self.start_nodes()
 
-    async def restore_old_disks(self) -> None:
-        nodes = self.select_nodes(MAX_FAULTY, True)
+    async def wipe_in_turns(self) -> None:
+        """Wipes every disk, f at a time, each group as soon as the previous one votes."""
+        nodes = self.select_nodes(NODE_COUNT, True)
+        for start in range(0, NODE_COUNT, MAX_FAULTY):
+            group = nodes[start : start + MAX_FAULTY]
+            await self.send_signal(group, signal.SIGKILL)
+            for node in group:
+                shutil.rmtree(self.get_path(node, "data"))
+            await self.start_nodes()
+            await self.product.run_checked("status", "--wait", "90s")
+
+    async def kill_during_recovery(self) -> None:
+        # `local start` waits only 10 s for the nodes that recover.
+        await self.damage_disks(shutil.rmtree, False)
+        await self.send_signal(ALL_NODES, signal.SIGKILL)
+        await self.start_nodes()
+
+    async def restore_old_disks(self, node_count: int) -> None:
+        nodes = self.select_nodes(node_count, True)
         await self.send_signal(nodes, signal.SIGSTOP)
         for node in nodes:
             data, old = self.get_path(node, "data"), self.get_path(node, "old")
@@ -147,12 +171,13 @@ class FaultInjector:
             self.get_path(node, "old").rename(self.get_path(node, "data"))
         await self.start_nodes()
 
-    async def restore_backup(self) -> None:
+    async def restore_backup(self, *options: str) -> None:
         """Restores one running node's backup on another node."""
         source, target = self.select_nodes(2, False)
         backup, data = self.get_path(source, "backup"), self.get_path(target, "data")
         run_checked = self.product.run_checked
-        await run_checked("backup", "create", self.get_path(source, "data"), backup)
+        source_data = self.get_path(source, "data")
+        await run_checked("backup", "create", source_data, backup, *options)
         await self.send_signal([target], signal.SIGKILL)
         shutil.rmtree(data)
         await run_checked("backup", "restore", backup, data)

@@ -92,6 +92,7 @@ class History:
     opening_reads: dict[str, Read] = field(default_factory=dict)
     closing_reads: dict[str, Read] = field(default_factory=dict)
     statements: dict[str, list[Entry]] = field(default_factory=dict)
+    reread_statements: dict[str, list[Entry]] = field(default_factory=dict)
     feed_sequences: dict[str, list[int]] = field(default_factory=dict)
 
     def save(self, path: Path) -> None:
@@ -106,12 +107,14 @@ class History:
             [Fault(*row) for row in fields["faults"]],
             {bank: Read(*row) for bank, row in fields["opening_reads"].items()},
             {bank: Read(*row) for bank, row in fields["closing_reads"].items()},
-            {
-                bank: [Entry(*row) for row in rows]
-                for bank, rows in fields["statements"].items()
-            },
+            load_statements(fields["statements"]),
+            load_statements(fields["reread_statements"]),
             fields["feed_sequences"],
         )
+
+
+def load_statements(statements: Json) -> dict[str, list[Entry]]:
+    return {bank: [Entry(*row) for row in rows] for bank, rows in statements.items()}
 
 
 class Violation(NamedTuple):

@@ -54,6 +54,7 @@ def build_history() -> History:
             other = transfer.payee if is_debit else transfer.payer
             details = (transfer.id, other, transfer.amount, balance, "")
             statement.append(Entry._make((*position, kind, direction, *details)))
+        history.reread_statements[bank] = list(statement)
     history.reads.append(Read("a", 8, 8.5, 8, 40, 0, 0, 5))
     history.faults.append(Fault("kill_master", 1.9, 7, True, False, 0, 1))
     return history
@@ -109,6 +110,7 @@ class CheckerTest(unittest.TestCase):
             ("phantom_transfer", "statement", 0, {"id": "unsigned"}),
             ("altered_transfer", "statement", 0, {"reference": "altered"}),
             ("wrong_resolution", "statement", 2, {"time_ms": 9000}),
+            ("changed_statement", "statement", 0, {"time_ms": 2001}),
             ("statement_gap", "statement", 2, {"sequence": 4}),
             ("wrong_balance", "statement", 0, {"balance": 41}),
             ("overdraft", "statement", 1, {"amount": 41}),

@@ -151,3 +151,5 @@ class Workload:
             await asyncio.wait_for(self.drain(), DRAIN_TIMEOUT_S)
             for follower in followers:
                 follower.cancel()
+            rereads = asyncio.gather(*(bank.reread_statement() for bank in banks))
+            await asyncio.wait_for(rereads, DRAIN_TIMEOUT_S)
