@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use dimora_types::{Evidence, View};
 
 use crate::directory::{DataDirectory, NamePattern};
-use crate::error::Result;
+use crate::error::{Result, tolerate_damage};
 
 pub(crate) const EVIDENCE_NAMES: NamePattern = NamePattern {
     prefix: "evidence",
@@ -19,9 +19,19 @@ pub(crate) const EVIDENCE_NAMES: NamePattern = NamePattern {
 pub(crate) struct EvidenceSet(BTreeMap<View, Option<Box<Evidence>>>);
 
 impl EvidenceSet {
+    /// Removes damaged files, which would make every later backup invalid. They are not rebuilt,
+    /// because that takes an execution of the whole log, and the other nodes serve the evidence.
     pub(super) fn open(directory: &DataDirectory) -> Result<Self> {
-        let views = directory.list_numbers(EVIDENCE_NAMES)?.into_iter();
-        Ok(Self(views.map(|view| (View(view), None)).collect()))
+        let mut views = BTreeMap::new();
+        for view in directory.list_numbers(EVIDENCE_NAMES)? {
+            let name = EVIDENCE_NAMES.format_name(view);
+            if tolerate_damage(directory.read_value::<Evidence>(&name))?.is_some() {
+                views.insert(View(view), None);
+            } else {
+                directory.remove_file(&name)?;
+            }
+        }
+        Ok(Self(views))
     }
 
     pub(super) fn insert(&mut self, view: View, evidence: Evidence) {

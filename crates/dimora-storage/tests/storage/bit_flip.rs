@@ -71,6 +71,22 @@ fn a_flipped_bit_anywhere_heals() {
 }
 
 #[test]
+fn a_directory_verifies_again_once_it_has_healed() {
+    let script = Script::new(12);
+    let disk = script.write_disk();
+    let image = disk.copy_image();
+    for name in list_files(&disk, "") {
+        disk.restore_image(image.clone());
+        flip_bit(&disk, &name, read_file(&disk, &name).len() / 2);
+        let mut store = script.open_store(&disk).unwrap();
+        script.advance_store(&mut store, script.last_height());
+        script.repair_store(&store.reader);
+        store.writer.close().unwrap();
+        script.verify_disk(&disk).expect(&name);
+    }
+}
+
+#[test]
 fn a_missing_or_truncated_file_heals() {
     let (script, stored_height) = (Script::new(16), 13);
     let disk = write_prefix(&script, stored_height);
