@@ -27,10 +27,12 @@ pub struct AdmissionQueue {
     requests: VecDeque<Arc<SignedRequest>>,
     queued_bytes: usize,
     sealed_at: Duration,
-    /// The requests in certified batches that are not yet in a block, up to `indexed_heights`. It
+    /// The requests in certified batches that are not yet executed, up to `indexed_heights`. It
     /// is filled only when a resend arrives, so it costs nothing while banks get prompt answers.
     certified_requests: HashSet<Digest>,
     indexed_heights: Vec<Height>,
+    /// The delivered blocks that await execution, and whether each is in `certified_requests`.
+    unexecuted_blocks: VecDeque<(Arc<Block>, bool)>,
     /// The ledger time of the last block, and the uptime at which that block was delivered.
     ledger_time: (Timestamp, Duration),
 }
@@ -43,17 +45,23 @@ impl AdmissionQueue {
             sealed_at: Duration::ZERO,
             certified_requests: HashSet::new(),
             indexed_heights: vec![0; lane_count],
+            unexecuted_blocks: VecDeque::new(),
             ledger_time: Default::default(),
         }
     }
 
-    pub fn record_block(&mut self, block: &Block, uptime: Duration) {
+    pub fn record_block(&mut self, block: Arc<Block>, uptime: Duration) {
         self.ledger_time = (block.compute_time(self.ledger_time.0), uptime);
-        for batch in &block.batches {
-            if batch.height() <= self.indexed_heights[batch.lane().index()] {
-                for request in batch.requests() {
-                    self.certified_requests.remove(&request.digest());
-                }
+        self.unexecuted_blocks.push_back((block, false));
+    }
+
+    /// A resend that arrives from now on needs an outcome of its own.
+    pub fn record_execution(&mut self) {
+        if let Some((block, _)) = self.unexecuted_blocks.pop_front()
+            && !self.certified_requests.is_empty()
+        {
+            for request in block.requests() {
+                self.certified_requests.remove(&request.digest());
             }
         }
     }
@@ -111,8 +119,16 @@ impl Replica {
         let AdmissionQueue {
             certified_requests,
             indexed_heights,
+            unexecuted_blocks,
             ..
         } = &mut self.admission;
+        for (block, is_indexed) in unexecuted_blocks
+            .iter_mut()
+            .filter(|(_, is_indexed)| !is_indexed)
+        {
+            certified_requests.extend(block.requests().map(|request| request.digest()));
+            *is_indexed = true;
+        }
         for (lane, indexed_height) in self.lanes.iter().zip(indexed_heights) {
             *indexed_height = lane.store.delivered().height.max(*indexed_height);
             while let Some(tip) = lane.store.get_certified_tip(*indexed_height + 1)
