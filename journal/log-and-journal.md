@@ -32,7 +32,8 @@ without `--single-thread`):
 I expected a factor of two and got 1.3. This disk's sync is so fast that the hand-off to the second
 thread shows. The gain should grow with the sync time, but I did not measure a slower disk.
 
-Overwriting preallocated space would spare the file system's own journal. I did not build it. It
+Overwriting preallocated space would spare the file system's own journal. I did not build it for
+the log (the journal got it later, see `group-commit.md`). It
 doubles the bytes written, and it breaks reading a running node's log: a reader could see a
 half-written commit followed by a valid one, which is the definition of damage below. With appends,
 the file size that a reader sees first is a consistent cut, and `verify ledger` and `backup create`

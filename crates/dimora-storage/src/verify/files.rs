@@ -78,7 +78,8 @@ pub(super) fn check_journal(directory: &DataDirectory) -> Result<u64> {
         };
         previous_sequence = sequences.log;
     }
-    if scanner.has_stopped_at_damage()? {
+    // A running node overwrites the file. If it wrote the later commit, this one is now complete.
+    if scanner.has_stopped_at_damage()? && scanner.read_commit()?.is_none() {
         return Err(file.report_damage(scanner.valid_bytes()));
     }
     Ok(durable_sequence)
