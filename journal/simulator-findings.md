@@ -20,7 +20,7 @@ The core, the store and the ledger were written before any of them had run toget
 
 ## Bugs found
 
-None broke agreement or lost a saved transfer. All were in recovery and catch-up, the parts furthest from PBFT's proof. Seeds are as first seen; they shift with the code, so each cause has a scripted test or a permanent check.
+None broke agreement or lost a saved transfer. All were in recovery and catch-up, the parts furthest from PBFT's proof. Seeds are as first seen, and are kept as tests. They shift with the code, so six of the causes also have a scripted test, each of which fails with its fix removed. The first 600 seeds showed five of the bugs; the last two each showed once in 100,000.
 
 | seeds | symptom | cause | fix |
 |---|---|---|---|
@@ -40,10 +40,16 @@ None broke agreement or lost a saved transfer. All were in recovery and catch-up
 
 **The floor in the next view.** My first idea was to ignore a view that fewer than f+1 peers have voted for. That is unsafe at n = 4: the node itself, one correct peer and one liar may have entered it, and the node's forgotten view change would later justify a base below what it helps commit in the old view. So the cluster has to move. The recovering node adds its own vote, which makes f+1 once all peers have answered. It votes for the next view only, or f hostile answers could drive the view number anywhere. The price is that f hostile nodes and one lost disk, which are f+1 faults, can cause one replacement.
 
+## Open
+
+Seed 126261, on `5c4fdfd`, stops a lane for good with no hostile node. The owner lost its disk. It waited until 2f+1 peers were at its tip and signed a new batch, but the lost batch at that height was still in the network, and reached two of six peers first. A recovering owner does not ack its own lane, so four acks stand against two, and a quorum is five. Waiting longer only moves the race. The cure is a view change for lanes: an epoch, ordered by the master, that voids the uncertified acks of the previous one. It would also revive the lane of a node that was once hostile.
+
 ## Wrong guesses in the simulator itself
 
 - I required a node's prepare and commit votes at one height to name the same proposal. Under an equivocating primary a correct node prepares one branch and then commits the certified one. 26 of the first 200 seeds failed on it.
 - Seed 552 went away when I raised a byte budget that I had made too small for a window of empty batches, and I wrote it off. Seed 1162 brought it back, and it was real.
 - Two of the first 23 planted bugs went unseen in 1,500 seeds. Nobody noticed voters that do not check a new view's base, because random mutation makes a bad base but no proposals that extend it; the `rewind` behaviour does both. Nobody noticed a short id window, because a resent transfer kept its creation time and was refused as too old; half now get a new one.
 - The first test of forged catch-up data passed without one forged block being examined: the node had learned the true digests from the forgers' own commit certificates. It failed only its assertion that something had been rejected.
+- The audit compared batches with their signatures. When nodes stopped checking the signature of a batch that its connection or a certificate vouches for, about 1 seed in 200 failed on bytes that no digest covers. It compares digests now.
+- The simulator did not find what a reading of the protocol did (`protocol-review.md`). Its adversaries are generic, and those attacks take a plan of several steps.
 - The simulated disk kept removed files, and two copies of the rest. Runs of simulated hours took tens of gigabytes.

@@ -43,6 +43,12 @@ fn seeds_that_have_failed_pass() {
 }
 
 #[test]
+#[ignore = "open bug: a late batch from before a loss of data splits the acks of its lane for good"]
+fn lane_resumes_after_a_late_batch_from_before_a_loss_of_data() {
+    check_seeds([126_261]);
+}
+
+#[test]
 fn seed_replays_step_for_step() {
     let get_fingerprint = |seed| run_seed(seed, false).simulation.record().fingerprint;
     let fingerprints: Vec<_> = (0..6).map(get_fingerprint).collect();
