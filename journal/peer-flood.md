@@ -22,3 +22,5 @@ The first guess was the window: eight hostile links could queue 256 messages ahe
 The third row is what a flood of valid messages only can still do, since the penalty does not apply to it.
 
 From the sixth second of the flood on, p99 is about 330 ms. The rest of the tail is in the first seconds. The flooding nodes are entry nodes for about 30% of the banks, their lanes slow down with their links, and each of those banks waits for its 500 ms resend before it moves away.
+
+At 40,000 requests/s on an idle host, three runs had a p99 of 454, 754 and 792 ms, so the limit is not met reliably. That tail has not been broken down.

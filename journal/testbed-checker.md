@@ -19,6 +19,7 @@ With pruning there are no entries. Each closing balance is then compared with th
 - **A paused primary.** The watchdog must replace one that stays paused, and must keep one that pauses for a second. If every pause counted as "down", the second kind of scenario could never fail. A pause or a partition justifies a replacement only if it lasts 2 s.
 - **An offline bank's backlog** is scheduled at its return. Otherwise the worst bank's wait measures the bank's own outage.
 - **Throughput** is divided by the span of the receipts when that exceeds the load's duration. Dividing by the duration alone credits an overloaded cluster with the offered rate as long as it drains in the end.
+- **The resume time** counts only requests sent after the outage began. At first it took any receipt, and showed 1.7 s for a restart whose primary was still down: the receipts were for blocks from before the power loss, and new transfers waited about 5 s.
 - **A quorum outage** starts after the kill has completed and ends before the restart begins, and nodes count as connected through relays. Every error in it makes the P5 check more lenient, never wrong.
 
 ## Power loss

@@ -110,7 +110,7 @@ pub struct QuorumOutage {
     pub until_s: Option<f64>,
     /// From `at_s` until a bank was told that there is no quorum.
     pub refusal_ms: Option<f64>,
-    /// From `until_s` until the next receipt.
+    /// From `until_s` until the first receipt for a request that was sent after `at_s`.
     pub resume_ms: Option<f64>,
 }
 

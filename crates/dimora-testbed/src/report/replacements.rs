@@ -52,8 +52,13 @@ pub(super) fn list_quorum_outages(history: &History, faults: &FaultLog) -> Vec<Q
             .no_quorum_times_us
             .iter()
             .filter(|it| outage_us.contains(it));
-        let resume_us = list_receipt_times_us(history, outage_us.end..OPEN_END_US)
-            .into_iter()
+        // A receipt for an earlier request may be from a block that was ordered before the outage.
+        let resumed = history
+            .list_exchanges()
+            .filter(|(_, it)| it.height().is_some() && it.sent_us > outage_us.start);
+        let resume_us = resumed
+            .map(|(_, it)| it.ended_us)
+            .filter(|time_us| *time_us >= outage_us.end)
             .min();
         QuorumOutage {
             at_s: convert_to_s(outage_us.start),
