@@ -1,6 +1,6 @@
 # Thresholds of the lag and throughput rules
 
-All figures are from the simulator: 13 nodes, reference network, 1,000 requests/s.
+Unless stated, figures are from the simulator: 13 nodes, reference network, 1,000 requests/s.
 
 ## Lag: margin and budget
 
@@ -45,6 +45,19 @@ under 0.8x. The rule has no cooldown, so each correct master would have been rep
 
 This reads P3's "for 10 s" as sustained. The other reading, a window average, contradicts P4: a
 pause of 3 s makes the average 0.7x and must be tolerated during the cooldown.
+
+## Open: a starved host
+
+The simulator showed no false replacement in 72 hours. One real hour showed two, both under `lag`
+and both in a burst, on a host whose 32 cores had a load average of 75 to 115. The median latency
+had doubled before each, and the master then lagged by 0.4 and 0.9 s. Two short scenarios on the same
+host had one each. The simulator slows all nodes alike and steadily, so it could not show this. On a
+starved host each primary stalls at random, and the master is compared with the best of four.
+
+Not tried: raise the margin to the backups' ordering latency, which is already measured for the
+new-view timeout, up to the cooldown's 1 s. It should leave a healthy cluster near 200 ms. The risk
+is the 0.75x case, which has room for only about 100 ms more margin at 40,000 requests/s, so it needs
+runs on an idle host as well as a starved one.
 
 ## Thresholds are constants
 
