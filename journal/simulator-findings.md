@@ -53,3 +53,11 @@ Seed 126261, on `5c4fdfd`, stops a lane for good with no hostile node. The owner
 - The audit compared batches with their signatures. When nodes stopped checking the signature of a batch that its connection or a certificate vouches for, about 1 seed in 200 failed on bytes that no digest covers. It compares digests now.
 - The simulator did not find what a reading of the protocol did (`protocol-review.md`). Its adversaries are generic, and those attacks take a plan of several steps.
 - The simulated disk kept removed files, and two copies of the rest. Runs of simulated hours took tens of gigabytes.
+
+## The campaign on `6cae049`
+
+Two of 100,000 seeds failed. Seed 38622 is the split lane above. Seed 99284 was new: after a power loss
+on all nodes had destroyed a lane's certificates, the owner's ack lay one beyond the window of the two
+other correct nodes. They could not count it, so they saw no quorum and never started the fallback
+verification. A backup had committed that batch, so every master was replaced for not covering it. A
+node now verifies whatever it has acked and not seen certified for 1 s.

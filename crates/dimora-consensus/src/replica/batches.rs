@@ -8,7 +8,7 @@ use dimora_types::{CutCertificate, Height, MAX_BATCH_BYTES, NodeId, Role, Signed
 use super::{MessageResult, Replica};
 use crate::api::Effect;
 use crate::config::VerificationPolicy;
-use crate::lane::{StoredBatch, Verification, adopt_cut_certificate};
+use crate::lane::{Lane, StoredBatch, Verification, adopt_cut_certificate};
 
 /// How long a batch may be stored by a quorum and not certified before every node verifies it.
 const VERIFIER_TIMEOUT: Duration = Duration::from_millis(75);
@@ -21,7 +21,8 @@ const FALLBACK_DURATION: Duration = Duration::from_secs(10);
 /// an overload would make every node verify everything, and deepen itself.
 const MAX_SPARE_SIGNATURE_COUNT: usize = 512;
 
-/// After this long it takes the work on regardless, so that no lane starves.
+/// A node verifies whatever it has acked and not seen certified for this long. It may not see the
+/// quorum: after a restart has lost the certificates, a peer's ack can lie beyond its window.
 const STARVATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
@@ -29,7 +30,23 @@ struct LaneDuty {
     is_verifier: bool,
     /// A height that a quorum has stored and that is not certified, and since when.
     unverified: Option<(Height, Duration)>,
+    /// The same for a height that this node has acked.
+    uncertified: Option<(Height, Duration)>,
     fallback_until: Duration,
+}
+
+/// Keeps timing the height in `sample` until it is certified, and then times `height`. Returns for
+/// how long the timed height has waited.
+fn update_wait(
+    sample: &mut Option<(Height, Duration)>,
+    height: Height,
+    lane: &Lane,
+    uptime: Duration,
+) -> Duration {
+    *sample = sample
+        .or(Some((height, uptime)))
+        .filter(|(height, _)| *height > lane.certified().height);
+    sample.map_or(Duration::ZERO, |(_, since)| uptime - since)
 }
 
 /// Which lanes this node verifies at present.
@@ -151,11 +168,13 @@ impl Replica {
             .enumerate()
         {
             let stored_height = lane.find_stored_height(&self.committee);
-            let unverified = duty.unverified.or(Some((stored_height, uptime)));
-            duty.unverified = unverified.filter(|(height, _)| *height > lane.certified().height);
-            let wait = duty
-                .unverified
-                .map_or(Duration::ZERO, |(_, since)| uptime - since);
+            let wait = update_wait(&mut duty.unverified, stored_height, lane, uptime);
+            let ack_wait = update_wait(
+                &mut duty.uncertified,
+                lane.own_ack().stored.height,
+                lane,
+                uptime,
+            );
             if wait >= VERIFIER_TIMEOUT {
                 duty.fallback_until = uptime + FALLBACK_DURATION;
             }
@@ -167,7 +186,7 @@ impl Replica {
             duty.is_verifier = self.config.verification == VerificationPolicy::All
                 || is_designated
                 || (uptime < duty.fallback_until && has_spare_capacity)
-                || wait >= STARVATION_TIMEOUT;
+                || ack_wait >= STARVATION_TIMEOUT;
         }
     }
 }
