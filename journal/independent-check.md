@@ -36,8 +36,8 @@ answers, accounts and timing.
 
 ## Runs
 
-All are on one 32-core host with a load average of 60 to 120 from other work, and with the data in
-tmpfs. So the `local` runs lose no unsynced write, and only the testbed scenarios test power loss.
+All are on one 32-core host with the data in tmpfs, and before a50cacc with a load average of 60 to 120
+from other work. The `local` runs lose no unsynced write, so only the testbed scenarios test power loss.
 
 | commit | run | transfers | result |
 |---|---|---|---|
@@ -45,6 +45,10 @@ tmpfs. So the `local` runs lose no unsynced write, and only the testbed scenario
 | 50d6295 | `local`, seed 9102, 19 faults | 605,807 | fault 3 below |
 | 50d6295 | `local`, seed 9104: snapshots, kills during recovery, all 13 disks wiped in turns | 463,058 | no violation |
 | 50d6295 | the four scenarios in `scenarios/audit/` | 280,000 | no violation; longest waits 3.8 to 6.9 s |
+| 5c4fdfd | `local`, seed 9105: four rounds of bit flips | 659,512 | no violation |
+| a50cacc | `local`, seeds 9106 and 9107, all 22 faults between them, 2,000/s | 867,479 | no violation |
+| a50cacc | the four scenarios | 280,000 | no violation; longest waits 3.7 to 5.0 s |
+| f00e716 | `local`, seed 9108, 5 faults; `equivocate-power-loss`, `forge-old-disk` | 193,579; 144,000 | no violation |
 
 ## Faults
 
@@ -59,9 +63,10 @@ None lost, doubled or reordered a transfer.
 
 ## Not fixed
 
-**A correct master is replaced after a full power loss if 4 nodes equivocate.** It happened after all
+**A correct master can be replaced after a full power loss if 4 nodes equivocate.** It happened after all
 4 such power losses in two runs, 12 s apart within a run, and after none of 3 with `accuse` in place
-of `equivocate`. All five instances stalled for 1.3 to 3.5 s until the view changed.
+of `equivocate`. All five instances stalled for 1.3 to 3.5 s until the view changed. It did not
+recur in two runs on a quieter host, on a50cacc and f00e716, and no change was aimed at it.
 The testbed excuses one as a primary that was down, and so reports no breach
 of P4.
 
