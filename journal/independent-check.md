@@ -88,3 +88,15 @@ Administration, key replacement, several currencies, file imports, pruning and t
 window have only their authors' tests. P3 is checked for dead and paused primaries, and for hostile
 ones only by the longest wait. P4 is checked only in intervals of 5 s, which is no evidence about
 10 minutes. Signatures are checked by `dimora verify`, not by separate code.
+
+## Second reading of the relaxed rule
+
+Another model read the change to `executed_twice`. Two overlapping calls can sign identical bytes and
+share one receipt, so both may say that they were first. Two such answers in sequence still fail the
+check, and a real second payment would show as a second statement entry. The change stands.
+
+## Separate machines
+
+`python3 -m audit attach` ran for 140 s against 13 machines in four sites, on commit bbca290: power loss
+on all nodes three times, once during a partition and once during recovery, and a 7-to-6 partition.
+It checked 260,064 transfers and 277,356 statement entries, and found no violation.

@@ -1,0 +1,21 @@
+# The baseline
+
+The tag `baseline` is commit 8f42152, the first on which the reference scenario was measured to pass.
+Idle 32-core host, 60 s at 40,000 requests/s of one transfer each, alternating runs:
+
+| commit | p50, ms | p99, ms | longest wait, ms | node cores | testbed cores |
+|---|---|---|---|---|---|
+| b268a8d, the first complete system (one run) | 319 | 2,795 | 5,044 | 20.0 | 4.9 |
+| 8f42152, `baseline` | 243, 231, 226 | 285, 256, 250 | 378, 288, 279 | 14.4, 14.3, 14.0 | 5.4 to 5.6 |
+| 88001a9 | 239, 230, 235 | 283, 258, 263 | 358, 365, 319 | 13.5, 13.1, 13.4 | 3.5 to 3.7 |
+
+On loopback the baseline gave p99 72 to 139 ms at 40,000/s, sustained 300,000/s in requests of 100 in
+three runs of three, and 75,000/s in single requests in two of three. The later commit differs mainly
+in correctness, and its latency is within the baseline's range.
+
+The baseline was not clean in everything. In one session of runs the host withheld up to half of the
+processor time, and the reference scenario saved only 19,917/s. In the same session `five-down` resumed
+in 1.5 s but did not drain its backlog, which `resends-under-overload.md` explains.
+
+Full-load runs on a host that others were using failed again and again for no fault of the code, and
+hid the faults that were real. The host's steal time should have been the first thing read in each run.
