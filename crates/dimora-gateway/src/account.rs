@@ -63,11 +63,7 @@ impl Entry {
             height: entry.height,
             time: format_time(entry.time),
             kind: entry.kind.as_str(),
-            direction: if entry.direction == Direction::Debit {
-                "debit"
-            } else {
-                "credit"
-            },
+            direction: format_direction(entry.direction),
             id: entry.id,
             counterparty: banks
                 .get_counterparty(entry)
@@ -78,6 +74,13 @@ impl Entry {
             balance: entry.balance.format(entry.currency),
             reference: entry.reference.to_string(),
         })
+    }
+}
+
+pub(crate) fn format_direction(direction: Direction) -> &'static str {
+    match direction {
+        Direction::Debit => "debit",
+        Direction::Credit => "credit",
     }
 }
 

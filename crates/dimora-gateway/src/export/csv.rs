@@ -1,4 +1,4 @@
-//! Builds CSV in pieces, such that a spreadsheet evaluates none of its text.
+//! Builds CSV in chunks, such that a spreadsheet evaluates none of its text.
 
 use std::borrow::Cow;
 
@@ -12,6 +12,8 @@ pub fn escape_formula(text: &str) -> Cow<'_, str> {
     }
 }
 
+/// Also quotes a cell with another delimiter, which the `csv` crate does not. A spreadsheet that
+/// splits at `;` would otherwise evaluate the end of `a;=1+1`.
 pub fn append_row(output: &mut String, cells: &[&str]) {
     for (index, cell) in cells.iter().enumerate() {
         if index > 0 {

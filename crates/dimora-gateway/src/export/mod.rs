@@ -2,10 +2,12 @@
 
 mod csv;
 mod statement;
+mod statement_export;
 mod statement_range;
 mod status_report;
 mod xml;
 
 pub use statement::{StatementBuilder, StatementFormat, StatementSummary};
-pub use statement_range::{EntrySelection, StatementExport, StatementRange};
+pub use statement_export::StatementExport;
+pub use statement_range::{EntrySelection, StatementRange};
 pub use status_report::{ReportBuilder, ReportFormat};

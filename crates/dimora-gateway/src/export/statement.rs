@@ -7,6 +7,7 @@ use dimora_types::{AccountEntry, Balance, Bank, Currency, Direction, EntryKind, 
 
 use super::csv::{append_row, escape_formula};
 use super::xml::{XmlBuilder, format_compact_id};
+use crate::account::format_direction;
 use crate::time::format_time;
 
 const CSV_COLUMNS: [&str; 10] = [
@@ -42,7 +43,7 @@ pub struct StatementSummary {
     pub created_at: Timestamp,
 }
 
-/// Builds a statement in pieces, so that a statement of any size can be streamed.
+/// Builds a statement in chunks, so that a statement of any size can be streamed.
 pub struct StatementBuilder(Output);
 
 enum Output {
@@ -85,15 +86,16 @@ impl StatementBuilder {
 
 /// The amount is negative for a debit, so that the column sums to the change in balance.
 fn add_csv_row(text: &mut String, entry: &AccountEntry, counterparty: Option<&Bank>) {
-    let (direction, sign) = match entry.direction {
-        Direction::Debit => ("debit", "-"),
-        Direction::Credit => ("credit", ""),
+    let sign = if entry.direction == Direction::Debit {
+        "-"
+    } else {
+        ""
     };
     let cells = [
         &entry.sequence.to_string(),
         &format_time(entry.time),
         entry.kind.as_str(),
-        direction,
+        format_direction(entry.direction),
         &entry.id.to_string(),
         &escape_formula(counterparty.map_or("", |bank| bank.name.as_str())),
         &format!("{sign}{}", entry.amount.format(entry.currency)),

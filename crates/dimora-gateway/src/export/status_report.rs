@@ -39,7 +39,7 @@ impl From<FileFormat> for ReportFormat {
     }
 }
 
-/// Builds a report in pieces, so that a report of any size can be streamed.
+/// Builds a report in chunks, so that a report of any size can be streamed.
 pub struct ReportBuilder(Output);
 
 enum Output {

@@ -1,4 +1,4 @@
-//! Builds an ISO 20022 document in pieces. All text is escaped and cut to its schema length.
+//! Builds an ISO 20022 document in chunks. All text is escaped and cut to its schema length.
 
 use dimora_types::{Bank, Timestamp, TransferId};
 use quick_xml::escape::escape;

@@ -3,7 +3,6 @@
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use dimora_client::ClientError;
 use dimora_types::{Currency, MAX_PAGE_ENTRY_COUNT, ReceiptFile};
@@ -12,8 +11,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::error::ApiError;
 use super::extract::{Path, Query, parse_optional_time};
+use super::response::{CSV_CONTENT_TYPE, ReceiptOption, XML_CONTENT_TYPE, build_typed_response};
 use super::state::SharedGateway;
-use super::transfers::ReceiptOption;
 use crate::account::{Account, StatementPage};
 use crate::export::{EntrySelection, StatementExport, StatementFormat};
 
@@ -99,8 +98,8 @@ pub async fn get_statement(
         return Err(ApiError::from_field("limit", cause));
     }
     let (format, content_type) = match options.format {
-        Format::Csv => (StatementFormat::Csv, "text/csv; charset=utf-8"),
-        Format::Camt053 => (StatementFormat::Camt053, "application/xml"),
+        Format::Csv => (StatementFormat::Csv, CSV_CONTENT_TYPE),
+        Format::Camt053 => (StatementFormat::Camt053, XML_CONTENT_TYPE),
         Format::Json => {
             let page = StatementPage::read(&gateway.banks, currency, selection, limit).await?;
             return Ok(Json(page).into_response());
@@ -108,12 +107,11 @@ pub async fn get_statement(
     };
     let permit = gateway.streams.acquire(1)?;
     let export = StatementExport::open(&gateway.banks, currency, selection, format).await?;
-    let pieces = futures::stream::try_unfold((export, permit), |mut state| async {
+    let chunks = futures::stream::try_unfold((export, permit), |mut state| async {
         Ok::<_, ClientError>(state.0.read_text().await?.map(|text| (text, state)))
     });
-    Ok((
-        [(header::CONTENT_TYPE, content_type)],
-        Body::from_stream(pieces),
-    )
-        .into_response())
+    Ok(build_typed_response(
+        content_type,
+        Body::from_stream(chunks),
+    ))
 }

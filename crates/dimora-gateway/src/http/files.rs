@@ -5,13 +5,16 @@ use std::io;
 use axum::body::{Body, Bytes};
 use axum::extract::{FromRequest, Request, State};
 use axum::http::header;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use dimora_client::read_wall_clock;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::error::ApiError;
 use super::extract::{Query, parse_optional, parse_optional_time};
+use super::response::{
+    CSV_CONTENT_TYPE, JSON_CONTENT_TYPE, XML_CONTENT_TYPE, build_typed_response,
+};
 use super::state::SharedGateway;
 use crate::export::{ReportBuilder, ReportFormat};
 use crate::import::{ImportError, ImportOptions, PaymentFile, Submission};
@@ -60,7 +63,8 @@ pub async fn import_file(
         currency: parse_optional("currency", options.currency.as_deref())?,
     };
     let accept = request.headers().get(header::ACCEPT);
-    let is_json = accept.is_some_and(|value| value.as_bytes().starts_with(b"application/json"));
+    let is_json =
+        accept.is_some_and(|value| value.as_bytes().starts_with(JSON_CONTENT_TYPE.as_bytes()));
     let permit = gateway.files.acquire(1)?;
     let body = Bytes::from_request(request, &()).await?;
     // The permit moves into the task, which outlives this handler if the caller disconnects.
@@ -76,7 +80,7 @@ pub async fn import_file(
     let now = read_wall_clock();
     let submission = Submission::prepare(&gateway.banks, file, created_at.unwrap_or(now)).await?;
     let state = Some((submission, ReportBuilder::new(format, now), permit));
-    let pieces = futures::stream::try_unfold(state, |state| async {
+    let chunks = futures::stream::try_unfold(state, |state| async {
         let Some((mut submission, mut builder, permit)) = state else {
             return Ok(None);
         };
@@ -93,13 +97,12 @@ pub async fn import_file(
         )))
     });
     let content_type = match format {
-        ReportFormat::Csv => "text/csv; charset=utf-8",
-        ReportFormat::Pacs002 => "application/xml",
-        ReportFormat::Json => "application/json",
+        ReportFormat::Csv => CSV_CONTENT_TYPE,
+        ReportFormat::Pacs002 => XML_CONTENT_TYPE,
+        ReportFormat::Json => JSON_CONTENT_TYPE,
     };
-    Ok((
-        [(header::CONTENT_TYPE, content_type)],
-        Body::from_stream(pieces),
-    )
-        .into_response())
+    Ok(build_typed_response(
+        content_type,
+        Body::from_stream(chunks),
+    ))
 }

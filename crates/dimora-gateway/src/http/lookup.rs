@@ -3,12 +3,13 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use dimora_types::{ReceiptFile, TransferKey, TransferResult, TransferStatus, UnknownReason};
+use dimora_types::{TransferKey, TransferResult, TransferStatus, UnknownReason};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::error::ApiError;
 use super::extract::{Path, Query};
+use super::response::TransferResponse;
 use super::state::SharedGateway;
 use super::transfer_body::parse_id;
 use crate::report::TransferReport;
@@ -27,13 +28,10 @@ pub struct LookupOptions {
 #[derive(Serialize, ToSchema)]
 pub struct LookupResponse {
     #[serde(flatten)]
-    report: TransferReport,
+    transfer: TransferResponse,
     payee: Option<String>,
     amount: Option<String>,
     currency: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Object>)]
-    receipt: Option<ReceiptFile>,
 }
 
 /// Read a transfer's status
@@ -72,19 +70,19 @@ pub async fn get_transfer(
         Some(details) => gateway.client().get_bank(details.payee).await?,
         None => None,
     };
+    let result = TransferResult {
+        status,
+        height,
+        is_duplicate: false,
+    };
     let response = LookupResponse {
-        report: TransferReport::from_result(
-            id,
-            &TransferResult {
-                status,
-                height,
-                is_duplicate: false,
-            },
-        ),
+        transfer: TransferResponse {
+            report: TransferReport::from_result(id, &result),
+            receipt: options.receipt.then(|| answer.to_receipt_file()),
+        },
         payee: payee.map(|bank| bank.name.to_string()),
         amount: details.map(|details| details.amount.format(details.currency)),
         currency: details.map(|details| details.currency.to_string()),
-        receipt: options.receipt.then(|| answer.to_receipt_file()),
     };
     Ok((status_code, Json(response)))
 }

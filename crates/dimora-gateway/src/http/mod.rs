@@ -8,6 +8,8 @@ mod error;
 mod extract;
 mod files;
 mod lookup;
+mod resolutions;
+mod response;
 mod routes;
 mod server;
 mod state;

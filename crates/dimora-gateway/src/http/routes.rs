@@ -18,7 +18,7 @@ use utoipa_axum::routes;
 
 use super::error::ApiError;
 use super::state::{Gateway, SharedGateway};
-use super::{accounts, credits, files, lookup, transfers};
+use super::{accounts, credits, files, lookup, resolutions, transfers};
 
 const MAX_JSON_BYTES: usize = 8 << 20;
 const MAX_FILE_BYTES: usize = 64 << 20;
@@ -50,7 +50,7 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
     OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(transfers::send_transfer))
         .routes(routes!(transfers::send_bulk_transfers))
-        .routes(routes!(transfers::resolve_transfer))
+        .routes(routes!(resolutions::resolve_transfer))
         .routes(routes!(lookup::get_transfer))
         .routes(routes!(accounts::get_accounts))
         .routes(routes!(accounts::get_statement))

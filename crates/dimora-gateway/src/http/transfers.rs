@@ -1,47 +1,20 @@
-//! Sends transfers, and resolves incoming two-phase transfers.
+//! Sends transfers, singly or in bulk.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
-use dimora_client::Verified;
-use dimora_types::{Decision, MAX_REQUEST_TRANSFER_COUNT, ReceiptFile, TransferKey};
+use axum::response::Response;
+use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, ReceiptFile};
 use serde::{Deserialize, Serialize};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::ToSchema;
 
 use super::error::ApiError;
 use super::extract::{JsonBody, Query};
+use super::response::{ReceiptOption, TransferResponse, build_timed_response};
 use super::state::SharedGateway;
-use super::transfer_body::{TransferBody, parse_id};
+use super::transfer_body::TransferBody;
 use crate::report::{Status, StatusCounts, TransferReport, send_and_report};
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-pub struct ReceiptOption {
-    /// Includes the receipt, which `dimora verify receipt` checks offline.
-    #[serde(default)]
-    pub receipt: bool,
-}
-
-impl ReceiptOption {
-    pub fn select_receipt<T>(&self, answer: Option<&Verified<T>>) -> Option<ReceiptFile> {
-        answer
-            .filter(|_| self.receipt)
-            .map(Verified::to_receipt_file)
-    }
-}
-
-#[derive(Serialize, ToSchema)]
-pub struct TransferResponse {
-    #[serde(flatten)]
-    report: TransferReport,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Object>)]
-    receipt: Option<ReceiptFile>,
-}
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -58,24 +31,6 @@ pub struct BulkResponse {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     receipt: Option<ReceiptFile>,
-}
-
-#[derive(Clone, Copy, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum DecisionBody {
-    Accept,
-    Reject,
-}
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ResolutionBody {
-    /// The payer's name, BIC or clearing member id.
-    #[schema(min_length = 1, example = "bank-2")]
-    payer: String,
-    #[schema(min_length = 1, example = "INV-1001")]
-    id: String,
-    decision: DecisionBody,
 }
 
 /// Pay one transfer
@@ -109,7 +64,7 @@ pub async fn send_transfer(
         let (report, ledger_time) = gateway.batcher.send_transfer(transfer, permit).await;
         (report, None, ledger_time)
     };
-    Ok(build_response(
+    Ok(build_timed_response(
         get_status_code(&report),
         &TransferResponse { report, receipt },
         ledger_time,
@@ -153,7 +108,7 @@ pub async fn send_bulk_transfers(
         StatusCode::GATEWAY_TIMEOUT
     };
     let receipt = option.select_receipt(answer.as_ref());
-    Ok(build_response(
+    Ok(build_timed_response(
         status,
         &BulkResponse {
             transfers,
@@ -161,47 +116,6 @@ pub async fn send_bulk_transfers(
             receipt,
         },
         ledger_time,
-    ))
-}
-
-/// Accept or reject an incoming two-phase transfer
-///
-/// The response has the transfer's status after the decision.
-#[utoipa::path(post, path = "/v1/resolutions", params(ReceiptOption), request_body = ResolutionBody, responses(
-    (status = 200, description = "`settled` after `accept`, or `rejected` after `reject`", body = TransferResponse),
-    (status = 409, description = "The transfer has another status, or was not found", body = TransferResponse),
-    (status = 504, description = "`unknown`: no receipt yet, so send it again", body = TransferResponse),
-))]
-pub async fn resolve_transfer(
-    State(gateway): SharedGateway,
-    Query(option): Query<ReceiptOption>,
-    JsonBody(body): JsonBody<ResolutionBody>,
-) -> Result<Response, ApiError> {
-    let id = parse_id(&body.id)?;
-    let key = TransferKey {
-        payer: gateway.resolve_bank("payer", &body.payer).await?,
-        id,
-    };
-    let (decision, expected_status) = match body.decision {
-        DecisionBody::Accept => (Decision::Accept, Status::Settled),
-        DecisionBody::Reject => (Decision::Reject, Status::Rejected),
-    };
-    let start = Instant::now();
-    let answer = gateway.client().resolve_transfer(key, decision).await;
-    let report = match &answer {
-        Ok(answer) => TransferReport::from_result(id, &answer.value),
-        Err(error) => TransferReport::from_failure(id, error.reason(), error.to_string().into()),
-    };
-    let status = match answer {
-        Ok(_) if report.status == expected_status => StatusCode::OK,
-        Ok(_) => StatusCode::CONFLICT,
-        Err(_) => StatusCode::GATEWAY_TIMEOUT,
-    };
-    let receipt = option.select_receipt(answer.as_ref().ok());
-    Ok(build_response(
-        status,
-        &TransferResponse { report, receipt },
-        start.elapsed(),
     ))
 }
 
@@ -214,10 +128,4 @@ fn get_status_code(report: &TransferReport) -> StatusCode {
         Status::Unknown if report.iso_reason.is_some() => StatusCode::CONFLICT,
         Status::Unknown => StatusCode::GATEWAY_TIMEOUT,
     }
-}
-
-/// `Server-Timing` lets a caller separate the ledger's latency from the gateway's.
-fn build_response(status: StatusCode, body: &impl Serialize, ledger_time: Duration) -> Response {
-    let timing = format!("ledger;dur={:.3}", ledger_time.as_secs_f64() * 1000.0);
-    (status, [("server-timing", timing)], Json(body)).into_response()
 }

@@ -1,0 +1,76 @@
+//! Resolves incoming two-phase transfers.
+
+use std::time::Instant;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::Response;
+use dimora_types::{Decision, TransferKey};
+use serde::Deserialize;
+use utoipa::ToSchema;
+
+use super::error::ApiError;
+use super::extract::{JsonBody, Query};
+use super::response::{ReceiptOption, TransferResponse, build_timed_response};
+use super::state::SharedGateway;
+use super::transfer_body::parse_id;
+use crate::report::{Status, TransferReport};
+
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DecisionBody {
+    Accept,
+    Reject,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ResolutionBody {
+    /// The payer's name, BIC or clearing member id.
+    #[schema(min_length = 1, example = "bank-2")]
+    payer: String,
+    #[schema(min_length = 1, example = "INV-1001")]
+    id: String,
+    decision: DecisionBody,
+}
+
+/// Accept or reject an incoming two-phase transfer
+///
+/// The response has the transfer's status after the decision.
+#[utoipa::path(post, path = "/v1/resolutions", params(ReceiptOption), request_body = ResolutionBody, responses(
+    (status = 200, description = "`settled` after `accept`, or `rejected` after `reject`", body = TransferResponse),
+    (status = 409, description = "The transfer has another status, or was not found", body = TransferResponse),
+    (status = 504, description = "`unknown`: no receipt yet, so send it again", body = TransferResponse),
+))]
+pub async fn resolve_transfer(
+    State(gateway): SharedGateway,
+    Query(option): Query<ReceiptOption>,
+    JsonBody(body): JsonBody<ResolutionBody>,
+) -> Result<Response, ApiError> {
+    let id = parse_id(&body.id)?;
+    let key = TransferKey {
+        payer: gateway.resolve_bank("payer", &body.payer).await?,
+        id,
+    };
+    let (decision, expected_status) = match body.decision {
+        DecisionBody::Accept => (Decision::Accept, Status::Settled),
+        DecisionBody::Reject => (Decision::Reject, Status::Rejected),
+    };
+    let start = Instant::now();
+    let answer = gateway.client().resolve_transfer(key, decision).await;
+    let report = match &answer {
+        Ok(answer) => TransferReport::from_result(id, &answer.value),
+        Err(error) => TransferReport::from_failure(id, error.reason(), error.to_string().into()),
+    };
+    let status = match answer {
+        Ok(_) if report.status == expected_status => StatusCode::OK,
+        Ok(_) => StatusCode::CONFLICT,
+        Err(_) => StatusCode::GATEWAY_TIMEOUT,
+    };
+    let receipt = option.select_receipt(answer.as_ref().ok());
+    Ok(build_timed_response(
+        status,
+        &TransferResponse { report, receipt },
+        start.elapsed(),
+    ))
+}

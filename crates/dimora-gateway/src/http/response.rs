@@ -1,0 +1,58 @@
+//! The parts of a successful response that several handlers share.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use dimora_client::Verified;
+use dimora_types::ReceiptFile;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::report::TransferReport;
+
+pub const CSV_CONTENT_TYPE: &str = "text/csv; charset=utf-8";
+pub const XML_CONTENT_TYPE: &str = "application/xml";
+pub const JSON_CONTENT_TYPE: &str = "application/json";
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct ReceiptOption {
+    /// Includes the receipt, which `dimora verify receipt` checks offline.
+    #[serde(default)]
+    pub receipt: bool,
+}
+
+impl ReceiptOption {
+    pub fn select_receipt<T>(&self, answer: Option<&Verified<T>>) -> Option<ReceiptFile> {
+        answer
+            .filter(|_| self.receipt)
+            .map(Verified::to_receipt_file)
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct TransferResponse {
+    #[serde(flatten)]
+    pub report: TransferReport,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub receipt: Option<ReceiptFile>,
+}
+
+/// `Server-Timing` lets a caller separate the ledger's latency from the gateway's.
+pub fn build_timed_response(
+    status: StatusCode,
+    body: &impl Serialize,
+    ledger_time: Duration,
+) -> Response {
+    let timing = format!("ledger;dur={:.3}", ledger_time.as_secs_f64() * 1000.0);
+    (status, [("server-timing", timing)], Json(body)).into_response()
+}
+
+pub fn build_typed_response(content_type: &'static str, body: Body) -> Response {
+    ([(header::CONTENT_TYPE, content_type)], body).into_response()
+}
