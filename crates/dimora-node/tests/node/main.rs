@@ -3,6 +3,7 @@
 mod bank_service;
 mod config_file;
 mod failures;
+mod faulty_disk;
 mod fixture;
 mod maintenance;
 mod monitoring;

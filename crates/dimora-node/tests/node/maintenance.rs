@@ -1,4 +1,4 @@
-//! The scrub, repairs from peers, joining from a snapshot, and retention.
+//! The scrub, repairs from peers, joining from a snapshot, retention, and the disk space warning.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -6,7 +6,9 @@ use std::sync::Arc;
 use dimora_node::{Hooks, NodeConfig};
 use dimora_storage::*;
 
+use crate::faulty_disk::DiskFaults;
 use crate::fixture::{Cluster, wait_until};
+use crate::monitoring::{poll_until, read_metric};
 use crate::settlement::settle_transfer;
 
 const FIRST_SEGMENT_NAME: &str = "segment-000000000001.log";
@@ -95,4 +97,45 @@ async fn sealed_segments_move_to_the_archive() {
         ..VerifyOptions::default()
     };
     wait_for_whole_ledger(&cluster, &path, options).await;
+}
+
+#[tokio::test]
+async fn node_warns_below_15_percent_of_free_space() {
+    const GIB: u64 = 1 << 30;
+    // The subscriber is global because the node logs on its own threads.
+    let log = tempfile::NamedTempFile::new().unwrap();
+    tracing_subscriber::fmt()
+        .with_max_level(tracing::Level::WARN)
+        .with_writer(log.reopen().unwrap())
+        .with_ansi(false)
+        .init();
+    let mut cluster = Cluster::create();
+    for (index, available_gib) in [(0, 150), (1, 149)] {
+        let space = DiskSpace {
+            available_bytes: available_gib * GIB,
+            total_bytes: 1000 * GIB,
+        };
+        let faults = DiskFaults {
+            space: Some(space),
+            ..DiskFaults::default()
+        };
+        cluster.start_node_with(index, |_, hooks| faults.install(hooks));
+        let read_bytes = async |series| read_metric(&cluster, index, series).await as u64;
+        poll_until(async || read_bytes("dimora_disk_size_bytes").await == space.total_bytes).await;
+        assert_eq!(
+            read_bytes("dimora_disk_available_bytes").await,
+            space.available_bytes
+        );
+        cluster.stop_node(index);
+    }
+    let text = std::fs::read_to_string(log.path()).unwrap();
+    // Other tests log here too, and their disks have other sizes.
+    let warnings: Vec<_> = text
+        .lines()
+        .filter(|line| line.ends_with("total_gib=1000"))
+        .collect();
+    assert_eq!(warnings.len(), 1, "{text}");
+    for expected in ["the data disk is nearly full", "available_gib=149"] {
+        assert!(warnings[0].contains(expected), "{text}");
+    }
 }
