@@ -50,6 +50,8 @@ Encodings are not guessed. A byte order mark or `--encoding` decides, and anythi
 
 We generated 66 variants of a CSV file and 20 of an XML file, each changed in one way. None was misread. Of the 19 that were refused, none is a plain save of a valid table: they have a totals or units row, a code fence, full-width or control characters, a dollar sign on a euro amount, or no valid value.
 
+Those variants had no other encodings, so we added them with `iconv`. UTF-16 with a byte order mark gave the same result, and Windows-1252 CSV a correct message. Three were refused with a misleading one: UTF-16 without the mark as "not UTF-8" or malformed XML, Latin-1 XML as "undecodable", and an `.xls` workbook as "not UTF-8". Each now names its cause and the option. A UTF-8 file that the caller declares as Windows-1252 is still misread, because any bytes are valid in that encoding.
+
 ## XML
 
 Elements are matched by local name below the message's root. Types generated from a schema would need one set per version, and the public samples already span versions 02 to 09, with four different root elements, one without `Document` and one that violates its schema. The risk of loose matching is a payment embedded in another message, such as a cancellation request, so any other message type fails the whole file.

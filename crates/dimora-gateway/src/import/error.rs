@@ -51,6 +51,16 @@ pub enum Problem {
     Empty,
     #[error("it is a workbook or a ZIP archive; save the sheet as CSV")]
     Archive,
+    #[error(
+        "the text is not UTF-8; save the file as UTF-8, or set --encoding, \
+         such as windows-1252 for Excel's plain CSV"
+    )]
+    InvalidUtf8,
+    #[error(
+        "its first characters include a NUL, as in UTF-16 without a byte order mark; \
+         save the file as UTF-8, or set --encoding to utf-16le or utf-16be"
+    )]
+    NulByte,
     #[error("a file holds at most {max_count} {items}")]
     TooMany { items: &'static str, max_count: u64 },
     #[error("id {id} was already used by {first_use}; each transfer needs its own id")]
@@ -80,8 +90,6 @@ pub enum Problem {
     #[error(transparent)]
     Reference(#[from] ReferenceError),
 
-    #[error("the text is not UTF-8; save the file as CSV UTF-8, or set --encoding")]
-    InvalidUtf8,
     #[error("the row exceeds {max_bytes} bytes or {max_columns} columns; is a quote left open?")]
     RowTooLong {
         max_bytes: usize,
@@ -103,7 +111,7 @@ pub enum Problem {
     OpenQuote { number: usize },
 
     #[error("the XML is malformed: {0}")]
-    Xml(#[from] quick_xml::Error),
+    Xml(#[source] quick_xml::Error),
     #[error("the file ends before this element is closed")]
     Truncated,
     #[error("a DOCTYPE is not allowed, because entities are never expanded")]
@@ -124,6 +132,15 @@ pub enum Problem {
     TextTooLong { max_bytes: usize },
     #[error("control total {declared} does not match the transactions, which give {actual}")]
     ControlTotal { declared: String, actual: String },
+}
+
+impl From<quick_xml::Error> for Problem {
+    fn from(error: quick_xml::Error) -> Self {
+        match error {
+            quick_xml::Error::Encoding(_) => Self::InvalidUtf8,
+            error => Self::Xml(error),
+        }
+    }
 }
 
 impl Problem {

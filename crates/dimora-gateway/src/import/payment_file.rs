@@ -8,15 +8,14 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufReader, BufWriter, Read, Seek};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{Currency, Label, MAX_BANK_COUNT};
-use encoding_rs_io::DecodeReaderBytesBuilder;
+use dimora_types::{Label, MAX_BANK_COUNT};
 use tempfile::SpooledTempFile;
 
 use super::csv::read_csv;
 use super::csv_header::find_header;
 use super::error::{ImportError, Location, Problem};
 use super::instruction::Instruction;
-use super::number::DecimalSeparator;
+use super::options::ImportOptions;
 use super::pacs::read_pacs;
 
 pub const MAX_FILE_TRANSFER_COUNT: u64 = 10_000_000;
@@ -28,34 +27,6 @@ const MAX_MEMORY_SPOOL_BYTES: usize = 1 << 20;
 /// The expected number of ids in memory during one pass of the duplicate check.
 const IDS_PER_PASS: u64 = 400_000;
 
-/// A character encoding. Its text is a WHATWG label, such as `windows-1252`.
-#[derive(Clone, Copy, Debug)]
-pub struct Encoding(
-    /// `None` for UTF-8, so that an invalid byte is reported instead of replaced.
-    Option<&'static encoding_rs::Encoding>,
-);
-
-impl std::str::FromStr for Encoding {
-    type Err = String;
-
-    fn from_str(label: &str) -> Result<Self, String> {
-        let encoding = encoding_rs::Encoding::for_label_no_replacement(label.as_bytes());
-        encoding
-            .map(|encoding| Self((encoding != encoding_rs::UTF_8).then_some(encoding)))
-            .ok_or_else(|| format!("{label:?} is not an encoding, such as windows-1252"))
-    }
-}
-
-#[derive(Clone, Debug, Default)]
-pub struct ImportOptions {
-    /// The encoding of a file without a byte order mark. The default is UTF-8.
-    pub encoding: Option<Encoding>,
-    /// The decimal separator of CSV amounts. Without it, an ambiguous amount is refused.
-    pub decimal_separator: Option<DecimalSeparator>,
-    /// The currency of CSV rows that have none.
-    pub currency: Option<Currency>,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileFormat {
     Csv,
@@ -63,6 +34,17 @@ pub enum FileFormat {
 }
 
 impl FileFormat {
+    fn detect(prefix: &[u8]) -> Result<Self, Problem> {
+        match prefix.trim_ascii_start() {
+            [] => Err(Problem::Empty),
+            // The signatures of .xlsx and .ods, and of .xls.
+            [b'P', b'K', 3, 4, ..] | [0xd0, 0xcf, 0x11, 0xe0, ..] => Err(Problem::Archive),
+            [0, ..] | [_, 0, ..] => Err(Problem::NulByte),
+            [b'<', ..] => Ok(Self::Iso20022),
+            _ => Ok(Self::Csv),
+        }
+    }
+
     pub fn get_location(self, position: u64) -> Location {
         match self {
             Self::Csv => Location::Row(position),
@@ -82,21 +64,10 @@ pub struct PaymentFile {
 impl PaymentFile {
     /// Reads and checks CSV, pacs.008 or pacs.009. The content determines the format.
     pub fn read(input: impl Read, options: &ImportOptions) -> Result<Self, ImportError> {
-        let mut input = DecodeReaderBytesBuilder::new()
-            .encoding(options.encoding.and_then(|encoding| encoding.0))
-            .bom_override(true)
-            .utf8_passthru(true)
-            .strip_bom(true)
-            .build(input)
-            .take(MAX_FILE_BYTES);
+        let mut input = options.decode_input(input).take(MAX_FILE_BYTES);
         let mut prefix = Vec::new();
         input.by_ref().take(PREFIX_BYTES).read_to_end(&mut prefix)?;
-        let format = match prefix.trim_ascii_start() {
-            [] => return Err(Problem::Empty.at(Location::File)),
-            [b'P', b'K', 3, 4, ..] => return Err(Problem::Archive.at(Location::File)),
-            [b'<', ..] => FileFormat::Iso20022,
-            _ => FileFormat::Csv,
-        };
+        let format = FileFormat::detect(&prefix).map_err(|problem| problem.at(Location::File))?;
 
         let mut spool = BufWriter::new(SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES));
         let mut payees = BTreeMap::new();

@@ -178,6 +178,7 @@ fn invalid_file_is_refused() {
         "row 2: the row exceeds",
     );
     assert_refused(b"PK\x03\x04", "save the sheet as CSV");
+    assert_refused(b"\xd0\xcf\x11\xe0", "save the sheet as CSV");
 }
 
 #[test]

@@ -1,4 +1,5 @@
 mod csv_import;
+mod encodings;
 mod export;
 mod pacs_import;
 mod support;

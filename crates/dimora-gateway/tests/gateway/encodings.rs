@@ -1,0 +1,34 @@
+use dimora_gateway::import::ImportOptions;
+
+use crate::support::*;
+
+#[test]
+fn other_encoding_is_refused_with_the_option_that_reads_it() {
+    let csv = "id,payee,amount,currency,reference\nRÉF-1,bank-2,1.50,EUR,März 5 €\n";
+    let reference = "<RmtInf><Ustrd>März 5 €</Ustrd></RmtInf>";
+    let xml = build_pacs008("", &build_transaction("", "1", reference));
+    for text in [csv, &xml] {
+        let encode_utf16 = |to_bytes: fn(u16) -> [u8; 2]| -> Vec<u8> {
+            text.encode_utf16().flat_map(to_bytes).collect()
+        };
+        for (label, input) in [
+            (
+                "windows-1252",
+                encoding_rs::WINDOWS_1252.encode(text).0.into(),
+            ),
+            ("utf-16le", encode_utf16(u16::to_le_bytes)),
+            ("utf-16be", encode_utf16(u16::to_be_bytes)),
+        ] {
+            assert_refused(&input, label);
+            let options = ImportOptions {
+                encoding: label.parse().ok(),
+                ..ImportOptions::default()
+            };
+            assert_eq!(
+                list_payments(&import_with_options(&input, &options).unwrap()),
+                list_payments(&import_file(text)),
+                "{label}"
+            );
+        }
+    }
+}
