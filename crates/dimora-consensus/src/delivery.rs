@@ -109,7 +109,7 @@ impl Delivery {
             }
             self.committed.insert(proposal.height(), proposal.clone());
             for (lane, tip) in lanes.iter_mut().zip(&proposal.cut.0) {
-                lane.mark_certified(*tip);
+                lane.mark_committed(*tip);
             }
         }
         let start = self.tip.height + KEPT_PROPOSAL_COUNT;

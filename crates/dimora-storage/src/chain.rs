@@ -36,7 +36,7 @@ pub(crate) fn assemble_block(
     for (lane, mut tip) in committee.nodes().zip(proposal.cut.0.iter().copied()) {
         let parent_tip = parent.and_then(|parent| parent.cut.0.get(lane.index()).copied());
         let mut batches = Vec::new();
-        while tip != parent_tip.unwrap_or(Tip::GENESIS) {
+        while Some(tip) != parent_tip && !tip.is_epoch_origin() {
             let batch = find_batch(&tip.digest).filter(|batch| batch.tip() == tip);
             let batch = batch.ok_or(ChainError::MissingBatch(lane))?;
             if batch.lane() != lane {

@@ -14,7 +14,9 @@ use crate::signed::has_distinct_signers;
 use crate::statement::{Phase, SignedStatement};
 
 pub const MAX_LINK_COUNT: usize = 1536;
-const MAX_CUT_STATEMENT_COUNT: usize = MAX_NODE_COUNT * MAX_NODE_COUNT;
+/// A lane that is changing its epoch has a proof in each of the two.
+const MAX_LANE_PROOF_COUNT: usize = 2 * MAX_NODE_COUNT;
+const MAX_CUT_STATEMENT_COUNT: usize = MAX_LANE_PROOF_COUNT * MAX_NODE_COUNT;
 
 /// Returns `tip` and the descendants of it that `links` prove, given in ascending order.
 fn collect_descendants(tip: Tip, links: &[Link]) -> HashSet<Tip> {
@@ -87,7 +89,7 @@ impl ViewCertificate {
 pub struct CutCertificate {
     #[borsh(deserialize_with = "decode_list::<MAX_CUT_STATEMENT_COUNT, _>")]
     pub statements: Vec<Arc<SignedStatement>>,
-    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
+    #[borsh(deserialize_with = "decode_list::<MAX_LANE_PROOF_COUNT, _>")]
     pub lanes: Vec<LaneProof>,
 }
 

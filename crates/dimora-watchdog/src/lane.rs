@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
 
-use dimora_types::{BankId, Height};
+use dimora_types::{BankId, Height, get_epoch_origin};
 
 use crate::config::WatchdogConfig;
 use crate::limits::CERTIFICATE_ALLOWANCE;
@@ -155,14 +155,16 @@ impl Lane {
     /// Counts the transfers above height `after` and up to height `through`. A batch whose payload
     /// is missing counts like the lane's newest, so that lagging in data silences no rule (W5).
     pub fn count_transfers(&self, after: Height, through: Height) -> u64 {
-        let mut missing_count = through.saturating_sub(after);
+        // The heights between two epochs name no batch, and neither need those of an abandoned one.
+        let origin_height = get_epoch_origin(self.certified_height()).height;
+        let mut missing_count = through.saturating_sub(after.max(origin_height));
         let mut total: u64 = 0;
-        for (_, count) in self
+        for (height, count) in self
             .transfer_counts
             .range((Excluded(after), Included(through.max(after))))
         {
             total = total.saturating_add(*count);
-            missing_count -= 1;
+            missing_count -= u64::from(*height > origin_height);
         }
         let estimate = self
             .transfer_counts

@@ -4,12 +4,15 @@
 //! verified it. At most one batch per height is certified (L1), and whatever the owner sends stays
 //! within this lane's window and byte budget (L3).
 
+mod epoch;
 mod proof;
 mod store;
 
 use std::sync::Arc;
 
-use dimora_types::{Ack, Committee, Height, NodeId, SignedBatch, SignedStatement, Timestamp, Tip};
+use dimora_types::{
+    Ack, Committee, Height, NodeId, SignedBatch, SignedStatement, Timestamp, Tip, get_epoch_origin,
+};
 
 use crate::chain::Chain;
 use crate::config::Config;
@@ -18,10 +21,11 @@ use proof::Proof;
 pub use proof::{adopt_cut_certificate, build_cut_certificate};
 pub use store::{BatchStore, StoredBatch, Verification};
 
-/// The ack floor of a node's own lane after a loss of data. Its next batch may fork the lane, and
-/// its forgotten acks may support the other branch. The floor is lifted once the other nodes alone
-/// have certified a new batch, because no other branch can be certified after that.
-pub const OWNER_ACK_FLOOR: Height = Height::MAX;
+/// Returns how far above its height in the last committed cut a lane is extended and acked. Recovery
+/// relies on this bound. It also keeps an epoch empty until its origin is committed.
+pub fn get_uncommitted_limit(config: &Config) -> Height {
+    4 * config.lane_window
+}
 
 #[derive(Debug)]
 pub struct Lane {
@@ -32,11 +36,13 @@ pub struct Lane {
     acks: Tally,
     /// The highest certificate, which is below the root if a committed cut moved the root.
     proof: Option<Proof>,
+    /// The last certificate of the previous epoch. An uncommitted proposal may still need it.
+    previous_epoch_proof: Option<Proof>,
     own_ack: Ack,
-    /// After a loss of data, the greatest height that this node may have acked and forgotten.
+    /// After a loss of data, a height that no forgotten ack or batch of this node exceeds.
     pub ack_floor: Height,
-    /// The batch on the chain whose certificate will lift [`OWNER_ACK_FLOOR`].
-    floor_batch: Option<Tip>,
+    /// The lane's height in the highest cut that the master is known to have committed.
+    committed_height: Height,
     /// The lane's height in the next block, whose batches are exempt from the byte budget.
     next_block_height: Height,
 }
@@ -49,9 +55,10 @@ impl Lane {
             chain: Chain::new(delivered),
             acks: Tally::new(node_count),
             proof: None,
+            previous_epoch_proof: None,
             own_ack,
             ack_floor: 0,
-            floor_batch: None,
+            committed_height: delivered.height,
             next_block_height: 0,
         }
     }
@@ -68,23 +75,21 @@ impl Lane {
         self.own_ack
     }
 
-    /// Returns the parent of the owner's next batch, unless half of the window is in use or the
-    /// chain lacks a batch that the owner has signed.
+    /// Returns the parent of the owner's next batch, unless the lane has no room or the chain may
+    /// lack a batch that the owner has signed.
     pub fn get_batch_parent(&self, config: &Config) -> Option<Tip> {
-        let has_room = self.tip().height < self.certified().height + config.lane_window / 2;
-        (has_room && self.chain.permits_vote_after(self.own_ack.stored)).then(|| self.tip())
+        let limit = self.certified().height + config.lane_window / 2;
+        let has_room = self.tip().height < limit.min(self.get_height_limit(config));
+        (has_room && self.may_ack_chain()).then(|| self.tip())
     }
 
-    /// Returns true if the owner must sign a batch before it can ack its lane again.
-    pub fn needs_floor_batch(&self) -> bool {
-        self.ack_floor == OWNER_ACK_FLOOR && self.floor_batch.is_none()
+    fn get_height_limit(&self, config: &Config) -> Height {
+        self.committed_height + get_uncommitted_limit(config)
     }
 
-    /// Notes that the owner has just signed the batch at the tip.
-    pub fn record_own_batch(&mut self) {
-        if self.needs_floor_batch() {
-            self.floor_batch = Some(self.tip());
-        }
+    fn may_ack_chain(&self) -> bool {
+        self.certified().height >= self.ack_floor
+            && self.chain.permits_vote_after(self.own_ack.stored)
     }
 
     /// Returns the certified batch at `height`, if its digest is known.
@@ -143,28 +148,22 @@ impl Lane {
         self.store.mark_certified(tip, None);
         if tip.height > self.certified().height {
             self.abandon_fork(tip);
-            self.lift_owner_floor(tip);
+
             self.chain.advance_root(tip);
             self.extend_chain();
             self.store.prune_digests(self.next_block_height, tip.height);
         }
     }
 
-    fn lift_owner_floor(&mut self, certified: Tip) {
-        if !self.chain.contains(certified) {
-            self.floor_batch = None;
-        } else if (self
-            .floor_batch
-            .take_if(|tip| tip.height <= certified.height))
-        .is_some()
-        {
-            self.ack_floor = 0;
-        }
+    /// Notes that a committed master proposal names `tip`.
+    pub fn mark_committed(&mut self, tip: Tip) {
+        self.committed_height = self.committed_height.max(tip.height);
+        self.mark_certified(tip);
     }
 
     /// If this node has acked a branch that conflicts with `certified`, that branch can never be
-    /// certified, so the node is free to ack the other one at once. Otherwise an owner that has
-    /// forked its lane after a loss of data would wait for its own dead batches for ever.
+    /// certified, so the node is free to ack the other one at once. Otherwise it would be
+    /// missing from the lane's quorums until the certified branch had overtaken its ack.
     fn abandon_fork(&mut self, certified: Tip) {
         let acked = self.own_ack.stored;
         if acked.height > certified.height
@@ -182,9 +181,12 @@ impl Lane {
     }
 
     /// Notes that the next block ends at `tip`, and returns the first ancestor of `tip` that is
-    /// delivered or missing.
+    /// delivered or missing. The origin of a new epoch follows any delivered tip.
     pub fn prepare_delivery(&mut self, tip: Tip) -> Tip {
         self.next_block_height = tip.height;
+        if tip.is_epoch_origin() && tip.height > self.store.delivered().height {
+            return self.store.delivered();
+        }
         let end = self.store.find_chain_end(tip);
         self.store.mark_certified(end, None);
         end
@@ -231,7 +233,7 @@ impl Lane {
         let (statements, links) =
             self.acks
                 .collect_support(&self.chain, height, committee.quorum(), is_verifier);
-        self.proof = Some(Proof {
+        self.record_proof(Proof {
             tip,
             statements,
             links,
@@ -245,14 +247,15 @@ impl Lane {
     pub fn advance_ack(
         &mut self,
         time_limit: Timestamp,
+        config: &Config,
         writes: &mut Vec<Arc<SignedBatch>>,
     ) -> bool {
-        let root = self.certified();
-        if root.height < self.ack_floor || !self.chain.permits_vote_after(self.own_ack.stored) {
+        if !self.may_ack_chain() {
             return false;
         }
-        let previous = self.own_ack;
-        for height in root.height.max(previous.stored.height) + 1..=self.tip().height {
+        let (root, previous) = (self.certified(), self.own_ack);
+        let last_height = self.tip().height.min(self.get_height_limit(config));
+        for height in root.height.max(previous.stored.height) + 1..=last_height {
             let stored = self
                 .store
                 .get_pending_mut(height)
@@ -304,8 +307,18 @@ impl Lane {
     /// Returns the height up to which this node holds every batch, and the highest certified batch
     /// that it lacks, if any.
     pub fn find_gap(&self) -> (Height, Option<Tip>) {
-        let end = self.store.find_chain_end(self.certified());
-        if end.height <= self.store.delivered().height {
+        let delivered = self.store.delivered();
+        // The certified tip does not identify the batches that the next block takes from an old epoch.
+        let target = if get_epoch_origin(self.certified().height).height > delivered.height {
+            let next_tip = self.store.get_certified_tip(self.next_block_height);
+            next_tip
+                .filter(|tip| !tip.is_epoch_origin())
+                .unwrap_or(delivered)
+        } else {
+            self.certified()
+        };
+        let end = self.store.find_chain_end(target);
+        if end.height <= delivered.height {
             (self.tip().height, None)
         } else {
             (self.store.find_complete_height(), Some(end))

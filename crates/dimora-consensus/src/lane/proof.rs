@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use dimora_types::{
     Committee, CutCertificate, Height, LaneProof, Link, MAX_LINK_COUNT, SignedStatement, Tip,
+    get_epoch_origin,
 };
 
 use super::Lane;
@@ -25,6 +26,28 @@ impl Lane {
         self.proof.as_ref().map_or(0, |proof| proof.tip.height)
     }
 
+    /// Keeps `proof`, which must be higher than the last one.
+    pub(super) fn record_proof(&mut self, proof: Proof) {
+        let origin_height = get_epoch_origin(proof.tip.height).height;
+        let previous = self.proof.replace(proof);
+        if let Some(previous) = previous.filter(|previous| previous.tip.height < origin_height) {
+            self.previous_epoch_proof = Some(previous);
+        }
+    }
+
+    /// Returns the certificates above `height` that a peer may need, in ascending order.
+    fn list_proofs(&self, height: Height) -> impl Iterator<Item = &Proof> {
+        let is_epoch_delivered =
+            self.store.delivered().height >= get_epoch_origin(self.proven_height()).height;
+        let previous = self
+            .previous_epoch_proof
+            .iter()
+            .filter(move |_| !is_epoch_delivered);
+        previous
+            .chain(&self.proof)
+            .filter(move |proof| proof.tip.height > height)
+    }
+
     /// Returns the links that identify the ancestors of `tip` above `height`, in ascending order.
     fn collect_ancestor_links(&self, tip: Tip, height: Height) -> Vec<Link> {
         let ancestors = std::iter::successors(self.store.find_link(tip), |link| {
@@ -42,14 +65,11 @@ impl Lane {
 /// Proves each lane whose certificate is above its entry in `above_heights`.
 pub fn build_cut_certificate(lanes: &[Lane], above_heights: &[Height]) -> Arc<CutCertificate> {
     let mut certificate = CutCertificate::default();
-    for (lane, &height) in lanes.iter().zip(above_heights) {
-        let Some(proof) = lane
-            .proof
-            .as_ref()
-            .filter(|proof| proof.tip.height > height)
-        else {
-            continue;
-        };
+    let proofs = lanes.iter().zip(above_heights).flat_map(|(lane, &height)| {
+        lane.list_proofs(height)
+            .map(move |proof| (lane, height, proof))
+    });
+    for (lane, height, proof) in proofs {
         let mut add_statement = |statement: &Arc<SignedStatement>| {
             let statements = &mut certificate.statements;
             let index = statements
@@ -96,7 +116,7 @@ pub fn adopt_cut_certificate(
             }
             if proof.tip.height > lane.proven_height() {
                 let statements = certificate.get_statements(proof).unwrap_or_default();
-                lane.proof = Some(Proof {
+                lane.record_proof(Proof {
                     tip: proof.tip,
                     statements,
                     links,

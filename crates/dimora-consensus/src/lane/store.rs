@@ -2,7 +2,7 @@
 //!
 //! Invariants: there is at most one batch per height; a batch whose height has a certified digest
 //! has that digest; and a batch that this node has acked is dropped only when a block holds it or
-//! another digest is certified at its height or at that of an ancestor.
+//! ends its epoch, or when another digest is certified at its height or at that of an ancestor.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -68,6 +68,7 @@ pub struct BatchStore {
     recent: BTreeMap<Height, Arc<SignedBatch>>,
     /// Certified digests above `delivered`, with their links where a certificate supplied them.
     certified: BTreeMap<Height, (Digest, Option<Link>)>,
+    abandoned: Vec<Arc<SignedBatch>>,
 }
 
 impl BatchStore {
@@ -78,6 +79,7 @@ impl BatchStore {
             pending_bytes: 0,
             recent: BTreeMap::new(),
             certified: BTreeMap::new(),
+            abandoned: Vec::new(),
         }
     }
 
@@ -208,6 +210,9 @@ impl BatchStore {
         writes: &mut Vec<Arc<SignedBatch>>,
     ) -> Vec<Arc<SignedBatch>> {
         let mut batches = Vec::new();
+        if tip.is_epoch_origin() && tip != self.delivered {
+            self.abandon_epoch(tip);
+        }
         for height in self.delivered.height + 1..=tip.height {
             let mut stored = self
                 .remove(height)
@@ -219,6 +224,23 @@ impl BatchStore {
         }
         self.delivered = tip;
         batches
+    }
+
+    fn abandon_epoch(&mut self, next_origin: Tip) {
+        for (height, stored) in self.pending.extract_if(..=next_origin.height, |_, _| true) {
+            self.pending_bytes -= stored.size_bytes;
+            if stored.verification == Verification::Valid || self.certified.contains_key(&height) {
+                self.abandoned.push(stored.batch);
+            }
+        }
+        self.certified
+            .retain(|height, _| *height > next_origin.height);
+        self.delivered = next_origin;
+    }
+
+    /// Returns the batches with valid requests that blocks have abandoned since the last call.
+    pub fn take_abandoned(&mut self) -> Vec<Arc<SignedBatch>> {
+        std::mem::take(&mut self.abandoned)
     }
 
     /// Forgets the delivered batches up to `height`.

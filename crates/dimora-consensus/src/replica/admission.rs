@@ -30,6 +30,8 @@ pub struct AdmissionQueue {
     /// The requests in certified batches that are not yet executed, up to `indexed_heights`. It
     /// is filled only when a resend arrives, so it costs nothing while banks get prompt answers.
     certified_requests: HashSet<Digest>,
+    /// Those of them whose resends this node has not queued.
+    awaited_requests: HashSet<Digest>,
     indexed_heights: Vec<Height>,
     /// The delivered blocks that await execution, and whether each is in `certified_requests`.
     unexecuted_blocks: VecDeque<(Arc<Block>, bool)>,
@@ -44,6 +46,7 @@ impl AdmissionQueue {
             queued_bytes: 0,
             sealed_at: Duration::ZERO,
             certified_requests: HashSet::new(),
+            awaited_requests: HashSet::new(),
             indexed_heights: vec![0; lane_count],
             unexecuted_blocks: VecDeque::new(),
             ledger_time: Default::default(),
@@ -62,6 +65,7 @@ impl AdmissionQueue {
         {
             for request in block.requests() {
                 self.certified_requests.remove(&request.digest());
+                self.awaited_requests.remove(&request.digest());
             }
         }
     }
@@ -98,6 +102,7 @@ impl Replica {
             };
         }
         if is_resend && self.is_request_certified(&request) {
+            self.admission.awaited_requests.insert(request.digest());
             return Admission::AlreadyCertified;
         }
         let lane_bytes = self.lanes[self.node.index()].store.pending_bytes();
@@ -113,6 +118,17 @@ impl Replica {
     pub(crate) fn queue_request(&mut self, request: Arc<SignedRequest>) {
         self.admission.queued_bytes += request.encoded_len();
         self.admission.requests.push_back(request);
+    }
+
+    /// Queues those requests of an abandoned batch that this node has admitted or is awaiting.
+    pub(super) fn requeue_requests(&mut self, batch: &Batch) {
+        for request in batch.requests() {
+            self.admission.certified_requests.remove(&request.digest());
+            let is_awaited = self.admission.awaited_requests.remove(&request.digest());
+            if is_awaited || batch.lane() == self.node {
+                self.queue_request(request.clone());
+            }
+        }
     }
 
     fn is_request_certified(&mut self, request: &SignedRequest) -> bool {
@@ -154,11 +170,11 @@ impl Replica {
         let lane = &self.lanes[self.node.index()];
         let clock = self.peers.median_clock?;
         lane.get_batch_parent(&self.config)?;
-        if self.role != Role::Voting || !self.may_extend_own_lane() {
+        if self.role != Role::Voting {
             return None;
         }
         let sealed_at = self.admission.sealed_at;
-        if !self.admission.requests.is_empty() || lane.needs_floor_batch() {
+        if !self.admission.requests.is_empty() {
             return Some(sealed_at + self.config.batch_interval);
         }
         // An empty batch takes the same path as any other, so it exposes a dead primary (I5) and
@@ -188,7 +204,7 @@ impl Replica {
             let mut stored = StoredBatch::new(batch.clone(), false, Verification::Valid);
             stored.persist(&mut self.outbox.writes.batches);
             self.store_batch(stored);
-            self.lanes[self.node.index()].record_own_batch();
+
             self.outbox
                 .send_after_commit(Recipient::All, PeerMessage::Batch(batch));
             if self.admission.requests.is_empty() {

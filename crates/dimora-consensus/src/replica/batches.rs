@@ -147,7 +147,7 @@ impl Replica {
                     self.outbox.effects.push_back(Effect::VerifyBatch(batch));
                 }
             }
-            if lane.advance_ack(time_limit, &mut self.outbox.writes.batches) {
+            if lane.advance_ack(time_limit, &self.config, &mut self.outbox.writes.batches) {
                 self.commits.has_new_votes = true;
             }
         }

@@ -76,6 +76,11 @@ impl Replica {
                 Ok(None) => return,
                 Err(reason) => return self.halt(reason),
             }
+            for index in 0..self.lanes.len() {
+                for batch in self.lanes[index].store.take_abandoned() {
+                    self.requeue_requests(&batch);
+                }
+            }
             self.prune_master_proposals();
         }
     }

@@ -8,10 +8,11 @@ mod admission;
 mod agreement;
 mod batches;
 mod block_sync;
+mod epochs;
 mod execution;
 mod group_commit;
 mod messages;
-mod own_lane;
+
 mod progress;
 mod recovery;
 mod repair;
@@ -75,6 +76,7 @@ pub struct Replica {
     replies: ReplyCollector,
     admission: admission::AdmissionQueue,
     verification: batches::VerificationDuty,
+    fork_detector: epochs::ForkDetector,
     proposer: agreement::Proposer,
     view_changes: view_change::ViewChangeState,
     commits: group_commit::CommitState,
@@ -137,6 +139,7 @@ impl Replica {
         self.peers.update_clocks(&self.committee, self.now);
         self.advance_recovery();
         self.update_role();
+        self.advance_epochs();
         self.announce_progress();
         self.assign_verification();
         self.repeat_view_changes();

@@ -1,9 +1,8 @@
 //! Finds out at every start whether the disk is current, and rejoins safely if it is not.
 //!
 //! A node cannot tell an old disk from a current one, so it asks its peers for the newest statement
-//! that it has signed. If it has lost data, it may have forgotten votes. Those lie at most one
-//! window above a certified element, which lies at most one window above the certificates of any
-//! 2f+1 other nodes. The node signs nothing until the cluster has passed that floor.
+//! that it has signed. If it has lost data, it may have forgotten votes. The locks of 2f+1 other
+//! nodes bound those, and the node signs nothing until the cluster has passed that floor.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,14 +10,14 @@ use std::time::Duration;
 
 use dimora_types::{
     Height, InstanceView, NodeId, PeerMessage, Phase, ProbeResponse, Rank, Role, SignedStatement,
-    Timestamp, get_rank,
+    Timestamp, get_next_epoch_origin, get_rank,
 };
 
 use super::{MessageResult, Replica};
 use crate::api::{Event, Recipient};
 use crate::instance::Instance;
 use crate::journal::JournalRecord;
-use crate::lane::{OWNER_ACK_FLOOR, build_cut_certificate};
+use crate::lane::{build_cut_certificate, get_uncommitted_limit};
 use crate::tally::find_nth_highest;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -26,8 +25,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// How long the remaining peers may take to answer once 2f have.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(750);
 
-/// After a recovery, the time in which the node fetches the tail of its own lane.
-const LANE_RESUME_DELAY: Duration = Duration::from_secs(1);
+/// The height of a floor until this node holds a lock of the floor's view.
+const UNKNOWN_HEIGHT: Height = Height::MAX;
 
 /// Sequence numbers follow the cluster's clock at this rate. No node signs statements that fast.
 const SEQUENCES_PER_MS: u64 = 1 << 10;
@@ -48,12 +47,11 @@ pub struct Recovery {
     pub stored_lane_height: Height,
     next_probe_at: Duration,
     enough_responses_at: Option<Duration>,
-    /// The height of each instance's floor, fixed when 2f+1 peers had answered.
-    floor_heights: Option<Vec<Height>>,
+    /// Set when 2f+1 peers have answered.
+    has_floors: bool,
     /// Set once this node has voted for the view of its master floor. Its statements then carry
     /// that vote, and no new ack or vote on a proposal.
     pub has_voted_for_floor: bool,
-    pub lane_resumes_at: Duration,
 }
 
 impl Recovery {
@@ -146,15 +144,14 @@ impl Replica {
             self.update_floors();
         }
         if self.recovery.is_probe_complete {
+            self.set_floor_heights();
             self.vote_for_floor_views();
         }
         if self.now.uptime < self.recovery.next_probe_at {
             return;
         }
         self.recovery.next_probe_at = self.now.uptime + PROBE_INTERVAL;
-        if self.recovery.get_role().is_none() {
-            self.repeat_unacked_batches();
-        } else {
+        if self.recovery.get_role().is_some() {
             for node in self.committee.nodes().filter(|node| *node != self.node) {
                 let response = self.recovery.responses.get(&node);
                 if response
@@ -187,12 +184,7 @@ impl Replica {
         let statements = recovery.responses.values().flatten();
         let ack_heights =
             statements.map(|statement| statement.acks[self.node.index()].stored.height);
-        let acked_height =
-            find_nth_highest(ack_heights.clone(), self.committee.weak_quorum()).unwrap_or(0);
-        // One is reason enough to fetch them before adding a batch, which would fork the lane.
-        if ack_heights.max() > Some(recovery.stored_lane_height) {
-            recovery.lane_resumes_at = uptime + LANE_RESUME_DELAY;
-        }
+        let acked_height = find_nth_highest(ack_heights, self.committee.weak_quorum()).unwrap_or(0);
         recovery.has_lost_data |=
             peer_sequence > stored_sequence || acked_height > recovery.stored_lane_height;
         if recovery.has_lost_data {
@@ -219,41 +211,52 @@ impl Replica {
         let Some(spare_count) = statements.len().checked_sub(self.committee.quorum()) else {
             return;
         };
-        if self.recovery.floor_heights.is_none() {
-            let margin = 2 * self.config.proposal_window;
-            let heights = self
-                .instances
-                .iter()
-                .map(|instance| get_rank(instance.lock()).1 + margin);
-            self.recovery.floor_heights = Some(heights.collect());
-            // A peer holds no lane certificate after a restart, or for a tip that it has learned
-            // from a block. The master's highest lock covers every block.
-            let locked_cut = self.master().lock().map(|lock| lock.proposal.cut.heights());
-            for (index, lane) in self.lanes.iter_mut().enumerate() {
-                let locked_height = locked_cut.as_ref().map_or(0, |heights| heights[index]);
-                lane.ack_floor =
-                    lane.certified().height.max(locked_height) + 2 * self.config.lane_window;
-            }
-            self.lanes[self.node.index()].ack_floor = OWNER_ACK_FLOOR;
+        let is_first_update = !std::mem::replace(&mut self.recovery.has_floors, true);
+        if is_first_update {
+            self.set_lane_floors();
         }
         // This node can have entered a view only if 2f others had voted for it, and every 2f+1 peers
         // include a correct one of those. Further answers lower a bound that a false one has raised.
-        for (instance, height) in self
-            .instances
-            .iter_mut()
-            .zip(self.recovery.floor_heights.iter().flatten())
-        {
+        for instance in &mut self.instances {
             let views = statements
                 .iter()
                 .map(|s| s.votes[instance.id().index()].voted_view);
-            instance.vote_floor =
-                find_nth_highest(views, spare_count + 1).map(|view| (view, *height));
+            let view = find_nth_highest(views, spare_count + 1).unwrap_or_default();
+            if is_first_update || instance.vote_floor.is_none_or(|floor| floor.0 != view) {
+                instance.vote_floor = Some((view, UNKNOWN_HEIGHT));
+            }
         }
         if self.master().is_memory_complete() {
             self.recovery.has_lost_data = false;
-            self.recovery.lane_resumes_at = self.now.uptime + LANE_RESUME_DELAY;
+
             self.resume_statements();
             self.commits.request_checkpoint();
+        }
+    }
+
+    /// The master's highest lock covers every cut that this node can have known to be committed.
+    fn set_lane_floors(&mut self) {
+        let locked_cut = self.master().lock().map(|lock| lock.proposal.cut.heights());
+        for (owner, lane) in self.committee.nodes().zip(&mut self.lanes) {
+            let locked_height = locked_cut
+                .as_ref()
+                .map_or(0, |heights| heights[owner.index()]);
+            lane.ack_floor = if owner == self.node {
+                get_next_epoch_origin(locked_height).map_or(Height::MAX, |origin| origin.height)
+            } else {
+                locked_height + get_uncommitted_limit(&self.config)
+            };
+        }
+    }
+
+    /// Only a lock of the floor's own view bounds the votes of that view. Its base may be higher
+    /// than any lock of an earlier view that the peers hold.
+    fn set_floor_heights(&mut self) {
+        for instance in &mut self.instances {
+            let (view, height) = get_rank(instance.lock());
+            if instance.vote_floor == Some((view, UNKNOWN_HEIGHT)) {
+                instance.vote_floor = Some((view, height + 2 * self.config.proposal_window));
+            }
         }
     }
 

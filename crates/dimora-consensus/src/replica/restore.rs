@@ -78,6 +78,7 @@ impl Replica {
             replies: ReplyCollector::new(tip.height),
             admission: admission::AdmissionQueue::new(node_count),
             verification: batches::VerificationDuty::new(node_count),
+            fork_detector: Default::default(),
             proposer: agreement::Proposer::new(committee.instance_count(), cut_policy),
             view_changes: view_change::ViewChangeState::new(committee.instance_count()),
             commits: group_commit::CommitState::new(own.map_or(0, |statement| statement.sequence)),

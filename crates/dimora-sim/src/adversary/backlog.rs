@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use dimora_consensus::CutContext;
-use dimora_types::{Height, InstanceId, InstanceView, NodeId};
+use dimora_types::{Height, InstanceId, InstanceView, NodeId, get_epoch_origin};
 
 /// At the limit, newer cuts are merged into the last one.
 const MAX_CUT_COUNT: usize = 16_384;
@@ -37,8 +37,9 @@ impl Backlog {
         }
         let (mut transfer_count, mut has_advanced) = (0, false);
         for ((lane, seen), &height) in (0..).zip(&mut self.seen_heights).zip(heights) {
-            let batches =
-                (*seen + 1..=height).filter_map(|height| (context.get_batch)(NodeId(lane), height));
+            let first_height = get_epoch_origin(height).height.max(*seen) + 1;
+            let batches = (first_height..=height)
+                .filter_map(|height| (context.get_batch)(NodeId(lane), height));
             for batch in batches {
                 let requests = batch.requests().iter();
                 transfer_count += requests

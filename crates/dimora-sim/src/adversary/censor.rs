@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use dimora_consensus::CutContext;
-use dimora_types::{BankId, Height, InstanceId, InstanceView, NodeId, SignedRequest, Submitter};
+use dimora_types::{
+    BankId, Height, InstanceId, InstanceView, NodeId, SignedRequest, Submitter, get_epoch_origin,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Behavior;
@@ -62,7 +64,8 @@ impl Behavior for Censor {
         }
         for ((index, lane), height) in (0..).zip(&mut self.lanes).zip(heights.iter_mut()) {
             let parent_height = context.parent.0[usize::from(index)].height;
-            lane.scanned_height = lane.scanned_height.max(parent_height);
+            let origin_height = get_epoch_origin(*height).height;
+            lane.scanned_height = lane.scanned_height.max(parent_height).max(origin_height);
             // A batch whose payload has not arrived might match, so the lane waits for it.
             while lane.scanned_height < *height
                 && (self.delay.is_some() || lane.held_batches.is_empty())

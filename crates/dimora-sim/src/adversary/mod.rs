@@ -4,6 +4,7 @@
 //! may drop, alter or add inputs, messages and effects. With no active behaviour the node is
 //! correct. An [`AdversaryHandle`] starts and stops behaviours at run time, from any thread.
 
+mod abandon_epochs;
 mod accuse;
 mod backlog;
 mod behavior;

@@ -6,6 +6,7 @@ use dimora_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Behavior;
+use super::abandon_epochs::AbandonEpochs;
 use super::accuse::Accuse;
 use super::censor::{Censor, Targets};
 use super::censor_entry::CensorEntry;
@@ -64,6 +65,8 @@ pub enum BehaviorSpec {
     InvalidRequests,
     /// As a new primary, builds on an old certificate, to drop cuts that are prepared.
     Rewind,
+    /// Asks for a new epoch of its lane several times a second.
+    AbandonEpochs,
 }
 
 impl BehaviorSpec {
@@ -89,6 +92,7 @@ impl BehaviorSpec {
             Self::Withhold { to } => Box::new(Withhold { targets: to }),
             Self::Equivocate => Box::<Equivocate>::default(),
             Self::Rewind => Box::<Rewind>::default(),
+            Self::AbandonEpochs => Box::<AbandonEpochs>::default(),
             Self::Forge => Box::<Forge>::default(),
             Self::Flood { messages_per_s } => Box::new(Flood::new(messages_per_s)),
             Self::Mutate { probability } => Box::new(Mutate { probability }),

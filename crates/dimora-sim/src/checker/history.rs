@@ -8,7 +8,7 @@ use std::time::Duration;
 use dimora_ledger::{Ledger, MemoryStore};
 use dimora_types::{
     Block, BlockHeader, ClusterFile, Cut, Digest, Evidence, Height, MerkleTree, NodeId, Outcome,
-    Receipt, Signature, SignedRequest, Timestamp, Tip, View, hash_outcome,
+    Receipt, Signature, SignedRequest, Timestamp, Tip, View, get_next_epoch_origin, hash_outcome,
 };
 
 use super::balances::BalanceModel;
@@ -152,6 +152,11 @@ impl History {
                 "block {height} breaks lane {lane} after {tip:?}"
             );
             *tip = batch.tip();
+        }
+        for (tip, proposed) in cut.0.iter_mut().zip(&block.proposal.cut.0) {
+            if get_next_epoch_origin(tip.height) == Some(*proposed) {
+                *tip = *proposed;
+            }
         }
         require!(
             BlockValidity,

@@ -25,8 +25,8 @@ enum Slot {
 #[derive(Default)]
 pub struct SignedMessages {
     values: BTreeMap<Slot, Digest>,
-    /// Set after a loss of data. A batch that no reachable peer holds cannot be recovered, so the
-    /// node may have to sign another at its height.
+    /// Set after a loss of data that no peer has shown the node. It may then sign a second batch for
+    /// a height.
     pub may_fork_lane: bool,
     newest_statement: Option<Arc<SignedStatement>>,
     /// The highest commit vote in each instance. Later view changes must report a lock this high.

@@ -8,7 +8,7 @@ use crate::{Fault, Random};
 pub fn draw_hostile_fault(node: NodeId, committee: &Committee, random: &mut Random) -> Fault {
     let peer_count = random.draw_range(1..=committee.node_count() as u64 - 1) as usize;
     let peers = random.choose_subset(committee.nodes().filter(|peer| *peer != node), peer_count);
-    let behavior = match random.draw_index(15) {
+    let behavior = match random.draw_index(17) {
         0..=1 => return Fault::Twin { node, side: peers },
         2..=4 => BehaviorSpec::Equivocate,
         5..=6 => BehaviorSpec::Withhold { to: peers },
@@ -19,6 +19,7 @@ pub fn draw_hostile_fault(node: NodeId, committee: &Committee, random: &mut Rand
         9 => BehaviorSpec::InvalidRequests,
         10..=11 => draw_watchdog_attack(peer_count, random),
         12 => BehaviorSpec::Rewind,
+        13..=14 => BehaviorSpec::AbandonEpochs,
         _ => BehaviorSpec::Mutate {
             probability: random.choose_value(&[0.02, 0.1, 0.3]),
         },

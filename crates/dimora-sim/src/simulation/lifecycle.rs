@@ -68,7 +68,7 @@ impl Simulation {
         host.has_lost_data = true;
         host.unnoticed_loss = Some(UnnoticedLoss::default());
         host.durable_height = 0;
-        host.signed_messages.may_fork_lane = true;
+
         match damage {
             DiskDamage::Wipe => host.disk.restore_image(DiskImage::default()),
             DiskDamage::Rollback => host.disk.restore_image(host.saved_image.clone()),

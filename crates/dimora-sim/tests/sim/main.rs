@@ -4,6 +4,7 @@ mod backups;
 mod disk_faults;
 mod hostile_nodes;
 mod key_change;
+mod lane_epochs;
 mod regressions;
 mod rejoining;
 mod seeds;

@@ -16,7 +16,7 @@ struct Observations {
     /// The acks of the node's last statement.
     acks: Vec<Tip>,
     ack_floors: Vec<Height>,
-    last_batch: Tip,
+
     reply_count: usize,
 }
 
@@ -28,9 +28,6 @@ impl Behavior for Observe {
         match message {
             PeerMessage::Statement(statement) => {
                 observations.acks = statement.acks.iter().map(|ack| ack.stored).collect();
-            }
-            PeerMessage::Batch(batch) if batch.lane() == NODE => {
-                observations.last_batch = batch.tip();
             }
             PeerMessage::Reply(_) => observations.reply_count += 1,
             _ => {}
@@ -64,61 +61,6 @@ fn wipe_and_recover(simulation: &mut Simulation) -> TestResult {
     assert!(simulation.run_until(from_s(30), is_voting)?);
     assert!(has_reported_loss(simulation, NODE));
     Ok(())
-}
-
-struct DropSentBatches;
-
-impl Behavior for DropSentBatches {
-    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
-        match message {
-            PeerMessage::Batch(_) => Verdict::Drop,
-            _ => Verdict::Pass,
-        }
-    }
-}
-
-struct DropReceivedBatches;
-
-impl Behavior for DropReceivedBatches {
-    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
-        match &input {
-            Input::Message {
-                message: PeerMessage::Batch(batch),
-                ..
-            } if batch.lane() == NODE => None,
-            _ => Some(input),
-        }
-    }
-}
-
-/// Node 3 could hold the lost batch and its ack, and certify it with the ack of node 0. An ack of
-/// the owner for a second batch would then certify that one too, with nodes 1 and 3.
-#[test]
-fn owner_does_not_ack_a_fork_of_its_lane_before_the_others_certify_it() -> TestResult {
-    let (mut simulation, load) = start_cluster(build_small_config(1, 4))?;
-    simulation.stop_load(load);
-    let observations = observe_node(&simulation);
-    let get_own_ack = || observations.lock().unwrap().acks[NODE.index()];
-    let handle = simulation.get_adversary(NODE).clone();
-    let behavior = handle.start_custom(Box::new(DropSentBatches));
-    simulation.submit_probe(NODE);
-    simulation.run_for(from_ms(200))?;
-    let forgotten_ack = get_own_ack();
-    simulation.crash_node(NODE, CrashKind::Kill);
-    handle.stop(behavior);
-    wipe_and_recover(&mut simulation)?;
-
-    let handle = simulation.get_adversary(NodeId(3)).clone();
-    let behavior = handle.start_custom(Box::new(DropReceivedBatches));
-    simulation.run_for(from_s(1))?;
-    simulation.submit_probe(NODE);
-    simulation.run_for(from_s(3))?;
-    let last_batch = observations.lock().unwrap().last_batch;
-    assert!(last_batch.height >= forgotten_ack.height && last_batch != forgotten_ack);
-    assert_eq!(get_own_ack(), Tip::GENESIS);
-
-    handle.stop(behavior);
-    check_bare_quorum(&mut simulation, NODE, from_s(15))
 }
 
 /// Lane certificates are not journaled, so the answers of restarted peers hold none.

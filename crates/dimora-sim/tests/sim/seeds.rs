@@ -11,8 +11,8 @@ use crate::support::{TestResult, build_small_config, from_s};
 /// Seeds that have failed. A change to the core shifts what a seed does, so each cause also has a
 /// scripted test in `regressions`.
 const FAILED_SEEDS: &[u64] = &[
-    10, 23, 89, 90, 109, 170, 171, 287, 436, 1162, 1589, 2205, 3221, 5627, 13749, 14844, 39817,
-    56621, 66197, 83953, 99284, 126_261,
+    10, 23, 89, 90, 109, 170, 171, 287, 436, 1162, 1589, 2205, 3221, 5627, 13749, 14844, 38622,
+    39817, 56621, 66197, 83953, 99284, 126_261,
 ];
 
 fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
@@ -40,12 +40,6 @@ fn second_half_of_quick_set_passes() {
 #[test]
 fn seeds_that_have_failed_pass() {
     check_seeds(FAILED_SEEDS.iter().copied());
-}
-
-#[test]
-#[ignore = "open bug: a late batch from before a loss of data splits the acks of its lane for good"]
-fn lane_resumes_after_a_late_batch_from_before_a_loss_of_data() {
-    check_seeds([38622]);
 }
 
 #[test]
