@@ -89,14 +89,14 @@ pub enum NodeMessage {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
     Status(Box<ReplicaStatus>),
-    /// The node has taken the request. Its status shows the effect.
-    Handover,
     History(
         #[borsh(deserialize_with = "decode_list::<MAX_PAGE_ENTRY_COUNT, _>")] Vec<AccountEntry>,
     ),
     Evidence(
         #[borsh(deserialize_with = "decode_list::<MAX_PAGE_EVIDENCE_COUNT, _>")] Vec<Evidence>,
     ),
+    /// The node has taken the request. Its status shows the effect.
+    Handover,
 }
 
 /// Why one node does not serve a submission or a query. It is never an outcome of the ledger.

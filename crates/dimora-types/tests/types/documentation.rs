@@ -101,6 +101,21 @@ fn the_published_vectors_match() {
     let mut command = SignedCommand::new(1, funding);
     command.add_signature(&cluster_id, &derive_key(OPERATOR_SEED));
 
+    let range = HistoryRange {
+        bank: BankId(1),
+        currency: Currency::EUR,
+        first_sequence: 3,
+        entry_count: 1,
+    };
+    let history_query = ClientMessage::Query {
+        id: 9,
+        query: NodeQuery::History(range),
+    };
+    let history_answer = NodeMessage::Answer {
+        id: 9,
+        result: Ok(Answer::History(vec![entry.clone()])),
+    };
+
     let vectors = [
         ("cluster_id", encode(&cluster_id)),
         ("transfer", encode(&transfer)),
@@ -136,6 +151,8 @@ fn the_published_vectors_match() {
         ),
         ("transfer_record", encode(&record)),
         ("account_entry", encode(&entry)),
+        ("history_query", encode(&history_query)),
+        ("history_answer", encode(&history_answer)),
         ("outcome_leaf", encode(&leaf)),
         ("outcome_root", encode(&header.outcome_root)),
         ("reply_signature", encode(&reply.signature())),
