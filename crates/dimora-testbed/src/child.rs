@@ -7,23 +7,18 @@ use std::ffi::OsStr;
 use std::io::{self, BufReader, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdin, Command, ExitStatus, Stdio};
-use std::{fs, thread};
+use std::thread;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::process::{Pid, Signal};
 
+use crate::process_usage::{ProcessUsage, has_running_thread, read_process_usage};
+
 /// Dropping it kills the process.
 pub struct ChildProcess {
     child: Child,
     stdin: ChildStdin,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ProcessUsage {
-    pub cpu_s: f64,
-    pub rss_mib: f64,
-    pub peak_rss_mib: f64,
 }
 
 impl ChildProcess {
@@ -73,18 +68,8 @@ impl ChildProcess {
         self.child.try_wait().ok().flatten()
     }
 
-    /// Returns true if a thread is runnable or waits for a disk.
     pub fn has_running_thread(&self) -> bool {
-        let threads = fs::read_dir(format!("/proc/{}/task", self.child.id()))
-            .into_iter()
-            .flatten()
-            .flatten();
-        let mut states =
-            threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
-        states.any(|stat| {
-            stat.rsplit_once(") ")
-                .is_some_and(|(_, rest)| rest.starts_with(['R', 'D']))
-        })
+        has_running_thread(self.child.id())
     }
 
     pub fn read_usage(&self) -> Option<ProcessUsage> {
@@ -119,23 +104,4 @@ pub fn write_message(writer: &mut impl Write, message: &impl BorshSerialize) -> 
 
 pub fn read_message<Message: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Message> {
     borsh::from_slice(&Vec::<u8>::deserialize_reader(reader)?)
-}
-
-pub fn read_process_usage(process_id: u32) -> Option<ProcessUsage> {
-    // After the command name, utime and stime are the 12th and 13th fields: see proc_pid_stat(5).
-    let stat = fs::read_to_string(format!("/proc/{process_id}/stat")).ok()?;
-    let fields = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    let tick_count: f64 = fields
-        .map(|field| field.parse::<f64>().ok())
-        .sum::<Option<_>>()?;
-    let status = fs::read_to_string(format!("/proc/{process_id}/status")).ok()?;
-    let read_mib = |key: &str| {
-        let value = status.lines().find_map(|line| line.strip_prefix(key))?;
-        Some((value.split_whitespace().next()?.parse::<f64>().ok()? / 1024.0).round())
-    };
-    Some(ProcessUsage {
-        cpu_s: tick_count / rustix::param::clock_ticks_per_second() as f64,
-        rss_mib: read_mib("VmRSS:")?,
-        peak_rss_mib: read_mib("VmHWM:")?,
-    })
 }

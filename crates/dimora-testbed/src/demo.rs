@@ -1,4 +1,4 @@
-//! The `demo` command: a fixed scenario, narrated while it runs.
+//! The `demo` command: a fixed scenario, explained while it runs.
 
 use std::thread::available_parallelism;
 use std::time::Duration;
@@ -53,9 +53,9 @@ fn build_scenario(transfers_per_s: usize, bank_count: usize) -> Result<Scenario>
     ))
 }
 
-struct Narrator;
+struct DemoPrinter;
 
-impl RunObserver for Narrator {
+impl RunObserver for DemoPrinter {
     fn handle_event(&mut self, event: &FiredEvent) {
         let action = match event.kind.as_str() {
             "throttle" => "orders only 75% of the load".to_owned(),
@@ -116,7 +116,7 @@ pub fn run_demo() -> Result<bool> {
     runtime.spawn(async {
         print_evidence(Client::new_observer(context, ClientConfig::default())).await
     });
-    let (report, _) = run_scenario(&scenario, &mut cluster, &mut Narrator)?;
+    let (report, _) = run_scenario(&scenario, &mut cluster, &mut DemoPrinter)?;
     println!("\nAudit of every receipt against the ledgers of all 13 nodes:\n\n{report}");
     Ok(report.violations.is_empty())
 }

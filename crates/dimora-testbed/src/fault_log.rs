@@ -10,7 +10,7 @@ pub const OPEN_END_US: u64 = u64::MAX;
 /// The watchdog is meant to tolerate a shorter pause or disconnection of a correct primary.
 const MIN_OUTAGE_US: u64 = 2_000_000;
 /// How long after a fault has ended the complaints that it caused can still take effect.
-const AFTEREFFECT_US: u64 = 2_000_000;
+const MAX_COMPLAINT_DELAY_US: u64 = 2_000_000;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Fault {
@@ -43,7 +43,7 @@ impl FaultLog {
         self.spans.iter().filter(move |span| {
             let Range { start, end } = span.time_us;
             let is_brief = matches!(span.fault, Fault::Unreachable) && end - start < MIN_OUTAGE_US;
-            let is_current = (start..end.saturating_add(AFTEREFFECT_US)).contains(&vote_us);
+            let is_current = (start..end.saturating_add(MAX_COMPLAINT_DELAY_US)).contains(&vote_us);
             span.node == node && is_current && !is_brief
         })
     }

@@ -17,6 +17,7 @@ mod load;
 mod local;
 mod network;
 mod node;
+mod process_usage;
 mod progress;
 mod remote;
 mod report;

@@ -10,12 +10,12 @@ use dimora_types::{Height, ReplicaStatus};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::checker::{LedgerImage, ViolationKind, Violations, check_liveness, check_safety};
-use crate::child::read_process_usage;
 use crate::clock::RunClock;
 use crate::deployment::Deployment;
 use crate::history::{AccountSnapshot, History};
 use crate::load::{BankPlacement, GeneratorPool};
 use crate::network::Reachability;
+use crate::process_usage::read_process_usage;
 use crate::progress::{Progress, RunObserver};
 use crate::report::{ClusterSample, FiredEvent, Observations, Report, check_expectations};
 use crate::scenario::{Edge, Occurrence, Scenario};
@@ -35,7 +35,7 @@ pub trait ClusterUnderTest {
 
     fn set_clock(&mut self, clock: RunClock);
 
-    /// Takes in what the nodes have reported. Called every millisecond.
+    /// Processes what the nodes have reported. Called every millisecond.
     fn poll_nodes(&mut self) -> Result<()>;
 
     /// Returns the nodes that the event's selectors resolved to.

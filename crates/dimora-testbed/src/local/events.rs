@@ -192,7 +192,7 @@ impl LocalCluster {
         let [data, copy] =
             [DATA_DIRECTORY, COPY_DIRECTORY].map(|name| self.deployment.get_node_path(node, name));
         if matches!(action, Action::CopyDisk {}) {
-            self.nodes[node].freeze();
+            self.nodes[node].suspend_and_wait();
             return Ok(copy_directory(&data, &copy)?);
         }
         ensure!(

@@ -10,12 +10,13 @@ use anyhow::{Result, bail};
 use dimora_types::{ReplicaStatus, Role};
 use rustix::process::Signal;
 
-use crate::child::{ChildProcess, ProcessUsage};
+use crate::child::ChildProcess;
 use crate::node::{NodeCommand, NodeFaults, NodeReport, NodeSetup};
+use crate::process_usage::ProcessUsage;
 use crate::report::NodeUsage;
 
-const POWER_LOSS_TIMEOUT: Duration = Duration::from_secs(30);
-/// A status that is older than this is from a node that is paused or stuck.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A status that is older than this is from a node that is paused or deadlocked.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
 
 struct Incarnation {
@@ -121,7 +122,7 @@ impl NodeProcess {
     }
 
     /// Suspends the process, and waits until its system calls in progress have returned.
-    pub fn freeze(&mut self) {
+    pub fn suspend_and_wait(&mut self) {
         self.set_suspended(true);
         while self
             .incarnation
@@ -149,11 +150,11 @@ impl NodeProcess {
     }
 
     pub fn wait_for_exit(&mut self) -> Result<()> {
-        let deadline = Instant::now() + POWER_LOSS_TIMEOUT;
+        let deadline = Instant::now() + EXIT_TIMEOUT;
         while self.is_running() && self.poll_exit().is_none() {
             if Instant::now() > deadline {
                 bail!(
-                    "node {} has not exited after {POWER_LOSS_TIMEOUT:?}",
+                    "node {} has not exited after {EXIT_TIMEOUT:?}",
                     self.past_usage.index
                 );
             }

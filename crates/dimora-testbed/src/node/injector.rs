@@ -95,7 +95,7 @@ impl FaultInjector {
     }
 
     /// Forges statement pages. Balances and sequence numbers stay consistent, and all forging nodes
-    /// tell the same lie, so only the comparison of f+1 answers can reveal it.
+    /// return the same false page, so only the comparison of f+1 answers can reveal it.
     pub fn filter_response(&self, mut message: NodeMessage) -> NodeMessage {
         if let NodeMessage::Answer {
             result: Ok(Answer::History(entries)),

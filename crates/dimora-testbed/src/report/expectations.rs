@@ -16,6 +16,25 @@ fn get_refusal_ms(outage: &QuorumOutage) -> f64 {
     outage.refusal_ms.unwrap_or(length_ms)
 }
 
+/// Only the last of several outages in quick succession can be followed by a receipt, so the wait
+/// after an outage also ends at the start of the next.
+fn find_max_resume_ms(outages: &[QuorumOutage]) -> f64 {
+    let next_starts_s = outages
+        .iter()
+        .skip(1)
+        .map(|it| it.at_s)
+        .chain([f64::INFINITY]);
+    find_max(
+        outages
+            .iter()
+            .zip(next_starts_s)
+            .filter_map(|(outage, next_start_s)| {
+                let gap_ms = (next_start_s - outage.until_s?) * 1000.0;
+                Some(outage.resume_ms.unwrap_or(f64::INFINITY).min(gap_ms))
+            }),
+    )
+}
+
 pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Violations) {
     let expect = &scenario.expect;
     let min_saved_per_s = expect
@@ -32,25 +51,7 @@ pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Vio
         .count();
     let stall_ms = find_max(replacements.iter().map(|it| it.stall_ms));
     let detection_ms = find_max(replacements.iter().filter_map(|it| it.detection_ms));
-    // Only the last of several outages in quick succession can be followed by a receipt.
-    let next_starts_s = outages
-        .iter()
-        .skip(1)
-        .map(|it| it.at_s)
-        .chain([f64::INFINITY]);
-    let resume_ms = find_max(
-        outages
-            .iter()
-            .zip(next_starts_s)
-            .filter_map(|(outage, next_s)| {
-                Some(
-                    outage
-                        .resume_ms
-                        .unwrap_or(f64::INFINITY)
-                        .min((next_s - outage.until_s?) * 1000.0),
-                )
-            }),
-    );
+    let resume_ms = find_max_resume_ms(outages);
     let rss_mib = find_max(report.nodes.iter().map(|node| node.peak_rss_mib));
     for (key, limit, actual) in [
         (
@@ -89,11 +90,12 @@ pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Vio
         let Some(limit) = limit.map(|limit| limit.0) else {
             continue;
         };
-        if if key.starts_with("min_") {
+        let is_violated = if key.starts_with("min_") {
             actual < limit
         } else {
             actual > limit
-        } {
+        };
+        if is_violated {
             let description = format!("{key} is {limit}, and the run had {actual}");
             violations.add(ViolationKind::UnmetExpectation, description);
         }

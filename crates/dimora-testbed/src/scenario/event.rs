@@ -1,14 +1,11 @@
-//! The `[[event]]` tables: when something happens, to which nodes, and what.
-
-use std::num::NonZeroU64;
+//! The `[[event]]` tables: when something happens, and to which nodes.
 
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use toml::Table;
 
-use super::banks::validate_request_size;
-use super::{Interval, NodeSelection, Quantity, Rate, Scenario};
+use super::{Action, NodeSelection, Quantity, Scenario};
 
 const MIN_PERIOD_S: f64 = 0.01;
 
@@ -23,107 +20,6 @@ pub struct Event {
     /// The name of `action`, as the file spells it.
     pub kind: String,
     pub action: Action,
-}
-
-/// Variants without parameters keep their braces, or serde would ignore unknown keys in them.
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
-pub enum Action {
-    Kill {},
-    Restart {},
-    Pause {},
-    PowerLoss {},
-    WipeDisk {},
-    CopyDisk {},
-    RestoreDisk {},
-    CorruptDisk {
-        bit_count: Option<u32>,
-    },
-    SlowDisk {
-        delay_ms: Quantity,
-    },
-    DiskFull {},
-    SlowCpu {
-        ratio: Quantity,
-    },
-    ClockStep {
-        step_s: f64,
-    },
-    Partition {
-        #[serde(default)]
-        sides: Vec<NodeSelection>,
-        #[serde(default)]
-        one_way: bool,
-    },
-    Link {
-        #[serde(default = "NodeSelection::select_all")]
-        to: NodeSelection,
-        #[serde(default)]
-        delay_ms: Quantity,
-        mbit_s: Option<Quantity>,
-    },
-    Throttle {
-        ratio: Quantity,
-    },
-    Delay {
-        delay_ms: Quantity,
-    },
-    Censor {
-        payers: Option<Interval>,
-        payees: Option<Interval>,
-        delay_ms: Option<Quantity>,
-    },
-    CensorEntry {
-        payers: Option<Interval>,
-        payees: Option<Interval>,
-        delay_ms: Option<Quantity>,
-    },
-    /// Proposes nothing for `stall_ms` in every `period_ms`.
-    Stall {
-        stall_ms: u64,
-        period_ms: NonZeroU64,
-    },
-    /// Sends proposals in time to `content_count` correct nodes only.
-    Starve {
-        content_count: usize,
-    },
-    Unvotable {},
-    Accuse {},
-    FavorBackups {},
-    Withhold {
-        #[serde(default = "NodeSelection::select_all")]
-        to: NodeSelection,
-    },
-    Equivocate {},
-    Forge {},
-    Flood {},
-    Traffic(Traffic),
-    BankFault {
-        payers: Option<Interval>,
-        mode: BankFaultMode,
-    },
-}
-
-/// Load in addition to the phases.
-#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Traffic {
-    pub payers: Option<Interval>,
-    pub payees: Option<Interval>,
-    pub transfers_per_s: Option<Rate>,
-    /// Transfers that are all scheduled at the start of the event.
-    pub transfer_count: Option<u32>,
-    pub size: Option<Interval>,
-    pub reads_per_s: Option<Rate>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum BankFaultMode {
-    Offline,
-    Replay,
-    ConflictingIds,
-    BadSignatures,
 }
 
 impl TryFrom<Table> for Event {
@@ -186,85 +82,5 @@ impl Event {
         );
         self.nodes.validate(scenario)?;
         self.action.validate(scenario)
-    }
-}
-
-impl Action {
-    /// Returns true if the event makes its nodes Byzantine.
-    pub fn is_hostile(&self) -> bool {
-        matches!(
-            self,
-            Self::Throttle { .. }
-                | Self::Delay { .. }
-                | Self::Censor { .. }
-                | Self::CensorEntry { .. }
-                | Self::Stall { .. }
-                | Self::Starve { .. }
-                | Self::Unvotable {}
-                | Self::Accuse {}
-                | Self::FavorBackups {}
-                | Self::Withhold { .. }
-                | Self::Equivocate {}
-                | Self::Forge {}
-                | Self::Flood {}
-        )
-    }
-
-    fn validate(&self, scenario: &Scenario) -> Result<()> {
-        let banks = &scenario.banks;
-        match self {
-            Self::SlowCpu {
-                ratio: Quantity(ratio),
-            } => {
-                ensure!(
-                    *ratio > 0.0 && *ratio <= 1.0,
-                    "ratio is {ratio}, expected in (0, 1]"
-                );
-            }
-            Self::Throttle {
-                ratio: Quantity(ratio),
-            } => {
-                ensure!(*ratio <= 1.0, "ratio is {ratio}, expected 0 to 1");
-            }
-            Self::ClockStep { step_s } => {
-                ensure!(
-                    step_s.abs() <= 1e9,
-                    "step_s is {step_s}, expected -1e9 to 1e9"
-                );
-            }
-            Self::Partition { sides, .. } => {
-                sides.iter().try_for_each(|side| side.validate(scenario))?;
-            }
-            Self::Link { to, mbit_s, .. } => {
-                ensure!(*mbit_s != Some(Quantity(0.0)), "mbit_s must be above 0");
-                to.validate(scenario)?;
-            }
-            Self::Withhold { to } => to.validate(scenario)?,
-            Self::Censor { payers, payees, .. } | Self::CensorEntry { payers, payees, .. } => {
-                banks.validate_ranks("payers", *payers)?;
-                banks.validate_ranks("payees", *payees)?;
-            }
-            Self::BankFault { payers, .. } => banks.validate_ranks("payers", *payers)?,
-            Self::Traffic(traffic) => traffic.validate(scenario)?,
-            _ => {}
-        }
-        Ok(())
-    }
-}
-
-impl Traffic {
-    fn validate(&self, scenario: &Scenario) -> Result<()> {
-        scenario.banks.validate_ranks("payers", self.payers)?;
-        scenario.banks.validate_ranks("payees", self.payees)?;
-        self.size.map(validate_request_size).transpose()?;
-        ensure!(
-            self.transfers_per_s.is_none() || self.transfer_count.is_none(),
-            "transfers_per_s and transfer_count exclude each other"
-        );
-        ensure!(
-            self.transfers_per_s.or(self.reads_per_s).is_some() || self.transfer_count.is_some(),
-            "traffic needs transfers_per_s, transfer_count or reads_per_s"
-        );
-        Ok(())
     }
 }

@@ -3,6 +3,7 @@
 //! A [`Scenario`] that [`Scenario::parse`] returns can be run: every key is known, and every
 //! node index, bank rank and duration is in range.
 
+mod action;
 mod banks;
 mod event;
 mod expect;
@@ -20,8 +21,9 @@ use anyhow::{Context, Result, ensure};
 use dimora_types::committee::MAX_NODE_COUNT;
 use serde::Deserialize;
 
+pub use action::{Action, BankFaultMode, Traffic};
 pub use banks::{Banks, IdOrder};
-pub use event::{Action, BankFaultMode, Event, Traffic};
+pub use event::Event;
 pub use expect::Expect;
 pub use network::Network;
 pub use schedule::{Edge, Occurrence};
