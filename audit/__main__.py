@@ -57,7 +57,9 @@ async def record_and_check(
         for gateway in gateways:
             await asyncio.to_thread(gateway.start)
         faults = (
-            FaultInjector(product, gateways, history, options.seed).run(options.steps)
+            FaultInjector(product, gateways, history, options.seed).run_steps(
+                options.steps
+            )
             if is_local
             else asyncio.sleep(options.duration_s)
         )

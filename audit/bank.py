@@ -62,7 +62,9 @@ class Bank:
         self.history.calls.append(call)
         return call
 
-    async def submit(self, transfers: list[Transfer], has_receipt: bool) -> list[Call]:
+    async def submit_transfers(
+        self, transfers: list[Transfer], has_receipt: bool
+    ) -> list[Call]:
         """Sends `transfers` as one request until all have an outcome."""
         next_chains = [transfer.chain_index for transfer in transfers[1:]] + [0]
         bodies = [
@@ -100,7 +102,7 @@ class Bank:
         if exit_code != {"settled": 0, "rejected": 1, "unknown": 3}[call.status]:
             raise RuntimeError(f"`transfer send` exited with {exit_code}: {response}")
 
-    async def resolve(self, transfer: Transfer, decision: str) -> None:
+    async def resolve_transfer(self, transfer: Transfer, decision: str) -> None:
         body = {"payer": transfer.payer, "id": transfer.id, "decision": decision}
         while True:
             start_s = time.monotonic()

@@ -31,16 +31,16 @@ class FaultInjector:
         self.status: Json = {}
         kill, pause, term = signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM
         self.steps: dict[str, Callable[[], Awaitable[None]]] = {
-            "no_fault": partial(self.interrupt, kill, 0, False),
-            "kill_master": partial(self.interrupt, kill, 1, True),
-            "pause_master": partial(self.interrupt, pause, 1, True),
-            "terminate_master": partial(self.interrupt, term, 1, True),
-            "kill_four_with_master": partial(self.interrupt, kill, 4, True),
-            "pause_four_with_master": partial(self.interrupt, pause, 4, True),
-            "kill_four": partial(self.interrupt, kill, 4, False),
-            "kill_five": partial(self.interrupt, kill, 5, False),
-            "pause_five": partial(self.interrupt, pause, 5, False),
-            "kill_all": partial(self.interrupt, kill, NODE_COUNT, True),
+            "no_fault": partial(self.interrupt_nodes, kill, 0, False),
+            "kill_master": partial(self.interrupt_nodes, kill, 1, True),
+            "pause_master": partial(self.interrupt_nodes, pause, 1, True),
+            "terminate_master": partial(self.interrupt_nodes, term, 1, True),
+            "kill_four_with_master": partial(self.interrupt_nodes, kill, 4, True),
+            "pause_four_with_master": partial(self.interrupt_nodes, pause, 4, True),
+            "kill_four": partial(self.interrupt_nodes, kill, 4, False),
+            "kill_five": partial(self.interrupt_nodes, kill, 5, False),
+            "pause_five": partial(self.interrupt_nodes, pause, 5, False),
+            "kill_all": partial(self.interrupt_nodes, kill, NODE_COUNT, True),
             "wipe_disks": partial(self.damage_disks, shutil.rmtree, False),
             "flip_bits": partial(self.damage_disks, self.flip_bits, False),
             "kill_all_and_wipe": partial(self.damage_disks, shutil.rmtree, True),
@@ -58,7 +58,7 @@ class FaultInjector:
         # This exceeds the fault model and loses saved transfers, which the checker must report.
         self.steps["roll_back_all"] = partial(self.restore_old_disks, NODE_COUNT)
 
-    async def run(self, step_names: list[str]) -> None:
+    async def run_steps(self, step_names: list[str]) -> None:
         """Runs the named steps, or else the default steps in a random order."""
         self.random.shuffle(self.default_step_names)
         for name in step_names or self.default_step_names:
@@ -109,7 +109,7 @@ class FaultInjector:
             Fault(*interval, is_master_affected, is_quorum_lost, view, last_view)
         )
 
-    async def interrupt(
+    async def interrupt_nodes(
         self, number: signal.Signals, count: int, has_master: bool
     ) -> None:
         nodes = self.select_nodes(count, has_master)

@@ -59,19 +59,25 @@ class Workload:
         first = transfers[0]
         payer, draw = self.banks[first.payer], self.random.random()
         if draw < 0.05:
-            self.spawn(payer.submit(transfers, False))
+            self.spawn_task(payer.submit_transfers(transfers, False))
         elif draw < 0.08 and not first.chain_index:
-            self.spawn(payer.submit([first._replace(amount=first.amount + 1)], False))
+            self.spawn_task(
+                payer.submit_transfers([first._replace(amount=first.amount + 1)], False)
+            )
         elif draw < 0.09 and not first.chain_index:
-            self.spawn(payer.submit([first._replace(reference="altered")], False))
+            self.spawn_task(
+                payer.submit_transfers([first._replace(reference="altered")], False)
+            )
         elif draw < 0.12:
-            self.spawn(payer.look_up(first))
-        calls = await payer.submit(transfers, self.random.random() < 0.002)
+            self.spawn_task(payer.look_up(first))
+        calls = await payer.submit_transfers(transfers, self.random.random() < 0.002)
         self.answered_requests.append(transfers)
         if calls[0].status == "pending":
             decisions = [["accept"]] * 4 + [["reject"], ["accept", "reject"], []]
             for decision in self.random.choice(decisions):
-                self.spawn(self.banks[first.payee].resolve(first, decision))
+                self.spawn_task(
+                    self.banks[first.payee].resolve_transfer(first, decision)
+                )
         draw = self.random.random()
         if draw < 0.2:
             await self.banks[first.payee].read_account()
@@ -84,14 +90,14 @@ class Workload:
         if not transfers[0].chain_index:
             size = self.random.randint(1, len(transfers))
             transfers = self.random.sample(transfers, size)
-        await self.banks[transfers[0].payer].submit(transfers, False)
+        await self.banks[transfers[0].payer].submit_transfers(transfers, False)
 
     async def run_cli_payment(self) -> None:
         transfer = self.create_transfer(self.choose_bank())
         await self.banks[transfer.payer].submit_with_cli(transfer)
-        await self.banks[transfer.payer].submit([transfer], False)
+        await self.banks[transfer.payer].submit_transfers([transfer], False)
 
-    def spawn(self, operation: Coroutine[None, None, object]) -> None:
+    def spawn_task(self, operation: Coroutine[None, None, object]) -> None:
         task = self.task_group.create_task(operation)
         self.tasks.add(task)
         task.add_done_callback(self.tasks.discard)
@@ -105,14 +111,14 @@ class Workload:
                 rate = transfers_per_s / MEAN_REQUEST_SIZE
                 next_arrival_s += self.random.expovariate(rate)
                 if len(self.tasks) < MAX_TASK_COUNT:
-                    self.spawn(self.run_payment())
+                    self.spawn_task(self.run_payment())
                     if self.answered_requests and self.random.random() < 0.1:
-                        self.spawn(self.repeat_request())
+                        self.spawn_task(self.repeat_request())
             if next_cli_s < now_s:
                 next_cli_s = now_s + 1
-                self.spawn(self.run_cli_payment())
+                self.spawn_task(self.run_cli_payment())
 
-    async def drain(self) -> None:
+    async def drain_tasks(self) -> None:
         """Waits for every operation, reservation, statement and feed to finish."""
         history = self.history
         while self.tasks:
@@ -148,7 +154,7 @@ class Workload:
             generator = start_task(self.generate_load(transfers_per_s))
             await faults
             generator.cancel()
-            await asyncio.wait_for(self.drain(), DRAIN_TIMEOUT_S)
+            await asyncio.wait_for(self.drain_tasks(), DRAIN_TIMEOUT_S)
             for follower in followers:
                 follower.cancel()
             rereads = asyncio.gather(*(bank.reread_statement() for bank in banks))

@@ -105,7 +105,7 @@ pub async fn get_statement(
             return Ok(Json(page).into_response());
         }
     };
-    let permit = gateway.streams.acquire(1)?;
+    let permit = gateway.streams.acquire_permits(1)?;
     let export = StatementExport::open(&gateway.banks, currency, selection, format).await?;
     let chunks = futures::stream::try_unfold((export, permit), |mut state| async {
         Ok::<_, ClientError>(state.0.read_text().await?.map(|text| (text, state)))

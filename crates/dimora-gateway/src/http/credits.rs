@@ -52,7 +52,7 @@ pub async fn watch_credits(
     Query(options): Query<FeedOptions>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
-    let permit = gateway.streams.acquire(1)?;
+    let permit = gateway.streams.acquire_permits(1)?;
     let header = headers
         .get("last-event-id")
         .map(|value| String::from_utf8_lossy(value.as_bytes()));

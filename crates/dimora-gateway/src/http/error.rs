@@ -50,7 +50,7 @@ impl ApiError {
     }
 
     /// Prefixes the message with the path of the object that holds the invalid field.
-    pub fn within(mut self, path: impl Display) -> Self {
+    pub fn prefix_path(mut self, path: impl Display) -> Self {
         if self.status == StatusCode::BAD_REQUEST {
             self.message = format!("{path}.{}", self.message);
         }

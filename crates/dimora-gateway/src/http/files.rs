@@ -65,7 +65,7 @@ pub async fn import_file(
     let accept = request.headers().get(header::ACCEPT);
     let is_json =
         accept.is_some_and(|value| value.as_bytes().starts_with(JSON_CONTENT_TYPE.as_bytes()));
-    let permit = gateway.files.acquire(1)?;
+    let permit = gateway.files.acquire_permits(1)?;
     let body = Bytes::from_request(request, &()).await?;
     // The permit moves into the task, which outlives this handler if the caller disconnects.
     let task = tokio::task::spawn_blocking(move || (PaymentFile::read(&*body, &options), permit));
@@ -84,7 +84,7 @@ pub async fn import_file(
         let Some((mut submission, mut builder, permit)) = state else {
             return Ok(None);
         };
-        let Some(results) = submission.advance().await? else {
+        let Some(results) = submission.send_next_requests().await? else {
             builder.finish_report(submission.counts());
             return Ok(Some((builder.take_output(), None)));
         };

@@ -69,7 +69,7 @@ impl Limit {
         }
     }
 
-    pub fn acquire(&self, count: usize) -> Result<OwnedSemaphorePermit, ApiError> {
+    pub fn acquire_permits(&self, count: usize) -> Result<OwnedSemaphorePermit, ApiError> {
         let count = u32::try_from(count).unwrap_or(u32::MAX);
         let permit = self.permits.clone().try_acquire_many_owned(count);
         permit.map_err(|_| ApiError::from_limit(self.name, self.max_count))

@@ -44,7 +44,11 @@ pub struct TransferBody {
 
 impl TransferBody {
     /// `is_last` says that no transfer follows this one in its request.
-    pub async fn convert(&self, gateway: &Gateway, is_last: bool) -> Result<Transfer, ApiError> {
+    pub async fn build_transfer(
+        &self,
+        gateway: &Gateway,
+        is_last: bool,
+    ) -> Result<Transfer, ApiError> {
         if self.is_linked && is_last {
             return Err(ApiError::from_field(
                 "is_linked",

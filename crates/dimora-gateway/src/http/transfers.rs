@@ -49,8 +49,8 @@ pub async fn send_transfer(
     Query(option): Query<ReceiptOption>,
     JsonBody(body): JsonBody<TransferBody>,
 ) -> Result<Response, ApiError> {
-    let permit = gateway.pending_transfers.acquire(1)?;
-    let transfer = body.convert(&gateway, true).await?;
+    let permit = gateway.pending_transfers.acquire_permits(1)?;
+    let transfer = body.build_transfer(&gateway, true).await?;
     let (report, receipt, ledger_time) = if option.receipt {
         // A receipt discloses its whole request, so this transfer is not batched with others.
         let start = Instant::now();
@@ -89,11 +89,12 @@ pub async fn send_bulk_transfers(
         let cause = format!("expected 1 to {MAX_REQUEST_TRANSFER_COUNT} items, found {count}");
         return Err(ApiError::from_field("transfers", cause));
     }
-    let _permit = gateway.pending_transfers.acquire(count)?;
+    let _permit = gateway.pending_transfers.acquire_permits(count)?;
     let mut transfers = Vec::with_capacity(count);
     for (index, item) in body.transfers.into_iter().enumerate() {
-        let transfer = item.convert(&gateway, index + 1 == count).await;
-        transfers.push(transfer.map_err(|error| error.within(format_args!("transfers[{index}]")))?);
+        let transfer = item.build_transfer(&gateway, index + 1 == count).await;
+        transfers
+            .push(transfer.map_err(|error| error.prefix_path(format_args!("transfers[{index}]")))?);
     }
     let start = Instant::now();
     let (transfers, answer) = send_and_report(gateway.client(), transfers).await;

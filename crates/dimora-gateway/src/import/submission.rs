@@ -85,7 +85,9 @@ impl Submission {
     }
 
     /// Sends more of the file and returns the next reports, in file order, or `None` at its end.
-    pub async fn advance(&mut self) -> io::Result<Option<Vec<(Instruction, TransferReport)>>> {
+    pub async fn send_next_requests(
+        &mut self,
+    ) -> io::Result<Option<Vec<(Instruction, TransferReport)>>> {
         while !self.has_failed
             && self.pending_requests.len() < MAX_PENDING_REQUEST_COUNT
             && let Some(instructions) = self.read_instructions()?

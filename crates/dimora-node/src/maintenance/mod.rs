@@ -27,9 +27,9 @@ const RETENTION_INTERVAL: Duration = Duration::from_secs(1);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const LOW_SPACE_PERCENT: u64 = 15;
 
-/// The pause after a scrub pass. It is the shorter one while damage remains, doubling each time.
-const MIN_PASS_PAUSE: Duration = Duration::from_secs(1);
-const MAX_PASS_PAUSE: Duration = Duration::from_secs(3600);
+/// The delay after a scrub pass. It is the shorter one while damage remains, doubling each time.
+const MIN_PASS_DELAY: Duration = Duration::from_secs(1);
+const MAX_PASS_DELAY: Duration = Duration::from_secs(3600);
 
 struct MaintenanceThread {
     context: Arc<Context>,
@@ -40,7 +40,7 @@ struct MaintenanceThread {
     /// The other nodes. The first is the one to ask next.
     peers: Vec<NodeId>,
     unrepaired_count: i64,
-    retry_pause: Duration,
+    retry_delay: Duration,
 }
 
 /// Does one step of work and returns the time until the next.
@@ -64,16 +64,16 @@ pub fn spawn_maintenance(
         scrub_bytes_per_s: config.scrub_bytes_per_s.max(1) as f64,
         peers,
         unrepaired_count: 0,
-        retry_pause: MIN_PASS_PAUSE,
+        retry_delay: MIN_PASS_DELAY,
     };
     threads.spawn("maintain", move || {
-        thread.run();
+        thread.run_tasks();
         Ok(())
     })
 }
 
 impl MaintenanceThread {
-    fn run(mut self) {
+    fn run_tasks(mut self) {
         let tasks: [Task; 3] = [
             Self::check_space,
             Self::apply_retention,
@@ -85,11 +85,11 @@ impl MaintenanceThread {
                 .iter_mut()
                 .filter(|entry| entry.1 <= Instant::now())
             {
-                let pause = task(&mut self).unwrap_or_else(|error| {
+                let delay = task(&mut self).unwrap_or_else(|error| {
                     tracing::warn!(%error, "storage maintenance failed and will be retried");
                     RETENTION_INTERVAL
                 });
-                *due_at = Instant::now() + pause;
+                *due_at = Instant::now() + delay;
             }
             std::thread::sleep(STOP_POLL_INTERVAL);
         }
@@ -137,11 +137,11 @@ impl MaintenanceThread {
                 let unrepaired_count = std::mem::take(&mut self.unrepaired_count);
                 self.context.metrics.damaged_segments.set(unrepaired_count);
                 if unrepaired_count == 0 {
-                    self.retry_pause = MIN_PASS_PAUSE;
-                    return Ok(MAX_PASS_PAUSE);
+                    self.retry_delay = MIN_PASS_DELAY;
+                    return Ok(MAX_PASS_DELAY);
                 }
-                self.retry_pause = MAX_PASS_PAUSE.min(2 * self.retry_pause);
-                Ok(self.retry_pause)
+                self.retry_delay = MAX_PASS_DELAY.min(2 * self.retry_delay);
+                Ok(self.retry_delay)
             }
         }
     }

@@ -108,7 +108,7 @@ impl Command {
             "Paying {wide_bar} {human_pos}/{human_len}, {eta} left",
         )?;
         let send_all = async {
-            while let Some(results) = submission.advance().await? {
+            while let Some(results) = submission.send_next_requests().await? {
                 progress.suspend(|| reporter.add_results(&results))?;
                 progress.inc(results.len() as u64);
             }
