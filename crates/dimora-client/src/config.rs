@@ -20,11 +20,11 @@ pub struct ClientConfig {
     /// The time after which a request fails early if f+1 nodes are down or have no quorum.
     /// `None` keeps retrying until `timeout`.
     pub unavailable_timeout: Option<Duration>,
-    /// The time after which an unanswered request goes to other nodes: to f+1 by 1.5 times it.
+    /// The time after which an unanswered request goes to other nodes: to f+1 by twice it.
     pub resend_delay: Duration,
     /// The limit on the TCP connection and the TLS handshake together. It triples after failures.
     pub connect_timeout: Duration,
-    /// The time after which an unused connection to the entry node is closed.
+    /// The time without a request after which the connections are closed.
     pub idle_timeout: Duration,
     /// The mean time between comparisons of the entry node with another node, while the client is
     /// in use. Each costs one signed read. `None` turns them off.

@@ -8,6 +8,9 @@ pub struct ClientStatistics {
     /// The node that new requests go to.
     pub entry_node: NodeId,
     pub pending_count: usize,
+    /// Whether the client can reach f+1 nodes without a handshake. It opens those connections
+    /// within a few seconds of its first receipt.
+    pub has_standby_connections: bool,
     /// The number of times that a request was sent again, to any node.
     pub resend_count: u64,
     /// The number of connections that were established.

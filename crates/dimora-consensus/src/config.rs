@@ -17,8 +17,8 @@ pub enum VerificationPolicy {
 /// The two windows must be equal on all nodes, because recovery relies on them as bounds.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The least time from the end of one group commit to the start of the next. A busy host or disk
-    /// thus gets fewer and larger ones, each with one statement.
+    /// How long acks and backup votes wait after the end of the last group commit that sent any. A
+    /// busy host or disk thus gets fewer and larger group commits.
     pub commit_interval: Duration,
     /// The least time between two batches that are not full.
     pub batch_interval: Duration,
@@ -47,7 +47,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            commit_interval: Duration::from_millis(3),
+            commit_interval: Duration::from_millis(5),
             batch_interval: Duration::from_millis(4),
             proposal_interval: Duration::from_millis(10),
             tick_interval: Duration::from_millis(25),

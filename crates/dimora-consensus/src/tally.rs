@@ -26,12 +26,14 @@ struct Voter {
 #[derive(Debug)]
 pub struct Tally {
     voters: Vec<Voter>,
+    has_new_votes: bool,
 }
 
 impl Tally {
     pub fn new(node_count: usize) -> Self {
         Self {
             voters: vec![Voter::default(); node_count],
+            has_new_votes: false,
         }
     }
 
@@ -43,6 +45,7 @@ impl Tally {
             statement: statement.clone(),
         });
         if chain.contains(tip) {
+            self.has_new_votes = true;
             *voter = Voter {
                 counted: vote,
                 ..Voter::default()
@@ -59,6 +62,7 @@ impl Tally {
     pub fn resolve_pending(&mut self, chain: &Chain) {
         let tip_height = chain.tip().height;
         for voter in &mut self.voters {
+            self.has_new_votes |= voter.newest_pending.is_some() || voter.oldest_pending.is_some();
             if let Some(vote) = voter
                 .newest_pending
                 .take_if(|vote| chain.contains(vote.tip))
@@ -73,6 +77,11 @@ impl Tally {
                 voter.counted = Some(vote);
             }
         }
+    }
+
+    /// Returns true if a vote may have been counted since the last call.
+    pub fn take_new_votes(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_votes)
     }
 
     fn get_votes<'a>(&'a self, chain: &'a Chain) -> impl Iterator<Item = &'a Vote> {

@@ -32,7 +32,8 @@ pub struct NodeConfig {
     /// The least time between two rounds of signature checks that are not full. Larger rounds
     /// cost less per signature.
     pub verify_interval: Duration,
-    /// The least time between two wake-ups of a network thread.
+    /// The least time between two wake-ups of the thread that serves the peers. The one that serves the
+    /// banks is on a transfer's path twice instead of six times, and waits twice as long.
     pub wake_interval: Duration,
     pub consensus: dimora_consensus::Config,
     pub storage: StoreOptions,

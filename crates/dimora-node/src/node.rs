@@ -89,7 +89,7 @@ impl Node {
 
         let mut threads = Threads::default();
         let accept_runtime = threads.spawn_runtime("accept", Duration::ZERO, pending())?;
-        let bank_runtime = threads.spawn_runtime("banks", config.wake_interval, pending())?;
+        let bank_runtime = threads.spawn_runtime("banks", 2 * config.wake_interval, pending())?;
         let outbound = Arc::new(OutboundLinks::new(&context));
         let verifier = Verifier::spawn(&mut threads, &context, &config)?;
         let banks = BankService::new(

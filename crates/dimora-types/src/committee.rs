@@ -28,6 +28,8 @@ pub struct Committee {
     former_keys: Vec<FormerKey>,
     /// Every node once, in an order that alternates regions (R3).
     succession: Vec<NodeId>,
+    /// For each node, the first node of its region.
+    regions: Vec<NodeId>,
 }
 
 impl Committee {
@@ -37,7 +39,7 @@ impl Committee {
             return Err(CommitteeError::NodeCount(nodes.len()));
         }
         let mut owners = BTreeMap::new();
-        let mut ranks = Vec::new();
+        let (mut ranks, mut regions) = (Vec::new(), Vec::new());
         for (index, (key, region)) in nodes.iter().enumerate() {
             let node = NodeId(index as u8);
             key.validate()
@@ -50,6 +52,8 @@ impl Committee {
                 .filter(|other| other.1 == *region)
                 .count();
             ranks.push((rank_in_region, node));
+            let first_index = nodes.iter().position(|other| other.1 == *region);
+            regions.push(first_index.map_or(node, |index| NodeId(index as u8)));
         }
         ranks.sort();
         Ok(Self {
@@ -57,6 +61,7 @@ impl Committee {
             keys: nodes.iter().map(|(key, _)| *key).collect(),
             former_keys: Vec::new(),
             succession: ranks.into_iter().map(|(_, node)| node).collect(),
+            regions,
         })
     }
 
@@ -93,6 +98,10 @@ impl Committee {
 
     pub fn instances(&self) -> impl Iterator<Item = InstanceId> + Clone + use<> {
         (0..self.instance_count() as u8).map(InstanceId)
+    }
+
+    pub fn is_same_region(&self, left: NodeId, right: NodeId) -> bool {
+        self.regions[left.index()] == self.regions[right.index()]
     }
 
     /// Returns the node's current key.

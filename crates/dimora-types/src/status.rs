@@ -21,7 +21,7 @@ pub struct ReplicaStatus {
     /// The lanes that this node does not ack yet after a loss of data. For those it still counts
     /// as one of the f faults.
     pub recovering_lanes: Vec<NodeId>,
-    /// The age of the oldest batch of this node's lane that is not certified yet, or 0.
+    /// By how much the oldest uncertified batch of this node's lane is later than usual, or 0.
     pub certification_delay_ms: u64,
     pub instances: Vec<InstanceStatus>,
     /// Every node, this one included.

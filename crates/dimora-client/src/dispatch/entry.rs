@@ -100,7 +100,10 @@ impl Dispatcher {
                     now,
                 );
             } else if holder.node == lane && lane != sender {
-                let (digest, deadline) = (receipt.request_digest(), now + allowance);
+                // After a stall the blocks are large, and nodes finish them at different times.
+                let latency = now.saturating_sub(pending.submitted_at);
+                let (digest, deadline) =
+                    (receipt.request_digest(), now + allowance.max(latency / 4));
                 self.monitor.missing_receipt.get_or_insert(MissingReceipt {
                     digest,
                     carrier: lane,
@@ -187,16 +190,12 @@ impl Dispatcher {
         }
     }
 
-    /// Ranks `node` last, and moves the requests that it holds to the next node.
+    /// Ranks `node` last, and moves the requests that it holds to the next node. Its connection stays
+    /// open for a moment, since it may only be late with their receipts.
     pub(super) fn demote(&mut self, node: NodeId, reason: &str, now: Duration) {
         self.report_slow_node(node, reason.to_owned());
         self.router.demote(node, now);
         self.release_requests(node);
-        // Its open connection would otherwise be preferred to that of a better node.
-        if !self.queries.values().any(|query| query.node == node) {
-            self.cancel_probe(node);
-            self.router.close(node);
-        }
     }
 
     fn report_slow_node(&mut self, node: NodeId, reason: String) {

@@ -123,6 +123,7 @@ impl Dispatcher {
 
     pub fn get_statistics(&self) -> ClientStatistics {
         ClientStatistics {
+            has_standby_connections: self.router.has_standby_connections(self.last_tick_at),
             entry_node: self.router.get_entry_node(),
             pending_count: self.pending.len(),
             ..self.statistics.clone()

@@ -31,7 +31,18 @@ impl Dispatcher {
         for sequence in self.resent.clone() {
             self.resend_request(sequence, now);
         }
+        self.open_standby_connections(now);
         self.send_parked(now);
+    }
+
+    /// Opens one per tick after a receipt, which shows that the nodes have time for handshakes.
+    fn open_standby_connections(&mut self, now: Duration) {
+        let duration = self.config.resend_delay * (self.router.weak_quorum as u32 + 1);
+        let has_recent_receipt =
+            !self.last_receipt_at.is_zero() && now < self.last_receipt_at + duration;
+        if has_recent_receipt && self.resent.is_empty() && self.parked.is_empty() {
+            self.router.connect_standby_node(now);
+        }
     }
 
     fn expire_requests(&mut self, now: Duration) {
@@ -102,8 +113,11 @@ impl Dispatcher {
         }
         let age = now.saturating_sub(self.pending[&sequence].submitted_at);
         // Requests outside the window move only after the sample's receipt, one round trip later.
+        // A missing standby connection costs about as much.
         let has_backlog = self.pending.len() > RESEND_WINDOW;
-        let is_late = has_backlog || age >= self.config.resend_delay * 3 / 2;
+        let delay_count =
+            u32::from(has_backlog) + u32::from(!self.router.has_standby_connections(now));
+        let is_late = age >= self.config.resend_delay * (4 - delay_count) / 2;
         let holder_count = if is_late { self.router.weak_quorum } else { 2 };
         while self.pending[&sequence].holders.len() < holder_count && self.add_holder(sequence, now)
         {

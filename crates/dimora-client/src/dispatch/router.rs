@@ -2,6 +2,9 @@
 //!
 //! Nodes are ranked, and the first one that can take a request is the entry node. Requests open
 //! connections from a token bucket, so no pattern of failures causes a reconnect storm.
+//!
+//! A client in use keeps standby connections, so that it reaches f+1 nodes without a handshake. A
+//! stall makes all banks resend at once, and their handshakes would prolong it.
 
 use std::time::Duration;
 
@@ -15,7 +18,7 @@ use crate::error::{NodeFailure, NodeFailures};
 
 /// The bucket gains one connection per interval, and holds one per node.
 const CONNECT_INTERVAL: Duration = Duration::from_millis(500);
-/// The idle timeout of every connection but the entry node's.
+/// The idle timeout of every connection that is not to one of the best f+1 working nodes.
 const SECONDARY_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The silence after which a node that holds requests is pinged.
 const PING_DELAY: Duration = Duration::from_secs(1);
@@ -48,6 +51,7 @@ pub(super) struct Router {
     pub weak_quorum: usize,
     /// The time at which the token bucket is full again.
     bucket_full_at: Duration,
+    last_sent_at: Duration,
     pub rng: StdRng,
     pub effects: Vec<Effect>,
 }
@@ -59,6 +63,7 @@ impl Router {
             ranking,
             weak_quorum: committee.weak_quorum(),
             bucket_full_at: Duration::ZERO,
+            last_sent_at: Duration::ZERO,
             rng: StdRng::seed_from_u64(seed),
             effects: Vec::new(),
         }
@@ -152,6 +157,7 @@ impl Router {
     pub fn send(&mut self, node: NodeId, message: ClientMessage, now: Duration) {
         self.connect(node, now);
         self.health_mut(node).record_send(now);
+        self.last_sent_at = now;
         self.effects.push(Effect::Send(node, message));
     }
 
@@ -179,12 +185,42 @@ impl Router {
     pub fn demote(&mut self, node: NodeId, now: Duration) {
         self.ranking.retain(|other| *other != node);
         self.ranking.push(node);
-        self.health_mut(node).demoted_until = now + DEMOTION_DURATION;
+        let health = self.health_mut(node);
+        (health.demoted_until, health.last_used_at) = (now + DEMOTION_DURATION, now);
+    }
+
+    /// Returns the f+1 best nodes that have not failed recently.
+    fn list_standby_nodes(&self, now: Duration) -> impl Iterator<Item = NodeId> {
+        let has_not_failed = move |node: &NodeId| self.health(*node).get_failure(now).is_none();
+        self.ranking
+            .iter()
+            .copied()
+            .filter(has_not_failed)
+            .take(self.weak_quorum)
+    }
+
+    /// Opens one missing standby connection, if that leaves tokens for the requests.
+    pub fn connect_standby_node(&mut self, now: Duration) {
+        let is_closed = |node: &NodeId| self.health(*node).connection == ConnectionState::Closed;
+        let node = self.list_standby_nodes(now).find(is_closed);
+        if let Some(node) = node.filter(|_| self.count_tokens(now) > self.weak_quorum) {
+            self.connect(node, now);
+        }
+    }
+
+    pub fn has_standby_connections(&self, now: Duration) -> bool {
+        self.list_standby_nodes(now)
+            .all(|node| self.health(node).connection == ConnectionState::Open)
     }
 
     /// Pings silent nodes and closes idle connections. Returns the nodes that stayed silent.
     pub fn check_connections(&mut self, idle_timeout: Duration, now: Duration) -> Vec<NodeId> {
         let entry_node = self.get_entry_node();
+        let mut standby_nodes = NodeSet::default();
+        if now < self.last_sent_at + idle_timeout {
+            self.list_standby_nodes(now)
+                .for_each(|node| standby_nodes.insert(node));
+        }
         let mut silent_nodes = Vec::new();
         let mut push_back_count = 0;
         for index in 0..self.ranking.len() {
@@ -203,7 +239,7 @@ impl Router {
                 } else {
                     SECONDARY_IDLE_TIMEOUT
                 };
-                if now >= health.last_used_at + limit {
+                if now >= health.last_used_at + limit && !standby_nodes.contains(node) {
                     self.close(node);
                 }
             } else if health.is_ping_outstanding {

@@ -3,16 +3,16 @@
 //! This is the only place where backpressure acts (L4). An admitted request is never dropped while
 //! the process lives, whatever happens to the instances (R4).
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Batch, Block, Digest, Height, MAX_BATCH_REQUEST_COUNT, PeerMessage, Role, SignedRequest,
-    Timestamp,
+    Batch, Block, Height, MAX_BATCH_REQUEST_COUNT, PeerMessage, Role, SignedRequest, Timestamp,
 };
 
 use super::Replica;
+use super::resends::Stage;
 use crate::api::{Admission, Recipient};
 use crate::lane::{StoredBatch, Verification};
 
@@ -22,52 +22,18 @@ const TARGET_BATCH_BYTES: usize = 256 << 10;
 /// Admission stops while execution is this many committed blocks behind.
 const MAX_EXECUTION_BACKLOG: Height = 128;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct AdmissionQueue {
     requests: VecDeque<Arc<SignedRequest>>,
     queued_bytes: usize,
     sealed_at: Duration,
-    /// The requests in certified batches that are not yet executed, up to `indexed_heights`. It
-    /// is filled only when a resend arrives, so it costs nothing while banks get prompt answers.
-    certified_requests: HashSet<Digest>,
-    /// Those of them whose resends this node has not queued.
-    awaited_requests: HashSet<Digest>,
-    indexed_heights: Vec<Height>,
-    /// The delivered blocks that await execution, and whether each is in `certified_requests`.
-    unexecuted_blocks: VecDeque<(Arc<Block>, bool)>,
     /// The ledger time of the last block, and the uptime at which that block was delivered.
     ledger_time: (Timestamp, Duration),
 }
 
 impl AdmissionQueue {
-    pub fn new(lane_count: usize) -> Self {
-        Self {
-            requests: VecDeque::new(),
-            queued_bytes: 0,
-            sealed_at: Duration::ZERO,
-            certified_requests: HashSet::new(),
-            awaited_requests: HashSet::new(),
-            indexed_heights: vec![0; lane_count],
-            unexecuted_blocks: VecDeque::new(),
-            ledger_time: Default::default(),
-        }
-    }
-
-    pub fn record_block(&mut self, block: Arc<Block>, uptime: Duration) {
+    pub fn record_block(&mut self, block: &Block, uptime: Duration) {
         self.ledger_time = (block.compute_time(self.ledger_time.0), uptime);
-        self.unexecuted_blocks.push_back((block, false));
-    }
-
-    /// A resend that arrives from now on needs an outcome of its own.
-    pub fn record_execution(&mut self) {
-        if let Some((block, _)) = self.unexecuted_blocks.pop_front()
-            && !self.certified_requests.is_empty()
-        {
-            for request in block.requests() {
-                self.certified_requests.remove(&request.digest());
-                self.awaited_requests.remove(&request.digest());
-            }
-        }
     }
 
     fn take_batch_requests(&mut self) -> Vec<Arc<SignedRequest>> {
@@ -101,18 +67,36 @@ impl Replica {
                 voting_node_count,
             };
         }
-        if is_resend && self.is_request_certified(&request) {
-            self.admission.awaited_requests.insert(request.digest());
+        let stage = is_resend
+            .then(|| self.resends.find_request(&request, &self.lanes))
+            .flatten();
+        if stage == Some(Stage::Certified) {
+            self.resends.await_request(&request);
             return Admission::AlreadyCertified;
         }
         let lane_bytes = self.lanes[self.node.index()].store.pending_bytes();
-        let total_bytes = lane_bytes + self.admission.queued_bytes + request.encoded_len();
+        let total_bytes = lane_bytes
+            + self.admission.queued_bytes
+            + self.resends.held_bytes()
+            + request.encoded_len();
         let backlog = self.delivery.committed_height() - self.replies.executed_height();
         if total_bytes > self.config.lane_budget_bytes || backlog > MAX_EXECUTION_BACKLOG {
             return Admission::Overloaded;
         }
-        self.queue_request(request);
+        match stage {
+            Some(_) => self.resends.hold_request(request, self.now.uptime),
+            None => self.queue_request(request),
+        }
         Admission::Accepted
+    }
+
+    pub(super) fn release_held_resends(&mut self) {
+        for request in self
+            .resends
+            .take_overdue_requests(&self.lanes, self.now.uptime)
+        {
+            self.queue_request(request);
+        }
     }
 
     pub(crate) fn queue_request(&mut self, request: Arc<SignedRequest>) {
@@ -123,46 +107,10 @@ impl Replica {
     /// Queues those requests of an abandoned batch that this node has admitted or is awaiting.
     pub(super) fn requeue_requests(&mut self, batch: &Batch) {
         for request in batch.requests() {
-            self.admission.certified_requests.remove(&request.digest());
-            let is_awaited = self.admission.awaited_requests.remove(&request.digest());
-            if is_awaited || batch.lane() == self.node {
+            if self.resends.forget_request(request) || batch.lane() == self.node {
                 self.queue_request(request.clone());
             }
         }
-    }
-
-    fn is_request_certified(&mut self, request: &SignedRequest) -> bool {
-        let AdmissionQueue {
-            certified_requests,
-            indexed_heights,
-            unexecuted_blocks,
-            ..
-        } = &mut self.admission;
-        for (block, is_indexed) in unexecuted_blocks
-            .iter_mut()
-            .filter(|(_, is_indexed)| !is_indexed)
-        {
-            certified_requests.extend(block.requests().map(|request| request.digest()));
-            *is_indexed = true;
-        }
-        for (lane, indexed_height) in self.lanes.iter().zip(indexed_heights) {
-            *indexed_height = lane.store.delivered().height.max(*indexed_height);
-            while let Some(tip) = lane.store.get_certified_tip(*indexed_height + 1)
-                && let Some(batch) = lane.store.find(tip)
-            {
-                certified_requests.extend(batch.requests().iter().map(|request| request.digest()));
-                *indexed_height = tip.height;
-            }
-        }
-        certified_requests.contains(&request.digest())
-    }
-
-    /// Returns the age of the oldest uncertified batch of this node's lane, which grows when the
-    /// other nodes cannot keep up with the lane. It does not depend on any primary.
-    pub(super) fn get_certification_delay(&self) -> Option<Duration> {
-        let lane = &self.lanes[self.node.index()];
-        let oldest = lane.store.get(lane.certified().height + 1)?;
-        Some(self.peers.median_clock?.duration_since(oldest.timestamp()))
     }
 
     /// Returns the uptime at which this node next seals a batch, if it has a reason to.
@@ -204,7 +152,8 @@ impl Replica {
             let mut stored = StoredBatch::new(batch.clone(), false, Verification::Valid);
             stored.persist(&mut self.outbox.writes.batches);
             self.store_batch(stored);
-
+            self.congestion
+                .record_batch(batch.height(), self.now.uptime);
             self.outbox
                 .send_after_commit(Recipient::All, PeerMessage::Batch(batch));
             if self.admission.requests.is_empty() {

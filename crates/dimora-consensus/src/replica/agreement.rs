@@ -110,6 +110,7 @@ impl Replica {
             if self.role == Role::Voting && !is_suspended && self.instances[id.index()].cast_votes()
             {
                 self.commits.has_new_votes = true;
+                self.commits.has_master_votes |= id.is_master();
             }
         }
     }
@@ -125,7 +126,7 @@ impl Replica {
         }
     }
 
-    /// Returns when this node next proposes in `instance`, if it leads it and has something new.
+    /// Returns when this node next proposes in `instance`, if it leads it and may have something new.
     pub(super) fn get_proposal_deadline(&self, instance: &Instance) -> Option<Duration> {
         if self.role != Role::Voting || instance.primary() != self.node {
             return None;
@@ -133,6 +134,7 @@ impl Replica {
         let (parent, cut) = instance.get_proposal_parent(self.config.proposal_window)?;
         let mut pairs = self.lanes.iter().zip(&cut.0);
         let has_work = pairs.any(|(lane, tip)| lane.certified().height > tip.height)
+            || !self.unchecked_statements.is_empty()
             || instance.get_required_heights(parent.height).is_some()
             || self.announcements.are_heartbeats_requested;
         has_work.then(|| self.proposer.ready_at[instance.id().index()])

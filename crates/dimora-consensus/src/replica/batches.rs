@@ -1,70 +1,13 @@
 //! The receivers' side of the lanes: stores, verifies, acks and certifies batches.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use dimora_types::{CutCertificate, Height, MAX_BATCH_BYTES, NodeId, Role, SignedBatch};
+use dimora_types::{CutCertificate, MAX_BATCH_BYTES, NodeId, Role, SignedBatch};
 
 use super::{MessageResult, Replica};
 use crate::api::Effect;
-use crate::config::VerificationPolicy;
-use crate::lane::{Lane, StoredBatch, Verification, adopt_cut_certificate};
 
-/// How long a batch may be stored by a quorum and not certified before every node verifies it.
-const VERIFIER_TIMEOUT: Duration = Duration::from_millis(75);
-
-/// How long every node then keeps verifying that lane, so that a verifier that withholds its work
-/// delays the lane at most once in this time.
-const FALLBACK_DURATION: Duration = Duration::from_secs(10);
-
-/// A node takes on the work of others only while fewer of its own checks are outstanding. Otherwise
-/// an overload would make every node verify everything, and deepen itself.
-const MAX_SPARE_SIGNATURE_COUNT: usize = 512;
-
-/// A node verifies whatever it has acked and not seen certified for this long. It may not see the
-/// quorum: after a restart has lost the certificates, a peer's ack can lie beyond its window.
-const STARVATION_TIMEOUT: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Debug, Default)]
-struct LaneDuty {
-    is_verifier: bool,
-    /// A height that a quorum has stored and that is not certified, and since when.
-    unverified: Option<(Height, Duration)>,
-    /// The same for a height that this node has acked.
-    uncertified: Option<(Height, Duration)>,
-    fallback_until: Duration,
-}
-
-/// Keeps timing the height in `sample` until it is certified, and then times `height`. Returns for
-/// how long the timed height has waited.
-fn update_wait(
-    sample: &mut Option<(Height, Duration)>,
-    height: Height,
-    lane: &Lane,
-    uptime: Duration,
-) -> Duration {
-    *sample = sample
-        .or(Some((height, uptime)))
-        .filter(|(height, _)| *height > lane.certified().height);
-    sample.map_or(Duration::ZERO, |(_, since)| uptime - since)
-}
-
-/// Which lanes this node verifies at present.
-#[derive(Debug)]
-pub struct VerificationDuty {
-    lanes: Vec<LaneDuty>,
-    /// The signatures that the driver has been asked to check and has not answered for.
-    outstanding_count: usize,
-}
-
-impl VerificationDuty {
-    pub fn new(lane_count: usize) -> Self {
-        Self {
-            lanes: vec![LaneDuty::default(); lane_count],
-            outstanding_count: 0,
-        }
-    }
-}
+use crate::lane::{StoredBatch, Verification, adopt_cut_certificate};
 
 impl Replica {
     pub(super) fn handle_batch(&mut self, from: NodeId, batch: Arc<SignedBatch>) -> MessageResult {
@@ -129,6 +72,9 @@ impl Replica {
     }
 
     pub(super) fn report_certified_heights(&mut self) {
+        let own_height = self.lanes[self.node.index()].certified().height;
+        self.congestion
+            .record_certified(own_height, self.now.uptime);
         self.watchdog
             .record_certified(&self.get_certified_heights(), self.now.uptime);
     }
@@ -153,40 +99,6 @@ impl Replica {
         }
         if has_certified {
             self.report_certified_heights();
-        }
-    }
-
-    /// Decides which lanes this node verifies. Safety does not depend on the choice, since every
-    /// certificate needs f+1 verifiers.
-    pub(super) fn assign_verification(&mut self) {
-        let (uptime, node_count) = (self.now.uptime, self.committee.node_count());
-        let has_spare_capacity = self.verification.outstanding_count < MAX_SPARE_SIGNATURE_COUNT;
-        for (owner, (lane, duty)) in self
-            .lanes
-            .iter()
-            .zip(&mut self.verification.lanes)
-            .enumerate()
-        {
-            let stored_height = lane.find_stored_height(&self.committee);
-            let wait = update_wait(&mut duty.unverified, stored_height, lane, uptime);
-            let ack_wait = update_wait(
-                &mut duty.uncertified,
-                lane.own_ack().stored.height,
-                lane,
-                uptime,
-            );
-            if wait >= VERIFIER_TIMEOUT {
-                duty.fallback_until = uptime + FALLBACK_DURATION;
-            }
-            let ring = (owner..owner + node_count).map(|index| NodeId((index % node_count) as u8));
-            let is_designated = ring
-                .filter(|node| *node == self.node || self.peers[*node].is_voting(uptime))
-                .take(self.committee.weak_quorum())
-                .any(|node| node == self.node);
-            duty.is_verifier = self.config.verification == VerificationPolicy::All
-                || is_designated
-                || (uptime < duty.fallback_until && has_spare_capacity)
-                || ack_wait >= STARVATION_TIMEOUT;
         }
     }
 }

@@ -72,7 +72,10 @@ impl Replica {
                 .delivery
                 .deliver_block(&mut self.lanes, &mut self.outbox.writes)
             {
-                Ok(Some(block)) => self.admission.record_block(block, self.now.uptime),
+                Ok(Some(block)) => {
+                    self.admission.record_block(&block, self.now.uptime);
+                    self.resends.record_block(block);
+                }
                 Ok(None) => return,
                 Err(reason) => return self.halt(reason),
             }
@@ -87,7 +90,7 @@ impl Replica {
 
     pub(super) fn handle_executed(&mut self, header: BlockHeader) {
         self.announcements.ledger_time = header.time;
-        self.admission.record_execution();
+        self.resends.record_execution();
         // Peers may still need the reply for a recent block, even if its certificate is here.
         if self.replies.record_execution(header) || !self.block_sync.is_active() {
             let reply = self.sign(header);

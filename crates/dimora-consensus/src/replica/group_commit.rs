@@ -1,5 +1,9 @@
 //! The group commit: one write, one statement and one round of messages for all lanes and
 //! instances (I1). At most one is in flight, and the next one fills meanwhile.
+//!
+//! A statement costs every node a message and a signature check, so acks and backup votes wait for
+//! the commit interval. The master's steps do not: they occur once per proposal, and each is on the
+//! path of every transfer. They take whatever else is waiting along.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +11,7 @@ use std::time::Duration;
 use dimora_types::{Block, Height, PeerMessage, Statement, convert_to_ms, encode};
 
 use super::Replica;
-use crate::api::{Effect, Recipient};
+use crate::api::{Effect, Envelope, Recipient};
 use crate::instance::Instance;
 use crate::journal::JournalRecord;
 use crate::lane::Lane;
@@ -19,13 +23,16 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 pub struct CommitState {
     /// Set when an ack or a vote has changed since the last statement.
     pub has_new_votes: bool,
+    /// Set when one of those is a vote in the master.
+    pub has_master_votes: bool,
     /// The sequence number of this node's last statement.
     pub sequence: u64,
     pub signed_at: Duration,
     /// The blocks of the group commit that is in flight, if one is.
     in_flight: Option<Vec<Arc<Block>>>,
     started_at: Duration,
-    completed_at: Duration,
+    /// When the last group commit with messages ended, or `None` while it is in flight.
+    completed_at: Option<Duration>,
     /// The journal's growth since the last checkpoint, and the uptime of that checkpoint.
     journal_bytes: usize,
     checkpoint_at: Option<Duration>,
@@ -60,27 +67,47 @@ impl Replica {
 
     pub(super) fn get_commit_deadline(&self) -> Option<Duration> {
         if self.commits.in_flight.is_some() {
-            return None;
+            None
+        } else if self.outbox.writes.blocks.is_empty() {
+            self.get_message_deadline()
+        } else {
+            Some(Duration::ZERO)
         }
-        let earliest = self.commits.completed_at + self.config.commit_interval;
-        if self.outbox.has_pending_commit()
+    }
+
+    /// Returns when the next group commit with messages is due.
+    fn get_message_deadline(&self) -> Option<Duration> {
+        let may_sign = self.may_sign_statements();
+        if self.commits.has_master_votes && may_sign {
+            return Some(Duration::ZERO);
+        }
+        let has_work = self.outbox.has_pending_commit()
             || !self.unchecked_statements.is_empty()
-            || (self.commits.has_new_votes && self.may_sign_statements())
-        {
-            return Some(earliest);
-        }
-        let proposals = self
-            .instances
-            .iter()
-            .filter_map(|i| self.get_proposal_deadline(i));
-        proposals
-            .chain(self.get_seal_deadline())
-            .min()
-            .map(|deadline| deadline.max(earliest))
+            || (self.commits.has_new_votes && may_sign);
+        let earliest = self.commits.completed_at.unwrap_or_default() + self.config.commit_interval;
+        let paced_deadline = if has_work {
+            Some(earliest)
+        } else {
+            let backups = self.instances[1..].iter();
+            (backups.filter_map(|instance| self.get_proposal_deadline(instance)))
+                .chain(self.get_seal_deadline())
+                .min()
+                .map(|deadline| deadline.max(earliest))
+        };
+        let proposal_deadline = self.get_proposal_deadline(self.master());
+        paced_deadline.into_iter().chain(proposal_deadline).min()
     }
 
     pub(super) fn start_group_commit(&mut self) {
         self.commits.started_at = self.now.uptime;
+        if self
+            .get_message_deadline()
+            .is_none_or(|deadline| deadline > self.now.uptime)
+        {
+            // A block only has to be durable before it is executed.
+            return self.persist_writes(Vec::new());
+        }
+        self.commits.completed_at = None;
         if self
             .get_seal_deadline()
             .is_some_and(|deadline| deadline <= self.now.uptime)
@@ -109,7 +136,7 @@ impl Replica {
             records = self.build_checkpoint();
             self.commits.checkpoint_at = Some(self.now.uptime);
         }
-        let mut writes = std::mem::take(&mut self.outbox.writes);
+        let writes = &mut self.outbox.writes;
         writes.journal_records = records.iter().map(encode).collect();
         writes.replaces_journal = is_checkpoint;
         let appended_bytes: usize = writes.journal_records.iter().map(Vec::len).sum();
@@ -118,8 +145,13 @@ impl Replica {
         } else {
             self.commits.journal_bytes + appended_bytes
         };
-        self.commits.in_flight = Some(writes.blocks.clone());
         let then_send = std::mem::take(&mut self.outbox.after_commit);
+        self.persist_writes(then_send);
+    }
+
+    fn persist_writes(&mut self, then_send: Vec<Envelope>) {
+        let writes = std::mem::take(&mut self.outbox.writes);
+        self.commits.in_flight = Some(writes.blocks.clone());
         self.outbox
             .effects
             .push_back(Effect::Persist { writes, then_send });
@@ -127,6 +159,7 @@ impl Replica {
 
     fn sign_statement(&mut self) -> JournalRecord {
         self.commits.has_new_votes = false;
+        self.commits.has_master_votes = false;
         // A peer can show this node any number that its key has signed, even the greatest.
         self.commits.sequence = self.commits.sequence.saturating_add(1);
         self.commits.signed_at = self.now.uptime;
@@ -159,7 +192,7 @@ impl Replica {
     }
 
     pub(super) fn handle_durable(&mut self) {
-        self.commits.completed_at = self.now.uptime;
+        self.commits.completed_at.get_or_insert(self.now.uptime);
         let blocks = self.commits.in_flight.take().into_iter().flatten();
         self.outbox.effects.extend(blocks.map(Effect::Execute));
     }

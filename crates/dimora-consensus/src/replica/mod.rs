@@ -8,6 +8,7 @@ mod admission;
 mod agreement;
 mod batches;
 mod block_sync;
+mod congestion;
 mod epochs;
 mod execution;
 mod group_commit;
@@ -16,9 +17,11 @@ mod messages;
 mod progress;
 mod recovery;
 mod repair;
+mod resends;
 mod restore;
 mod serve;
 mod statements;
+mod verification;
 mod view_change;
 
 pub use serve::MAX_BLOCK_FETCH_COUNT;
@@ -75,7 +78,9 @@ pub struct Replica {
     delivery: Delivery,
     replies: ReplyCollector,
     admission: admission::AdmissionQueue,
-    verification: batches::VerificationDuty,
+    congestion: congestion::CongestionMeter,
+    resends: resends::Resends,
+    verification: verification::VerificationDuty,
     fork_detector: epochs::ForkDetector,
     proposer: agreement::Proposer,
     view_changes: view_change::ViewChangeState,
@@ -142,6 +147,7 @@ impl Replica {
         self.advance_epochs();
         self.announce_progress();
         self.assign_verification();
+        self.release_held_resends();
         self.repeat_view_changes();
         self.sync_blocks();
         self.repair_gaps();
@@ -192,6 +198,8 @@ impl Core for Replica {
         while self.outbox.effects.is_empty() && !self.is_halted {
             if self.needs_advance {
                 self.advance();
+            } else if self.is_master_awaiting_statements() {
+                self.check_statements();
             } else if now.uptime < self.get_deadline() {
                 break;
             } else if !self.unchecked_statements.is_empty() {

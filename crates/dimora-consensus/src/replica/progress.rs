@@ -153,9 +153,7 @@ impl Replica {
             voting_node_count: self.count_voting_nodes(now.uptime) as u32,
             quorum: self.committee.quorum() as u32,
             recovering_lanes: self.list_recovering_lanes(),
-            certification_delay_ms: convert_to_ms(
-                self.get_certification_delay().unwrap_or_default(),
-            ),
+            certification_delay_ms: convert_to_ms(self.congestion.get_queueing_delay(now.uptime)),
             instances: instances.collect(),
             nodes,
             watchdog: self.watchdog.get_status(now.uptime),

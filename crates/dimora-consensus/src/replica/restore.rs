@@ -6,8 +6,8 @@ use dimora_types::{Cut, DecodeError, Phase, RecoveredState, Role, Tip};
 use dimora_watchdog::Watchdog;
 
 use super::{
-    Replica, ReplicaOptions, admission, agreement, batches, block_sync, group_commit, progress,
-    recovery, repair, view_change,
+    Replica, ReplicaOptions, admission, agreement, block_sync, group_commit, progress, recovery,
+    repair, resends, verification, view_change,
 };
 use crate::api::Now;
 use crate::delivery::Delivery;
@@ -76,8 +76,10 @@ impl Replica {
             unchecked_statements: Default::default(),
             delivery: Delivery::new(tip),
             replies: ReplyCollector::new(tip.height),
-            admission: admission::AdmissionQueue::new(node_count),
-            verification: batches::VerificationDuty::new(node_count),
+            admission: admission::AdmissionQueue::default(),
+            congestion: Default::default(),
+            resends: resends::Resends::new(node_count),
+            verification: verification::VerificationDuty::new(node_count),
             fork_detector: Default::default(),
             proposer: agreement::Proposer::new(committee.instance_count(), cut_policy),
             view_changes: view_change::ViewChangeState::new(committee.instance_count()),

@@ -1,11 +1,12 @@
 //! Counts the peers' statements.
 //!
 //! Whatever follows from a statement leaves with the next group commit. So statements wait until
-//! just before it, when only each peer's newest one is checked, and all of them in one batch.
+//! just before it, when only each peer's newest one is checked, and all of them in one batch. They
+//! are checked earlier if they claim to let the master advance.
 
 use std::sync::Arc;
 
-use dimora_types::{NodeId, Signed, SignedStatement};
+use dimora_types::{NodeId, Phase, Signed, SignedStatement};
 
 use super::{MessageResult, Replica};
 
@@ -31,6 +32,29 @@ impl Replica {
             self.unchecked_statements.insert(from, statement);
         }
         Ok(())
+    }
+
+    /// Returns true if the unchecked statements may complete a certificate that the master awaits.
+    pub(super) fn is_master_awaiting_statements(&self) -> bool {
+        if self.unchecked_statements.is_empty() {
+            return false;
+        }
+        let progress = self.master().get_progress();
+        let has_quorum_above = |phase, height| {
+            let statements = self.peers.iter().filter_map(|(node, peer)| {
+                self.unchecked_statements
+                    .get(&node)
+                    .or(peer.statement.as_ref())
+            });
+            let votes = statements.filter_map(|statement| statement.votes.first());
+            votes
+                .filter(|votes| votes.view == progress.view && votes.get_tip(phase).height > height)
+                .count()
+                >= self.committee.quorum()
+        };
+        self.master().get_unaccepted_cut().is_some()
+            || has_quorum_above(Phase::Prepare, progress.prepared_height)
+            || has_quorum_above(Phase::Commit, progress.committed_height)
     }
 
     pub(super) fn check_statements(&mut self) {

@@ -141,11 +141,20 @@ impl BankService {
 async fn adjust_shares(context: Arc<Context>, pending: Arc<Mutex<PendingTable>>) {
     loop {
         tokio::time::sleep(LOAD_SAMPLE_INTERVAL).await;
-        let delay_ms = context.get_status().certification_delay_ms;
+        let status = context.get_status();
+        let delay_ms = status.certification_delay_ms;
         context
             .metrics
             .certification_delay_ms
             .set_usage(delay_ms as usize);
-        pending.lock().adjust_share();
+        let max_bytes = status
+            .nodes
+            .iter()
+            .map(|node| node.lane_bytes)
+            .fold(1, u64::max);
+        let own_bytes = status.nodes[context.node.index()].lane_bytes;
+        pending
+            .lock()
+            .adjust_share(own_bytes as f64 / max_bytes as f64);
     }
 }

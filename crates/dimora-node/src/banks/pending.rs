@@ -1,8 +1,9 @@
 //! The requests that this node has admitted and not yet answered, and the admission policy.
 //!
 //! A member is admitted within its [`MemberShare`], and always if it has nothing pending. The share
-//! follows the queues that load causes. A stalled master is not one of them until half of the table
-//! is full, because lanes must keep flowing during a replacement (R4).
+//! follows the queues that load causes. A stalled master is not one of them, because lanes must keep
+//! flowing during a replacement (R4). The table then fills, and a member may hold as much of it as is
+//! still free, so the busiest are refused first and everyone is admitted again as soon as it drains.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -14,10 +15,6 @@ use super::outbox::Outbox;
 use super::share::{LoadSample, MemberShare};
 use crate::monitor::limit::Limit;
 use crate::monitor::metrics::{Metrics, RefusalCounters};
-
-/// The last quarter of the table is reserved for members that have nothing pending, and for
-/// requests up to this size.
-const SMALL_REQUEST_BYTES: usize = 4 << 10;
 
 pub struct PendingTable {
     requests: HashMap<Digest, PendingRequest>,
@@ -107,26 +104,17 @@ impl PendingTable {
         if member_bytes > 0 && member_bytes + byte_count > self.share.bytes() {
             return Some(&self.share_reduction);
         }
-        let capacity = self.total_bytes.capacity();
-        let may_use_reserve = member_bytes == 0 && byte_count <= SMALL_REQUEST_BYTES;
-        let usable_bytes = if may_use_reserve {
-            capacity
-        } else {
-            capacity / 4 * 3
-        };
-        (self.total_bytes.usage() + byte_count > usable_bytes).then_some(&self.total_bytes)
+        let free_bytes = self.total_bytes.capacity() - self.total_bytes.usage();
+        (member_bytes + byte_count > free_bytes).then_some(&self.total_bytes)
     }
 
     /// Samples the load. The caller does this every 100 ms.
-    pub fn adjust_share(&mut self) {
+    pub fn adjust_share(&mut self, relative_lane_load: f64) {
         let get_ratio = |limit: &Limit| limit.usage() as f64 / limit.capacity() as f64;
-        let table_pressure = 2.0 * get_ratio(&self.total_bytes);
+
         self.share.record_sample(LoadSample {
-            pressure: self
-                .queue_delays
-                .iter()
-                .map(get_ratio)
-                .fold(table_pressure, f64::max),
+            pressure: self.queue_delays.iter().map(get_ratio).fold(0.0, f64::max),
+            relative_lane_load,
             pending_bytes: self.total_bytes.usage(),
             max_member_bytes: self.member_bytes.values().copied().max().unwrap_or(0),
         });

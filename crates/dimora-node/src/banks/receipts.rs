@@ -18,8 +18,9 @@ use super::pending::PendingTable;
 use crate::context::Context;
 use crate::monitor::limit::Limit;
 
-/// The outcomes that may wait for f+1 replies. A block counts as at least one.
-const MAX_UNCERTIFIED_OUTCOME_COUNT: usize = 100_000;
+/// The outcomes that may wait for f+1 replies. A block counts as at least one. The first blocks
+/// after a stall hold up to all lanes' budgets, and dropping them would have all of that resent.
+const MAX_UNCERTIFIED_OUTCOME_COUNT: usize = 1 << 20;
 
 /// Replies can be lost. After this long, the banks of an executed block are told to resend.
 const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -4,6 +4,7 @@
 //! rights on connections that are already open.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -33,7 +34,8 @@ const MIN_CHARGED_BYTES: usize = 512;
 const TARGET_TURN_BYTES: usize = 64 * MIN_CHARGED_BYTES;
 
 /// A connection without traffic in either direction is closed, since its client may be gone.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// Each draws its timeout from this range, so that standby connections do not all reopen together.
+const IDLE_TIMEOUT: Range<Duration> = Duration::from_secs(600)..Duration::from_secs(1200);
 
 /// An unregistered key needs only to be told so, which an ordinary request's size allows.
 const MAX_ANONYMOUS_FRAME_BYTES: usize = 64 << 10;
@@ -44,8 +46,8 @@ pub enum SessionError {
     Transport(#[from] TransportError),
     #[error("the client has not read its responses for {WRITE_TIMEOUT:?}")]
     SlowReader,
-    #[error("the connection has been idle for {IDLE_TIMEOUT:?}")]
-    Idle,
+    #[error("the connection has been idle for {0:.0?}")]
+    Idle(Duration),
 }
 
 impl SessionError {
@@ -94,7 +96,8 @@ pub async fn run(
     };
     // A new connection inherits the member's debt, so reconnecting does not reset the limit.
     let mut resume_at = member.charge_bytes(0, Instant::now());
-    let mut idle_timer = pin!(sleep(IDLE_TIMEOUT));
+    let idle_timeout = rand::random_range(IDLE_TIMEOUT);
+    let mut idle_timer = pin!(sleep(idle_timeout));
     loop {
         tokio::select! {
             // Nothing is read while responses wait, which is what bounds the outbox.
@@ -104,7 +107,7 @@ pub async fn run(
                 let byte_count = session.handle_messages(first_message, &mut reader).await?;
                 resume_at = member.charge_bytes(byte_count, Instant::now());
             }
-            () = &mut idle_timer => return Err(SessionError::Idle),
+            () = &mut idle_timer => return Err(SessionError::Idle(idle_timeout)),
         }
         while session.writer.queued_bytes() < TARGET_WRITE_BYTES
             && let Ok(response) = responses.try_recv()
@@ -114,7 +117,7 @@ pub async fn run(
         session.flush().await?;
         idle_timer
             .as_mut()
-            .reset(tokio::time::Instant::now() + IDLE_TIMEOUT);
+            .reset(tokio::time::Instant::now() + idle_timeout);
         if reader.has_buffered_frame() {
             tokio::task::yield_now().await;
         }

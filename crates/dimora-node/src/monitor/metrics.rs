@@ -11,8 +11,8 @@ use super::limit::{Limit, Limits};
 
 /// The queueing delays above which the node counts as congested, and reduces each bank's share.
 const MAX_ADMISSION_DELAY_MS: usize = 50;
-const MAX_CERTIFICATION_DELAY_MS: usize = 400;
-const MAX_EXECUTION_DELAY_MS: usize = 200;
+const MAX_CERTIFICATION_DELAY_MS: usize = 100;
+const MAX_EXECUTION_DELAY_MS: usize = 100;
 
 pub type LabelledCounter = Family<[(&'static str, String); 1], Counter>;
 

@@ -14,10 +14,11 @@ use dimora_consensus::Input;
 use dimora_transport::{Channel, FrameReader, FrameWriter, Incoming, TransportError};
 use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, NodeSpec, PeerMessage, decode};
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
+
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
+use super::cpu_time::measure_cpu_time;
 use super::keep_alive::{KEEP_ALIVE_INTERVAL, LinkError, SilenceTimer};
 use super::outbound::{OutboundLink, OutboundLinks};
 use super::{PEER_CHANNELS, get_channel_name};
@@ -220,11 +221,9 @@ impl InboundLink {
         }
     }
 
-    /// Uses the thread's CPU clock, so that a pause or a busy host is not blamed on the peer.
     fn measure_cpu<T>(&self, work: impl FnOnce() -> T) -> T {
-        let start = read_thread_cpu_time();
-        let result = work();
-        self.charge_cpu(read_thread_cpu_time().saturating_sub(start));
+        let (result, cpu_time) = measure_cpu_time(work);
+        self.charge_cpu(cpu_time);
         result
     }
 
@@ -235,12 +234,6 @@ impl InboundLink {
         self.cpu_limit.set_usage(budget.used_tokens() as usize);
         debt
     }
-}
-
-fn read_thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime)
-        .try_into()
-        .unwrap_or_default()
 }
 
 async fn write_keep_alives(mut writer: FrameWriter) -> Result<Infallible, LinkError> {

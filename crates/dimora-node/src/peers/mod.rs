@@ -5,6 +5,7 @@
 //! all that flows back. Any message may be dropped: the core repairs gaps from the peers' state.
 
 mod block_server;
+mod cpu_time;
 mod inbound;
 mod keep_alive;
 mod outbound;

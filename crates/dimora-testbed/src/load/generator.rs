@@ -29,6 +29,7 @@ use crate::network::{EventLoop, Reachability};
 use crate::scenario::Scenario;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(10);
 const OPENING_READ_CONCURRENCY: usize = 256;
 const OPENING_READ_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -81,10 +82,13 @@ pub fn run_generator() -> Result<()> {
     let openings = futures::stream::iter(banks)
         .map(|bank| read_opening(bank, &clients[bank.0 as usize - 1]))
         .buffer_unordered(OPENING_READ_CONCURRENCY);
-    write_message(
-        &mut stdout(),
-        &GeneratorReport::Ready(runtime.block_on(openings.try_collect())?),
-    )?;
+    let openings: Vec<_> = runtime.block_on(openings.try_collect())?;
+    wait_for_standby_connections(
+        openings
+            .iter()
+            .map(|(bank, _)| &clients[bank.0 as usize - 1]),
+    );
+    write_message(&mut stdout(), &GeneratorReport::Ready(openings))?;
 
     let GeneratorCommand::Start(clock) = read_message(&mut stdin())? else {
         bail!("expected Start")
@@ -159,6 +163,16 @@ fn create_clients(
         .map(BankId)
         .map(create_client)
         .collect()
+}
+
+/// A bank's client runs for months, so the load starts from its steady state.
+fn wait_for_standby_connections<'a>(clients: impl Iterator<Item = &'a Client>) {
+    let deadline = Instant::now() + STANDBY_TIMEOUT;
+    for client in clients {
+        while !client.get_statistics().has_standby_connections && Instant::now() < deadline {
+            thread::sleep(REPORT_INTERVAL);
+        }
+    }
 }
 
 async fn read_opening(bank: BankId, client: &Client) -> Result<(BankId, AccountSnapshot)> {

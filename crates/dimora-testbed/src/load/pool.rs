@@ -21,8 +21,9 @@ const RESERVED_DESCRIPTOR_COUNT: u64 = 128;
 /// The load that keeps one generator about half busy.
 const GENERATOR_REQUESTS_PER_S: f64 = 20_000.0;
 const GENERATOR_TRANSFERS_PER_S: f64 = 250_000.0;
-/// A fault makes the banks reconnect and resend a backlog, which takes a multiple of the steady load.
-const FAULT_HEADROOM: f64 = 4.0;
+/// After a fault or a stall of the host, the banks resend and collect a backlog of receipts, which
+/// takes a multiple of the steady load.
+const HEADROOM: f64 = 4.0;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum BankPlacement {
@@ -83,12 +84,7 @@ fn estimate_generator_count(scenario: &Scenario) -> u32 {
             )),
             _ => None,
         });
-    let headroom = if scenario.events.is_empty() {
-        1.0
-    } else {
-        FAULT_HEADROOM
-    };
-    ((phases.fold(0.0, f64::max) + events.sum::<f64>()) * scenario.load_factor * headroom).ceil()
+    ((phases.fold(0.0, f64::max) + events.sum::<f64>()) * scenario.load_factor * HEADROOM).ceil()
         as u32
 }
 

@@ -39,7 +39,7 @@ fn create_persistent_model() -> Model {
 }
 
 #[test]
-fn healthy_cluster_gets_each_request_once_on_one_connection() {
+fn healthy_cluster_gets_each_request_once_and_f_standby_connections() {
     let mut model = create_default_model();
     model.run(5000, 500);
     model.run(500, 0);
@@ -47,9 +47,9 @@ fn healthy_cluster_gets_each_request_once_on_one_connection() {
         (
             model.count_receipts(),
             model.submit_count,
-            model.connect_count
+            model.count_connections()
         ),
-        (500, 500, 0)
+        (500, 500, 5)
     );
 }
 
@@ -66,15 +66,17 @@ fn idle_client_closes_its_connections_and_stops_its_timer() {
 #[test]
 fn stall_causes_a_constant_number_of_resends_and_no_move() {
     let mut model = create_default_model();
+    model.run(3000, 0);
+    model.connect_count = 0;
     model.is_stalled = true;
     model.run(3000, 3000);
     assert_eq!(model.submit_count, 3000 + RESEND_WINDOW * 4);
-    assert_eq!(model.connect_count, 4);
+    assert_eq!(model.connect_count, 0);
     model.is_stalled = false;
     model.run(4000, 0);
     assert_eq!(
         (model.count_receipts(), model.count_connections()),
-        (3000, 1)
+        (3000, 5)
     );
     assert_eq!(model.dispatcher.get_statistics().move_count, 0);
 }
@@ -218,7 +220,7 @@ fn long_outage_reuses_its_connections() {
         );
         model.modes.fill(Mode::Correct);
         model.run(20_000, 20);
-        assert!(model.count_connections() <= 2);
+        assert!(model.count_connections() <= 5);
     }
 }
 

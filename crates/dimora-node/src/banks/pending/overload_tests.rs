@@ -70,7 +70,7 @@ fn simulate_load(load_ratio: f64) -> Measurement {
             .map_or(time_ms, |(queued_at_ms, _)| *queued_at_ms);
         metrics.admission_delay_ms.set_usage(time_ms - oldest_ms);
         if time_ms % 100 == 0 {
-            table.adjust_share();
+            table.adjust_share(1.0);
         }
     }
     delays_ms.sort_unstable();

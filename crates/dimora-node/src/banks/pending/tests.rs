@@ -63,8 +63,10 @@ impl Fixture {
 fn congestion_refuses_the_busiest_bank_and_admits_small_ones() {
     let mut fixture = Fixture::new(1 << 20);
     assert_eq!(fixture.count_admitted(1, 400), 400);
-    fixture.metrics.certification_delay_ms.set_usage(1000);
-    (0..2).for_each(|_| fixture.table.adjust_share());
+    for delay_ms in [1000, 1100] {
+        fixture.metrics.certification_delay_ms.set_usage(delay_ms);
+        fixture.table.adjust_share(1.0);
+    }
     assert_eq!(fixture.count_admitted(1, 10), 0);
     assert_eq!(fixture.count_admitted(2, 10), 10);
     assert!(
@@ -74,12 +76,12 @@ fn congestion_refuses_the_busiest_bank_and_admits_small_ones() {
     assert!(!fixture.try_admit(3, 1));
 
     fixture.metrics.certification_delay_ms.set_usage(0);
-    (0..5).for_each(|_| fixture.table.adjust_share());
+    (0..5).for_each(|_| fixture.table.adjust_share(1.0));
     assert_eq!(fixture.count_admitted(1, 10), 10);
 }
 
 #[test]
-fn one_bank_gets_half_of_the_table_and_a_quarter_is_reserved_for_idle_banks() {
+fn each_bank_gets_half_of_what_is_free() {
     let request_bytes = Fixture::new(0).sign_transfers(1, 1).encoded_len();
     let mut fixture = Fixture::new(20 * request_bytes);
     assert_eq!(fixture.count_admitted(1, 30), 10);
