@@ -83,6 +83,7 @@ fn build_options() -> StoreOptions {
         uses_threads: false,
         segment_bytes: 4096,
         checkpoint_transfer_count: 64,
+        id_memtable_record_count: 96,
         checkpoint_block_count: 4,
         ..StoreOptions::default()
     }

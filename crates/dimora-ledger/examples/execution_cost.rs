@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_ledger::testing::TestCluster;
-use dimora_ledger::{Ledger, LedgerStore, Posting};
+use dimora_ledger::{Ledger, LedgerStore, Posting, RecordLocation, TransferSource};
 use dimora_types::*;
 
 const BLOCK_COUNT: u32 = 100;
@@ -20,11 +20,15 @@ struct EmptyStore;
 impl LedgerStore for EmptyStore {
     type Error = Infallible;
 
-    fn get_record(&mut self, _: &TransferKey) -> Result<Option<TransferRecord>, Infallible> {
+    fn get_record(
+        &mut self,
+        _: &TransferKey,
+        _: Option<TransferSource>,
+    ) -> Result<Option<TransferRecord>, Infallible> {
         Ok(None)
     }
 
-    fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
+    fn put_record(&mut self, key: TransferKey, record: TransferRecord, _: RecordLocation<'_>) {
         black_box((key, record));
     }
 

@@ -13,6 +13,7 @@ use dimora_types::{
 
 use crate::books::{BookContent, Books};
 use crate::execution::Execution;
+use crate::id_log::IdLog;
 use crate::registry::{HashedRegistry, Registry};
 use crate::store::LedgerStore;
 
@@ -46,6 +47,7 @@ pub struct Ledger {
     pub(crate) time: Timestamp,
     pub(crate) registry: HashedRegistry,
     pub(crate) books: Books,
+    pub(crate) id_log: IdLog,
     state_hash: Digest,
 }
 
@@ -87,7 +89,7 @@ impl Ledger {
             evidence_views: Default::default(),
             key_changes: BTreeMap::new(),
         };
-        Self::from_parts(cluster, 0, Timestamp(0), registry, books)
+        Self::from_parts(cluster, 0, Timestamp(0), registry, books, IdLog::new())
     }
 
     pub(crate) fn from_parts(
@@ -96,6 +98,7 @@ impl Ledger {
         time: Timestamp,
         registry: Registry,
         books: Books,
+        id_log: IdLog,
     ) -> Self {
         let (cluster, registry) = (cluster.clone(), HashedRegistry::new(registry));
         let mut ledger = Self {
@@ -104,6 +107,7 @@ impl Ledger {
             time,
             registry,
             books,
+            id_log,
             state_hash: Digest::default(),
         };
         ledger.update_state_hash();
@@ -126,6 +130,8 @@ impl Ledger {
         }
         self.height = expected;
         self.time = block.compute_time(self.time);
+        self.id_log
+            .advance_time(self.time, self.cluster.id_window());
         let outcomes = Execution::new(self, store, block.proposal.view.master)
             .execute_block(block)
             .map_err(ExecuteError::Store)?;
@@ -142,9 +148,13 @@ impl Ledger {
         self.time
     }
 
-    /// Commits to everything in a snapshot, and to nothing in the [`LedgerStore`].
+    /// Commits to everything in a snapshot, and through the id log to every retained record.
     pub fn state_hash(&self) -> Digest {
         self.state_hash
+    }
+
+    pub fn id_log(&self) -> &IdLog {
+        &self.id_log
     }
 
     /// The current members. The pointer changes when an administration command changes them.
@@ -197,6 +207,7 @@ impl Ledger {
             .add(&(self.cluster.cluster_id(), self.height, self.time))
             .add(&self.registry.compute_digest())
             .add(&self.books.compute_digest())
+            .add(&self.id_log.compute_digest())
             .finish();
     }
 }

@@ -5,6 +5,7 @@
 
 mod books;
 mod execution;
+mod id_log;
 mod ledger;
 mod limits;
 mod memory_store;
@@ -13,6 +14,7 @@ mod snapshot;
 mod store;
 pub mod testing;
 
+pub use id_log::{Generation, ID_PAGE_BYTES, IdLog, RecordLocation, decode_id_page, hash_id_page};
 pub use ledger::{ExecuteError, InvariantError, Ledger};
 pub use limits::*;
 pub use memory_store::MemoryStore;

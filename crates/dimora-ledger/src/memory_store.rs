@@ -8,7 +8,8 @@ use dimora_types::{
     View,
 };
 
-use crate::store::{LedgerStore, Posting};
+use crate::id_log::RecordLocation;
+use crate::store::{LedgerStore, Posting, TransferSource};
 
 #[derive(Clone, Debug, Default)]
 pub struct MemoryStore {
@@ -27,11 +28,15 @@ impl MemoryStore {
 impl LedgerStore for MemoryStore {
     type Error = Infallible;
 
-    fn get_record(&mut self, key: &TransferKey) -> Result<Option<TransferRecord>, Infallible> {
+    fn get_record(
+        &mut self,
+        key: &TransferKey,
+        _: Option<TransferSource>,
+    ) -> Result<Option<TransferRecord>, Infallible> {
         Ok(self.records.get(key).copied())
     }
 
-    fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
+    fn put_record(&mut self, key: TransferKey, record: TransferRecord, _: RecordLocation<'_>) {
         self.records.insert(key, record);
     }
 

@@ -1,6 +1,8 @@
 //! The ledger's state as bytes.
 //!
-//! Format: version (u32), cluster id, height, ledger time, the registry, then one book per bank.
+//! Format: version (u32), cluster id, height, ledger time, the registry, the id log's state, then
+//! one book per bank.
+//!
 //! Equal states give equal bytes. The state hash is not stored but recomputed, so comparing it with
 //! a certified block header authenticates a snapshot from an untrusted peer.
 
@@ -39,7 +41,7 @@ impl Ledger {
             self.height,
             self.time,
         );
-        let mut bytes = encode(&(header, &*self.registry));
+        let mut bytes = encode(&(header, &*self.registry, &self.id_log));
         for book in self.books.export_contents() {
             book.serialize(&mut bytes)
                 .expect("writing to a Vec cannot fail");
@@ -57,7 +59,8 @@ impl Ledger {
         if actual != expected {
             return Err(SnapshotError::WrongCluster { actual, expected });
         }
-        let (height, time, registry): (_, _, Registry) = BorshDeserialize::deserialize(reader)?;
+        let (height, time, registry, id_log): (_, _, Registry, _) =
+            BorshDeserialize::deserialize(reader)?;
         let mut books = Books::default();
         for _ in registry.directory.banks() {
             books.add_bank(BookContent::deserialize(reader)?);
@@ -65,7 +68,7 @@ impl Ledger {
         if !bytes.is_empty() {
             return Err(SnapshotError::TrailingBytes(bytes.len()));
         }
-        let ledger = Self::from_parts(cluster, height, time, registry, books);
+        let ledger = Self::from_parts(cluster, height, time, registry, books, id_log);
         ledger.check_invariants()?;
         Ok(ledger)
     }

@@ -5,6 +5,8 @@ use dimora_types::{
     Reference, Timestamp, TransferId, TransferKey, TransferRecord, View,
 };
 
+use crate::id_log::RecordLocation;
+
 /// Everything that is written here can be rebuilt by executing the blocks again.
 pub trait LedgerStore {
     type Error;
@@ -13,9 +15,21 @@ pub trait LedgerStore {
     ///
     /// The store may drop a record whose `retain_until` is before ledger time. The ledger ignores
     /// such records, so the moment at which they are dropped cannot change an outcome.
-    fn get_record(&mut self, key: &TransferKey) -> Result<Option<TransferRecord>, Self::Error>;
+    ///
+    /// `source` is the transfer of this block that has `key`, if the lookup is for one.
+    fn get_record(
+        &mut self,
+        key: &TransferKey,
+        source: Option<TransferSource>,
+    ) -> Result<Option<TransferRecord>, Self::Error>;
 
-    fn put_record(&mut self, key: TransferKey, record: TransferRecord);
+    /// A store that keeps the id log's pages needs only `key` and `location`.
+    fn put_record(
+        &mut self,
+        key: TransferKey,
+        record: TransferRecord,
+        location: RecordLocation<'_>,
+    );
 
     /// Called in execution order.
     fn append_posting(&mut self, posting: &Posting<'_>);

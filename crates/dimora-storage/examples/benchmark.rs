@@ -315,6 +315,7 @@ fn print_disk_usage(directory: &Path, transfer_count: u64) -> Result<()> {
             .and_then(|extension| extension.to_str())
         {
             Some("log") => log_bytes += entry.metadata()?.len(),
+            Some("pages") => index_bytes += entry.metadata()?.len(),
             Some("run") => {
                 (index_bytes, run_count) = (index_bytes + entry.metadata()?.len(), run_count + 1)
             }

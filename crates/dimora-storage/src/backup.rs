@@ -3,6 +3,9 @@
 //! The checkpoint is opened first and the log is copied last, so the copied log reaches the
 //! checkpoint. The journal is left out: a node that starts on a copy must not trust its old
 //! votes, and without a journal it recovers as from a damaged disk.
+//!
+//! The id index is left out too, because no certificate covers it. A node that starts on a copy
+//! builds it from the pages of the id log, which it checks against the checkpoint's state.
 
 use std::sync::Arc;
 
@@ -10,6 +13,7 @@ use dimora_types::{ClusterFile, Height};
 
 use crate::disk::Disk;
 use crate::error::{Result, StorageError};
+use crate::ids::IdCheckpoint;
 use crate::log::LogReader;
 use crate::state::{CHECKPOINT_NAME, Checkpoint, EVIDENCE_NAMES};
 
@@ -46,7 +50,7 @@ pub fn copy_store(
     }
     let has_checkpoint = source.contains_file(CHECKPOINT_NAME)?;
     let state = has_checkpoint
-        .then(|| Checkpoint::read_with_runs(&source))
+        .then(|| Checkpoint::read_with_files(&source, cluster))
         .transpose()?;
     let checkpoint_height = state
         .as_ref()
@@ -74,10 +78,12 @@ pub fn copy_store(
         report.copied_bytes +=
             target.copy_file(&source.open_file(&EVIDENCE_NAMES.format_name(view))?)?;
     }
-    if let Some((checkpoint, runs)) = state {
-        for run in runs {
-            report.copied_bytes += target.copy_file(&run.file)?;
+    if let Some((mut checkpoint, files)) = state {
+        let runs = files.history_runs.iter().map(|run| &run.file);
+        for file in runs.chain(files.page_files.iter().map(|pages| &pages.file)) {
+            report.copied_bytes += target.copy_file(file)?;
         }
+        checkpoint.ids = IdCheckpoint::default();
         target.write_value(CHECKPOINT_NAME, &checkpoint)?;
     }
     Ok(report)

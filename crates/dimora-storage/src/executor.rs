@@ -1,7 +1,8 @@
 //! Executes durable blocks, and checkpoints the result so that a restart replays few of them.
 //!
-//! The state is a function of the log. If a checkpoint or an id run is damaged, the executor
-//! discards all derived files and executes the log again.
+//! The state is a function of the log. A damaged id index is built again from the id log. If
+//! that or the checkpoint is damaged, the executor discards all derived files and executes the
+//! log again.
 
 use std::sync::Arc;
 
@@ -12,10 +13,11 @@ use parking_lot::Mutex;
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::executed_block::ExecutedBlock;
-use crate::index::RUN_NAMES;
 use crate::log::LogReader;
 use crate::options::StoreOptions;
-use crate::state::{CHECKPOINT_NAME, Checkpoint, FlushedRuns, ReadableState, State};
+use crate::state::{
+    FlushedRuns, IdIndexSource, ReadableState, State, rebuild_state, restore_state,
+};
 use crate::worker::{JobHandle, Worker};
 
 pub struct Executor {
@@ -40,12 +42,8 @@ impl Executor {
         cluster: &ClusterFile,
         options: &StoreOptions,
     ) -> Result<Self> {
-        let has_checkpoint = directory.contains_file(CHECKPOINT_NAME)?;
-        let restored = has_checkpoint.then(|| restore_state(&directory, cluster, options));
-        let state = match restored.map(tolerate_damage).transpose()?.flatten() {
-            Some(state) => state,
-            None => reset_state(&directory, cluster, options)?,
-        };
+        let restored = restore_state(&directory, cluster, options, IdIndexSource::Checkpoint)?;
+        let state = restored.map_or_else(|| rebuild_state(&directory, cluster, options), Ok)?;
         Ok(Self {
             checkpoint_height: state.ledger.height(),
             state,
@@ -164,26 +162,23 @@ impl Executor {
     }
 
     fn discard_state(&mut self) -> Result<()> {
-        tracing::warn!("an index is damaged; executing the log again from block 1");
+        tracing::warn!("the id index is damaged; building it again");
         self.state.stop_merges();
-        // The job's files are removed next, so its result does not matter.
+        // The state is read from the directory next, so the job's result does not matter.
         drop(
             self.running_checkpoint
                 .take()
                 .map(|handle| handle.wait_for_result()),
         );
-        let mut state = reset_state(&self.directory, &self.cluster, &self.options)?;
+        let mut state = rebuild_state(&self.directory, &self.cluster, &self.options)?;
         // Readers keep their pointer, so the new content moves behind the old one.
         std::mem::swap(
             &mut *state.readable.lock(),
             &mut *self.state.readable.lock(),
         );
         std::mem::swap(&mut state.readable, &mut self.state.readable);
-        (
-            self.state,
-            self.checkpoint_height,
-            self.transfers_since_checkpoint,
-        ) = (state, 0, 0);
+        (self.checkpoint_height, self.transfers_since_checkpoint) = (state.ledger.height(), 0);
+        self.state = state;
         Ok(())
     }
 }
@@ -193,46 +188,4 @@ impl Drop for Executor {
     fn drop(&mut self) {
         self.state.stop_merges();
     }
-}
-
-fn restore_state(
-    directory: &DataDirectory,
-    cluster: &ClusterFile,
-    options: &StoreOptions,
-) -> Result<State> {
-    let checkpoint: Checkpoint = directory.read_value(CHECKPOINT_NAME)?;
-    remove_other_runs(directory, &checkpoint.list_run_numbers())?;
-    let state = State::open(directory, cluster, options, checkpoint)?;
-    let mut budget_bytes = options.startup_verification_bytes;
-    for run in state.list_runs() {
-        if let Some(remaining_bytes) = budget_bytes.checked_sub(run.descriptor.size_bytes) {
-            run.verify_checksums()?;
-            budget_bytes = remaining_bytes;
-        }
-    }
-    Ok(state)
-}
-
-fn reset_state(
-    directory: &DataDirectory,
-    cluster: &ClusterFile,
-    options: &StoreOptions,
-) -> Result<State> {
-    directory.remove_file(CHECKPOINT_NAME)?;
-    directory.sync()?;
-    remove_other_runs(directory, &[])?;
-    State::open(
-        directory,
-        cluster,
-        options,
-        Checkpoint::create_genesis(cluster, options.seed),
-    )
-}
-
-fn remove_other_runs(directory: &DataDirectory, kept_numbers: &[u64]) -> Result<()> {
-    let numbers = directory.list_numbers(RUN_NAMES)?;
-    let mut others = numbers
-        .into_iter()
-        .filter(|number| !kept_numbers.contains(number));
-    others.try_for_each(|number| directory.remove_file(&RUN_NAMES.format_name(number)))
 }

@@ -13,6 +13,7 @@ mod disk;
 mod error;
 mod executed_block;
 mod executor;
+mod ids;
 mod index;
 mod journal;
 mod log;

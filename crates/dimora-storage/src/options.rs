@@ -18,6 +18,9 @@ pub struct StoreOptions {
     pub checkpoint_transfer_count: u64,
     /// A checkpoint is also due after this many blocks.
     pub checkpoint_block_count: u64,
+    /// The id index writes a run at the first checkpoint after this many records. Until then they
+    /// take 13 bytes of memory each, and a restart reads them from the id log.
+    pub id_memtable_record_count: u64,
     /// Memory for the id index's filters, at 2 bytes per id. Older filters are read from disk.
     pub id_filter_bytes: u64,
     /// A start verifies the newest index runs up to this size. Damage elsewhere is found on use.
@@ -32,9 +35,10 @@ impl Default for StoreOptions {
             seed: rand::random(),
             uses_threads: true,
             segment_bytes: 128 << 20,
-            // With the block that crosses it, this fits a hash table of 2^18 slots.
             checkpoint_transfer_count: 200_000,
             checkpoint_block_count: 16_384,
+            // With the checkpoint interval that crosses it, this fits a table of 2^21 slots.
+            id_memtable_record_count: 1_200_000,
             id_filter_bytes: 96 << 20,
             startup_verification_bytes: 512 << 20,
             archive: None,

@@ -39,6 +39,7 @@ pub(crate) enum RecordKind {
     /// The only record of a file that holds one value.
     Value = 7,
     IndexEntries = 8,
+    IdPage = 9,
 }
 
 /// A payload that is written without a length prefix.

@@ -40,6 +40,19 @@ pub fn read_varint<T: TryFrom<u64>>(reader: &mut impl io::Read) -> io::Result<T>
     Err(build_decode_error("a varint is padded or exceeds 64 bits"))
 }
 
+/// Returns `value - base`, wrapping, in a form that is small if the signed difference is.
+#[inline]
+pub fn encode_zigzag(value: u64, base: u64) -> u64 {
+    let difference = value.wrapping_sub(base).cast_signed();
+    ((difference << 1) ^ (difference >> 63)).cast_unsigned()
+}
+
+/// The inverse of [`encode_zigzag`].
+#[inline]
+pub fn decode_zigzag(zigzag: u64, base: u64) -> u64 {
+    base.wrapping_add((zigzag >> 1) ^ (zigzag & 1).wrapping_neg())
+}
+
 pub fn get_varint_len(value: u64) -> usize {
     value.max(1).ilog2() as usize / 7 + 1
 }

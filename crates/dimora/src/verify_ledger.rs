@@ -116,6 +116,12 @@ fn format_report(report: &LedgerReport) -> Result<String> {
         ),
         None => {}
     }
+    if report.is_checkpoint_unconfirmed {
+        text.push_str(
+            "\nThe log has no certificate for the checkpoint's block, so its accounts and id window \
+             were not confirmed. A node that starts on a wrong checkpoint halts at its first block.",
+        );
+    }
     if report.torn_tail_bytes > 0 {
         write!(
             text,

@@ -12,7 +12,7 @@ use dimora_types::{
 
 use super::Execution;
 use crate::limits::MAX_CLOCK_SKEW;
-use crate::store::LedgerStore;
+use crate::store::{LedgerStore, TransferSource};
 
 pub(super) enum Lookup {
     /// The transfer must not execute, and this is its result.
@@ -26,9 +26,10 @@ impl<S: LedgerStore> Execution<'_, S> {
     pub(super) fn look_up_transfer(
         &mut self,
         key: TransferKey,
+        source: TransferSource,
         transfer: &Transfer,
     ) -> Result<Lookup, S::Error> {
-        let existing = self.get_retained_record(&key)?;
+        let existing = self.get_retained_record(&key, Some(source))?;
         let executable_until = self.add_id_window(transfer.created_at);
         let retain_until = existing.map_or(executable_until, |record| {
             record.retain_until.max(executable_until)
@@ -36,7 +37,7 @@ impl<S: LedgerStore> Execution<'_, S> {
 
         if let Some(record) = existing.filter(|record| has_outcome(record.status)) {
             if retain_until > record.retain_until {
-                self.store.put_record(
+                self.put_record(
                     key,
                     TransferRecord {
                         retain_until,
@@ -82,17 +83,24 @@ impl<S: LedgerStore> Execution<'_, S> {
             height: self.ledger.height,
             retain_until: retain_until.max(self.add_id_window(self.ledger.time)),
         };
-        self.store.put_record(key, record);
+        self.put_record(key, record);
         self.build_result(status)
+    }
+
+    fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
+        let time = self.ledger.time;
+        let location = self.ledger.id_log.append_record(&key, &record, time);
+        self.store.put_record(key, record, location);
     }
 
     pub(super) fn get_retained_record(
         &mut self,
         key: &TransferKey,
+        source: Option<TransferSource>,
     ) -> Result<Option<TransferRecord>, S::Error> {
         Ok(self
             .store
-            .get_record(key)?
+            .get_record(key, source)?
             .filter(|record| record.retain_until >= self.ledger.time))
     }
 

@@ -42,13 +42,14 @@ impl<S: LedgerStore> Execution<'_, S> {
         let mut ids = BTreeSet::new();
         let mut planned = BTreeMap::new();
         let mut pending_count = self.ledger.books.get_pending_count(payer);
-        for (index, (_, transfer)) in chain.iter().enumerate() {
+        for (index, (source, transfer)) in chain.iter().enumerate() {
             let is_repeated = !ids.insert(transfer.id);
             match self.look_up_transfer(
                 TransferKey {
                     payer,
                     id: transfer.id,
                 },
+                *source,
                 transfer,
             )? {
                 Lookup::New { .. } if !is_repeated => {}

@@ -21,7 +21,7 @@ impl<S: LedgerStore> Execution<'_, S> {
                 Outcome::Accounts(self.ledger.get_accounts(bank).to_vec())
             }
             (Query::Transfer(key), Some(bank)) if key.payer == bank => {
-                Outcome::Transfer(self.get_retained_record(key)?)
+                Outcome::Transfer(self.get_retained_record(key, None)?)
             }
             (Query::Transfer(key), Some(bank)) => {
                 Outcome::Transfer(self.get_record_as_payee(bank, key)?)
@@ -48,7 +48,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         payee: BankId,
         key: &TransferKey,
     ) -> Result<Option<TransferRecord>, S::Error> {
-        Ok(self.get_retained_record(key)?.filter(|record| {
+        Ok(self.get_retained_record(key, None)?.filter(|record| {
             let is_private = matches!(
                 record.status,
                 TransferStatus::Unknown(_)

@@ -73,7 +73,7 @@ impl<S: LedgerStore> Execution<'_, S> {
             payer,
             id: transfer.id,
         };
-        let mut retain_until = match self.look_up_transfer(key, transfer)? {
+        let mut retain_until = match self.look_up_transfer(key, source, transfer)? {
             Lookup::Answered(result) => return Ok(result),
             Lookup::New { retain_until } => retain_until,
         };

@@ -40,6 +40,7 @@ pub fn draw_config(random: &mut Random) -> SimulationConfig {
     store.segment_bytes = random.choose_value(&[4 << 10, 32 << 10, store.segment_bytes]);
     store.checkpoint_transfer_count = random.choose_value(&[20, 100, 1000]);
     store.checkpoint_block_count = random.choose_value(&[16, 64, 1000]);
+    store.id_memtable_record_count = store.checkpoint_transfer_count * 3 / 2;
     store.id_filter_bytes = random.choose_value(&[0, store.id_filter_bytes]);
     store.startup_verification_bytes = random.choose_value(&[0, store.startup_verification_bytes]);
     config

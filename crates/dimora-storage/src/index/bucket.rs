@@ -35,7 +35,7 @@ pub(super) fn select_bucket(hash: u64, bucket_count: u64) -> u64 {
 
 /// The filter bits of one hash.
 #[derive(Clone, Copy)]
-pub(super) struct FilterMask([u64; 6]);
+pub(crate) struct FilterMask([u64; 6]);
 
 impl FilterMask {
     pub fn new(hash: u64) -> Self {

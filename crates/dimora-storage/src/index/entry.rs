@@ -48,6 +48,7 @@ impl KeyHasher {
         Self(SipHasher13::new_with_key(&secret.to_le_bytes()))
     }
 
+    #[inline]
     pub fn hash_key(&self, key: &Key) -> u64 {
         self.0.hash(key)
     }

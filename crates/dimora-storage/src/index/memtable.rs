@@ -34,10 +34,6 @@ impl Memtable {
         Some(self.get_entry(slot.1).value)
     }
 
-    pub fn contains_hash(&self, hash: u64) -> bool {
-        self.slots.find(hash, |slot| slot.0 == hash).is_some()
-    }
-
     pub fn insert(&mut self, hash: u64, key: &Key, value: &[u8], retain_until: u64) {
         let offset = self.buffer.len();
         Entry::encode(key, value, &mut self.buffer);

@@ -1,49 +1,51 @@
 //! Merges adjacent runs of one tier, so that the number of runs grows with the logarithm of the
 //! number of entries. Merged runs are adjacent in time too, so each expires as a whole.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::ops::Range;
 
 use super::IndexPolicy;
 use super::entry::{Entry, KeyHasher};
-use super::run::{READ_BUCKET_COUNT, Run};
-use super::run_writer::RunWriter;
-use crate::directory::DataDirectory;
-use crate::error::{Result, StorageError, tolerate_damage};
+use super::run::Run;
+use super::run_set::{MergeJob, RunSet};
+use crate::error::{Result, tolerate_damage};
 
 /// More inputs rewrite an entry less often, and leave a lookup more runs to probe.
-pub(super) const MERGE_INPUT_COUNT: usize = 8;
+const MERGE_INPUT_COUNT: usize = 8;
 
 /// Runs of this tier hold 4,096 checkpoints. They are not merged, which bounds a merge's time.
 const MAX_TIER: u8 = 4;
 
-/// Returns the oldest group of runs that is due, among the lowest tier that has one.
-pub(super) fn select_inputs<'a>(
-    runs: &'a [Run],
-    policy: &IndexPolicy,
-    is_busy: impl Fn(&Run) -> bool,
-) -> Option<&'a [Run]> {
-    let is_due = |group: &&[Run]| {
+/// Returns the indexes of the oldest `input_count` adjacent idle runs of one tier that pass
+/// `is_allowed`, in the lowest tier that has any.
+pub(crate) fn select_tier_inputs(
+    run_set: &RunSet,
+    input_count: usize,
+    is_allowed: impl Fn(&[Run]) -> bool,
+) -> Option<Range<usize>> {
+    let is_due = |group: &[Run]| {
+        let is_input =
+            |run: &Run| run.descriptor.tier == group[0].descriptor.tier && !run_set.is_busy(run);
+        group.iter().all(is_input) && is_allowed(group)
+    };
+    let groups = run_set.runs().windows(input_count).enumerate();
+    let (start, _) = groups
+        .filter(|(_, group)| is_due(group))
+        .min_by_key(|(_, group)| group[0].descriptor.tier)?;
+    Some(start..start + input_count)
+}
+
+pub(super) fn select_inputs(run_set: &RunSet, policy: &IndexPolicy) -> Option<Range<usize>> {
+    select_tier_inputs(run_set, MERGE_INPUT_COUNT, |group| {
         let (oldest, newest) = (group[0].descriptor, group[MERGE_INPUT_COUNT - 1].descriptor);
         oldest.tier < MAX_TIER
             && newest.retain_until.saturating_sub(oldest.retain_until) <= policy.max_merged_span
-            && group
-                .iter()
-                .all(|run| run.descriptor.tier == oldest.tier && !is_busy(run))
-    };
-    runs.windows(MERGE_INPUT_COUNT)
-        .filter(is_due)
-        .min_by_key(|group| group[0].descriptor.tier)
+    })
 }
 
-pub(super) struct Merge {
-    pub directory: DataDirectory,
+pub(super) struct Merge<'a> {
+    pub job: &'a MergeJob,
     pub hasher: KeyHasher,
     pub policy: IndexPolicy,
-    /// Oldest first.
-    pub inputs: Vec<Run>,
-    pub output_number: u64,
-    pub is_cancelled: Arc<AtomicBool>,
 }
 
 /// Reads one run in order.
@@ -56,13 +58,11 @@ struct Cursor<'a> {
     end: usize,
 }
 
-impl Merge {
+impl Merge<'_> {
     pub fn write_output(&self) -> Result<Run> {
-        let descriptors = || self.inputs.iter().map(|run| run.descriptor);
-        let entry_count = descriptors().map(|descriptor| descriptor.entry_count).sum();
-        let mut writer = RunWriter::create(&self.directory, self.output_number, entry_count)?;
+        let mut writer = self.job.create_writer()?;
         let (mut cursors, mut hashes) = (Vec::new(), Vec::new());
-        for run in self.inputs.iter().rev() {
+        for run in self.job.inputs.iter().rev() {
             let mut cursor = Cursor {
                 run,
                 next_bucket_index: 0,
@@ -87,12 +87,8 @@ impl Merge {
                 None => drop((cursors.remove(index), hashes.remove(index))),
             }
         }
-        let retain_until = descriptors()
-            .map(|descriptor| descriptor.retain_until)
-            .max();
-        let tier = self.inputs[0].descriptor.tier + 1;
-        let run = writer.finish(&self.directory, tier, retain_until.unwrap_or(0))?;
-        self.policy.load_filter(run)
+        let tier = self.job.inputs[0].descriptor.tier + 1;
+        self.job.finish_run(writer, tier)
     }
 
     /// Moves to the next entry and returns its hash.
@@ -105,20 +101,15 @@ impl Merge {
             if cursor.next_bucket_index >= cursor.run.descriptor.bucket_count {
                 return Ok(None);
             }
-            if self.is_cancelled.load(Ordering::Relaxed) {
-                return Err(StorageError::Stopped);
-            }
             cursor.entries.clear();
             cursor.end = 0;
-            let result = cursor
-                .run
-                .read_entries(cursor.next_bucket_index, &mut cursor.entries);
+            let (index, entries) = (&mut cursor.next_bucket_index, &mut cursor.entries);
+            let result = self.job.read_entries(cursor.run, index, entries);
             if self.policy.tolerates_loss {
                 tolerate_damage(result)?;
             } else {
                 result?;
             }
-            cursor.next_bucket_index += READ_BUCKET_COUNT;
         }
     }
 }

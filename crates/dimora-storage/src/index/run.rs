@@ -12,7 +12,6 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::bucket::{BUCKET_BYTES, Bucket, FilterMask, select_bucket};
-use super::entry::{Entry, Key};
 use crate::directory::{DataDirectory, NamePattern};
 use crate::error::Result;
 use crate::record::RecordFile;
@@ -52,6 +51,11 @@ pub(super) fn get_bucket_offset(index: u64) -> u64 {
     (index + 1) * BUCKET_BYTES as u64
 }
 
+pub(crate) fn remove_runs(directory: &DataDirectory, numbers: &[u64]) -> Result<()> {
+    let mut names = numbers.iter().map(|number| RUN_NAMES.format_name(*number));
+    names.try_for_each(|name| directory.remove_file(&name))
+}
+
 impl Run {
     pub fn open(directory: &DataDirectory, descriptor: RunDescriptor) -> Result<Self> {
         let file = directory.open_file(&RUN_NAMES.format_name(descriptor.number))?;
@@ -71,7 +75,18 @@ impl Run {
         })
     }
 
-    pub(super) fn filter_bytes(&self) -> u64 {
+    pub(super) fn clone_without_filter(&self) -> Self {
+        Self {
+            buckets: None,
+            ..self.clone()
+        }
+    }
+
+    pub fn has_resident_filter(&self) -> bool {
+        self.buckets.is_some()
+    }
+
+    pub fn filter_bytes(&self) -> u64 {
         self.descriptor.bucket_count * BUCKET_BYTES as u64
     }
 
@@ -84,23 +99,24 @@ impl Run {
         Ok(())
     }
 
-    #[inline]
-    pub(super) fn get(&self, hash: u64, mask: &FilterMask, key: &Key) -> Result<Option<Vec<u8>>> {
+    /// Returns the entries of the bucket of `hash`, or none if its filter excludes `mask`.
+    pub fn read_candidates(&self, hash: u64, mask: &FilterMask) -> Result<Vec<u8>> {
         let index = select_bucket(hash, self.descriptor.bucket_count);
         let bucket = match &self.buckets {
             Some(buckets) => &buckets[index as usize],
             None => &self.read_bucket(index)?,
         };
-        if bucket.may_contain(mask) {
-            self.search_bucket(bucket, key)
-        } else {
-            Ok(None)
+        if !bucket.may_contain(mask) {
+            return Ok(Vec::new());
         }
+        let (offset, length) = (bucket.data_offset, bucket.data_length as usize);
+        let bytes = self.file.read_bytes(offset, length)?;
+        Ok(self.parse_data(offset, &bytes)?.to_vec())
     }
 
     /// Sets `candidates[i]` unless the run surely lacks `probes[i]`. The probes do not depend on
     /// each other, so their cache misses overlap.
-    pub(super) fn mark_candidates(
+    pub fn mark_candidates(
         &self,
         probes: &[(u64, FilterMask)],
         candidates: &mut [bool],
@@ -119,20 +135,6 @@ impl Run {
         let (offset, mut bytes) = (get_bucket_offset(index), [0; BUCKET_BYTES]);
         self.file.read_at(offset, &mut bytes)?;
         Bucket::decode(&self.file, offset, &bytes)
-    }
-
-    fn search_bucket(&self, bucket: &Bucket, key: &Key) -> Result<Option<Vec<u8>>> {
-        let bytes = self
-            .file
-            .read_bytes(bucket.data_offset, bucket.data_length as usize)?;
-        let mut rest = self.parse_data(bucket.data_offset, &bytes)?;
-        while let Some(entry) = Entry::parse(rest) {
-            if entry.key == key {
-                return Ok(Some(entry.value.to_vec()));
-            }
-            rest = &rest[entry.bytes.len()..];
-        }
-        Ok(None)
     }
 
     fn parse_data<'a>(&self, offset: u64, bytes: &'a [u8]) -> Result<&'a [u8]> {

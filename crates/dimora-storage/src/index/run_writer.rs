@@ -11,7 +11,7 @@ const WRITE_BUFFER_BYTES: usize = 256 << 10;
 /// A log sync may have to wait for all dirty data of the file system, so this bounds its delay.
 const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
 
-pub(super) struct RunWriter {
+pub(crate) struct RunWriter {
     file: RecordFile,
     descriptor: RunDescriptor,
     bucket_index: u64,
@@ -72,6 +72,7 @@ impl RunWriter {
         })
     }
 
+    #[inline]
     pub fn add_entry(&mut self, hash: u64, entry: &[u8]) -> Result<()> {
         self.advance_to_bucket(select_bucket(hash, self.descriptor.bucket_count))?;
         self.bucket.insert(&FilterMask::new(hash));
@@ -99,6 +100,7 @@ impl RunWriter {
         })
     }
 
+    #[inline]
     fn advance_to_bucket(&mut self, index: u64) -> Result<()> {
         while self.bucket_index < index {
             self.close_bucket();

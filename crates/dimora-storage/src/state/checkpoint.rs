@@ -1,19 +1,20 @@
-//! The checkpoint: the ledger's snapshot and the index runs that belong to the same height.
+//! The checkpoint: the ledger's snapshot and the id pages and index runs that belong to the same height.
 //!
-//! New runs become durable first, then one rename replaces the checkpoint, and only then are the
-//! runs removed that it no longer lists. So a crash leaves one complete checkpoint.
+//! New pages and runs become durable first, then one rename replaces the checkpoint, and only then are the
+//! files removed that it no longer lists. So a crash leaves one complete checkpoint.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_ledger::Ledger;
-use dimora_types::{ClusterFile, Evidence, Height, SignedProposal, TransferId, View};
+use dimora_types::{ClusterFile, Evidence, Height, SignedProposal, View};
 
 use super::evidence::EVIDENCE_NAMES;
 use super::history_chunk::AccountTail;
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
-use crate::index::{IndexFlush, RUN_NAMES, Run, RunDescriptor};
+use crate::ids::{FlushedIds, IdCheckpoint, IdFlush, PageFile};
+use crate::index::{IndexFlush, Run, RunDescriptor, remove_runs};
 
 pub(crate) const CHECKPOINT_NAME: &str = "checkpoint";
 
@@ -23,10 +24,15 @@ pub(crate) struct Checkpoint {
     pub ledger: Vec<u8>,
     pub hash_secret: u128,
     pub next_run_number: u64,
-    pub id_runs: Vec<RunDescriptor>,
-    pub greatest_ids: Vec<Option<TransferId>>,
+    pub ids: IdCheckpoint,
     pub history_runs: Vec<RunDescriptor>,
     pub tails: Vec<Vec<AccountTail>>,
+}
+
+pub(crate) struct CheckpointFiles {
+    pub id_runs: Vec<Run>,
+    pub history_runs: Vec<Run>,
+    pub page_files: Vec<PageFile>,
 }
 
 impl Checkpoint {
@@ -36,23 +42,31 @@ impl Checkpoint {
             ledger: Ledger::new(cluster).encode_snapshot(),
             hash_secret,
             next_run_number: 1,
-            id_runs: Vec::new(),
-            greatest_ids: Vec::new(),
+            ids: IdCheckpoint::default(),
             history_runs: Vec::new(),
             tails: Vec::new(),
         }
     }
 
-    /// Reads the checkpoint and opens its runs. A running node may replace the checkpoint and
-    /// remove runs in between, so a failure is final only if it repeats.
-    pub fn read_with_runs(directory: &DataDirectory) -> Result<(Self, Vec<Run>)> {
+    /// Reads the checkpoint and opens its files. A running node may replace the checkpoint and
+    /// remove files in between, so a failure is final only if it repeats.
+    pub fn read_with_files(
+        directory: &DataDirectory,
+        cluster: &ClusterFile,
+    ) -> Result<(Self, CheckpointFiles)> {
         let read = || {
             let checkpoint: Self = directory.read_value(CHECKPOINT_NAME)?;
-            let descriptors = checkpoint.id_runs.iter().chain(&checkpoint.history_runs);
-            let runs = descriptors
-                .map(|run| Run::open(directory, *run))
-                .collect::<Result<_>>()?;
-            Ok((checkpoint, runs))
+            let ledger = Ledger::decode_snapshot(cluster, &checkpoint.ledger)?;
+            let open_runs = |descriptors: &[RunDescriptor]| -> Result<_> {
+                let descriptors = descriptors.iter();
+                descriptors.map(|run| Run::open(directory, *run)).collect()
+            };
+            let files = CheckpointFiles {
+                id_runs: open_runs(&checkpoint.ids.runs)?,
+                history_runs: open_runs(&checkpoint.history_runs)?,
+                page_files: PageFile::open_all(directory, ledger.id_log())?,
+            };
+            Ok((checkpoint, files))
         };
         read().or_else(|_: StorageError| read()).or_else(|_| read())
     }
@@ -64,7 +78,8 @@ impl Checkpoint {
     }
 
     pub fn list_run_numbers(&self) -> Vec<u64> {
-        self.id_runs
+        self.ids
+            .runs
             .iter()
             .chain(&self.history_runs)
             .map(|run| run.number)
@@ -76,7 +91,7 @@ impl Checkpoint {
 pub(crate) struct CheckpointJob {
     pub(super) directory: DataDirectory,
     pub(super) checkpoint: Checkpoint,
-    pub(super) ids: IndexFlush,
+    pub(super) ids: IdFlush,
     pub(super) history: IndexFlush,
     pub(super) evidence: Vec<(View, Evidence)>,
 }
@@ -84,31 +99,26 @@ pub(crate) struct CheckpointJob {
 /// What a [`CheckpointJob`] has written.
 pub(crate) struct FlushedRuns {
     pub(super) height: Height,
-    pub(super) ids: Option<Run>,
+    pub(super) ids: FlushedIds,
     pub(super) history: Option<Run>,
     pub(super) evidence_views: Vec<View>,
 }
 
 impl CheckpointJob {
     pub fn write_files(mut self) -> Result<FlushedRuns> {
-        let (ids, history) = (self.ids.write_run()?, self.history.write_run()?);
+        let (id_checkpoint, ids) = self.ids.write_files(&self.directory)?;
+        let history = self.history.write_run()?;
         for (view, evidence) in &self.evidence {
             self.directory
                 .write_value(&EVIDENCE_NAMES.format_name(view.0), evidence)?;
         }
-        self.checkpoint.id_runs = self.ids.descriptors;
-        self.checkpoint.history_runs = self.history.descriptors;
+        self.checkpoint.ids = id_checkpoint;
+        self.checkpoint.history_runs = self.history.runs.descriptors;
         self.directory
             .write_value(CHECKPOINT_NAME, &self.checkpoint)?;
-        for number in self
-            .ids
-            .obsolete_numbers
-            .iter()
-            .chain(&self.history.obsolete_numbers)
-        {
-            self.directory
-                .remove_file(&RUN_NAMES.format_name(*number))?;
-        }
+        remove_runs(&self.directory, &self.ids.runs.obsolete_numbers)?;
+        remove_runs(&self.directory, &self.history.runs.obsolete_numbers)?;
+        self.ids.remove_expired_files(&self.directory)?;
         let evidence_views = self.evidence.iter().map(|(view, _)| *view).collect();
         Ok(FlushedRuns {
             height: self.checkpoint.height(),

@@ -6,7 +6,7 @@ use dimora_types::{BankId, Currency, Direction};
 
 use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT};
 use crate::error::Result;
-use crate::index::{Index, IndexContext, IndexPolicy, Key, Lookup, RunDescriptor};
+use crate::index::{Index, IndexContext, IndexPolicy, Key, KeyHasher, Lookup, RunDescriptor};
 
 /// Execution never reads history, so its filters stay on disk and its loss stops no payment.
 const POLICY: IndexPolicy = IndexPolicy {
@@ -25,11 +25,12 @@ pub(crate) struct History {
 impl History {
     pub(super) fn open(
         context: IndexContext,
+        hasher: KeyHasher,
         runs: &[RunDescriptor],
         tails: Vec<Vec<AccountTail>>,
     ) -> Result<Self> {
         Ok(Self {
-            index: Index::open(context, POLICY, runs)?,
+            index: Index::open(context, hasher, POLICY, runs)?,
             tails,
         })
     }

@@ -13,7 +13,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_ledger::{Posting, PostingSide, TransferSource};
-use dimora_types::varint::{read_varint, write_varint};
+use dimora_types::varint::{decode_zigzag, encode_zigzag, read_varint, write_varint};
 use dimora_types::{AccountEntry, Balance, Currency, Direction, EntryKind, Height, Timestamp};
 
 /// Chunk `n` holds the entries from sequence number `n * CHUNK_ENTRY_COUNT + 1`.
@@ -28,7 +28,8 @@ const KIND_SHIFT: u8 = 2;
 struct Baseline {
     height: Height,
     time: u64,
-    balance: i64,
+    /// In two's complement.
+    balance: u64,
 }
 
 /// An account's incomplete last chunk.
@@ -91,14 +92,13 @@ impl AccountTail {
         let next = Baseline {
             height: posting.height,
             time: posting.time.0,
-            balance: side.balance.0,
+            balance: side.balance.0.cast_unsigned(),
         };
         let previous = std::mem::replace(&mut self.baseline, next);
-        let change = next.balance.wrapping_sub(previous.balance);
         let numbers = [
             next.height.wrapping_sub(previous.height),
             next.time.wrapping_sub(previous.time),
-            ((change << 1) ^ (change >> 63)).cast_unsigned(),
+            encode_zigzag(next.balance, previous.balance),
             source.request_index.into(),
             source.transfer_index.into(),
         ];
@@ -120,9 +120,7 @@ pub(crate) fn decode_chunk(mut bytes: &[u8]) -> io::Result<Vec<ChunkEntry>> {
         }
         baseline.height = baseline.height.wrapping_add(read_varint(reader)?);
         baseline.time = baseline.time.wrapping_add(read_varint(reader)?);
-        let zigzag: u64 = read_varint(reader)?;
-        let change = (zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed();
-        baseline.balance = baseline.balance.wrapping_add(change);
+        baseline.balance = decode_zigzag(read_varint(reader)?, baseline.balance);
         let content = EntryContent {
             kind: EntryKind::try_from_slice(&[flags >> KIND_SHIFT])?,
             direction: if flags & FLAG_CREDIT == 0 {
@@ -132,7 +130,7 @@ pub(crate) fn decode_chunk(mut bytes: &[u8]) -> io::Result<Vec<ChunkEntry>> {
             },
             height: baseline.height,
             time: Timestamp(baseline.time),
-            balance: Balance(baseline.balance),
+            balance: Balance(baseline.balance.cast_signed()),
         };
         let (request_index, transfer_index) = (read_varint(reader)?, read_varint(reader)?);
         entries.push(ChunkEntry::Pointer(

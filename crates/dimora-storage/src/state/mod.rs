@@ -4,13 +4,13 @@ mod checkpoint;
 mod evidence;
 mod history;
 mod history_chunk;
-mod ids;
+mod restore;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub(crate) use checkpoint::{CHECKPOINT_NAME, Checkpoint, CheckpointJob, FlushedRuns};
-use dimora_ledger::{ExecuteError, Ledger, LedgerStore, Posting};
+use dimora_ledger::{ExecuteError, Ledger, LedgerStore, Posting, RecordLocation, TransferSource};
 use dimora_types::{
     Block, ClusterFile, Evidence, Height, Outcome, SignedProposal, TransferKey, TransferRecord,
     View,
@@ -18,13 +18,13 @@ use dimora_types::{
 pub(crate) use evidence::{EVIDENCE_NAMES, EvidenceSet};
 pub(crate) use history::History;
 pub(crate) use history_chunk::{CHUNK_ENTRY_COUNT, ChunkEntry, EntryContent, decode_chunk};
-use ids::IdIndex;
-pub(crate) use ids::{create_id_policy, encode_id_key};
 use parking_lot::Mutex;
+pub(crate) use restore::{IdIndexSource, rebuild_state, restore_state};
 
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
-use crate::index::{IndexContext, KeyHasher, Run};
+use crate::ids::IdIndex;
+use crate::index::{IndexContext, KeyHasher};
 use crate::options::StoreOptions;
 
 /// The part of the state that readers on other threads see.
@@ -61,22 +61,27 @@ impl State {
     ) -> Result<Self> {
         let context = IndexContext {
             directory: directory.clone(),
-            hasher: KeyHasher::new(checkpoint.hash_secret),
             next_run_number: Arc::new(AtomicU64::new(checkpoint.next_run_number)),
             uses_threads: options.uses_threads,
         };
+        let hasher = KeyHasher::new(checkpoint.hash_secret);
         let readable = ReadableState {
             checkpoint_height: checkpoint.height(),
             pruned_below: 0,
-            history: History::open(context.clone(), &checkpoint.history_runs, checkpoint.tails)?,
+            history: History::open(
+                context.clone(),
+                hasher,
+                &checkpoint.history_runs,
+                checkpoint.tails,
+            )?,
             evidence: EvidenceSet::open(directory)?,
         };
-        let (runs, greatest_ids) = (&checkpoint.id_runs, checkpoint.greatest_ids);
+        let ledger = Ledger::decode_snapshot(cluster, &checkpoint.ledger)?;
         Ok(Self {
-            ledger: Ledger::decode_snapshot(cluster, &checkpoint.ledger)?,
+            ids: IdIndex::open(context.clone(), options, checkpoint.ids, &ledger)?,
+            ledger,
             last_proposal: checkpoint.last_proposal,
             readable: Arc::new(Mutex::new(readable)),
-            ids: IdIndex::open(context.clone(), cluster, options, runs, greatest_ids)?,
             hash_secret: checkpoint.hash_secret,
             context,
         })
@@ -108,7 +113,7 @@ impl State {
     /// Captures the state, and drops the runs that have expired.
     pub fn start_checkpoint(&mut self) -> CheckpointJob {
         let mut readable = self.readable.lock();
-        let ids = self.ids.index.start_flush(self.ledger.time().0);
+        let ids = self.ids.start_flush(self.ledger.id_log());
         let pruned_below = readable.pruned_below;
         let history = readable.history.index.start_flush(pruned_below);
         let checkpoint = Checkpoint {
@@ -116,8 +121,7 @@ impl State {
             ledger: self.ledger.encode_snapshot(),
             hash_secret: self.hash_secret,
             next_run_number: self.context.next_run_number.load(Ordering::Relaxed),
-            id_runs: Vec::new(),
-            greatest_ids: self.ids.greatest_ids.clone(),
+            ids: Default::default(),
             history_runs: Vec::new(),
             tails: readable.history.tails.clone(),
         };
@@ -136,40 +140,61 @@ impl State {
 
     pub fn finish_checkpoint(&mut self, flushed: FlushedRuns) {
         let mut readable = self.readable.lock();
-        self.ids.index.finish_flush(flushed.ids);
+        self.ids.finish_flush(flushed.ids);
         readable.history.index.finish_flush(flushed.history);
         readable.checkpoint_height = flushed.height;
         readable.evidence.mark_saved(&flushed.evidence_views);
     }
 
     pub fn advance_merges(&mut self) -> Result<()> {
-        self.ids.index.advance_merges()?;
+        self.ids.advance_merges()?;
         self.readable.lock().history.index.advance_merges()
     }
 
     pub fn stop_merges(&mut self) {
-        self.ids.index.stop_merges();
-        self.readable.lock().history.index.stop_merges();
+        self.ids.run_set.stop_merges();
+        self.readable.lock().history.index.run_set.stop_merges();
     }
 
-    /// Returns the runs of both indexes, newest first.
-    pub fn list_runs(&self) -> Vec<Run> {
-        let mut runs = self.ids.index.runs().to_vec();
-        runs.extend_from_slice(self.readable.lock().history.index.runs());
+    /// Verifies the newest runs of both indexes, and then the newest files of the id log, that
+    /// fit in `budget_bytes`.
+    fn verify_newest_files(&self, mut budget_bytes: u64) -> Result<()> {
+        let mut try_reserve = |size_bytes| {
+            let remaining_bytes = budget_bytes.checked_sub(size_bytes);
+            remaining_bytes.map(|bytes| budget_bytes = bytes).is_some()
+        };
+        let mut runs = self.ids.run_set.runs().to_vec();
+        runs.extend_from_slice(self.readable.lock().history.index.run_set.runs());
         runs.sort_unstable_by_key(|run| std::cmp::Reverse(run.descriptor.number));
-        runs
+        for run in runs {
+            if try_reserve(run.descriptor.size_bytes) {
+                run.verify_checksums()?;
+            }
+        }
+        for pages in self.ids.page_files().iter().rev() {
+            if try_reserve(pages.file.get_size()?) {
+                pages.verify_digest()?;
+            }
+        }
+        Ok(())
     }
 }
 
 impl LedgerStore for StateAccess<'_> {
     type Error = StorageError;
 
-    fn get_record(&mut self, key: &TransferKey) -> Result<Option<TransferRecord>> {
-        self.ids.get_record(key)
+    #[inline]
+    fn get_record(
+        &mut self,
+        key: &TransferKey,
+        source: Option<TransferSource>,
+    ) -> Result<Option<TransferRecord>> {
+        self.ids.get_record(key, source)
     }
 
-    fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
-        self.ids.put_record(key, record);
+    #[inline]
+    fn put_record(&mut self, key: TransferKey, _: TransferRecord, location: RecordLocation<'_>) {
+        self.ids.put_record(&key, location);
     }
 
     fn append_posting(&mut self, posting: &Posting<'_>) {

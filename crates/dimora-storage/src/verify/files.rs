@@ -1,9 +1,13 @@
 //! Verifies the checksums of a directory's files.
 
+use dimora_types::ClusterFile;
+use rayon::prelude::*;
+
 use super::VerifyError;
 use crate::commit::{Commit, CommitScanner};
 use crate::directory::DataDirectory;
 use crate::error::Result;
+use crate::ids::PageFile;
 use crate::index::Run;
 use crate::journal::JOURNAL_NAME;
 use crate::log::{LogReader, SegmentScan};
@@ -12,6 +16,7 @@ use crate::state::{CHECKPOINT_NAME, Checkpoint, EVIDENCE_NAMES};
 /// Returns the checkpoint, if there is one. Without `checks_files` a damaged one is ignored.
 pub(super) fn read_checkpoint(
     directory: &DataDirectory,
+    cluster: &ClusterFile,
     checks_files: bool,
 ) -> Result<Option<Checkpoint>> {
     if !directory.contains_file(CHECKPOINT_NAME)? {
@@ -20,8 +25,11 @@ pub(super) fn read_checkpoint(
     if !checks_files {
         return crate::error::tolerate_damage(directory.read_value(CHECKPOINT_NAME));
     }
-    let (checkpoint, runs) = Checkpoint::read_with_runs(directory)?;
-    runs.iter().try_for_each(Run::verify_checksums)?;
+    let (checkpoint, files) = Checkpoint::read_with_files(directory, cluster)?;
+    let mut runs = files.id_runs.iter().chain(&files.history_runs);
+    runs.try_for_each(Run::verify_checksums)?;
+    let page_files = files.page_files.par_iter();
+    page_files.try_for_each(PageFile::verify_digest)?;
     for view in directory.list_numbers(EVIDENCE_NAMES)? {
         directory.read_value::<dimora_types::Evidence>(&EVIDENCE_NAMES.format_name(view))?;
     }

@@ -89,6 +89,9 @@ pub struct LedgerReport {
     /// The state after the last block. `None` if the log does not start at block 1: such a log
     /// cannot be replayed, so outcomes and the uniqueness of ids are not checked.
     pub state_hash: Option<Digest>,
+    /// True if no replay and no certificate confirms the checkpoint's state and id window. A node
+    /// that starts on a forged one halts at its first block.
+    pub is_checkpoint_unconfirmed: bool,
     /// An unfinished write at the end of the log, which the next start cuts.
     pub torn_tail_bytes: u64,
 }
@@ -114,7 +117,7 @@ pub fn verify_ledger(
 ) -> Result<LedgerReport, VerifyError> {
     // A running node keeps writing, so the files that refer to the log are read before it.
     let directory = DataDirectory::new(disk.clone(), *cluster.cluster_id(), 0);
-    let checkpoint = files::read_checkpoint(&directory, options.checks_files)?;
+    let checkpoint = files::read_checkpoint(&directory, cluster, options.checks_files)?;
     let durable_sequence = if options.checks_files {
         files::check_journal(&directory)?
     } else {
@@ -144,6 +147,7 @@ pub fn verify_ledger(
     let mut replay = (report.first_height == 1)
         .then(|| Replay::start(&log, cluster, &options))
         .transpose()?;
+    report.is_checkpoint_unconfirmed = replay.is_none();
     let mut parent = log.read_segment_start(report.first_height)?;
     let mut next_height = report.first_height;
     while next_height <= report.last_height {
@@ -159,6 +163,8 @@ pub fn verify_ledger(
             let header = executed.as_ref().map(|executed| executed.header);
             let is_certified =
                 check_result(&log, cluster, block, header, snapshot.as_ref(), &options)?;
+            report.is_checkpoint_unconfirmed &=
+                !is_certified || block.height() != checkpoint_height;
             report.add_block(block, header, is_certified);
             executed.inspect(|executed| visit(block, executed));
         }

@@ -4,15 +4,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Block, ClusterFile, Outcome, TransferKey, decode};
+use dimora_types::{Block, ClusterFile, Outcome, TransferKey, convert_to_ms, decode};
 
 use super::VerifyError;
 use crate::directory::DataDirectory;
 use crate::error::Result;
 use crate::executed_block::ExecutedBlock;
-use crate::index::{Index, IndexContext, KeyHasher, RUN_NAMES};
+use crate::ids::encode_id_key;
+use crate::index::{Index, IndexContext, IndexPolicy, KeyHasher, remove_runs};
 use crate::options::StoreOptions;
-use crate::state::{create_id_policy, encode_id_key};
 
 const FLUSH_ID_COUNT: u64 = 800_000;
 
@@ -32,11 +32,16 @@ impl UniqueIdChecker {
     ) -> Result<Self> {
         let context = IndexContext {
             directory: directory.clone(),
-            hasher: KeyHasher::new(options.seed),
             next_run_number: Arc::default(),
             uses_threads: options.uses_threads,
         };
-        let index = Index::open(context, create_id_policy(cluster, options), &[])?;
+        let policy = IndexPolicy {
+            filter_bytes: options.id_filter_bytes,
+            // Expired keys then take about a third of the window's space at most.
+            max_merged_span: convert_to_ms(cluster.id_window()) / 4,
+            tolerates_loss: false,
+        };
+        let index = Index::open(context, KeyHasher::new(options.seed), policy, &[])?;
         Ok(Self {
             index,
             directory,
@@ -56,7 +61,8 @@ impl UniqueIdChecker {
             let index_key = encode_id_key(&key);
             let earlier = self
                 .index
-                .get(&index_key)?
+                .start_lookup(index_key)
+                .read_value()?
                 .and_then(|value| decode::<u64>(&value).ok());
             if earlier >= Some(time.0) {
                 return Err(VerifyError::DuplicateId {
@@ -77,9 +83,7 @@ impl UniqueIdChecker {
     fn flush(&mut self, horizon: u64) -> Result<()> {
         let mut flush = self.index.start_flush(horizon);
         self.index.finish_flush(flush.write_run()?);
-        for number in flush.obsolete_numbers {
-            self.directory.remove_file(&RUN_NAMES.format_name(number))?;
-        }
+        remove_runs(&self.directory, &flush.runs.obsolete_numbers)?;
         self.unflushed_count = 0;
         self.index.advance_merges()
     }

@@ -30,6 +30,7 @@ pub fn create_options() -> StoreOptions {
         uses_threads: false,
         segment_bytes: 4000,
         checkpoint_transfer_count: 8,
+        id_memtable_record_count: 12,
         id_filter_bytes: 384,
         ..StoreOptions::default()
     }

@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use dimora_ledger::{Ledger, LedgerStore, Posting};
+use dimora_ledger::{Ledger, LedgerStore, Posting, RecordLocation, TransferSource};
 use dimora_storage::{FileDisk, Reader, Store, StoreOptions};
 use dimora_types::{Block, Digest, Direction, Evidence, Height, TransferKey, TransferRecord, View};
 use rayon::prelude::*;
@@ -33,11 +33,15 @@ struct ReplayStore {
 impl LedgerStore for ReplayStore {
     type Error = Infallible;
 
-    fn get_record(&mut self, key: &TransferKey) -> Result<Option<TransferRecord>, Infallible> {
+    fn get_record(
+        &mut self,
+        key: &TransferKey,
+        _: Option<TransferSource>,
+    ) -> Result<Option<TransferRecord>, Infallible> {
         Ok(self.records.get(key).copied())
     }
 
-    fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
+    fn put_record(&mut self, key: TransferKey, record: TransferRecord, _: RecordLocation<'_>) {
         self.records.insert(key, record);
     }
 

@@ -8,9 +8,8 @@ use std::num::NonZeroUsize;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use super::bucket::FilterMask;
-use super::run::Run;
 use crate::error::{IoContext, Result};
+use crate::index::{FilterMask, Run};
 
 /// The unit of work: enough probes to fill the memory pipeline, and few enough to share out.
 const GROUP_SIZE: usize = 64;
@@ -41,7 +40,7 @@ impl Prober {
             runs.iter()
                 .try_for_each(|run| run.mark_candidates(&probes, candidates))
         };
-        let reads_disk = runs.iter().any(|run| run.buckets.is_none());
+        let reads_disk = runs.iter().any(|run| !run.has_resident_filter());
         if self.uses_threads && reads_disk && hashes.len() > GROUP_SIZE {
             let groups = hashes
                 .par_chunks(GROUP_SIZE)

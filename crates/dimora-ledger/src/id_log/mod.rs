@@ -1,0 +1,180 @@
+//! The id log: every transfer record in the order of execution, in pages of a fixed size.
+//!
+//! The ledger keeps only the open page and one hash chain per generation, which is a range of
+//! pages that expires as a whole. Both are part of the state hash. So a certified block header
+//! authenticates the whole id window: no record can be altered, added or left out.
+
+mod page;
+
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_types::{Digest, Hasher, Timestamp, TransferKey, TransferRecord, hash_value};
+use page::OpenPage;
+pub use page::{ID_PAGE_BYTES, decode_id_page};
+
+/// 256 MiB, or about 9 million records.
+const MAX_GENERATION_PAGE_COUNT: u64 = 1 << 16;
+
+/// A generation is open for at most this fraction of the id window, which bounds the space of
+/// expired records.
+const GENERATION_DURATION_DIVISOR: u32 = 8;
+
+/// 2 PiB of records. A store may keep a page number in 40 bits.
+const MAX_PAGE_COUNT: u64 = 1 << 39;
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Generation {
+    /// The numbers of the complete pages.
+    pub pages: Range<u64>,
+    /// The result of [`hash_id_page`] over `pages`, from the zero digest.
+    pub digest: Digest,
+    opened_at: Timestamp,
+    /// The greatest among the records.
+    retain_until: Timestamp,
+}
+
+/// Where the id log holds a record.
+#[derive(Clone, Copy, Debug)]
+pub struct RecordLocation<'a> {
+    pub page_number: u64,
+    /// Follows the page's earlier records. The rest of a page is zeros.
+    pub bytes: &'a [u8],
+}
+
+#[derive(Clone, Debug)]
+pub struct IdLog {
+    /// The generations that have not expired, oldest first.
+    closed: Vec<Generation>,
+    closed_digest: Option<Digest>,
+    current: Generation,
+    open_page: OpenPage,
+}
+
+pub fn hash_id_page(previous_digest: &Digest, page: &[u8]) -> Digest {
+    Hasher::new("dimora/id-page/1")
+        .add_bytes(&previous_digest.0)
+        .add_bytes(page)
+        .finish()
+}
+
+impl IdLog {
+    pub(crate) fn new() -> Self {
+        Self {
+            closed: Vec::new(),
+            closed_digest: None,
+            current: Generation::default(),
+            open_page: OpenPage::new(),
+        }
+    }
+
+    /// Returns the generations whose pages a store must keep, oldest first.
+    pub fn list_generations(&self) -> impl Iterator<Item = &Generation> {
+        let generations = self.closed.iter().chain([&self.current]);
+        generations.filter(|generation| !generation.pages.is_empty())
+    }
+
+    pub fn open_page_number(&self) -> u64 {
+        self.current.pages.end
+    }
+
+    pub fn open_page(&self) -> &[u8] {
+        self.open_page.as_bytes()
+    }
+
+    /// Closes the current generation if it is due, and drops the expired ones.
+    pub(crate) fn advance_time(&mut self, time: Timestamp, id_window: Duration) {
+        let duration = id_window / GENERATION_DURATION_DIVISOR;
+        if time > self.current.opened_at.saturating_add(duration) {
+            self.close_generation(time);
+        }
+        let count = self.closed.len();
+        self.closed
+            .retain(|generation| generation.retain_until >= time);
+        if self.closed.len() < count {
+            self.closed_digest = None;
+        }
+    }
+
+    #[inline]
+    pub(crate) fn append_record(
+        &mut self,
+        key: &TransferKey,
+        record: &TransferRecord,
+        time: Timestamp,
+    ) -> RecordLocation<'_> {
+        if self.open_page.is_full() {
+            self.close_page();
+            if self.current.pages.end - self.current.pages.start >= MAX_GENERATION_PAGE_COUNT {
+                self.close_generation(time);
+            }
+        }
+        self.current.retain_until = self.current.retain_until.max(record.retain_until);
+        RecordLocation {
+            page_number: self.current.pages.end,
+            bytes: self.open_page.append_record(key, record),
+        }
+    }
+
+    fn close_page(&mut self) {
+        self.current.digest = hash_id_page(&self.current.digest, &self.open_page.take_page());
+        self.current.pages.end += 1;
+    }
+
+    fn close_generation(&mut self, time: Timestamp) {
+        if !self.open_page().is_empty() {
+            self.close_page();
+        }
+        let next = Generation {
+            pages: self.current.pages.end..self.current.pages.end,
+            opened_at: time,
+            ..Generation::default()
+        };
+        let generation = std::mem::replace(&mut self.current, next);
+        if !generation.pages.is_empty() {
+            self.closed.push(generation);
+            self.closed_digest = None;
+        }
+    }
+
+    pub(crate) fn compute_digest(&mut self) -> Digest {
+        let closed_digest = *self
+            .closed_digest
+            .get_or_insert_with(|| hash_value("dimora/id-generations/1", &self.closed));
+        let content = (closed_digest, &self.current, self.open_page());
+        hash_value("dimora/id-log/1", &content)
+    }
+}
+
+impl BorshSerialize for IdLog {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.closed, &self.current, self.open_page()).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for IdLog {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (closed, current, bytes): (_, _, Vec<u8>) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let mut log = Self {
+            closed,
+            current,
+            ..Self::new()
+        };
+        for (key, record) in decode_id_page(&bytes)? {
+            log.open_page.append_record(&key, &record);
+        }
+        let generations = log.closed.iter().chain([&log.current]);
+        let bounds = generations.flat_map(|it| [it.pages.start, it.pages.end]);
+        if !bounds.chain([MAX_PAGE_COUNT]).is_sorted()
+            || bytes.len() > ID_PAGE_BYTES
+            || log.open_page() != bytes
+        {
+            let message = "the id log has unordered generations or an invalid open page";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(log)
+    }
+}

@@ -1,0 +1,164 @@
+//! A page of the id log: records in the order of execution, then zeros.
+//!
+//! ```text
+//! record = flags | id [16] | fingerprint [8] | payee | amount | payer? | currency? | height?
+//!          | retain_until? | status?
+//! ```
+//!
+//! A flag marks each optional field. An absent one is that of the page's previous record, and an
+//! absent status is `Settled`. Numbers are varints, and `height` and `retain_until` are zigzag
+//! differences. A typical record has 28 to 31 bytes.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_types::varint::{decode_zigzag, encode_zigzag, read_varint, write_varint};
+use dimora_types::{
+    Amount, BankId, Currency, Height, PaymentDetails, Timestamp, TransferKey, TransferRecord,
+    TransferStatus,
+};
+
+pub const ID_PAGE_BYTES: usize = 4096;
+const MAX_RECORD_BYTES: usize = 1 + 16 + 8 + 5 + 10 + 5 + 3 + 10 + 10 + 2;
+
+const FLAG_PAYER: u8 = 1;
+const FLAG_CURRENCY: u8 = 2;
+const FLAG_HEIGHT: u8 = 4;
+const FLAG_RETAIN_UNTIL: u8 = 8;
+const FLAG_STATUS: u8 = 16;
+/// Tells a record from the padding.
+const FLAG_RECORD: u8 = 128;
+
+/// The fields that the next record may omit.
+#[derive(Clone, Copy, Debug)]
+struct Baseline {
+    payer: BankId,
+    currency: Currency,
+    height: Height,
+    retain_until: u64,
+}
+
+const FIRST_BASELINE: Baseline = Baseline {
+    payer: BankId(0),
+    currency: Currency::EUR,
+    height: 0,
+    retain_until: 0,
+};
+
+#[derive(Clone, Debug)]
+pub(super) struct OpenPage {
+    bytes: Vec<u8>,
+    baseline: Baseline,
+}
+
+impl OpenPage {
+    pub fn new() -> Self {
+        Self {
+            bytes: Vec::with_capacity(ID_PAGE_BYTES),
+            baseline: FIRST_BASELINE,
+        }
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes.len() + MAX_RECORD_BYTES > ID_PAGE_BYTES
+    }
+
+    /// Returns the padded page and starts an empty one.
+    pub fn take_page(&mut self) -> Vec<u8> {
+        let mut bytes = std::mem::replace(self, Self::new()).bytes;
+        bytes.resize(ID_PAGE_BYTES, 0);
+        bytes
+    }
+
+    /// Returns the encoding of the record. The page must not be full.
+    #[inline]
+    pub fn append_record(&mut self, key: &TransferKey, record: &TransferRecord) -> &[u8] {
+        let start = self.bytes.len();
+        self.write_record(key, record)
+            .expect("writing to a Vec cannot fail");
+        &self.bytes[start..]
+    }
+
+    #[inline]
+    fn write_record(&mut self, key: &TransferKey, record: &TransferRecord) -> io::Result<()> {
+        let next = Baseline {
+            payer: key.payer,
+            currency: record.details.currency,
+            height: record.height,
+            retain_until: record.retain_until.0,
+        };
+        let previous = std::mem::replace(&mut self.baseline, next);
+        let flags = FLAG_RECORD
+            | (FLAG_PAYER * u8::from(next.payer != previous.payer))
+            | (FLAG_CURRENCY * u8::from(next.currency != previous.currency))
+            | (FLAG_HEIGHT * u8::from(next.height != previous.height))
+            | (FLAG_RETAIN_UNTIL * u8::from(next.retain_until != previous.retain_until))
+            | (FLAG_STATUS * u8::from(record.status != TransferStatus::Settled));
+        let bytes = &mut self.bytes;
+        bytes.push(flags);
+        bytes.extend_from_slice(&key.id.0);
+        bytes.extend_from_slice(&record.details.fingerprint);
+        write_varint(&record.details.payee.0.into(), bytes)?;
+        write_varint(&record.details.amount.0, bytes)?;
+        if flags & FLAG_PAYER != 0 {
+            write_varint(&next.payer.0.into(), bytes)?;
+        }
+        if flags & FLAG_CURRENCY != 0 {
+            next.currency.serialize(bytes)?;
+        }
+        if flags & FLAG_HEIGHT != 0 {
+            write_varint(&encode_zigzag(next.height, previous.height), bytes)?;
+        }
+        if flags & FLAG_RETAIN_UNTIL != 0 {
+            let difference = encode_zigzag(next.retain_until, previous.retain_until);
+            write_varint(&difference, bytes)?;
+        }
+        if flags & FLAG_STATUS != 0 {
+            record.status.serialize(bytes)?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the records of a page, oldest first. The padding may be absent.
+pub fn decode_id_page(mut bytes: &[u8]) -> io::Result<Vec<(TransferKey, TransferRecord)>> {
+    let (mut records, mut baseline) = (Vec::with_capacity(bytes.len() / 27), FIRST_BASELINE);
+    while let Some(&flags @ FLAG_RECORD..) = bytes.split_off_first() {
+        let reader = &mut bytes;
+        let (id, fingerprint) = BorshDeserialize::deserialize(reader)?;
+        let (payee, amount) = (BankId(read_varint(reader)?), Amount(read_varint(reader)?));
+        if flags & FLAG_PAYER != 0 {
+            baseline.payer = BankId(read_varint(reader)?);
+        }
+        if flags & FLAG_CURRENCY != 0 {
+            baseline.currency = Currency::deserialize(reader)?;
+        }
+        if flags & FLAG_HEIGHT != 0 {
+            baseline.height = decode_zigzag(read_varint(reader)?, baseline.height);
+        }
+        if flags & FLAG_RETAIN_UNTIL != 0 {
+            baseline.retain_until = decode_zigzag(read_varint(reader)?, baseline.retain_until);
+        }
+        let record = TransferRecord {
+            status: match flags & FLAG_STATUS {
+                0 => TransferStatus::Settled,
+                _ => TransferStatus::deserialize(reader)?,
+            },
+            details: PaymentDetails {
+                payee,
+                amount,
+                currency: baseline.currency,
+                fingerprint,
+            },
+            height: baseline.height,
+            retain_until: Timestamp(baseline.retain_until),
+        };
+        let payer = baseline.payer;
+        records.push((TransferKey { payer, id }, record));
+    }
+    Ok(records)
+}

@@ -1,0 +1,150 @@
+//! The entries that no run holds yet, in a table with linear probing.
+//!
+//! A slot is a hash and, in the spare bits, the page's distance from `first_page_number` plus one.
+//! So an entry costs one cache miss. The high bits of a hash select its first slot and probing
+//! does not wrap, so the table is sorted except within a cluster of occupied slots.
+
+use super::entry::{IdEntry, IdHash, SPARE_MASK};
+use crate::error::Result;
+use crate::index::{Run, RunOutput};
+
+const MIN_SLOT_COUNT: usize = 64;
+/// Room for the clusters that extend beyond the last first slot.
+const OVERFLOW_SLOT_COUNT: usize = 1024;
+
+pub(super) struct Memtable {
+    slots: Vec<u64>,
+    /// Turns a hash into the index of its first slot.
+    shift: u32,
+    entry_count: usize,
+    /// Counts replaced entries too, so it bounds the pages that a restart reads.
+    pub record_count: u64,
+    pub first_page_number: u64,
+}
+
+impl Memtable {
+    pub fn new(first_page_number: u64) -> Self {
+        Self::with_slots(first_page_number, MIN_SLOT_COUNT)
+    }
+
+    fn with_slots(first_page_number: u64, slot_count: usize) -> Self {
+        let mut slots = vec![0; slot_count + OVERFLOW_SLOT_COUNT.min(slot_count)];
+        slots.truncate(slot_count);
+        Self {
+            slots,
+            shift: u64::BITS - slot_count.ilog2(),
+            entry_count: 0,
+            record_count: 0,
+            first_page_number,
+        }
+    }
+
+    /// Returns an empty memtable that can take as much as this one without growing.
+    pub fn create_successor(&self, first_page_number: u64) -> Self {
+        let slot_count = (self.entry_count * 4 / 3).max(MIN_SLOT_COUNT);
+        Self::with_slots(first_page_number, slot_count.next_power_of_two())
+    }
+
+    /// Loads the first slot of each hash, so that the cache misses overlap.
+    pub fn prefetch_slots(&self, hashes: impl Iterator<Item = IdHash>) {
+        let slots = hashes.map(|hash| self.slots[self.select_slot(hash)]);
+        std::hint::black_box(slots.fold(0, |bits, slot| bits | slot));
+    }
+
+    /// Returns the pages of the entries that have `hash`.
+    #[inline]
+    pub fn list_pages(&self, hash: IdHash) -> impl Iterator<Item = u64> {
+        let cluster = self.slots[self.select_slot(hash)..].iter();
+        cluster
+            .take_while(|slot| **slot != 0)
+            .filter(move |slot| IdHash::from_high_bits(**slot) == hash)
+            .map(|slot| self.decode_slot(*slot).page_number)
+    }
+
+    /// Adds `entry` unless it exists. Returns false, and adds nothing, if `max_match_count` other
+    /// entries have its hash.
+    #[inline]
+    pub fn insert(&mut self, entry: IdEntry, max_match_count: usize) -> bool {
+        if self.entry_count >= (1 << (u64::BITS - self.shift)) / 4 * 3 {
+            self.resize_table(2 << (u64::BITS - self.shift));
+        }
+        self.insert_slot(self.encode_slot(entry), max_match_count)
+    }
+
+    /// Makes the existing entry `old` point at the newer page `page_number`.
+    pub fn redirect_entry(&mut self, old: IdEntry, page_number: u64) {
+        let (start, old_slot) = (self.select_slot(old.hash), self.encode_slot(old));
+        let new_slot = self.encode_slot(IdEntry { page_number, ..old });
+        let slot = self.slots[start..].iter_mut().find(|it| **it == old_slot);
+        *slot.expect("the caller has found the entry") = new_slot;
+    }
+
+    /// Writes a run whose `retain_until` is `last_page_number`.
+    pub fn write_run(&self, output: &RunOutput, last_page_number: u64) -> Result<Run> {
+        let mut writer = output.create_writer(self.entry_count as u64)?;
+        let mut sorted = Vec::new();
+        for cluster in self.slots.split(|slot| *slot == 0) {
+            sorted.clear();
+            sorted.extend_from_slice(cluster);
+            sorted.sort_unstable();
+            for slot in &sorted {
+                self.decode_slot(*slot).write_to_run(&mut writer)?;
+            }
+        }
+        output.finish_run(writer, 0, last_page_number)
+    }
+
+    #[inline]
+    fn insert_slot(&mut self, new_slot: u64, max_match_count: usize) -> bool {
+        let (hash, mut match_count) = (IdHash::from_high_bits(new_slot), 0);
+        let mut index = self.select_slot(hash);
+        while let Some(&slot @ 1..) = self.slots.get(index) {
+            if slot == new_slot {
+                return true;
+            }
+            match_count += usize::from(IdHash::from_high_bits(slot) == hash);
+            index += 1;
+        }
+        if match_count >= max_match_count {
+            return false;
+        }
+        match self.slots.get_mut(index) {
+            Some(slot) => *slot = new_slot,
+            None => self.slots.push(new_slot),
+        }
+        self.entry_count += 1;
+        true
+    }
+
+    #[cold]
+    fn resize_table(&mut self, slot_count: usize) {
+        let mut table = Self::with_slots(self.first_page_number, slot_count);
+        for slot in self.slots.iter().filter(|slot| **slot != 0) {
+            table.insert_slot(*slot, usize::MAX);
+        }
+        table.record_count = self.record_count;
+        *self = table;
+    }
+
+    fn select_slot(&self, hash: IdHash) -> usize {
+        (hash.to_high_bits() >> self.shift) as usize
+    }
+
+    /// Returns true if the memtable can point at `page_number` and at many pages after it.
+    pub fn can_address_page(&self, page_number: u64) -> bool {
+        page_number - self.first_page_number < SPARE_MASK / 2
+    }
+
+    fn encode_slot(&self, entry: IdEntry) -> u64 {
+        let distance = entry.page_number - self.first_page_number;
+        assert!(distance < SPARE_MASK, "a memtable spans {distance} pages");
+        entry.hash.to_high_bits() | (distance + 1)
+    }
+
+    fn decode_slot(&self, slot: u64) -> IdEntry {
+        IdEntry {
+            hash: IdHash::from_high_bits(slot),
+            page_number: self.first_page_number + (slot & SPARE_MASK) - 1,
+        }
+    }
+}

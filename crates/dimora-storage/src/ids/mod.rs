@@ -1,0 +1,193 @@
+//! The id index: finds a transfer's newest record in the ledger's id log, by payer and id.
+//!
+//! A record is written once, in its page. The index maps a short hash of the key to the page, so
+//! that flushes and merges move 10 bytes per id. Invariant: for each retained key, an entry with
+//! the key's hash points at the page of its newest record. Other entries cost time only.
+//!
+//! The index is a function of the pages, so it is built again if it is damaged or not trusted.
+//! `journal/id-log.md` has the measurements.
+
+mod checkpoint;
+mod entry;
+mod memtable;
+mod merge;
+mod page_file;
+mod page_store;
+mod prepared;
+mod prober;
+mod rebuild;
+
+use std::sync::Arc;
+
+pub(crate) use checkpoint::{FlushedIds, IdCheckpoint, IdFlush};
+use dimora_ledger::{RecordLocation, TransferSource};
+use dimora_types::{Block, TransferId, TransferKey, TransferRecord};
+pub(crate) use entry::encode_id_key;
+use entry::{IdEntry, IdHash};
+use memtable::Memtable;
+pub(crate) use page_file::PageFile;
+use page_store::PageStore;
+use prepared::PreparedBlock;
+
+use crate::error::Result;
+use crate::index::{FilterMask, KeyHasher, MergeJob, RunSet};
+
+/// A key that is written again gets another entry, which needs no read. From this many on, an
+/// entry is reused, so that a bank cannot build a long cluster in the memtable.
+const MAX_VERSION_COUNT: usize = 8;
+
+pub(crate) struct IdIndex {
+    hash_secret: u128,
+    hasher: KeyHasher,
+    pages: PageStore,
+    active: Memtable,
+    /// The memtable that a checkpoint is writing.
+    frozen: Option<Arc<Memtable>>,
+    /// A memtable becomes a run at the first checkpoint after this many records.
+    memtable_record_count: u64,
+    pub run_set: RunSet,
+    /// By payer. A greater id is new, so a bank with time-ordered ids needs no lookup.
+    greatest_ids: Vec<Option<TransferId>>,
+    prepared: PreparedBlock,
+    /// The key of the last lookup, which is usually the next to be written.
+    last_lookup: Option<(TransferKey, IdHash)>,
+}
+
+impl IdIndex {
+    /// Must precede the lookups of `block`.
+    pub fn prepare_block(&mut self, block: &Block) -> Result<()> {
+        let may_be_stored = |key: &TransferKey| !exceeds_greatest_id(&self.greatest_ids, key);
+        self.prepared
+            .prepare_block(block, &self.hasher, self.run_set.runs(), may_be_stored)
+    }
+
+    /// `source` is the position of `key` in the prepared block, if it is there.
+    #[inline]
+    pub fn get_record(
+        &mut self,
+        key: &TransferKey,
+        source: Option<TransferSource>,
+    ) -> Result<Option<TransferRecord>> {
+        let memtables = [&self.active].into_iter().chain(self.frozen.as_deref());
+        let prepared = source.and_then(|it| self.prepared.get_lookup(it, key, memtables.clone()));
+        let (hash, may_be_in_runs) =
+            prepared.unwrap_or_else(|| (IdHash::compute(&self.hasher, key), true));
+        self.last_lookup = Some((*key, hash));
+        if exceeds_greatest_id(&self.greatest_ids, key) {
+            return Ok(None);
+        }
+        for memtable in memtables {
+            if let Some(record) = search_pages(&mut self.pages, memtable.list_pages(hash), key)? {
+                return Ok(Some(record));
+            }
+        }
+        if may_be_in_runs {
+            self.search_runs(hash, key)
+        } else {
+            Ok(None)
+        }
+    }
+
+    fn search_runs(&mut self, hash: IdHash, key: &TransferKey) -> Result<Option<TransferRecord>> {
+        let mask = FilterMask::new(hash.expand_bits());
+        for run in self.run_set.runs().iter().rev() {
+            let bytes = run.read_candidates(hash.expand_bits(), &mask)?;
+            let entries = IdEntry::decode_entries(&bytes).filter(|entry| entry.hash == hash);
+            let page_numbers = entries.map(|entry| entry.page_number);
+            if let Some(record) = search_pages(&mut self.pages, page_numbers, key)? {
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
+    }
+
+    #[inline]
+    pub fn put_record(&mut self, key: &TransferKey, location: RecordLocation<'_>) {
+        self.pages.append_record(location);
+        self.add_entry(key, location.page_number);
+    }
+
+    /// `key.payer` must be a registered bank, since those have dense ids.
+    #[inline]
+    fn add_entry(&mut self, key: &TransferKey, page_number: u64) {
+        let payer_index = key.payer.0 as usize;
+        if payer_index >= self.greatest_ids.len() {
+            self.greatest_ids.resize(payer_index + 1, None);
+        }
+        if exceeds_greatest_id(&self.greatest_ids, key) {
+            self.greatest_ids[payer_index] = Some(key.id);
+        }
+        let hash = match &self.last_lookup {
+            Some((last_key, hash)) if last_key == key => *hash,
+            _ => IdHash::compute(&self.hasher, key),
+        };
+        let entry = IdEntry { hash, page_number };
+        self.active.record_count += 1;
+        if !self.active.insert(entry, MAX_VERSION_COUNT) {
+            self.reuse_entry(key, entry);
+        }
+    }
+
+    /// Stores `entry` in place of an older one on which no other key depends.
+    #[cold]
+    fn reuse_entry(&mut self, key: &TransferKey, entry: IdEntry) {
+        let is_other_key = |other: &TransferKey| {
+            other != key && IdHash::compute(&self.hasher, other) == entry.hash
+        };
+        // A page that cannot be read keeps its entry, and a later lookup reports the error.
+        let unshared = self.active.list_pages(entry.hash).find(|page_number| {
+            let records = self.pages.read_page(*page_number);
+            records.is_ok_and(|records| !records.iter().any(|(other, _)| is_other_key(other)))
+        });
+        match unshared {
+            Some(page_number) => self.active.redirect_entry(
+                IdEntry {
+                    page_number,
+                    ..entry
+                },
+                entry.page_number,
+            ),
+            None => _ = self.active.insert(entry, usize::MAX),
+        }
+    }
+
+    /// Installs the finished merges and starts those that are due.
+    pub fn advance_merges(&mut self) -> Result<()> {
+        self.run_set.advance_merges(|run_set| {
+            let (indexes, tier) = merge::select_inputs(run_set)?;
+            let retained_pages = self.pages.list_retained_pages();
+            let merge = move |job: &MergeJob| merge::merge_runs(job, tier, &retained_pages);
+            Some((indexes, merge))
+        })
+    }
+
+    pub fn page_files(&self) -> &[PageFile] {
+        self.pages.files()
+    }
+}
+
+/// Returns the newest record of `key` in `page_numbers`.
+#[inline]
+fn search_pages(
+    pages: &mut PageStore,
+    mut page_numbers: impl Iterator<Item = u64>,
+    key: &TransferKey,
+) -> Result<Option<TransferRecord>> {
+    let Some(first_number) = page_numbers.next() else {
+        return Ok(None);
+    };
+    let mut page_numbers: Vec<_> = page_numbers.chain([first_number]).collect();
+    page_numbers.sort_unstable();
+    for number in page_numbers.into_iter().rev() {
+        if let Some((_, record)) = pages.read_page(number)?.iter().rfind(|it| it.0 == *key) {
+            return Ok(Some(*record));
+        }
+    }
+    Ok(None)
+}
+
+#[inline]
+fn exceeds_greatest_id(greatest_ids: &[Option<TransferId>], key: &TransferKey) -> bool {
+    let greatest = greatest_ids.get(key.payer.0 as usize).copied().flatten();
+    greatest.is_none_or(|greatest| u128::from_be_bytes(greatest.0) < u128::from_be_bytes(key.id.0))
+}

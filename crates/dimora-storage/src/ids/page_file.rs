@@ -1,0 +1,107 @@
+//! The file of one generation of the id log: one record per page, all of the same length.
+//!
+//! Pages are appended at checkpoints, and the checkpoint's ledger says how many count. Replay
+//! writes the same bytes again, so whatever a crash leaves behind them is harmless.
+
+use std::ops::Range;
+
+use dimora_ledger::{Generation, ID_PAGE_BYTES, IdLog, hash_id_page};
+use dimora_types::Digest;
+
+use crate::directory::{DataDirectory, NamePattern};
+use crate::error::Result;
+use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, RawBytes, RecordFile, RecordKind};
+
+/// The number is that of the first page.
+pub(crate) const PAGE_FILE_NAMES: NamePattern = NamePattern {
+    prefix: "ids",
+    extension: "pages",
+};
+
+const PAGE_RECORD_BYTES: usize = RECORD_HEADER_BYTES + ID_PAGE_BYTES;
+
+/// The pages of one sequential read or write.
+const CHUNK_PAGE_COUNT: usize = 64;
+
+#[derive(Clone)]
+pub(crate) struct PageFile {
+    pub file: RecordFile,
+    pub(super) pages: Range<u64>,
+    digest: Digest,
+}
+
+impl PageFile {
+    /// Opens the file of each generation of `id_log`.
+    pub fn open_all(directory: &DataDirectory, id_log: &IdLog) -> Result<Vec<Self>> {
+        let open = |generation: &Generation| {
+            let name = PAGE_FILE_NAMES.format_name(generation.pages.start);
+            let file = Self::new(directory.open_file(&name)?, generation);
+            let size = file.file.get_size()?;
+            if size < file.get_offset(generation.pages.end) {
+                return Err(file.file.report_damage(size));
+            }
+            Ok(file)
+        };
+        id_log.list_generations().map(open).collect()
+    }
+
+    pub(super) fn new(file: RecordFile, generation: &Generation) -> Self {
+        Self {
+            file,
+            pages: generation.pages.clone(),
+            digest: generation.digest,
+        }
+    }
+
+    pub(super) fn get_offset(&self, page_number: u64) -> u64 {
+        FILE_HEADER_BYTES + (page_number - self.pages.start) * PAGE_RECORD_BYTES as u64
+    }
+
+    /// Writes the whole pages in `bytes`, of which the first has `first_number`.
+    pub(super) fn write_pages(&self, first_number: u64, bytes: &[u8]) -> Result<()> {
+        let (mut offset, mut buffer) = (self.get_offset(first_number), Vec::new());
+        for chunk in bytes.chunks(CHUNK_PAGE_COUNT * ID_PAGE_BYTES) {
+            buffer.clear();
+            for page in chunk.chunks(ID_PAGE_BYTES).map(RawBytes) {
+                self.file
+                    .encode_record(&mut buffer, offset, RecordKind::IdPage, &page);
+            }
+            self.file.write_at(offset, &buffer)?;
+            offset += buffer.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Calls `visit` with the number and the content of each page in `numbers`.
+    pub(super) fn read_pages(
+        &self,
+        numbers: Range<u64>,
+        mut visit: impl FnMut(u64, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        for first_number in numbers.clone().step_by(CHUNK_PAGE_COUNT) {
+            let count = CHUNK_PAGE_COUNT.min((numbers.end - first_number) as usize);
+            let offset = self.get_offset(first_number);
+            let bytes = self.file.read_bytes(offset, count * PAGE_RECORD_BYTES)?;
+            for (number, bytes) in (first_number..).zip(bytes.chunks(PAGE_RECORD_BYTES)) {
+                let offset = self.get_offset(number);
+                let record = self.file.parse_record(offset, bytes);
+                let record = record.ok_or_else(|| self.file.report_damage(offset))?;
+                visit(number, record.payload)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks all pages against the generation's digest, which the state hash covers.
+    pub fn verify_digest(&self) -> Result<()> {
+        let mut digest = Digest::default();
+        self.read_pages(self.pages.clone(), |_, page| {
+            digest = hash_id_page(&digest, page);
+            Ok(())
+        })?;
+        if digest != self.digest {
+            return Err(self.file.report_damage(FILE_HEADER_BYTES));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,201 @@
+//! The pages of the id log: in files up to the last checkpoint, and in memory from there.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use dimora_ledger::{Generation, ID_PAGE_BYTES, IdLog, RecordLocation, decode_id_page};
+use dimora_types::{TransferKey, TransferRecord};
+
+use super::page_file::{PAGE_FILE_NAMES, PageFile};
+use crate::directory::DataDirectory;
+use crate::error::{Result, StorageError};
+
+pub(super) type PageRecords = Vec<(TransferKey, TransferRecord)>;
+
+/// Consecutive pages, of which the last may be incomplete.
+#[derive(Default)]
+struct PageBuffer {
+    first_number: u64,
+    bytes: Vec<u8>,
+}
+
+pub(super) struct PageStore {
+    files: Vec<PageFile>,
+    /// The pages that a checkpoint is writing.
+    frozen: Option<Arc<PageBuffer>>,
+    active: PageBuffer,
+    open_page_number: u64,
+    /// The page that was read last. The transfers of a resent request share their pages.
+    cached_page_number: Option<u64>,
+    cached_records: PageRecords,
+}
+
+/// Brings the files up to a checkpoint's ledger.
+pub(super) struct PageFlush {
+    files: Vec<PageFile>,
+    generations: Vec<Generation>,
+    buffer: Arc<PageBuffer>,
+}
+
+impl PageBuffer {
+    fn get_offset(&self, number: u64) -> usize {
+        (number - self.first_number) as usize * ID_PAGE_BYTES
+    }
+
+    fn get_page(&self, number: u64) -> Option<&[u8]> {
+        let index = number.checked_sub(self.first_number)?;
+        self.bytes.chunks(ID_PAGE_BYTES).nth(index as usize)
+    }
+}
+
+pub(super) fn decode_page(number: u64, bytes: &[u8]) -> Result<PageRecords> {
+    decode_id_page(bytes).map_err(|_| StorageError::Damaged {
+        file: format!("page {number} of the id log"),
+        offset: 0,
+    })
+}
+
+impl PageStore {
+    /// Removes the files that `id_log` does not list.
+    pub fn open(directory: &DataDirectory, id_log: &IdLog) -> Result<Self> {
+        let files = PageFile::open_all(directory, id_log)?;
+        remove_other_files(directory, &files)?;
+        Ok(Self {
+            files,
+            frozen: None,
+            active: PageBuffer {
+                first_number: id_log.open_page_number(),
+                bytes: id_log.open_page().to_vec(),
+            },
+            open_page_number: id_log.open_page_number(),
+            cached_page_number: None,
+            cached_records: Vec::new(),
+        })
+    }
+
+    pub fn files(&self) -> &[PageFile] {
+        &self.files
+    }
+
+    /// Returns the pages that may hold a retained record, in ascending order.
+    pub fn list_retained_pages(&self) -> Vec<Range<u64>> {
+        let first_unwritten = self.frozen.as_deref().unwrap_or(&self.active).first_number;
+        let written = self.files.iter().map(|file| file.pages.clone());
+        let mut ranges: Vec<_> = written.collect();
+        ranges.push(first_unwritten..u64::MAX);
+        ranges.dedup_by(|next, previous| {
+            let is_adjacent = previous.end == next.start;
+            if is_adjacent {
+                previous.end = next.end;
+            }
+            is_adjacent
+        });
+        ranges
+    }
+
+    #[inline]
+    pub fn append_record(&mut self, location: RecordLocation<'_>) {
+        self.open_page(location.page_number);
+        self.cached_page_number
+            .take_if(|number| *number == location.page_number);
+        self.active.bytes.extend_from_slice(location.bytes);
+    }
+
+    #[inline]
+    fn open_page(&mut self, number: u64) {
+        if number != self.open_page_number {
+            self.active.bytes.resize(self.active.get_offset(number), 0);
+            self.open_page_number = number;
+        }
+    }
+
+    /// Returns the records of a page, oldest first, and none if the page has expired.
+    pub fn read_page(&mut self, number: u64) -> Result<&PageRecords> {
+        if self.cached_page_number != Some(number) {
+            self.cached_records = self.read_uncached_page(number)?;
+            self.cached_page_number = Some(number);
+        }
+        Ok(&self.cached_records)
+    }
+
+    fn read_uncached_page(&self, number: u64) -> Result<PageRecords> {
+        let page = self.active.get_page(number);
+        if let Some(page) = page.or_else(|| self.frozen.as_ref()?.get_page(number)) {
+            return decode_page(number, page);
+        }
+        let mut records = Vec::new();
+        if let Some(file) = self.files.iter().rfind(|it| it.pages.contains(&number)) {
+            file.read_pages(number..number + 1, |_, page| {
+                decode_page(number, page).map(|decoded| records = decoded)
+            })?;
+        }
+        Ok(records)
+    }
+
+    /// Freezes the complete pages. The previous flush must have been finished.
+    pub fn start_flush(&mut self, id_log: &IdLog) -> PageFlush {
+        let first_number = id_log.open_page_number();
+        self.open_page(first_number);
+        let mut bytes = Vec::with_capacity(self.active.bytes.capacity());
+        let offset = self.active.get_offset(first_number);
+        bytes.extend(self.active.bytes.drain(offset..));
+        let successor = PageBuffer {
+            first_number,
+            bytes,
+        };
+        let buffer = Arc::new(std::mem::replace(&mut self.active, successor));
+        self.frozen = Some(buffer.clone());
+        PageFlush {
+            files: self.files.clone(),
+            generations: id_log.list_generations().cloned().collect(),
+            buffer,
+        }
+    }
+
+    pub fn finish_flush(&mut self, files: Vec<PageFile>) {
+        (self.files, self.frozen) = (files, None);
+    }
+}
+
+impl PageFlush {
+    /// Makes the pages durable, and returns the file of each generation.
+    pub fn write_files(&self, directory: &DataDirectory) -> Result<Vec<PageFile>> {
+        let write_file = |generation: &Generation| {
+            let Range { start, end } = generation.pages;
+            let existing = self.files.iter().find(|it| it.pages.start == start);
+            let file = match existing {
+                Some(existing) => existing.file.clone(),
+                None => directory.create_file(&PAGE_FILE_NAMES.format_name(start))?,
+            };
+            let (file, buffer) = (PageFile::new(file, generation), &self.buffer);
+            let first_number = start.max(buffer.first_number);
+            if first_number < end {
+                let offsets = buffer.get_offset(first_number)..buffer.get_offset(end);
+                file.write_pages(first_number, &buffer.bytes[offsets])?;
+                match existing {
+                    Some(_) => file.file.sync()?,
+                    None => directory.publish_file(&file.file)?,
+                }
+            }
+            Ok(file)
+        };
+        self.generations.iter().map(write_file).collect()
+    }
+
+    /// Returns the names of the files that have expired since the previous checkpoint.
+    pub fn list_expired_names(&self) -> impl Iterator<Item = &str> {
+        let is_listed = |start| self.generations.iter().any(|it| it.pages.start == start);
+        let expired = self
+            .files
+            .iter()
+            .filter(move |it| !is_listed(it.pages.start));
+        expired.map(|it| it.file.name.as_str())
+    }
+}
+
+fn remove_other_files(directory: &DataDirectory, kept_files: &[PageFile]) -> Result<()> {
+    let numbers = directory.list_numbers(PAGE_FILE_NAMES)?.into_iter();
+    numbers
+        .filter(|number| !kept_files.iter().any(|it| it.pages.start == *number))
+        .try_for_each(|number| directory.remove_file(&PAGE_FILE_NAMES.format_name(number)))
+}

@@ -1,0 +1,93 @@
+//! The hashes and filter results of a block's transfers, computed ahead of their execution so
+//! that cache misses and disk reads overlap.
+
+use dimora_ledger::TransferSource;
+use dimora_types::{Block, TransferKey};
+
+use super::entry::IdHash;
+use super::memtable::Memtable;
+use super::prober::Prober;
+use crate::error::Result;
+use crate::index::{KeyHasher, Run};
+
+/// Memtable slots are loaded in groups, because those of a whole block may exceed the cache.
+const PREFETCH_COUNT: usize = 64;
+
+struct PreparedLookup {
+    key: TransferKey,
+    hash: IdHash,
+    may_be_in_runs: bool,
+}
+
+pub(super) struct PreparedBlock {
+    prober: Prober,
+    lookups: Vec<PreparedLookup>,
+    /// For each request, the index of its first lookup.
+    request_offsets: Vec<usize>,
+    prefetched_count: usize,
+}
+
+impl PreparedBlock {
+    pub fn new(uses_threads: bool) -> Self {
+        Self {
+            prober: Prober::new(uses_threads),
+            lookups: Vec::new(),
+            request_offsets: Vec::new(),
+            prefetched_count: 0,
+        }
+    }
+
+    /// Probes the filters of `runs` for the keys that pass `may_be_stored`.
+    pub fn prepare_block(
+        &mut self,
+        block: &Block,
+        hasher: &KeyHasher,
+        runs: &[Run],
+        may_be_stored: impl Fn(&TransferKey) -> bool,
+    ) -> Result<()> {
+        self.lookups.clear();
+        self.request_offsets.clear();
+        self.prefetched_count = 0;
+        for request in block.requests() {
+            self.request_offsets.push(self.lookups.len());
+            let Some(payer) = request.submitter().as_bank() else {
+                continue;
+            };
+            self.lookups.extend(request.transfer_ids().map(|id| {
+                let key = TransferKey { payer, id };
+                PreparedLookup {
+                    key,
+                    hash: IdHash::compute(hasher, &key),
+                    may_be_in_runs: may_be_stored(&key),
+                }
+            }));
+        }
+        let probed = self.lookups.iter().filter(|lookup| lookup.may_be_in_runs);
+        let hashes: Vec<_> = probed.map(|lookup| lookup.hash.expand_bits()).collect();
+        let candidates = self.prober.find_candidates(runs, &hashes)?;
+        let probed = self.lookups.iter_mut().filter(|it| it.may_be_in_runs);
+        for (lookup, is_candidate) in probed.zip(candidates) {
+            lookup.may_be_in_runs = is_candidate;
+        }
+        Ok(())
+    }
+
+    /// Returns the hash of `key` and whether a run may hold it, if `key` is at `source`.
+    #[inline]
+    pub fn get_lookup<'a>(
+        &mut self,
+        source: TransferSource,
+        key: &TransferKey,
+        memtables: impl Iterator<Item = &'a Memtable>,
+    ) -> Option<(IdHash, bool)> {
+        let offset = self.request_offsets.get(source.request_index as usize)?;
+        let index = offset + usize::from(source.transfer_index);
+        let lookup = self.lookups.get(index).filter(|it| it.key == *key)?;
+        if index >= self.prefetched_count {
+            self.prefetched_count = self.lookups.len().min(index + PREFETCH_COUNT);
+            let group = &self.lookups[index..self.prefetched_count];
+            memtables.for_each(|table| table.prefetch_slots(group.iter().map(|it| it.hash)));
+        }
+        Some((lookup.hash, lookup.may_be_in_runs))
+    }
+}

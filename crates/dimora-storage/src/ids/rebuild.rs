@@ -1,0 +1,85 @@
+//! Opens the id index, and indexes the pages that its runs do not cover.
+
+use dimora_ledger::Ledger;
+
+use super::memtable::Memtable;
+use super::page_store::{PageStore, decode_page};
+use super::prepared::PreparedBlock;
+use super::{IdCheckpoint, IdIndex, PageFile};
+use crate::error::{Result, StorageError};
+use crate::index::{IndexContext, KeyHasher, RunSet, remove_runs};
+use crate::options::StoreOptions;
+
+impl IdIndex {
+    /// A checkpoint without runs may come from another owner. So its pages are checked against
+    /// the digests in `ledger`, and the index gets a new hash secret.
+    pub fn open(
+        context: IndexContext,
+        options: &StoreOptions,
+        mut checkpoint: IdCheckpoint,
+        ledger: &Ledger,
+    ) -> Result<Self> {
+        let (directory, id_log) = (context.directory.clone(), ledger.id_log());
+        let pages = PageStore::open(&directory, id_log)?;
+        let is_new = checkpoint.runs.is_empty();
+        if is_new {
+            pages.files().iter().try_for_each(PageFile::verify_digest)?;
+            checkpoint = IdCheckpoint {
+                hash_secret: options.seed,
+                ..IdCheckpoint::default()
+            };
+        }
+        let first_number = checkpoint.indexed_page_count.min(id_log.open_page_number());
+        let mut index = Self {
+            hash_secret: checkpoint.hash_secret,
+            hasher: KeyHasher::new(checkpoint.hash_secret),
+            pages,
+            active: Memtable::new(first_number),
+            frozen: None,
+            memtable_record_count: options.id_memtable_record_count,
+            prepared: PreparedBlock::new(context.uses_threads),
+            run_set: RunSet::open(context, options.id_filter_bytes, &checkpoint.runs)?,
+            greatest_ids: checkpoint.greatest_ids,
+            last_lookup: None,
+        };
+        let index_page = |number, page: &[u8], index: &mut Self| {
+            // After a normal restart the pages fit in one memtable, and opening writes nothing.
+            if (is_new && index.is_memtable_due(number)) || !index.active.can_address_page(number) {
+                index.write_memtable(number)?;
+                if is_new {
+                    // No checkpoint lists these runs, and a large rebuild replaces many.
+                    remove_runs(&directory, &index.run_set.take_obsolete_numbers())?;
+                }
+            }
+            index.index_page(number, page, ledger)
+        };
+        for file in index.pages.files().to_vec() {
+            let numbers = file.pages.start.max(first_number)..file.pages.end;
+            file.read_pages(numbers, |number, page| index_page(number, page, &mut index))?;
+        }
+        index_page(id_log.open_page_number(), id_log.open_page(), &mut index)?;
+        Ok(index)
+    }
+
+    fn index_page(&mut self, number: u64, page: &[u8], ledger: &Ledger) -> Result<()> {
+        for (key, _) in decode_page(number, page)? {
+            if ledger.directory().get_bank(key.payer).is_none() {
+                return Err(StorageError::Damaged {
+                    file: format!("page {number} of the id log"),
+                    offset: 0,
+                });
+            }
+            self.add_entry(&key, number);
+        }
+        Ok(())
+    }
+
+    /// Turns the memtable into a run, and starts one at `next_page_number`.
+    fn write_memtable(&mut self, next_page_number: u64) -> Result<()> {
+        let successor = self.active.create_successor(next_page_number);
+        let memtable = std::mem::replace(&mut self.active, successor);
+        let run = memtable.write_run(&self.run_set.allocate_output(), next_page_number)?;
+        self.run_set.finish_flush(Some(run));
+        self.advance_merges()
+    }
+}
