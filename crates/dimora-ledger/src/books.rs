@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_types::varint::{encode_zigzag, push_varint};
 use dimora_types::{
     AccountState, BankId, Currency, Digest, Hasher, MAX_CURRENCY_COUNT, Timestamp, Transfer,
     TransferId, TransferKey, decode_list, hash_value,
@@ -78,11 +79,13 @@ impl Books {
         })
     }
 
+    #[inline]
     pub fn get_accounts(&self, bank: BankId) -> &[AccountState] {
         &self.get_book(bank).accounts
     }
 
     /// An account that has never been used is empty.
+    #[inline]
     pub fn get_account(&self, bank: BankId, currency: Currency) -> AccountState {
         let account = self
             .get_accounts(bank)
@@ -93,6 +96,7 @@ impl Books {
             .unwrap_or_else(|| AccountState::new(currency))
     }
 
+    #[inline]
     pub fn set_account(&mut self, bank: BankId, account: AccountState) {
         let accounts = &mut self.get_book_mut(bank).accounts;
         match accounts.binary_search_by_key(&account.currency, |existing| existing.currency) {
@@ -101,6 +105,7 @@ impl Books {
         }
     }
 
+    #[inline]
     pub fn get_pending_count(&self, payer: BankId) -> usize {
         self.get_book(payer).pending.len()
     }
@@ -139,19 +144,21 @@ impl Books {
     }
 
     pub fn compute_digest(&mut self) -> Digest {
-        let mut hasher = Hasher::new("dimora/books/1");
-        let mut buffer = Vec::new();
+        let (mut buffer, mut digests) = (Vec::new(), Vec::new());
         let partitions = self.books.chunks(PARTITION_BANK_COUNT);
         for (digest, books) in self.partition_digests.iter_mut().zip(partitions) {
-            hasher.add(digest.get_or_insert_with(|| hash_partition(books, &mut buffer)));
+            let digest = digest.get_or_insert_with(|| hash_partition(books, &mut buffer));
+            digests.extend(digest.0);
         }
-        hasher.finish()
+        Hasher::new("dimora/books/1").add_bytes(&digests).finish()
     }
 
+    #[inline]
     fn get_book(&self, bank: BankId) -> &Book {
         &self.books[bank.0 as usize - 1]
     }
 
+    #[inline]
     fn get_book_mut(&mut self, bank: BankId) -> &mut Book {
         let index = bank.0 as usize - 1;
         self.partition_digests[index / PARTITION_BANK_COUNT] = None;
@@ -159,13 +166,20 @@ impl Books {
     }
 }
 
-/// Encodes into `buffer` first, because SHA-256 is much faster on one long input.
+/// Encodes into `buffer` first, because SHA-256 is much faster on one long input, and in
+/// varints, which halve its length.
 fn hash_partition(books: &[Book], buffer: &mut Vec<u8>) -> Digest {
     buffer.clear();
     for book in books {
-        (&book.accounts, book.pending_digests.len() as u32)
-            .serialize(buffer)
-            .expect("writing to a Vec cannot fail");
+        push_varint(book.accounts.len() as u64, buffer);
+        for account in &book.accounts {
+            buffer.extend_from_slice(&account.currency.to_bytes());
+            push_varint(encode_zigzag(account.balance.0.cast_unsigned(), 0), buffer);
+            push_varint(account.reserved.0, buffer);
+            push_varint(account.credit_limit.0, buffer);
+            push_varint(account.entry_count, buffer);
+        }
+        push_varint(book.pending_digests.len() as u64, buffer);
         book.pending_digests
             .values()
             .for_each(|digest| buffer.extend(digest.0));

@@ -35,10 +35,10 @@ impl Default for StoreOptions {
             seed: rand::random(),
             uses_threads: true,
             segment_bytes: 128 << 20,
-            checkpoint_transfer_count: 200_000,
+            checkpoint_transfer_count: 400_000,
             checkpoint_block_count: 16_384,
             // With the checkpoint interval that crosses it, this fits a table of 2^21 slots.
-            id_memtable_record_count: 1_200_000,
+            id_memtable_record_count: 1_100_000,
             id_filter_bytes: 96 << 20,
             startup_verification_bytes: 512 << 20,
             archive: None,

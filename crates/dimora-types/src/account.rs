@@ -37,6 +37,7 @@ impl AccountState {
     }
 
     /// Returns the largest amount that the bank can pay now.
+    #[inline]
     pub fn compute_available(&self) -> Amount {
         let cover = self.credit_limit.0.saturating_add_signed(self.balance.0);
         Amount(cover.saturating_sub(self.reserved.0))

@@ -46,6 +46,17 @@ impl Currency {
     pub const USD: Self = Self(*b"USD");
     pub const JPY: Self = Self(*b"JPY");
 
+    #[inline]
+    pub(crate) fn from_code(code: [u8; 3]) -> Option<Self> {
+        code.iter()
+            .all(u8::is_ascii_uppercase)
+            .then_some(Self(code))
+    }
+
+    pub fn to_bytes(self) -> [u8; 3] {
+        self.0
+    }
+
     pub fn as_str(&self) -> &str {
         str::from_utf8(&self.0).expect("a currency code is ASCII")
     }
@@ -79,12 +90,9 @@ impl FromStr for Currency {
 impl BorshDeserialize for Currency {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let code = <[u8; 3]>::deserialize_reader(reader)?;
-        if !code.iter().all(u8::is_ascii_uppercase) {
-            return Err(build_decode_error(format!(
-                "currency {code:?} is not 3 capital letters"
-            )));
-        }
-        Ok(Self(code))
+        Self::from_code(code).ok_or_else(|| {
+            build_decode_error(format!("currency {code:?} is not 3 capital letters"))
+        })
     }
 }
 

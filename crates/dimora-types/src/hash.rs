@@ -23,11 +23,13 @@ implement_hex_text!(Digest);
 pub struct Hasher(Sha256);
 
 impl Hasher {
+    #[inline]
     pub fn new(domain: &'static str) -> Self {
         Self(Sha256::new_with_prefix([domain.len() as u8]).chain_update(domain))
     }
 
     /// Adds `bytes` with no length prefix.
+    #[inline]
     pub fn add_bytes(&mut self, bytes: &[u8]) -> &mut Self {
         self.0.update(bytes);
         self
@@ -47,14 +49,51 @@ impl Hasher {
 }
 
 impl io::Write for Hasher {
+    #[inline]
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.0.update(bytes);
         Ok(bytes.len())
     }
 
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.write(bytes).map(drop)
+    }
+
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+/// Equals `Hasher::new(domain).add_bytes(..)` over `parts`, at half the cost for a short input.
+/// The parts and the tag must be under 200 bytes together.
+#[inline(always)]
+pub(crate) fn hash_short_input(domain: &'static str, parts: &[&[u8]]) -> Digest {
+    const INITIAL_STATE: [u32; 8] = [
+        0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,
+        0x5be0cd19,
+    ];
+    let (mut blocks, mut length) = ([[0; 64]; 4], 0);
+    let bytes = blocks.as_flattened_mut();
+    for part in [&[domain.len() as u8], domain.as_bytes()]
+        .iter()
+        .chain(parts)
+    {
+        bytes[length..length + part.len()].copy_from_slice(part);
+        length += part.len();
+    }
+    let block_count = (length + 9).div_ceil(64);
+    bytes[length] = 0x80;
+    bytes[block_count * 64 - 8..][..8].copy_from_slice(&(length as u64 * 8).to_be_bytes());
+    let mut state = INITIAL_STATE;
+    sha2::block_api::compress256(&mut state, &blocks[..block_count]);
+    let words = state.map(u32::to_be_bytes);
+    Digest(
+        words
+            .as_flattened()
+            .try_into()
+            .expect("8 words are 32 bytes"),
+    )
 }
 
 pub fn hash_value<T: BorshSerialize + ?Sized>(domain: &'static str, value: &T) -> Digest {
@@ -105,6 +144,21 @@ impl Link {
         Tip {
             height: self.parent.height.saturating_add(1),
             digest: self.compute_digest(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_input_has_the_same_digest_on_both_paths() {
+        let bytes: Vec<u8> = (0..190).collect();
+        for length in 0..bytes.len() {
+            let expected = Hasher::new("test").add_bytes(&bytes[..length]).finish();
+            let (left, right) = bytes[..length].split_at(length / 3);
+            assert_eq!(hash_short_input("test", &[left, right]), expected);
         }
     }
 }

@@ -39,6 +39,7 @@ pub mod signed;
 pub mod statement;
 pub mod status;
 pub mod transfer;
+mod transfer_view;
 pub mod varint;
 pub mod view_change;
 

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode_list;
-use crate::hash::{Digest, Hasher};
+use crate::hash::{Digest, hash_short_input};
 
 /// One level per bit of [`MerklePath::index`].
 pub const MAX_MERKLE_DEPTH: usize = u32::BITS as usize;
@@ -87,10 +87,7 @@ impl MerklePath {
 }
 
 fn hash_children(left: &Digest, right: &Digest) -> Digest {
-    Hasher::new("dimora/merkle/1")
-        .add_bytes(&left.0)
-        .add_bytes(&right.0)
-        .finish()
+    hash_short_input("dimora/merkle/1", &[&left.0, &right.0])
 }
 
 #[cfg(test)]

@@ -9,7 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::block::{BlockCertificate, BlockCertificateError, BlockHeader};
 use crate::committee::Committee;
-use crate::hash::{Digest, hash_value};
+use crate::encoding::encode;
+use crate::hash::{Digest, Hasher};
 use crate::ids::{Height, NodeId, Timestamp};
 use crate::merkle::MerklePath;
 use crate::outcome::Outcome;
@@ -17,7 +18,9 @@ use crate::outcome::Outcome;
 /// Returns the Merkle leaf of one request. `lane` carried the request into the block, which tells
 /// the bank whether its entry node passed the request on.
 pub fn hash_outcome(request_digest: &Digest, lane: NodeId, outcome: &Outcome) -> Digest {
-    hash_value("dimora/outcome/1", &(request_digest, lane, outcome))
+    // SHA-256 is much faster on one long input than on each field.
+    let bytes = encode(&(request_digest, lane, outcome));
+    Hasher::new("dimora/outcome/1").add_bytes(&bytes).finish()
 }
 
 /// One leaf of a block's outcome tree, and its path.

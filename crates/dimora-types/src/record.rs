@@ -8,7 +8,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::currency::Currency;
-use crate::hash::hash_value;
+use crate::hash::hash_short_input;
 use crate::ids::{BankId, Height, Timestamp};
 use crate::money::Amount;
 use crate::outcome::TransferStatus;
@@ -27,11 +27,11 @@ pub struct PaymentDetails {
 }
 
 impl From<&Transfer> for PaymentDetails {
+    #[inline]
     fn from(transfer: &Transfer) -> Self {
-        let digest = hash_value(
-            "dimora/details/1",
-            &(transfer.is_two_phase, &transfer.reference),
-        );
+        let reference = transfer.reference.as_bytes();
+        let prefix = [transfer.is_two_phase.into(), reference.len() as u8];
+        let digest = hash_short_input("dimora/details/1", &[&prefix, reference]);
         Self {
             payee: transfer.payee,
             amount: transfer.amount,

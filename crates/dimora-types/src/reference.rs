@@ -39,14 +39,20 @@ impl Reference {
     };
 
     pub fn new(text: &str) -> Result<Self, ReferenceError> {
-        let mut reference = Self::EMPTY;
-        reference
-            .resize(text.len())?
-            .copy_from_slice(text.as_bytes());
-        reference.validate()?;
-        Ok(reference)
+        Self::validate_bytes(text.as_bytes())?;
+        Ok(Self::from_validated_bytes(text.as_bytes()))
     }
 
+    /// `bytes` must have passed [`Self::validate_bytes`].
+    #[inline]
+    pub(crate) fn from_validated_bytes(bytes: &[u8]) -> Self {
+        let mut reference = Self::EMPTY;
+        reference.buffer[..bytes.len()].copy_from_slice(bytes);
+        reference.length = bytes.len() as u8;
+        reference
+    }
+
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.buffer[..usize::from(self.length)]
     }
@@ -59,25 +65,21 @@ impl Reference {
         self.length == 0
     }
 
-    fn resize(&mut self, length: usize) -> Result<&mut [u8], ReferenceError> {
-        let bytes = self
-            .buffer
-            .get_mut(..length)
-            .ok_or(ReferenceError::TooLong(length))?;
-        self.length = length as u8;
-        Ok(bytes)
-    }
-
-    fn validate(&self) -> Result<(), ReferenceError> {
-        // The common case, without an early exit so that it is vectorised.
-        if self
-            .as_bytes()
-            .iter()
-            .fold(true, |all, byte| all & (b' '..=b'~').contains(byte))
-        {
+    #[inline]
+    pub(crate) fn validate_bytes(bytes: &[u8]) -> Result<(), ReferenceError> {
+        if bytes.len() > MAX_REFERENCE_BYTES {
+            return Err(ReferenceError::TooLong(bytes.len()));
+        }
+        // The common case, in chunks without an early exit so that it is vectorised.
+        let is_printable = |bytes: &[u8]| {
+            let results = bytes.iter().map(|byte| (b' '..=b'~').contains(byte));
+            results.fold(true, |all, result| all & result)
+        };
+        let (chunks, rest) = bytes.as_chunks::<16>();
+        if chunks.iter().all(|chunk| is_printable(chunk)) && is_printable(rest) {
             return Ok(());
         }
-        let text = str::from_utf8(self.as_bytes()).map_err(|_| ReferenceError::NotUtf8)?;
+        let text = str::from_utf8(bytes).map_err(|_| ReferenceError::NotUtf8)?;
         match text
             .chars()
             .find(|&c| c.is_control() || matches!(c, '\u{fffe}' | '\u{ffff}'))
@@ -123,14 +125,10 @@ impl BorshSerialize for Reference {
 
 impl BorshDeserialize for Reference {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut reference = Self::EMPTY;
-        let length = u8::deserialize_reader(reader)?;
-        reader.read_exact(
-            reference
-                .resize(length.into())
-                .map_err(build_decode_error)?,
-        )?;
-        reference.validate().map_err(build_decode_error)?;
-        Ok(reference)
+        let mut buffer = [0; u8::MAX as usize];
+        let bytes = &mut buffer[..u8::deserialize_reader(reader)?.into()];
+        reader.read_exact(bytes)?;
+        Self::validate_bytes(bytes).map_err(build_decode_error)?;
+        Ok(Self::from_validated_bytes(bytes))
     }
 }

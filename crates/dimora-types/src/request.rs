@@ -8,7 +8,7 @@
 //! cannot fail. Construction does not check the signature.
 
 use std::fmt;
-use std::io::{self, Read as _};
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -18,7 +18,8 @@ use crate::hash::{Digest, Hasher};
 use crate::ids::BankId;
 use crate::keys::{PublicKey, SecretKey, Signature, compute_signing_digest};
 use crate::operation::{Operation, Submitter, TAG_TRANSFERS, read_item_count};
-use crate::transfer::{Transfer, TransferId, skip_transfer};
+use crate::transfer::{Transfer, TransferId};
+use crate::transfer_view::TransferView;
 use crate::varint::{build_decode_error, get_varint_len, read_varint, write_varint};
 
 /// The limit on an encoded request. The most transfers with the longest fields fit.
@@ -109,7 +110,15 @@ fn validate_transfers(mut reader: &[u8]) -> io::Result<u16> {
     let count = read_item_count(&mut reader)?;
     let mut is_chain_open = false;
     for _ in 0..count {
-        is_chain_open = Transfer::deserialize_reader(&mut reader)?.is_linked;
+        let mut start = reader;
+        is_chain_open = match TransferView::parse(&mut reader).filter(TransferView::is_valid) {
+            Some(view) => view.is_linked(),
+            None => {
+                // The full decoder names the cause.
+                let cause = Transfer::deserialize_reader(&mut start).err();
+                return Err(cause.unwrap_or_else(|| io::ErrorKind::InvalidData.into()));
+            }
+        };
     }
     if is_chain_open {
         return Err(build_decode_error(
@@ -176,16 +185,22 @@ impl SignedRequest {
     }
 
     /// Decodes the transfers one by one, without allocating.
+    #[inline]
     pub fn transfers(&self) -> impl ExactSizeIterator<Item = Transfer> + Clone {
-        let count = self.transfer_count();
-        let mut reader = self.get_transfer_bytes();
-        (0..count).map(move |_| Transfer::deserialize_reader(&mut reader).expect(VALIDATED))
+        self.list_views()
+            .map(|view| view.to_transfer().expect(VALIDATED))
     }
 
     /// The id of each transfer, without decoding the rest.
+    #[inline]
     pub fn transfer_ids(&self) -> impl Iterator<Item = TransferId> {
+        self.list_views().map(|view| view.id)
+    }
+
+    #[inline]
+    fn list_views(&self) -> impl ExactSizeIterator<Item = TransferView<'_>> + Clone {
         let mut reader = self.get_transfer_bytes();
-        (0..self.transfer_count()).map(move |_| skip_transfer(&mut reader).expect(VALIDATED))
+        (0..self.transfer_count()).map(move |_| TransferView::parse(&mut reader).expect(VALIDATED))
     }
 
     /// Moves `reader` past one encoded request.
@@ -201,7 +216,7 @@ impl SignedRequest {
 
     /// The submitting bank, then the payee of each transfer. A bank may appear more than once.
     pub fn banks(&self) -> impl Iterator<Item = BankId> + Clone {
-        let payees = self.transfers().map(|transfer| transfer.payee);
+        let payees = self.list_views().map(|view| view.payee);
         self.submitter().as_bank().into_iter().chain(payees)
     }
 
@@ -226,9 +241,12 @@ impl BorshDeserialize for SignedRequest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let length: usize = read_varint(reader)?;
         check_body_length(length)?;
-        let mut body = Vec::with_capacity(length.min(MAX_PREALLOCATED_BYTES));
-        reader.by_ref().take(length as u64).read_to_end(&mut body)?;
-        // A short body leaves the reader at its end, so this read reports it.
+        let mut body = Vec::new();
+        while body.len() < length {
+            let start = body.len();
+            body.resize(length.min(start + MAX_PREALLOCATED_BYTES), 0);
+            reader.read_exact(&mut body[start..])?;
+        }
         let signature = Signature::deserialize_reader(reader)?;
         Ok(UnsignedRequest::parse(body.into())?.with_signature(signature))
     }

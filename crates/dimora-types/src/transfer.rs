@@ -17,9 +17,10 @@ use crate::reference::Reference;
 use crate::text::implement_text_serde;
 use crate::varint::{build_decode_error, read_varint, write_varint};
 
-const FLAG_EXPIRES: u8 = 1;
-const FLAG_TWO_PHASE: u8 = 2;
-const FLAG_LINKED: u8 = 4;
+pub(crate) const FLAG_EXPIRES: u8 = 1;
+pub(crate) const FLAG_TWO_PHASE: u8 = 2;
+pub(crate) const FLAG_LINKED: u8 = 4;
+pub(crate) const KNOWN_FLAGS: u8 = FLAG_EXPIRES | FLAG_TWO_PHASE | FLAG_LINKED;
 
 /// The payer's identifier for a transfer. Its text is a UUID, so a UETR fits.
 #[derive(
@@ -138,29 +139,10 @@ impl BorshSerialize for Transfer {
     }
 }
 
-/// Moves `reader` past one valid encoded transfer and returns its id, at a fraction of the cost
-/// of decoding it.
-pub(crate) fn skip_transfer(reader: &mut &[u8]) -> Option<TransferId> {
-    let (id, rest) = reader.split_first_chunk()?;
-    let (flags, rest) = rest.split_first()?;
-    let after_currency = skip_varint(skip_varint(rest)?)?.get(3..)?;
-    let mut rest = skip_varint(after_currency)?;
-    if flags & FLAG_EXPIRES != 0 {
-        rest = skip_varint(rest)?;
-    }
-    let (reference_length, rest) = rest.split_first()?;
-    *reader = rest.get(usize::from(*reference_length)..)?;
-    Some(TransferId(*id))
-}
-
-fn skip_varint(bytes: &[u8]) -> Option<&[u8]> {
-    bytes.get(bytes.iter().position(|byte| *byte < 0x80)? + 1..)
-}
-
 impl BorshDeserialize for Transfer {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (id, flags) = <(TransferId, u8)>::deserialize_reader(reader)?;
-        if flags & !(FLAG_EXPIRES | FLAG_TWO_PHASE | FLAG_LINKED) != 0 {
+        if flags & !KNOWN_FLAGS != 0 {
             return Err(build_decode_error(format!(
                 "transfer {id} has unknown flags {flags:#x}"
             )));

@@ -8,6 +8,7 @@ use std::io;
 use borsh::BorshDeserialize;
 
 const MAX_VARINT_BYTES: usize = 10;
+const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
 
 /// For use with `#[borsh(serialize_with = ...)]` too.
 pub fn write_varint<W: io::Write>(value: &u64, writer: &mut W) -> io::Result<()> {
@@ -18,6 +19,48 @@ pub fn write_varint<W: io::Write>(value: &u64, writer: &mut W) -> io::Result<()>
         remainder >>= 7;
     }
     writer.write_all(&[remainder as u8])
+}
+
+/// Like [`write_varint`], but without a branch on the length, which is hard to predict.
+#[inline]
+pub fn push_varint(value: u64, bytes: &mut Vec<u8>) {
+    if value >> 56 != 0 {
+        return write_varint(&value, bytes).expect("writing to a Vec cannot fail");
+    }
+    let mut word = (value & 0x0fff_ffff) | ((value & 0x00ff_ffff_f000_0000) << 4);
+    word = (word & 0x0000_3fff_0000_3fff) | ((word & 0x0fff_c000_0fff_c000) << 2);
+    word = (word & 0x007f_007f_007f_007f) | ((word & 0x3f80_3f80_3f80_3f80) << 1);
+    let last_index = (word | 1).ilog2() as usize / 8;
+    word |= CONTINUATION_BITS & ((1 << (8 * last_index)) - 1);
+    let end = bytes.len() + last_index + 1;
+    bytes.extend_from_slice(&word.to_le_bytes());
+    bytes.truncate(end);
+}
+
+/// Like [`read_varint`] for a slice, but without a branch on the length.
+#[inline(always)]
+pub(crate) fn take_varint(reader: &mut &[u8]) -> Option<u64> {
+    let word = reader.first_chunk().map(|bytes| u64::from_le_bytes(*bytes));
+    let Some(word) = word.filter(|word| !word & CONTINUATION_BITS != 0) else {
+        return take_long_varint(reader).map(|(value, rest)| {
+            *reader = rest;
+            value
+        });
+    };
+    let last_index = (!word & CONTINUATION_BITS).trailing_zeros() as usize / 8;
+    let mut value = word & !CONTINUATION_BITS & (u64::MAX >> (56 - 8 * last_index));
+    if (value | 1) >> (8 * last_index) == 0 {
+        return None;
+    }
+    value = (value & 0x007f_007f_007f_007f) | ((value & 0x7f00_7f00_7f00_7f00) >> 1);
+    value = (value & 0x0000_3fff_0000_3fff) | ((value & 0x3fff_0000_3fff_0000) >> 2);
+    *reader = &reader[last_index + 1..];
+    Some((value & 0x0fff_ffff) | ((value & 0x0fff_ffff_0000_0000) >> 4))
+}
+
+#[cold]
+fn take_long_varint(mut bytes: &[u8]) -> Option<(u64, &[u8])> {
+    Some((read_varint(&mut bytes).ok()?, bytes))
 }
 
 /// Reads an integer and refuses one that does not fit in `T`.
@@ -53,6 +96,7 @@ pub fn decode_zigzag(zigzag: u64, base: u64) -> u64 {
     base.wrapping_add((zigzag >> 1) ^ (zigzag & 1).wrapping_neg())
 }
 
+#[inline]
 pub fn get_varint_len(value: u64) -> usize {
     value.max(1).ilog2() as usize / 7 + 1
 }
@@ -61,4 +105,23 @@ pub(crate) fn build_decode_error(
     cause: impl Into<Box<dyn std::error::Error + Send + Sync>>,
 ) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, cause)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_branchless_functions_match_the_plain_ones() {
+        let powers = (0..64).map(|shift| 1u64 << shift);
+        for value in powers.flat_map(|it| [it - 1, it, it | (0x5a5a_c3c3_9696_e1e1 & (it - 1))]) {
+            let (mut expected, mut bytes) = (Vec::new(), Vec::new());
+            write_varint(&value, &mut expected).unwrap();
+            push_varint(value, &mut bytes);
+            assert_eq!(bytes, expected);
+            bytes.extend([0xff; 8]);
+            let mut reader = &bytes[..];
+            assert_eq!((take_varint(&mut reader), reader.len()), (Some(value), 8));
+        }
+    }
 }

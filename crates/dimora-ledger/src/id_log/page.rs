@@ -12,7 +12,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::varint::{decode_zigzag, encode_zigzag, read_varint, write_varint};
+use dimora_types::varint::{decode_zigzag, encode_zigzag, push_varint, read_varint};
 use dimora_types::{
     Amount, BankId, Currency, Height, PaymentDetails, Timestamp, TransferKey, TransferRecord,
     TransferStatus,
@@ -78,13 +78,6 @@ impl OpenPage {
     #[inline]
     pub fn append_record(&mut self, key: &TransferKey, record: &TransferRecord) -> &[u8] {
         let start = self.bytes.len();
-        self.write_record(key, record)
-            .expect("writing to a Vec cannot fail");
-        &self.bytes[start..]
-    }
-
-    #[inline]
-    fn write_record(&mut self, key: &TransferKey, record: &TransferRecord) -> io::Result<()> {
         let next = Baseline {
             payer: key.payer,
             currency: record.details.currency,
@@ -102,25 +95,28 @@ impl OpenPage {
         bytes.push(flags);
         bytes.extend_from_slice(&key.id.0);
         bytes.extend_from_slice(&record.details.fingerprint);
-        write_varint(&record.details.payee.0.into(), bytes)?;
-        write_varint(&record.details.amount.0, bytes)?;
+        push_varint(record.details.payee.0.into(), bytes);
+        push_varint(record.details.amount.0, bytes);
         if flags & FLAG_PAYER != 0 {
-            write_varint(&next.payer.0.into(), bytes)?;
+            push_varint(next.payer.0.into(), bytes);
         }
         if flags & FLAG_CURRENCY != 0 {
-            next.currency.serialize(bytes)?;
+            bytes.extend_from_slice(&next.currency.to_bytes());
         }
         if flags & FLAG_HEIGHT != 0 {
-            write_varint(&encode_zigzag(next.height, previous.height), bytes)?;
+            push_varint(encode_zigzag(next.height, previous.height), bytes);
         }
         if flags & FLAG_RETAIN_UNTIL != 0 {
             let difference = encode_zigzag(next.retain_until, previous.retain_until);
-            write_varint(&difference, bytes)?;
+            push_varint(difference, bytes);
         }
         if flags & FLAG_STATUS != 0 {
-            record.status.serialize(bytes)?;
+            record
+                .status
+                .serialize(bytes)
+                .expect("writing to a Vec cannot fail");
         }
-        Ok(())
+        &bytes[start..]
     }
 }
 

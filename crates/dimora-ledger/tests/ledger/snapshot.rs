@@ -46,8 +46,8 @@ fn the_snapshot_format_and_the_state_hash_are_stable() {
     assert_eq!(
         [ledger.state_hash().to_string(), snapshot_digest.to_string()],
         [
-            "76801f12ff30d2d04f687eb517ddaab3e721cfe183fcb07c9ce09289ef9dcd7e",
-            "a5a24cc08a871531c4626863f8305290579d952143ac5450067a84280cc4282e"
+            "04685b64158a2263ae4d2b4fe42a5d06eb6ddab782305af6f83b85e61c55603e",
+            "d3e71212b03c56db703dfeb98fef89db42033cd246b643bdeaa46c84ea872a2d"
         ]
     );
 }

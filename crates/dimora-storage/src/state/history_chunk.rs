@@ -13,7 +13,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_ledger::{Posting, PostingSide, TransferSource};
-use dimora_types::varint::{decode_zigzag, encode_zigzag, read_varint, write_varint};
+use dimora_types::varint::{decode_zigzag, encode_zigzag, push_varint, read_varint};
 use dimora_types::{AccountEntry, Balance, Currency, Direction, EntryKind, Height, Timestamp};
 
 /// Chunk `n` holds the entries from sequence number `n * CHUNK_ENTRY_COUNT + 1`.
@@ -71,6 +71,7 @@ impl AccountTail {
         self.baseline = Baseline::default();
     }
 
+    #[inline]
     pub(super) fn append_entry(
         &mut self,
         posting: &Posting<'_>,
@@ -102,9 +103,10 @@ impl AccountTail {
             source.request_index.into(),
             source.transfer_index.into(),
         ];
-        numbers
-            .iter()
-            .try_for_each(|number| write_varint(number, &mut self.bytes))
+        for number in numbers {
+            push_varint(number, &mut self.bytes);
+        }
+        Ok(())
     }
 }
 

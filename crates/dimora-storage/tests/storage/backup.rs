@@ -7,7 +7,7 @@ use dimora_storage::{BackupScope, StorageError, copy_store};
 
 use crate::script::Script;
 
-fn copy_disk(script: &Script, source: &SimulatedDisk, scope: BackupScope) -> SimulatedDisk {
+pub fn copy_disk(script: &Script, source: &SimulatedDisk, scope: BackupScope) -> SimulatedDisk {
     let target = SimulatedDisk::default();
     copy_store(
         Arc::new(source.clone()),

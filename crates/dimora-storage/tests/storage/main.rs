@@ -4,6 +4,7 @@ mod crash;
 mod execution;
 mod forks;
 mod format;
+mod id_window;
 mod maintenance;
 mod mutation;
 mod script;

@@ -1,0 +1,147 @@
+//! The id window: its files expire, its index is rebuilt, and a copy of it is authenticated.
+
+use std::sync::Arc;
+
+use dimora_ledger::testing::TestCluster;
+use dimora_ledger::{Ledger, MemoryStore};
+use dimora_sim::SimulatedDisk;
+use dimora_storage::{BackupScope, Disk, StorageError, Store, StoreOptions, VerifyError};
+use dimora_types::*;
+
+use crate::backup::copy_disk;
+use crate::script::{Script, create_options, list_files, read_file};
+
+const FILE_HEADER_BYTES: usize = 56;
+const PAGE_RECORD_BYTES: usize = 9 + 4096;
+
+fn create_snapshot(script: &Script, height: Height) -> SimulatedDisk {
+    let disk = SimulatedDisk::default();
+    script.advance_store(&mut script.open_store(&disk).unwrap(), height);
+    copy_disk(script, &disk, BackupScope::Snapshot)
+}
+
+/// Changes the id of the first record in `name` and corrects the page's checksum, as the owner of
+/// a snapshot could in order to have that transfer paid again.
+fn forge_first_id(disk: &SimulatedDisk, name: &str) {
+    let mut bytes = read_file(disk, name);
+    let salt = u64::from_le_bytes(*bytes[44..].first_chunk().unwrap());
+    let record = &mut bytes[FILE_HEADER_BYTES..][..PAGE_RECORD_BYTES];
+    record[10] ^= 1;
+    let prefix = (salt ^ FILE_HEADER_BYTES as u64).to_le_bytes();
+    let checksum = crc32fast::hash(&[&prefix[..], &record[4..]].concat());
+    record[..4].copy_from_slice(&checksum.to_le_bytes());
+    disk.open_file(name).unwrap().write_at(0, &bytes).unwrap();
+}
+
+#[test]
+fn a_snapshot_has_no_id_index_and_still_finds_every_duplicate() {
+    let script = Script::generate(60, 40, 3600);
+    let snapshot = create_snapshot(&script, 30);
+    assert!(!list_files(&snapshot, ".pages").is_empty());
+    let run_names = list_files(&snapshot, ".run");
+    let mut store = script.open_store(&snapshot).unwrap();
+    assert_ne!(list_files(&snapshot, ".run"), run_names);
+    script.advance_store(&mut store, 60);
+}
+
+#[test]
+fn a_forged_id_window_fails_verification_and_is_never_executed_on() {
+    let script = Script::generate(30, 40, 3600);
+    let snapshot = create_snapshot(&script, 30);
+    let name = list_files(&snapshot, ".pages").remove(0);
+    forge_first_id(&snapshot, &name);
+    let error = script.verify_disk(&snapshot).unwrap_err();
+    assert!(
+        matches!(&error, VerifyError::Storage(StorageError::Damaged { file, .. }) if *file == name),
+        "{error}"
+    );
+    let store = script.open_store(&snapshot).unwrap();
+    assert_eq!(store.executor.ledger().height(), 0);
+}
+
+#[test]
+fn only_a_certificate_of_its_block_confirms_a_snapshot() {
+    let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
+    let mut store = script.open_store(&disk).unwrap();
+    script.advance_store(&mut store, 30);
+    let verify_snapshot = || script.verify_disk(&copy_disk(&script, &disk, BackupScope::Snapshot));
+    assert!(verify_snapshot().unwrap().is_checkpoint_unconfirmed);
+    let group = GroupCommit {
+        certificates: vec![script.get_step(30).certificate.clone()],
+        ..GroupCommit::default()
+    };
+    store.writer.commit(&group).unwrap();
+    store.writer.close().unwrap();
+    assert!(!verify_snapshot().unwrap().is_checkpoint_unconfirmed);
+}
+
+#[test]
+fn lost_id_runs_are_rebuilt_without_the_old_blocks() {
+    let script = Script::generate(60, 40, 3600);
+    let snapshot = create_snapshot(&script, 30);
+    script.advance_store(&mut script.open_store(&snapshot).unwrap(), 31);
+    let history_names = list_files(
+        &copy_disk(&script, &snapshot, BackupScope::Snapshot),
+        ".run",
+    );
+    let mut id_names = list_files(&snapshot, ".run");
+    id_names.retain(|name| !history_names.contains(name));
+    assert!(!id_names.is_empty());
+    for name in id_names {
+        snapshot.remove_file(&name).unwrap();
+    }
+    let mut store = script.open_store(&snapshot).unwrap();
+    assert_eq!(store.executor.ledger().height(), 31);
+    script.advance_store(&mut store, 60);
+}
+
+/// Each block retries 50 transfers with a later creation time, which rewrites their records, and
+/// adds 200 new ones. So keys have many versions, and old generations expire during merges.
+#[test]
+fn rewritten_and_expiring_records_match_the_model() {
+    let cluster = TestCluster::from_spec(ClusterSpec {
+        id_window_s: 40,
+        ..TestCluster::build_spec(4, 2)
+    });
+    for (id_memtable_record_count, id_filter_bytes) in [(300, 0), (300, 8000), (20_000, 1 << 20)] {
+        let options = StoreOptions {
+            checkpoint_transfer_count: 400,
+            segment_bytes: 1 << 20,
+            id_memtable_record_count,
+            id_filter_bytes,
+            ..create_options()
+        };
+        let disk = SimulatedDisk::default();
+        let open = || Store::open(Arc::new(disk.clone()), &cluster.file, options.clone()).unwrap();
+        let (mut ledger, mut model) = (Ledger::new(&cluster.file), MemoryStore::default());
+        let (mut store, mut last_block) = (open(), None::<Arc<Block>>);
+        for height in 1..=150u64 {
+            let time = Timestamp(1_800_000_000_000 + 1000 * height);
+            let new_numbers = height * 200..(height + 1) * 200;
+            let old_numbers = (1..height).map(|earlier| earlier * 200 + height);
+            let numbers = (0..50).chain(new_numbers).chain(old_numbers);
+            let transfers = numbers.map(|number| {
+                let id = u128::from(number.reverse_bits()).into();
+                Transfer::new(id, BankId(2), Amount(1), Currency::EUR, time)
+            });
+            let operation = Operation::Transfers(transfers.collect());
+            let requests = vec![cluster.sign_request(Submitter::Bank(BankId(1)), &operation)];
+            let block = Arc::new(cluster.build_block(last_block.as_deref(), time, requests));
+            let group = GroupCommit {
+                blocks: vec![block.clone()],
+                ..GroupCommit::default()
+            };
+            store.writer.commit(&group).unwrap();
+            let expected = ledger.execute_block(&mut model, &block).unwrap();
+            let executed = store.executor.execute(&block).unwrap();
+            assert_eq!(executed.outcomes[0].outcome, expected[0], "block {height}");
+            if height % 47 == 0 {
+                drop(store);
+                store = open();
+            }
+            last_block = Some(block);
+        }
+        let file_count = list_files(&disk, ".pages").len();
+        assert!((6..=10).contains(&file_count), "{file_count} page files");
+    }
+}

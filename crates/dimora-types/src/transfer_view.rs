@@ -1,0 +1,116 @@
+//! Reads an encoded transfer in place. Every node does this four times per transfer, and it costs
+//! a third of decoding through `io::Read`. It accepts exactly what [`Transfer`]'s decoder accepts.
+
+use crate::currency::Currency;
+use crate::ids::{BankId, Timestamp};
+use crate::money::Amount;
+use crate::reference::Reference;
+use crate::transfer::{
+    FLAG_EXPIRES, FLAG_LINKED, FLAG_TWO_PHASE, KNOWN_FLAGS, Transfer, TransferId,
+};
+use crate::varint::take_varint;
+
+pub(crate) struct TransferView<'a> {
+    pub id: TransferId,
+    flags: u8,
+    pub payee: BankId,
+    amount: u64,
+    currency: [u8; 3],
+    created_at: u64,
+    expires_at: Option<u64>,
+    reference: &'a [u8],
+}
+
+impl<'a> TransferView<'a> {
+    /// Moves `reader` past one transfer. The result still has to pass [`Self::is_valid`].
+    #[inline(always)]
+    pub fn parse(reader: &mut &'a [u8]) -> Option<Self> {
+        let (id, mut rest) = reader.split_first_chunk()?;
+        let flags = *rest.split_off_first()?;
+        let payee = BankId(take_varint(&mut rest)?.try_into().ok()?);
+        let amount = take_varint(&mut rest)?;
+        let (currency, mut rest) = rest.split_first_chunk()?;
+        let created_at = take_varint(&mut rest)?;
+        let expires_at = match flags & FLAG_EXPIRES {
+            0 => None,
+            _ => Some(take_varint(&mut rest)?),
+        };
+        let length = *rest.split_off_first()?;
+        let reference;
+        (reference, *reader) = rest.split_at_checked(length.into())?;
+        Some(Self {
+            id: TransferId(*id),
+            flags,
+            payee,
+            amount,
+            currency: *currency,
+            created_at,
+            expires_at,
+            reference,
+        })
+    }
+
+    #[inline]
+    pub fn is_valid(&self) -> bool {
+        self.flags & !KNOWN_FLAGS == 0
+            && Currency::from_code(self.currency).is_some()
+            && Reference::validate_bytes(self.reference).is_ok()
+    }
+
+    pub fn is_linked(&self) -> bool {
+        self.flags & FLAG_LINKED != 0
+    }
+
+    /// The view must be valid.
+    #[inline]
+    pub fn to_transfer(&self) -> Option<Transfer> {
+        Some(Transfer {
+            id: self.id,
+            payee: self.payee,
+            amount: Amount(self.amount),
+            currency: Currency::from_code(self.currency)?,
+            created_at: Timestamp(self.created_at),
+            expires_at: self.expires_at.map(Timestamp),
+            reference: Reference::from_validated_bytes(self.reference),
+            is_two_phase: self.flags & FLAG_TWO_PHASE != 0,
+            is_linked: self.is_linked(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use borsh::BorshDeserialize;
+
+    use super::*;
+    use crate::encoding::encode;
+
+    fn compare_decoders(bytes: &[u8]) {
+        let (mut expected_rest, mut rest) = (bytes, bytes);
+        let expected = Transfer::deserialize(&mut expected_rest).ok();
+        let view = TransferView::parse(&mut rest).filter(TransferView::is_valid);
+        let actual = view.map(|view| (view.to_transfer().unwrap(), rest));
+        assert_eq!(actual, expected.map(|it| (it, expected_rest)), "{bytes:?}");
+    }
+
+    #[test]
+    fn both_decoders_agree_on_every_changed_byte_and_every_prefix() {
+        for (number, text) in [(1, ""), (1 << 30, "Zürich"), (u64::MAX, &"x".repeat(140))] {
+            let (payee, time) = (BankId(number as u32), Timestamp(number));
+            let mut bytes = encode(&Transfer {
+                expires_at: (number > 1).then_some(time),
+                reference: text.parse().unwrap(),
+                ..Transfer::new(7.into(), payee, Amount(number), Currency::EUR, time)
+            });
+            bytes.extend([b'x'; 16]);
+            for index in 0..bytes.len() {
+                compare_decoders(&bytes[..index]);
+                let mut changed = bytes.clone();
+                for value in 0..=u8::MAX {
+                    changed[index] = value;
+                    compare_decoders(&changed);
+                }
+            }
+        }
+    }
+}
