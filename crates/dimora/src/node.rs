@@ -55,7 +55,7 @@ pub struct InitOptions {
     /// The address to bind [default: the node's address in the cluster file]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
-    /// The address of the metrics and the status page[default: 127.0.0.1, port 9640 + node]
+    /// The address of the metrics and the status page [default: 127.0.0.1, port 9640 + node]
     #[arg(long, value_name = "IP:PORT")]
     http: Option<SocketAddr>,
 }
@@ -83,8 +83,9 @@ impl Command {
 
 fn find_node(cluster: &ClusterFile, key: &SecretKey, key_path: &Path) -> Result<NodeId> {
     let (public_key, key_path) = (key.public_key(), key_path.display());
-    (cluster.committee().find_node(&public_key))
-        .with_context(|| format!("{key_path}: no node in the cluster file has key {public_key}"))
+    (cluster.committee().find_node(&public_key)).with_context(|| {
+        format!("{key_path}: the cluster file has no node with the public key {public_key}")
+    })
 }
 
 fn initialize_node(options: &InitOptions, output: Output) -> Result<()> {
@@ -123,6 +124,8 @@ async fn run_node(config_path: &Path) -> Result<()> {
     let result = tokio::task::spawn_blocking(|| dimora_node::run(config)).await?;
     result.map_err(|error| match error {
         NodeError::Listen { .. } | NodeError::DataDirectory { .. } => error.into(),
+        // A restart cannot succeed, so the systemd unit does not attempt one after this status.
+        NodeError::KeyReplaced(_) => ExitStatus::Rejected.into_error(error),
         _ => ExitStatus::Unknown.into_error(error),
     })
 }

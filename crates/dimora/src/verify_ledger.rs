@@ -90,8 +90,14 @@ pub fn verify_directory(
             "",
         )?;
     }
+    let hint = match error {
+        VerifyError::Chain { .. } | VerifyError::Certificate(_) => {
+            "; if a node's key has been replaced, check that --cluster is the updated file"
+        }
+        _ => "",
+    };
     Err(status.into_error(format!(
-        "cannot verify the ledger in {}: {error}",
+        "cannot verify the ledger in {}: {error}{hint}",
         path.display()
     )))
 }

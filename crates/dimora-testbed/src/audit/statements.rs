@@ -11,7 +11,9 @@ use crate::deployment::Deployment;
 use crate::history::AccountSnapshot;
 use crate::terms::ViewLog;
 
-const CONCURRENCY: usize = 64;
+const CONCURRENT_BANK_COUNT: usize = 64;
+/// The busiest bank has thousands of pages, and each takes a wide-area round trip.
+const CONCURRENT_PAGE_COUNT: usize = 8;
 
 fn query_banks<T>(
     deployment: &Deployment,
@@ -30,7 +32,7 @@ fn query_banks<T>(
     };
     let answers = futures::stream::iter(banks)
         .map(query_bank)
-        .buffered(CONCURRENCY);
+        .buffered(CONCURRENT_BANK_COUNT);
     tokio::runtime::Runtime::new()?.block_on(answers.try_collect())
 }
 
@@ -41,18 +43,21 @@ pub fn read_statements(
     openings: &[AccountSnapshot],
 ) -> Result<Vec<Account>> {
     query_banks(deployment, banks, async |index, client| {
-        let (opening, mut entries) = (openings[index], Vec::new());
-        let mut reader = client.open_statement(Currency::EUR).await?;
-        reader.seek_after(opening.entry_count)?;
-        while !reader.is_finished() {
-            entries.extend(
-                reader
-                    .read_page(MAX_PAGE_ENTRY_COUNT)
-                    .await?
-                    .entries
-                    .iter()
-                    .map(Entry::from),
-            );
+        let opening = openings[index];
+        let mut statement = client.open_statement(Currency::EUR).await?;
+        statement.seek_after(opening.entry_count)?;
+        let read_page = async |position| {
+            let mut reader = statement.clone();
+            reader.seek_after(position)?;
+            reader.read_page(MAX_PAGE_ENTRY_COUNT).await
+        };
+        let positions = opening.entry_count..statement.account().entry_count;
+        let mut pages = futures::stream::iter(positions.step_by(MAX_PAGE_ENTRY_COUNT))
+            .map(read_page)
+            .buffered(CONCURRENT_PAGE_COUNT);
+        let mut entries = Vec::new();
+        while let Some(page) = pages.try_next().await? {
+            entries.extend(page.entries.iter().map(Entry::from));
         }
         Ok(Account { opening, entries })
     })

@@ -122,7 +122,7 @@ fn cluster_init_warns_about_a_region_with_more_than_f_nodes() {
     let init = "node init --cluster cluster.toml --key operator.key --dir node";
     fixture
         .run(init)
-        .expect_error(2, "no node in the cluster file has key");
+        .expect_error(2, "no node with the public key");
 }
 
 #[test]

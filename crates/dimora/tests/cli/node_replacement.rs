@@ -79,6 +79,8 @@ fn a_node_key_is_replaced_and_revoked_and_history_still_verifies() {
         .unwrap();
     let (wiped_node, killed_node) = ((node + 1) % 4, (node + 2) % 4);
 
+    cluster.write_file("outdated.toml", &cluster.read_file("cluster.toml"));
+
     run_under_load(&cluster, || {
         cluster.run("keygen --output new.key").expect_code(0);
         let action = format!("set-node-key --node {node} --public-key new.key.pub");
@@ -87,6 +89,11 @@ fn a_node_key_is_replaced_and_revoked_and_history_still_verifies() {
             cluster
                 .read_file(&format!("node-{node}/node.log"))
                 .contains("replaced this node's key")
+        });
+        // The systemd unit relies on this exit code. The first attempts may find the lock held.
+        wait_until("a start under the old key exits with 1", || {
+            let run = cluster.run(&format!("node run --config node-{node}/node.toml"));
+            run.code == 1 && run.stderr.contains("replaced this node's key")
         });
         fs::rename(
             cluster.get_path("new.key"),
@@ -133,6 +140,11 @@ fn a_node_key_is_replaced_and_revoked_and_history_still_verifies() {
             .run(&format!("verify ledger node-{node}/data {CLUSTER}"))
             .expect_code(0);
     }
+    cluster
+        .run(&format!(
+            "verify ledger node-{node}/data --cluster outdated.toml"
+        ))
+        .expect_error(1, "check that --cluster is the updated file");
 }
 
 #[test]
