@@ -27,6 +27,8 @@ pub enum BackupScope {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct BackupReport {
+    /// The oldest block in the copy.
+    pub first_height: Height,
     pub checkpoint_height: Height,
     pub segment_count: u64,
     pub copied_bytes: u64,
@@ -70,6 +72,7 @@ pub fn copy_store(
         let count = first_heights.partition_point(|height| *height <= checkpoint_height);
         first_heights.drain(..count.saturating_sub(1));
     }
+    report.first_height = first_heights[0];
     for first_height in first_heights {
         report.copied_bytes += target.copy_file(&log.open_segment_file(first_height)?.1)?;
         report.segment_count += 1;

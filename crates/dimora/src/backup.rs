@@ -10,7 +10,7 @@ use dimora_types::ClusterFile;
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::ClusterOptions;
-use crate::output::Output;
+use crate::output::{Output, print_diagnostic};
 use crate::verify_ledger::{open_source, verify_directory};
 
 pub const CREATE_EXAMPLE: &str = "\
@@ -70,10 +70,15 @@ impl Command {
                 };
                 let (cluster, archive) = (options.cluster.load()?, options.archive.as_deref());
                 let (source, target) = (&options.data_dir, options.backup_dir);
-                (
-                    copy_directory(source, archive, &target, &cluster, scope)?,
-                    target,
-                )
+                let report = copy_directory(source, archive, &target, &cluster, scope)?;
+                if scope == BackupScope::Full && report.first_height > 1 {
+                    print_diagnostic(format_args!(
+                        "warning: the backup lacks blocks 1 to {}; if the node has an archive \
+                         directory, pass --archive",
+                        report.first_height - 1
+                    ));
+                }
+                (report, target)
             }
             Self::Restore(options) => {
                 let (cluster, source, target) = (
@@ -91,13 +96,14 @@ impl Command {
             }
         };
         let BackupReport {
+            first_height,
             checkpoint_height,
             segment_count,
             copied_bytes,
         } = report;
         let text = format!(
-            "Copied {copied_bytes} bytes to {}: {segment_count} log segments, and the checkpoint \
-             at block {checkpoint_height}",
+            "Copied {copied_bytes} bytes to {}: {segment_count} log segments from block \
+             {first_height}, and the checkpoint at block {checkpoint_height}",
             target.display()
         );
         output.print(&report, text)?;

@@ -16,7 +16,7 @@ use crate::cluster::warn_about_regions;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::{OutputFile, create_private_directory, read_key_file};
 use crate::options::{ClusterOptions, parse_duration};
-use crate::output::Output;
+use crate::output::{Output, print_diagnostic};
 use crate::status::fetch_status;
 
 pub const RUN_EXAMPLE: &str = "Example:\n  dimora node run --config /var/lib/dimora/node.toml";
@@ -118,9 +118,26 @@ pub fn write_node_file(file: &NodeFile, directory: &Path) -> Result<PathBuf> {
     Ok(path)
 }
 
+/// The node first writes to its archive once the local log is full, which can take days.
+fn warn_if_archive_is_read_only(path: &Path) {
+    if path.is_dir()
+        && let Err(error) = tempfile::tempfile_in(path)
+    {
+        print_diagnostic(format_args!(
+            "warning: cannot write to archive_directory {}: {}; under systemd, add it to \
+             ReadWritePaths=",
+            path.display(),
+            error.kind()
+        ));
+    }
+}
+
 async fn run_node(config_path: &Path) -> Result<()> {
     let config = NodeConfig::load(config_path)?;
     warn_about_regions(&config.cluster);
+    if let Some(path) = &config.archive_directory {
+        warn_if_archive_is_read_only(path);
+    }
     let result = tokio::task::spawn_blocking(|| dimora_node::run(config)).await?;
     result.map_err(|error| match error {
         NodeError::Listen { .. } | NodeError::DataDirectory { .. } => error.into(),

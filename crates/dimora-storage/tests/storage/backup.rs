@@ -9,7 +9,7 @@ use crate::script::Script;
 
 pub fn copy_disk(script: &Script, source: &SimulatedDisk, scope: BackupScope) -> SimulatedDisk {
     let target = SimulatedDisk::default();
-    copy_store(
+    let report = copy_store(
         Arc::new(source.clone()),
         None,
         Arc::new(target.clone()),
@@ -18,6 +18,8 @@ pub fn copy_disk(script: &Script, source: &SimulatedDisk, scope: BackupScope) ->
     )
     .unwrap();
     target.lose_power(&mut Random::new(1));
+    let first_height = script.verify_disk(&target).unwrap().first_height;
+    assert_eq!(report.first_height, first_height);
     target
 }
 

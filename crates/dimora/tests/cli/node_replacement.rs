@@ -80,6 +80,12 @@ fn a_node_key_is_replaced_and_revoked_and_history_still_verifies() {
     let (wiped_node, killed_node) = ((node + 1) % 4, (node + 2) % 4);
 
     cluster.write_file("outdated.toml", &cluster.read_file("cluster.toml"));
+    let config = cluster.read_file(&format!("node-{node}/node.toml"));
+    let outdated_config_path = format!("node-{node}/outdated-node.toml");
+    cluster.write_file(
+        &outdated_config_path,
+        &config.replace("cluster.toml", "outdated.toml"),
+    );
 
     run_under_load(&cluster, || {
         cluster.run("keygen --output new.key").expect_code(0);
@@ -92,7 +98,7 @@ fn a_node_key_is_replaced_and_revoked_and_history_still_verifies() {
         });
         // The systemd unit relies on this exit code. The first attempts may find the lock held.
         wait_until("a start under the old key exits with 1", || {
-            let run = cluster.run(&format!("node run --config node-{node}/node.toml"));
+            let run = cluster.run(&format!("node run --config {outdated_config_path}"));
             run.code == 1 && run.stderr.contains("replaced this node's key")
         });
         fs::rename(
