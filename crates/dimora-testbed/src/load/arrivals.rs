@@ -23,6 +23,9 @@ use crate::scenario::{Action, Banks, Interval, Rate, Scenario, Traffic};
 pub struct Shard {
     pub index: u32,
     pub count: u32,
+    /// A bank with extra traffic of its own, which has the last shard alone. Its flood would otherwise
+    /// delay the banks in its process, and that would be taken for an effect on the cluster.
+    pub isolated_rank: Option<u32>,
 }
 
 impl Shard {
@@ -34,9 +37,13 @@ impl Shard {
 
     /// Returns the index of the shard that has the bank of `rank`.
     fn find_index(self, rank: u32) -> u32 {
+        let shared_count = self.count - 1 - u32::from(self.isolated_rank.is_some());
+        if self.isolated_rank == Some(rank) {
+            return self.count - 1;
+        }
         let index = rank
             .checked_sub(2)
-            .and_then(|offset| offset.checked_rem(self.count - 1));
+            .and_then(|offset| offset.checked_rem(shared_count));
         index.map_or(0, |index| index + 1)
     }
 }

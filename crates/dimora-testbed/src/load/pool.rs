@@ -88,6 +88,17 @@ fn estimate_generator_count(scenario: &Scenario) -> u32 {
         as u32
 }
 
+/// Returns the first bank, other than the busiest, that has a `traffic` event to itself.
+fn find_isolated_rank(scenario: &Scenario) -> Option<u32> {
+    scenario.events.iter().find_map(|event| {
+        let Action::Traffic(traffic) = &event.action else {
+            return None;
+        };
+        let (first, last) = traffic.payers?.to_range().into_inner();
+        (first == last && first > 1).then_some(first)
+    })
+}
+
 impl GeneratorPool {
     pub fn start(
         scenario: &Scenario,
@@ -102,6 +113,8 @@ impl GeneratorPool {
         let count = 1 + connection_count.div_ceil(descriptor_count) as u32;
         let max_count = (available_parallelism()?.get() / 4) as u32;
         let count = count.max(estimate_generator_count(scenario).min(max_count));
+        let isolated_rank = find_isolated_rank(scenario);
+        let count = count + u32::from(isolated_rank.is_some());
         let (sender, reports) = mpsc::channel();
         let mut processes = Vec::new();
         for index in 0..count {
@@ -117,7 +130,11 @@ impl GeneratorPool {
                     .to_str()
                     .context("--dir is not valid UTF-8")?
                     .to_owned(),
-                shard: Shard { index, count },
+                shard: Shard {
+                    index,
+                    count,
+                    isolated_rank,
+                },
                 placement,
             });
             processes.push(process);

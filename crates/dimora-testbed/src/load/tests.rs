@@ -4,7 +4,16 @@ use crate::scenario::Scenario;
 fn list_arrivals(text: &str) -> Vec<Arrival> {
     let scenario = Scenario::parse(text).unwrap();
     (0..3)
-        .flat_map(|index| Arrivals::new(&scenario, Shard { index, count: 3 }))
+        .flat_map(|index| {
+            Arrivals::new(
+                &scenario,
+                Shard {
+                    index,
+                    count: 3,
+                    isolated_rank: Some(2),
+                },
+            )
+        })
         .collect()
 }
 
