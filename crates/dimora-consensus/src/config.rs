@@ -20,6 +20,9 @@ pub struct Config {
     /// How long acks and backup votes wait after the end of the last group commit that sent any. A
     /// busy host or disk thus gets fewer and larger group commits.
     pub commit_interval: Duration,
+    /// The same for the master's proposals and votes. It is 0 by default, because latency ranks above
+    /// CPU. Raise it to `commit_interval` where cores are scarce (journal/group-commit.md).
+    pub master_commit_interval: Duration,
     /// The least time between two batches that are not full.
     pub batch_interval: Duration,
     /// The least time between two proposals of an instance.
@@ -48,6 +51,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             commit_interval: Duration::from_millis(5),
+            master_commit_interval: Duration::ZERO,
             batch_interval: Duration::from_millis(4),
             proposal_interval: Duration::from_millis(10),
             tick_interval: Duration::from_millis(25),

@@ -21,7 +21,9 @@ pub struct ReplicaStatus {
     /// The lanes that this node does not ack yet after a loss of data. For those it still counts
     /// as one of the f faults.
     pub recovering_lanes: Vec<NodeId>,
-    /// By how much the oldest uncertified batch of this node's lane is later than usual, or 0.
+    /// The shortest recent time in which a batch of this node's lane was certified.
+    pub certification_baseline_ms: u64,
+    /// By how much the lane's oldest uncertified batch is older than that, or 0.
     pub certification_delay_ms: u64,
     pub instances: Vec<InstanceStatus>,
     /// Every node, this one included.

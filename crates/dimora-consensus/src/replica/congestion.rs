@@ -39,12 +39,16 @@ impl CongestionMeter {
         }
     }
 
+    /// Returns how long a batch takes to be certified without a queue.
+    pub fn get_baseline(&self) -> Duration {
+        self.baseline.map_or(MAX_BASELINE, |(baseline, _)| baseline)
+    }
+
     /// Returns by how much the oldest uncertified batch is older than the baseline.
     pub fn get_queueing_delay(&self, uptime: Duration) -> Duration {
-        let baseline = self.baseline.map_or(MAX_BASELINE, |(baseline, _)| baseline);
         let oldest = self.uncertified.front();
         oldest.map_or(Duration::ZERO, |(_, sealed_at)| {
-            uptime.saturating_sub(*sealed_at + baseline)
+            uptime.saturating_sub(*sealed_at + self.get_baseline())
         })
     }
 }

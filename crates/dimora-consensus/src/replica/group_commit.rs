@@ -78,13 +78,15 @@ impl Replica {
     /// Returns when the next group commit with messages is due.
     fn get_message_deadline(&self) -> Option<Duration> {
         let may_sign = self.may_sign_statements();
+        let completed_at = self.commits.completed_at.unwrap_or_default();
+        let master_earliest = completed_at + self.config.master_commit_interval;
         if self.commits.has_master_votes && may_sign {
-            return Some(Duration::ZERO);
+            return Some(master_earliest);
         }
         let has_work = self.outbox.has_pending_commit()
             || !self.unchecked_statements.is_empty()
             || (self.commits.has_new_votes && may_sign);
-        let earliest = self.commits.completed_at.unwrap_or_default() + self.config.commit_interval;
+        let earliest = completed_at + self.config.commit_interval;
         let paced_deadline = if has_work {
             Some(earliest)
         } else {
@@ -94,7 +96,9 @@ impl Replica {
                 .min()
                 .map(|deadline| deadline.max(earliest))
         };
-        let proposal_deadline = self.get_proposal_deadline(self.master());
+        let proposal_deadline = self
+            .get_proposal_deadline(self.master())
+            .map(|deadline| deadline.max(master_earliest));
         paced_deadline.into_iter().chain(proposal_deadline).min()
     }
 

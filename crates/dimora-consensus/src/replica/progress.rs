@@ -153,6 +153,7 @@ impl Replica {
             voting_node_count: self.count_voting_nodes(now.uptime) as u32,
             quorum: self.committee.quorum() as u32,
             recovering_lanes: self.list_recovering_lanes(),
+            certification_baseline_ms: convert_to_ms(self.congestion.get_baseline()),
             certification_delay_ms: convert_to_ms(self.congestion.get_queueing_delay(now.uptime)),
             instances: instances.collect(),
             nodes,

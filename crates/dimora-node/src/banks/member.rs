@@ -16,6 +16,10 @@ const MAX_ANONYMOUS_CONNECTION_COUNT: usize = 256;
 const MEMBER_BYTES_PER_S: usize = 64 << 20;
 const ANONYMOUS_BYTES_PER_S: usize = 2 << 20;
 
+/// The bytes that a member may submit per certification time. They go to every peer ahead of other
+/// members' requests, and take 50 ms of a 1 Gbit/s link that serves 12 peers.
+const WINDOW_BYTES: usize = 512 << 10;
+
 /// For this long after an invalid signature, a member's requests are verified one by one.
 const SUSPICION_DURATION: Duration = Duration::from_secs(30);
 
@@ -26,6 +30,7 @@ const SUSPECT_REQUEST_COST: f64 = 20.0;
 /// of the member that was served last.
 #[derive(Clone)]
 pub struct MemberLimits {
+    window: Limit,
     bytes: Limit,
     writes: Limit,
     reads: Limit,
@@ -36,6 +41,7 @@ pub struct MemberLimits {
 impl MemberLimits {
     pub fn new(limits: &Limits, config: BankLimits) -> Self {
         Self {
+            window: limits.create("bank_window_bytes", WINDOW_BYTES),
             bytes: limits.create("bank_bytes_per_s", MEMBER_BYTES_PER_S),
             writes: limits.create("bank_writes_per_s", config.writes_per_s.get() as usize),
             reads: limits.create("bank_reads_per_s", config.reads_per_s.get() as usize),
@@ -71,8 +77,38 @@ impl RateLimit {
     }
 }
 
+/// Estimates a member's uncertified bytes as a bucket that drains one window per certification time.
+/// The exact figure is known only after the signature check, which a refusal must not cost.
+struct Window {
+    /// The bytes in the bucket, and when they were counted.
+    level: Mutex<(f64, Instant)>,
+    limit: Limit,
+}
+
+impl Window {
+    fn take(
+        &self,
+        byte_count: usize,
+        certification_time: Duration,
+        now: Instant,
+    ) -> Result<(), Refusal> {
+        let capacity = self.limit.capacity() as f64;
+        let (level, counted_at) = &mut *self.level.lock();
+        let elapsed = now - std::mem::replace(counted_at, now);
+        *level = (*level - capacity * elapsed.div_duration_f64(certification_time)).max(0.0);
+        self.limit.set_usage(level.min(capacity) as usize);
+        if *level >= capacity {
+            self.limit.record_hit();
+            return Err(Refusal::Overloaded);
+        }
+        *level += byte_count as f64;
+        Ok(())
+    }
+}
+
 pub struct Member {
     pub connections: ConnectionPool,
+    window: Window,
     bytes: RateLimit,
     writes: RateLimit,
     reads: RateLimit,
@@ -84,6 +120,10 @@ impl Member {
     pub fn new(limits: &MemberLimits) -> Self {
         Self {
             connections: ConnectionPool::new(limits.connections.clone()),
+            window: Window {
+                level: (0.0, Instant::now()).into(),
+                limit: limits.window.clone(),
+            },
             bytes: RateLimit::new(&limits.bytes),
             writes: RateLimit::new(&limits.writes),
             reads: RateLimit::new(&limits.reads),
@@ -111,7 +151,12 @@ impl Member {
             .is_some_and(|time| now < time + SUSPICION_DURATION)
     }
 
-    pub fn charge_request(&self, request: &SignedRequest, now: Instant) -> Result<(), Refusal> {
+    pub fn charge_request(
+        &self,
+        request: &SignedRequest,
+        certification_time: Duration,
+        now: Instant,
+    ) -> Result<(), Refusal> {
         let rate = if request.transfer_count() > 0 {
             &self.writes
         } else {
@@ -124,7 +169,9 @@ impl Member {
                 1.0
             },
             now,
-        )
+        )?;
+        self.window
+            .take(request.encoded_len(), certification_time, now)
     }
 
     /// Charges bytes that have been read. Over the limit, returns when reading may resume.
@@ -140,5 +187,26 @@ impl Member {
 
     pub fn charge_query(&self, now: Instant) -> Result<(), Refusal> {
         self.queries.take(1.0, now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_admits_its_capacity_once_per_certification_time() {
+        let (start, time) = (Instant::now(), Duration::from_millis(80));
+        let window = Window {
+            level: (0.0, start).into(),
+            limit: Limits::default().create("test", 1000),
+        };
+        let count_admitted = |now| {
+            (0..50)
+                .filter(|_| window.take(100, time, now).is_ok())
+                .count()
+        };
+        let counts = [start, start + time / 2, start + 10 * time].map(count_admitted);
+        assert_eq!(counts, [10, 5, 10]);
     }
 }

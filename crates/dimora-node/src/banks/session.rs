@@ -211,7 +211,13 @@ impl Session<'_> {
         }
         service.context.check_availability()?;
         let member = service.get_member(&self.key);
-        member.charge_request(&request, now)?;
+        let status = service.context.get_status();
+        let certification_ms = status.certification_baseline_ms + status.certification_delay_ms;
+        member.charge_request(
+            &request,
+            Duration::from_millis(certification_ms.max(1)),
+            now,
+        )?;
         if service
             .pending
             .lock()

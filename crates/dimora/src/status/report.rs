@@ -240,6 +240,7 @@ mod tests {
             voting_node_count: 13,
             quorum: 9,
             recovering_lanes: Default::default(),
+            certification_baseline_ms: 0,
             certification_delay_ms: 0,
             instances: Vec::new(),
             nodes: Vec::new(),
