@@ -143,7 +143,12 @@ impl Delivery {
             return Ok(None);
         }
         let batches = (lanes.iter_mut().zip(&proposal.cut.0))
-            .map(|(lane, tip)| lane.store.deliver(*tip, &mut writes.batches))
+            .map(|(lane, tip)| {
+                let batches = lane.store.deliver(*tip, &mut writes.batches);
+                lane.unexecuted_bytes
+                    .push_back(batches.iter().map(|batch| batch.payload_bytes()).sum());
+                batches
+            })
             .collect();
         let block = Arc::new(Block::assemble(proposal, batches));
         self.committed.remove(&height);

@@ -25,6 +25,8 @@ pub enum JournalRecord {
     /// The watchdog's remaining cooldown. Time during which the node is down does not count.
     Cooldown {
         remaining_ms: u64,
+        /// Set if the end of the current view starts a cooldown.
+        is_pending: bool,
     },
     /// The node has lost data, and has not yet learned its floors.
     DataLost,

@@ -5,6 +5,7 @@
 //! and the modules under `replica` connect them to messages, timers and the disk.
 
 mod api;
+mod budget;
 mod chain;
 mod config;
 mod delivery;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use dimora_types::{Committee, NodeId, Progress, Role, SignedStatement, Timestamp};
 
 use crate::api::Now;
+use crate::budget::Budget;
 use crate::tally::find_nth_highest;
 
 /// A peer is responsive for this long after it has announced its progress.
@@ -15,6 +16,11 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The rate and the burst at which one peer's fetches are answered from memory.
 const FETCH_BYTES_PER_S: f64 = 16e6;
 const FETCH_BURST_BYTES: f64 = 8e6;
+
+/// A peer gets frequent empty batches for this long, and then for one part in `HEARTBEAT_DIVISOR`
+/// of the time. A recovery needs about 15 s of them.
+const HEARTBEAT_BURST: Duration = Duration::from_secs(120);
+const HEARTBEAT_DIVISOR: u32 = 50;
 
 #[derive(Debug, Default)]
 pub struct Peer {
@@ -25,8 +31,8 @@ pub struct Peer {
     /// The fetches sent since the peer last supplied something useful. Fewer is asked first.
     pub unanswered_fetch_count: u32,
     pub invalid_message_count: u64,
-    /// The uptime at which the peer's fetch budget is whole again.
-    fetch_budget_restored_at: Duration,
+    fetch_budget: Budget,
+    heartbeat_budget: Budget,
 }
 
 impl Peer {
@@ -62,12 +68,12 @@ impl Peer {
 
     pub fn has_fetch_budget(&self, uptime: Duration) -> bool {
         let burst = Duration::from_secs_f64(FETCH_BURST_BYTES / FETCH_BYTES_PER_S);
-        self.fetch_budget_restored_at < uptime + burst
+        self.fetch_budget.has_room(burst, uptime)
     }
 
     pub fn charge_fetch_budget(&mut self, byte_count: usize, uptime: Duration) {
         let cost = Duration::from_secs_f64(byte_count as f64 / FETCH_BYTES_PER_S);
-        self.fetch_budget_restored_at = self.fetch_budget_restored_at.max(uptime) + cost;
+        self.fetch_budget.charge_cost(cost, uptime);
     }
 }
 
@@ -107,6 +113,25 @@ impl Peers {
     pub fn get_responsive(&self, uptime: Duration) -> impl Iterator<Item = (NodeId, &Progress)> {
         self.iter()
             .filter_map(move |(node, peer)| Some((node, peer.get_progress(uptime)?)))
+    }
+
+    /// Returns true if a peer that has the budget asks for empty batches in `lane`, and charges each
+    /// such peer for the next `duration`.
+    pub fn grant_heartbeats(&mut self, lane: NodeId, duration: Duration, uptime: Duration) -> bool {
+        let mut is_granted = false;
+        for peer in &mut self.peers {
+            if (peer.get_progress(uptime))
+                .is_some_and(|progress| progress.heartbeat_lanes.contains(&lane))
+                && peer
+                    .heartbeat_budget
+                    .has_room(HEARTBEAT_BURST * HEARTBEAT_DIVISOR, uptime)
+            {
+                peer.heartbeat_budget
+                    .charge_cost(duration * HEARTBEAT_DIVISOR, uptime);
+                is_granted = true;
+            }
+        }
+        is_granted
     }
 
     pub fn update_clocks(&mut self, committee: &Committee, now: Now) {

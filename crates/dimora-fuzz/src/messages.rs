@@ -306,7 +306,10 @@ fn build_journal() -> Vec<JournalRecord> {
         ..
     } = build_certificates(&proposal);
     vec![
-        JournalRecord::Cooldown { remaining_ms: 1000 },
+        JournalRecord::Cooldown {
+            remaining_ms: 1000,
+            is_pending: true,
+        },
         JournalRecord::DataLost,
         JournalRecord::Floors {
             lanes: vec![1; 4],

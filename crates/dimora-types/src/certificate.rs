@@ -1,6 +1,5 @@
 //! Certificates: statements from a quorum, with the links that tie their tips to one element.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,22 +10,28 @@ use crate::hash::{Link, Tip};
 use crate::ids::{InstanceId, InstanceView, NodeId};
 use crate::proposal::SignedProposal;
 use crate::signed::has_distinct_signers;
-use crate::statement::{Phase, SignedStatement};
+use crate::statement::{Ack, Phase, SignedStatement};
 
 pub const MAX_LINK_COUNT: usize = 1536;
 /// A lane that is changing its epoch has a proof in each of the two.
 const MAX_LANE_PROOF_COUNT: usize = 2 * MAX_NODE_COUNT;
 const MAX_CUT_STATEMENT_COUNT: usize = MAX_LANE_PROOF_COUNT * MAX_NODE_COUNT;
 
-/// Returns `tip` and the descendants of it that `links` prove, given in ascending order.
-fn collect_descendants(tip: Tip, links: &[Link]) -> HashSet<Tip> {
-    let mut descendants = HashSet::from([tip]);
+/// Returns true if `links` are exactly the chain from `tip` to the highest of `votes`, and every
+/// vote lies on it. Nodes store and forward certificates, so an unused link is not tolerated.
+fn verify_descent(tip: Tip, links: &[Link], votes: impl Iterator<Item = Option<Tip>>) -> bool {
+    let mut chain = vec![tip];
     for link in links {
-        if descendants.contains(&link.parent) {
-            descendants.insert(link.compute_tip());
+        if chain.last() != Some(&link.parent) {
+            return false;
         }
+        chain.push(link.compute_tip());
     }
-    descendants
+    let find_offset = |vote: Option<Tip>| chain.iter().position(|tip| Some(*tip) == vote);
+    let greatest_offset = votes
+        .map(find_offset)
+        .try_fold(0, |greatest, offset| Some(offset?.max(greatest)));
+    greatest_offset == Some(links.len())
 }
 
 fn is_quorum<'a>(
@@ -50,16 +55,11 @@ pub struct ProposalCertificate {
 
 impl ProposalCertificate {
     pub fn verify(&self, phase: Phase, committee: &Committee) -> bool {
-        let descendants = collect_descendants(self.proposal.tip(), &self.links);
-        let is_support = |statement: &Arc<SignedStatement>| {
-            statement
-                .votes
-                .get(self.proposal.instance.index())
-                .is_some_and(|votes| {
-                    votes.view == self.proposal.view && descendants.contains(&votes.get_tip(phase))
-                })
-        };
-        self.statements.iter().all(is_support)
+        let votes = self.statements.iter().map(|statement| {
+            let votes = statement.votes.get(self.proposal.instance.index())?;
+            (votes.view == self.proposal.view).then(|| votes.get_tip(phase))
+        });
+        verify_descent(self.proposal.tip(), &self.links, votes)
             && self.proposal.is_authentic(committee)
             && is_quorum(self.statements.iter(), committee)
     }
@@ -106,6 +106,17 @@ pub struct LaneProof {
     pub links: Vec<Link>,
 }
 
+impl LaneProof {
+    /// Returns the links above the tip.
+    pub fn get_descendant_links(&self) -> &[Link] {
+        let ancestors = self
+            .links
+            .iter()
+            .take_while(|link| link.parent.height < self.tip.height);
+        &self.links[ancestors.count()..]
+    }
+}
+
 impl CutCertificate {
     /// Returns the statements that `proof` names, or `None` if an index is out of range.
     pub fn get_statements(&self, proof: &LaneProof) -> Option<Vec<Arc<SignedStatement>>> {
@@ -119,16 +130,14 @@ impl CutCertificate {
         let Some(statements) = self.get_statements(proof) else {
             return false;
         };
-        let descendants = collect_descendants(proof.tip, &proof.links);
-        let mut verifier_count = 0;
-        for statement in &statements {
-            match statement.acks.get(proof.lane.index()) {
-                Some(ack) if descendants.contains(&ack.stored) => {
-                    verifier_count += usize::from(ack.verified_height >= proof.tip.height);
-                }
-                _ => return false,
-            }
-        }
-        verifier_count >= committee.weak_quorum() && is_quorum(statements.iter(), committee)
+        let acks = statements
+            .iter()
+            .map(|statement| statement.acks.get(proof.lane.index()));
+        let is_verifier = |ack: &&Ack| ack.verified_height >= proof.tip.height;
+        let verifier_count = acks.clone().flatten().filter(is_verifier).count();
+        let votes = acks.map(|ack| Some(ack?.stored));
+        verify_descent(proof.tip, proof.get_descendant_links(), votes)
+            && verifier_count >= committee.weak_quorum()
+            && is_quorum(statements.iter(), committee)
     }
 }

@@ -93,7 +93,7 @@ pub fn convert_to_ms(duration: Duration) -> u64 {
 }
 
 /// The view of one instance. A backup changes its primary within a master view by increasing
-/// `rotation`; the master's `rotation` is always 0.
+/// `rotation`. The master keeps its primary in every rotation.
 #[derive(
     Clone,
     Copy,
@@ -113,6 +113,15 @@ pub fn convert_to_ms(duration: Duration) -> u64 {
 pub struct InstanceView {
     pub master: View,
     pub rotation: u32,
+}
+
+impl InstanceView {
+    pub fn next_rotation(self) -> Self {
+        Self {
+            rotation: self.rotation.saturating_add(1),
+            ..self
+        }
+    }
 }
 
 impl From<View> for InstanceView {

@@ -77,7 +77,12 @@ impl Findings {
         self.cooldown_end.saturating_sub(now)
     }
 
-    pub fn restore_cooldown(&mut self, remaining: Duration, now: Duration) {
+    pub fn is_cooldown_pending(&self) -> bool {
+        self.is_report_fallible
+    }
+
+    pub fn restore_cooldown(&mut self, remaining: Duration, is_pending: bool, now: Duration) {
+        self.is_report_fallible = is_pending;
         self.cooldown_end = now + remaining.min(COOLDOWN);
     }
 }

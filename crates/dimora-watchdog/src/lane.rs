@@ -1,7 +1,8 @@
 //! What the watchdog knows about one lane: each batch's size, banks and clock.
 //!
-//! A batch's clock starts when the first backup commits it, or `CERTIFICATE_ALLOWANCE` after its
-//! certificate (W4), whichever is earlier, and never before the current view's primary took over.
+//! A batch's clock starts when the first backup commits it, when f+1 complaints name it (W5), or
+//! `CERTIFICATE_ALLOWANCE` after its certificate (W4), whichever is earliest. It never starts before
+//! the certificate, or before the current view's primary took over.
 //! Each lane has its own share of the memory, so a hostile lane evicts only its own batches (L3).
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ pub struct Lane {
     pub first_overtake: Option<(Height, Duration)>,
     certified: Timeline,
     ordered_by_backup: Timeline,
+    named_by_peers: Timeline,
     earliest_clock_start: Duration,
     transfer_counts: BTreeMap<Height, u64>,
     max_batch_count: usize,
@@ -39,6 +41,7 @@ impl Lane {
             first_overtake: None,
             certified: Timeline::new(height, config.max_timestamp_count),
             ordered_by_backup: Timeline::new(height, config.max_timestamp_count),
+            named_by_peers: Timeline::new(height, config.max_timestamp_count),
             earliest_clock_start: Duration::ZERO,
             transfer_counts: BTreeMap::new(),
             max_batch_count: config.max_batch_count / lane_count,
@@ -74,6 +77,12 @@ impl Lane {
         self.ordered_by_backup.record_height(height, time);
     }
 
+    /// Complaints repeat, so a batch whose certificate is still missing is recorded later.
+    pub fn record_named_batch(&mut self, height: Height, time: Duration) {
+        self.named_by_peers
+            .record_height(height.min(self.certified_height()), time);
+    }
+
     pub fn certified_height(&self) -> Height {
         self.certified.height()
     }
@@ -98,6 +107,7 @@ impl Lane {
     pub fn prune_batches(&mut self, master_height: Height, lowest_height: Height) {
         self.certified.prune_through(master_height);
         self.ordered_by_backup.prune_through(master_height);
+        self.named_by_peers.prune_through(master_height);
         while self
             .banks
             .first_key_value()
@@ -126,6 +136,7 @@ impl Lane {
             .ordered_by_backup
             .get_time(height)
             .into_iter()
+            .chain(self.named_by_peers.get_time(height))
             .chain(allowance_end)
             .min();
         self.get_time_since(start, time)

@@ -174,6 +174,21 @@ impl Watchdog {
         self.suspects = Suspects::default();
     }
 
+    /// Records that the primary has withdrawn its uncommitted proposals and stays in office.
+    pub fn record_renewal(&mut self) {
+        for (lane, height) in self.lanes.iter_mut().zip(&self.committed_heights[0]) {
+            lane.proposed_height = *height;
+        }
+    }
+
+    /// Records that f+1 live complaints name the batch at `height` or a later one as held (W5).
+    pub fn record_named_batch(&mut self, lane: NodeId, height: Height, now: Duration) {
+        let time = self.clock.advance_to(now);
+        if let Some(lane) = self.lanes.get_mut(lane.index()) {
+            lane.record_named_batch(height, time);
+        }
+    }
+
     /// Evaluates the rules. Call it every 25 ms. It returns a finding for as long as this node's
     /// complaint should be live.
     pub fn poll_finding(&mut self, conditions: Conditions, now: Duration) -> Option<Finding> {
@@ -202,9 +217,14 @@ impl Watchdog {
         self.findings.get_cooldown_remaining(now)
     }
 
-    /// Resumes a cooldown that was in effect before a restart.
-    pub fn restore_cooldown(&mut self, remaining: Duration, now: Duration) {
-        self.findings.restore_cooldown(remaining, now);
+    /// Returns true if the end of the current view will start a cooldown.
+    pub fn is_cooldown_pending(&self) -> bool {
+        self.findings.is_cooldown_pending()
+    }
+
+    /// Resumes a cooldown that was in effect or pending before a restart.
+    pub fn restore_cooldown(&mut self, remaining: Duration, is_pending: bool, now: Duration) {
+        self.findings.restore_cooldown(remaining, is_pending, now);
     }
 
     pub fn get_status(&self, now: Duration) -> WatchdogStatus {

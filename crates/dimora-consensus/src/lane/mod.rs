@@ -7,7 +7,10 @@
 mod epoch;
 mod proof;
 mod store;
+#[cfg(test)]
+mod tests;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use dimora_types::{
@@ -45,6 +48,8 @@ pub struct Lane {
     committed_height: Height,
     /// The lane's height in the next block, whose batches are exempt from the byte budget.
     next_block_height: Height,
+    /// The bytes that the lane has in each delivered block that awaits execution.
+    pub unexecuted_bytes: VecDeque<usize>,
 }
 
 impl Lane {
@@ -60,6 +65,7 @@ impl Lane {
             ack_floor: 0,
             committed_height: delivered.height,
             next_block_height: 0,
+            unexecuted_bytes: VecDeque::new(),
         }
     }
 
@@ -85,6 +91,17 @@ impl Lane {
 
     fn get_height_limit(&self, config: &Config) -> Height {
         self.committed_height + get_uncommitted_limit(config)
+    }
+
+    /// A correct owner stops admitting requests when execution falls behind. A hostile one does not,
+    /// so its lane waits here instead of filling the executor's queue (L3).
+    fn get_ack_limit(&self, config: &Config) -> Height {
+        let has_new_batches = self.tip().height > self.own_ack.stored.height;
+        if has_new_batches && self.unexecuted_bytes.iter().sum::<usize>() > config.lane_budget_bytes
+        {
+            return self.own_ack.stored.height;
+        }
+        self.tip().height.min(self.get_height_limit(config))
     }
 
     fn may_ack_chain(&self) -> bool {
@@ -257,7 +274,7 @@ impl Lane {
             return false;
         }
         let (root, previous) = (self.certified(), self.own_ack);
-        let last_height = self.tip().height.min(self.get_height_limit(config));
+        let last_height = self.get_ack_limit(config);
         for height in root.height.max(previous.stored.height) + 1..=last_height {
             let stored = self
                 .store

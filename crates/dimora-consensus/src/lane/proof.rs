@@ -107,8 +107,7 @@ pub fn adopt_cut_certificate(
             continue;
         }
         if !lane.is_certified(proof.tip) {
-            let is_above_tip = |link: &&Link| link.parent.height >= proof.tip.height;
-            let links: Vec<_> = proof.links.iter().filter(is_above_tip).copied().collect();
+            let links = proof.get_descendant_links().to_vec();
             if links.len() > MAX_LINK_COUNT - MAX_ANCESTOR_COUNT
                 || !certificate.verify_lane(proof, committee)
             {

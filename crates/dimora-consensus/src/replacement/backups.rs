@@ -5,8 +5,6 @@
 
 use std::time::Duration;
 
-use dimora_types::InstanceView;
-
 use crate::replica::Replica;
 
 /// How far a backup may trail the master's commits.
@@ -48,14 +46,7 @@ impl Replica {
                 .as_ref()
                 .is_some_and(|(_, since)| uptime >= *since + limit)
             {
-                let view = backup.view();
-                self.vote_for_view(
-                    id,
-                    InstanceView {
-                        rotation: view.rotation.saturating_add(1),
-                        ..view
-                    },
-                );
+                self.vote_for_view(id, backup.view().next_rotation());
             }
         }
     }

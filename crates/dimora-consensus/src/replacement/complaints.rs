@@ -11,12 +11,14 @@ use dimora_types::{Complaint, Evidence, Finding, NodeId, PeerMessage, Proof, Sig
 
 use crate::api::{Event, Recipient};
 use crate::replica::{MessageResult, Replica};
+use crate::tally::find_nth_highest;
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 const LIFETIME: Duration = Duration::from_secs(1);
 
 impl Replica {
-    pub(super) fn send_complaint(&mut self, finding: Finding) {
+    /// `needs_commit` holds the complaint back until the pending cooldown is durable.
+    pub(super) fn send_complaint(&mut self, finding: Finding, needs_commit: bool) {
         let (view, uptime) = (self.master().view().master, self.now.uptime);
         match self
             .replacement
@@ -41,7 +43,12 @@ impl Replica {
                 complaint: complaint.clone(),
                 receiver_uptime_ms: progress.uptime_ms,
             };
-            self.outbox.send_now(Recipient::Node(node), message);
+            if needs_commit {
+                self.outbox
+                    .send_after_commit(Recipient::Node(node), message);
+            } else {
+                self.outbox.send_now(Recipient::Node(node), message);
+            }
         }
         self.record_complaint(complaint, uptime);
     }
@@ -73,11 +80,29 @@ impl Replica {
             })
             .map(|(complaint, _)| complaint.clone())
             .collect();
+        self.time_named_batches(&live);
         if live.len() >= self.committee.quorum() {
             self.vote_on_evidence(Evidence {
                 view,
                 proof: Proof::Complaints(live),
             });
+        }
+    }
+
+    /// W5: one of f+1 nodes is correct, and has seen the lane held at that height or above.
+    fn time_named_batches(&mut self, complaints: &[Arc<Signed<Complaint>>]) {
+        for lane in self.committee.nodes() {
+            let heights = complaints.iter().filter_map(|complaint| {
+                let batches = complaint.finding.held_batches.iter();
+                batches
+                    .filter(|batch| batch.lane == lane)
+                    .map(|batch| batch.height)
+                    .max()
+            });
+            if let Some(height) = find_nth_highest(heights, self.committee.weak_quorum()) {
+                self.watchdog
+                    .record_named_batch(lane, height, self.now.uptime);
+            }
         }
     }
 }

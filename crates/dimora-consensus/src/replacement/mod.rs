@@ -4,13 +4,15 @@
 mod backups;
 mod complaints;
 mod proofs;
+mod renewal;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Committee, Complaint, Height, InstanceId, Role, Rule, Signed};
+use dimora_types::{Committee, Complaint, Height, InstanceId, Role, Rule, Signed, convert_to_ms};
 use dimora_watchdog::Conditions;
 
+use crate::journal::JournalRecord;
 use crate::replica::Replica;
 
 /// W3: backup votes are suspended while a master proposal has been uncommitted for this long.
@@ -27,6 +29,7 @@ pub struct Replacement {
     own_complaint: Option<(Rule, Duration)>,
     /// For each backup, heights that the master has committed and the backup has not, and since when.
     backup_lags: Vec<Option<(Vec<Height>, Duration)>>,
+    renewal: renewal::Renewal,
 }
 
 impl Replacement {
@@ -37,6 +40,7 @@ impl Replacement {
             complaints: vec![None; committee.node_count()],
             own_complaint: None,
             backup_lags: vec![None; committee.instance_count()],
+            renewal: Default::default(),
         }
     }
 
@@ -47,6 +51,7 @@ impl Replacement {
             self.is_master_stalled = false;
             self.uncommitted = None;
             self.own_complaint = None;
+            self.renewal.unproven_since = None;
         }
     }
 }
@@ -65,11 +70,32 @@ impl Replica {
             is_quorum_responsive: self.has_quorum(),
             is_master_stalled: self.replacement.is_master_stalled,
         };
-        match self.watchdog.poll_finding(conditions, uptime) {
-            Some(finding) => self.send_complaint(finding),
+        let was_pending = self.watchdog.is_cooldown_pending();
+        let finding = self.watchdog.poll_finding(conditions, uptime);
+        let needs_commit = self.watchdog.is_cooldown_pending() != was_pending;
+        if needs_commit {
+            self.journal_cooldown();
+        }
+        match finding {
+            Some(finding) => self.send_complaint(finding, needs_commit),
             None => self.replacement.own_complaint = None,
         }
         self.monitor_backups();
+        self.monitor_renewal();
+    }
+
+    pub(crate) fn build_cooldown_record(&self) -> JournalRecord {
+        JournalRecord::Cooldown {
+            remaining_ms: convert_to_ms(self.watchdog.get_cooldown_remaining(self.now.uptime)),
+            is_pending: self.watchdog.is_cooldown_pending(),
+        }
+    }
+
+    pub(crate) fn journal_cooldown(&mut self) {
+        let record = self.build_cooldown_record();
+        self.instances[InstanceId::MASTER.index()]
+            .journal
+            .push(record);
     }
 
     fn update_master_stall(&mut self) {

@@ -48,7 +48,7 @@ impl Replica {
     /// evidence in the ledger (R5).
     pub(super) fn vote_on_evidence(&mut self, evidence: Evidence) {
         let votes = self.master().votes();
-        if evidence.view != votes.view.master || votes.voted_view > votes.view {
+        if evidence.view != votes.view.master || votes.voted_view.master > votes.view.master {
             return;
         }
         let Ok(verdict) = verify_evidence(&evidence, &self.committee) else {

@@ -86,11 +86,13 @@ impl Replica {
             self.record_committed(&proposal);
         } else {
             instance.prune_proposals(proposal.height());
-            self.watchdog.record_commit(
-                proposal.instance,
-                &proposal.cut.heights(),
-                self.now.uptime,
-            );
+            // The master is judged only on batches that this node could prove to its primary.
+            let pairs = proposal.cut.0.iter().zip(&self.lanes);
+            let heights: Vec<_> = pairs
+                .map(|(tip, lane)| tip.height.min(lane.certified().height))
+                .collect();
+            self.watchdog
+                .record_commit(proposal.instance, &heights, self.now.uptime);
         }
     }
 

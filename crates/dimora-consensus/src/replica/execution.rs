@@ -91,6 +91,9 @@ impl Replica {
     pub(super) fn handle_executed(&mut self, header: BlockHeader) {
         self.announcements.ledger_time = header.time;
         self.resends.record_execution();
+        for lane in &mut self.lanes {
+            lane.unexecuted_bytes.pop_front();
+        }
         // Peers may still need the reply for a recent block, even if its certificate is here.
         if self.replies.record_execution(header) || !self.block_sync.is_active() {
             let reply = self.sign(header);

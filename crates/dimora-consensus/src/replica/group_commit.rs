@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Block, Height, PeerMessage, Statement, convert_to_ms, encode};
+use dimora_types::{Block, Height, PeerMessage, Statement, encode};
 
 use super::Replica;
 use crate::api::{Effect, Envelope, Recipient};
@@ -179,20 +179,16 @@ impl Replica {
     }
 
     fn build_checkpoint(&self) -> Vec<JournalRecord> {
-        let remaining_ms = convert_to_ms(self.watchdog.get_cooldown_remaining(self.now.uptime));
-        [
-            self.build_recovery_record(),
-            JournalRecord::Cooldown { remaining_ms },
-        ]
-        .into_iter()
-        .chain(
-            self.peers
-                .get_statements()
-                .cloned()
-                .map(JournalRecord::Statement),
-        )
-        .chain(self.instances.iter().flat_map(Instance::build_checkpoint))
-        .collect()
+        [self.build_recovery_record(), self.build_cooldown_record()]
+            .into_iter()
+            .chain(
+                self.peers
+                    .get_statements()
+                    .cloned()
+                    .map(JournalRecord::Statement),
+            )
+            .chain(self.instances.iter().flat_map(Instance::build_checkpoint))
+            .collect()
     }
 
     pub(super) fn handle_durable(&mut self) {

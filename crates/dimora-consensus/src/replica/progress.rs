@@ -87,10 +87,9 @@ impl Replica {
                 voting_node_count,
             });
         }
-        self.announcements.are_heartbeats_requested = self
-            .peers
-            .get_responsive(uptime)
-            .any(|(_, progress)| progress.heartbeat_lanes.contains(&self.node));
+        self.announcements.are_heartbeats_requested =
+            self.peers
+                .grant_heartbeats(self.node, self.config.tick_interval, uptime);
     }
 
     pub(super) fn announce_progress(&mut self) {

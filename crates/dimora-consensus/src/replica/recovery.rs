@@ -266,15 +266,12 @@ impl Replica {
     fn vote_for_floor_views(&mut self) {
         for id in self.committee.instances() {
             let view = self.instances[id.index()].view();
-            let next_view = match id.is_master() {
-                true => view.master.next().into(),
-                false => InstanceView {
-                    rotation: view.rotation.saturating_add(1),
-                    ..view
-                },
+            let is_next = |floor_view: &InstanceView| match id.is_master() {
+                true => *floor_view > view && floor_view.master <= view.master.next(),
+                false => *floor_view == view.next_rotation(),
             };
             let floor = self.instances[id.index()].vote_floor;
-            if floor.is_some_and(|floor| floor.0 == next_view) {
+            if let Some(next_view) = floor.map(|floor| floor.0).filter(is_next) {
                 self.vote_for_view(id, next_view);
                 if id.is_master()
                     && !std::mem::replace(&mut self.recovery.has_voted_for_floor, true)

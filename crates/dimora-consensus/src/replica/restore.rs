@@ -138,9 +138,13 @@ impl Replica {
                 JournalRecord::NewView(new_view) => {
                     self.instances[new_view.instance.index()].adopt_new_view(new_view);
                 }
-                JournalRecord::Cooldown { remaining_ms } => {
+                JournalRecord::Cooldown {
+                    remaining_ms,
+                    is_pending,
+                } => {
                     let remaining = Duration::from_millis(remaining_ms);
-                    self.watchdog.restore_cooldown(remaining, self.now.uptime);
+                    self.watchdog
+                        .restore_cooldown(remaining, is_pending, self.now.uptime);
                 }
                 JournalRecord::DataLost => self.recovery.has_lost_data = true,
                 JournalRecord::Floors { lanes, instances } => self.set_floors(lanes, instances),

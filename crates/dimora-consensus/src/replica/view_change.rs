@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use dimora_types::{
     CutCertificate, InstanceId, InstanceView, NewView, NodeId, PeerMessage, Phase,
-    ProposalCertificate, Signed, Tip, ViewCertificate, ViewChange, convert_to_ms, get_rank,
+    ProposalCertificate, Signed, Tip, ViewCertificate, ViewChange, get_rank,
 };
 
 use super::{MessageResult, Replica};
 use crate::api::{Event, Recipient};
-use crate::journal::JournalRecord;
+
 use crate::lane::{Lane, build_cut_certificate};
 use crate::tally::find_nth_highest;
 
@@ -68,16 +68,12 @@ impl Replica {
                 .peers
                 .get_statements()
                 .map(|s| s.votes[id.index()].voted_view);
-            let view = find_nth_highest(votes, count).unwrap_or_default();
-            // A hostile vote that lies between correct ones must not give the master a rotation.
-            if id.is_master() {
-                view.master.into()
-            } else {
-                view
-            }
+            find_nth_highest(votes, count).unwrap_or_default()
         };
         let current = self.instances[id.index()].view();
-        if self.vote_for_view(id, find_view(self, self.committee.weak_quorum())) && id.is_master() {
+        let voted_master = self.instances[id.index()].votes().voted_view.master;
+        let view = find_view(self, self.committee.weak_quorum());
+        if self.vote_for_view(id, view) && id.is_master() && view.master > voted_master {
             self.outbox.report(Event::ReplacementVoted {
                 view: current.master,
                 rule: None,
@@ -115,7 +111,7 @@ impl Replica {
         {
             return Ok(());
         }
-        if (id.is_master() && view.rotation != 0) || !certificate.verify(&self.committee) {
+        if !certificate.verify(&self.committee) {
             return Err("invalid view certificate");
         }
         self.enter_view(id, view);
@@ -130,6 +126,7 @@ impl Replica {
         if view <= instance.view() {
             return;
         }
+        let is_renewal = view.master == instance.view().master;
         instance.enter_view(view);
         self.commits.has_new_votes = true;
         self.replacement.reset_instance(id);
@@ -139,18 +136,19 @@ impl Replica {
             primary: instance.primary(),
         });
         if id.is_master() {
-            self.watchdog.record_view(view.master, self.now.uptime);
-            let remaining_ms = convert_to_ms(self.watchdog.get_cooldown_remaining(self.now.uptime));
-            instance
-                .journal
-                .push(JournalRecord::Cooldown { remaining_ms });
+            if is_renewal {
+                self.watchdog.record_renewal();
+            } else {
+                self.watchdog.record_view(view.master, self.now.uptime);
+                self.journal_cooldown();
+            }
             self.proposer.reported_tip = Tip::GENESIS;
         }
         self.send_view_change(id);
         if id.is_master() {
             self.committee
                 .instances()
-                .for_each(|backup| self.enter_view(backup, view));
+                .for_each(|backup| self.enter_view(backup, view.master.into()));
         }
     }
 

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use dimora_consensus::Event;
 use dimora_sim::adversary::{BehaviorSpec, Targets};
-use dimora_sim::{CrashKind, Fault, Load, LoadId};
+use dimora_sim::{CrashKind, Fault, Load, LoadId, Record};
 use dimora_types::{BankId, Rule, View};
 use dimora_watchdog::verify_evidence;
 
@@ -234,8 +235,9 @@ impl Case {
             detection <= Duration::from_millis(self.max_detection_ms),
             "detection: {row}"
         );
+        // A successor that orders nothing at all adds its new-view timeout to the stall.
         ensure!(
-            stall <= MAX_STALL || self.replacement_count > 1,
+            stall <= MAX_STALL || matches!(self.attack, Attack::Unvotable(FOUR_IN_A_ROW)),
             "stall: {row}"
         );
         ensure!(
@@ -301,12 +303,15 @@ impl Case {
                 "the victim is at index {index:?}"
             );
         }
-        let first_vote = record.events.iter().find(|(at, _, event)| {
-            *at > attack_at && matches!(event, dimora_consensus::Event::ReplacementVoted { .. })
-        });
+        let stalls = (view.0..last_view.0).map(|view| measure_stall(record, View(view)));
+        let stall = stalls
+            .collect::<Result<Vec<_>>>()?
+            .into_iter()
+            .max()
+            .unwrap_or_default();
         Ok(Measurement {
             detection: receipt_at - start,
-            stall: receipt_at - first_vote.context("no vote")?.0,
+            stall,
             longest_wait: run
                 .list_waits(attack_at.saturating_sub(Duration::from_secs(1)))
                 .pop()
@@ -315,6 +320,20 @@ impl Case {
             victim_rank,
         })
     }
+}
+
+/// Returns the time from the first vote to end `view` until a receipt under a later primary.
+fn measure_stall(record: &Record, view: View) -> Result<Duration> {
+    let mut events = record.events.iter();
+    let first_vote = events.find(|(_, _, event)| matches!(event, Event::ReplacementVoted { view: voted, .. } if *voted == view));
+    let first_receipt = record
+        .completions
+        .iter()
+        .find(|completion| completion.view > view);
+    Ok(first_receipt
+        .context("no receipt under a new primary")?
+        .completed_at
+        - first_vote.context("no vote")?.0)
 }
 
 #[test]

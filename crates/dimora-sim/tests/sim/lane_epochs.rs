@@ -22,12 +22,6 @@ fn start_idle_cluster(seed: u64) -> Result<Simulation, Violation> {
     Ok(simulation)
 }
 
-fn add_behavior(simulation: &Simulation, node: NodeId, behavior: impl Behavior + 'static) {
-    simulation
-        .get_adversary(node)
-        .start_custom(Box::new(behavior));
-}
-
 fn count_epoch_changes(simulation: &Simulation, lane: NodeId) -> usize {
     let heights = simulation
         .history()

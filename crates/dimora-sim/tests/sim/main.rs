@@ -1,10 +1,13 @@
 //! Scripted scenarios and fixed seeds, on the simulator.
 
 mod backups;
+mod complaints;
 mod disk_faults;
 mod hostile_nodes;
+mod hostile_requests;
 mod key_change;
 mod lane_epochs;
+mod lost_certificates;
 mod regressions;
 mod rejoining;
 mod seeds;

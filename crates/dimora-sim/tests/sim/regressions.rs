@@ -6,9 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, Context};
 use dimora_sim::{CrashKind, DiskDamage, Simulation};
-use dimora_types::{
-    Complaint, Finding, NodeId, PeerMessage, Role, Rule, Signed, View, convert_to_ms,
-};
+use dimora_types::{NodeId, PeerMessage, Role, View};
 
 use crate::support::*;
 
@@ -63,43 +61,10 @@ fn catch_up_is_fast_when_the_missed_blocks_exceed_the_memory_limit() -> TestResu
     simulation.check_progress(from_s(10))
 }
 
-/// Makes the node hear complaints from all of its peers, as if they had reached it alone.
-struct HearComplaints(Vec<(NodeId, Arc<Signed<Complaint>>)>);
-
-impl Behavior for HearComplaints {
-    fn handle_tick(&mut self, context: &mut Context) {
-        let receiver_uptime_ms = convert_to_ms(context.now.uptime);
-        for (from, complaint) in self.0.drain(..) {
-            let message = PeerMessage::Complaint {
-                complaint,
-                receiver_uptime_ms,
-            };
-            context.inject_input(Input::Message { from, message });
-        }
-    }
-}
-
 #[test]
 fn recovery_ends_although_one_peer_has_voted_for_the_next_view() -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(4, 4))?;
-    let complaints = [0, 1, 2].map(NodeId).map(|node| {
-        let finding = Finding {
-            rule: Rule::Unreachable,
-            measured_ms: 1000,
-            transfers_per_s: Vec::new(),
-            held_batches: Vec::new(),
-            banks: Vec::new(),
-        };
-        let complaint = Complaint {
-            view: View(0),
-            issued_at: simulation.wall_time(),
-            finding,
-        };
-        (node, simulation.get_identity(node).sign(complaint))
-    });
-    simulation
-        .get_adversary(NodeId(3))
-        .start_custom(Box::new(HearComplaints(complaints.into())));
+    deliver_complaints(&simulation, NodeId(3), (0..3).map(NodeId), &[]);
     simulation.run_for(from_s(1))?;
     assert_eq!(
         (simulation.history().evidence().len(), simulation.get_view()),
@@ -109,30 +74,16 @@ fn recovery_ends_although_one_peer_has_voted_for_the_next_view() -> TestResult {
     check_bare_quorum(&mut simulation, NODE, from_s(15))
 }
 
-/// Keeps a node from forming block certificates.
-struct DropReplies;
-
-impl Behavior for DropReplies {
-    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
-        let is_reply = matches!(
-            input,
-            Input::Message {
-                message: PeerMessage::Reply(_),
-                ..
-            }
-        );
-        (!is_reply).then_some(input)
-    }
-}
-
 #[test]
 fn catch_up_passes_blocks_whose_certificates_no_peer_has() -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(5, 4))?;
     simulation.crash_node(NODE, CrashKind::Kill);
     let adversaries = [0, 1, 3].map(|index| simulation.get_adversary(NodeId(index)).clone());
-    let behaviors = adversaries
-        .clone()
-        .map(|handle| handle.start_custom(Box::new(DropReplies)));
+    let behaviors = adversaries.clone().map(|handle| {
+        handle.start_custom(Box::new(DropInputs(|message| {
+            matches!(message, PeerMessage::Reply(_))
+        })))
+    });
     simulation.run_for(from_s(15))?;
     adversaries
         .iter()
@@ -170,7 +121,7 @@ impl Behavior for HoldBatches {
 }
 
 #[test]
-fn owner_drops_its_fork_when_its_lost_batch_is_certified() -> TestResult {
+fn lane_resumes_although_its_lost_batch_reaches_all_peers_late() -> TestResult {
     let (mut simulation, load) = start_cluster(build_small_config(6, 4))?;
     simulation.stop_load(load);
     simulation.check_progress(from_s(5))?;

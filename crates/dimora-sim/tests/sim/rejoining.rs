@@ -2,10 +2,10 @@
 
 use std::sync::{Arc, Mutex};
 
-use dimora_consensus::{Effect, Input, JournalRecord};
+use dimora_consensus::{Effect, JournalRecord};
 use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{CrashKind, DiskDamage, Simulation};
-use dimora_types::{Height, NodeId, PeerMessage, Role, Tip, decode};
+use dimora_types::{Height, NodeId, PeerMessage, Rank, Role, Tip, View, decode};
 
 use crate::support::*;
 
@@ -16,6 +16,7 @@ struct Observations {
     /// The acks of the node's last statement.
     acks: Vec<Tip>,
     ack_floors: Vec<Height>,
+    master_floor: Option<Rank>,
 
     reply_count: usize,
 }
@@ -38,8 +39,9 @@ impl Behavior for Observe {
     fn filter_effect(&mut self, effect: Effect, _: &mut Context) -> Option<Effect> {
         if let Effect::Persist { writes, .. } = &effect {
             for bytes in &writes.journal_records {
-                if let Ok(JournalRecord::Floors { lanes, .. }) = decode(bytes) {
-                    self.0.lock().unwrap().ack_floors = lanes;
+                if let Ok(JournalRecord::Floors { lanes, instances }) = decode(bytes) {
+                    let mut observations = self.0.lock().unwrap();
+                    (observations.ack_floors, observations.master_floor) = (lanes, instances[0]);
                 }
             }
         }
@@ -85,19 +87,26 @@ fn ack_floors_cover_the_forgotten_acks_after_a_restart_of_all_nodes() -> TestRes
     Ok(())
 }
 
-/// Makes a node learn of each commit from a block certificate.
-struct DropCommitVotes;
-
-impl Behavior for DropCommitVotes {
-    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
-        match input {
-            Input::Message {
-                message: PeerMessage::Statement(_) | PeerMessage::CommitCertificate(_),
-                ..
-            } => None,
-            input => Some(input),
-        }
-    }
+/// The locks of an earlier view do not bound the base of the floor's view, or the votes above it.
+#[test]
+fn vote_floor_starts_from_a_lock_of_its_own_view() -> TestResult {
+    let config = build_small_config(4, 4);
+    let window = config.consensus.proposal_window;
+    let (mut simulation, _) = start_cluster(config)?;
+    deliver_complaints(&simulation, NodeId(3), (0..3).map(NodeId), &[]);
+    simulation.run_for(from_s(1))?;
+    let observations = observe_node(&simulation);
+    wipe_and_recover(&mut simulation)?;
+    simulation.run_for(from_ms(100))?;
+    let mut blocks = simulation.history().blocks();
+    let first_block = blocks.find(|block| block.proposal.view.master == View(1));
+    let first_height = first_block.expect("the floor's view has begun").height();
+    let floor = observations.lock().unwrap().master_floor;
+    assert!(
+        floor >= Some((View(1).into(), first_height + 2 * window)),
+        "{floor:?}, first_height {first_height}"
+    );
+    Ok(())
 }
 
 /// f hostile nodes can complete a certificate with one correct reply. If it silenced f+1 correct
@@ -105,8 +114,14 @@ impl Behavior for DropCommitVotes {
 #[test]
 fn node_replies_to_a_recent_block_that_arrives_with_its_certificate() -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(3, 4))?;
-    let handle = simulation.get_adversary(NODE);
-    handle.start_custom(Box::new(DropCommitVotes));
+    // The node learns of each commit from a block certificate.
+    let filter = DropInputs(|message| {
+        matches!(
+            message,
+            PeerMessage::Statement(_) | PeerMessage::CommitCertificate(_)
+        )
+    });
+    add_behavior(&simulation, NODE, filter);
     simulation.run_for(from_ms(200))?;
     let height = get_block_height(&simulation, NODE);
     let observations = observe_node(&simulation);

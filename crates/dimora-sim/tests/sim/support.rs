@@ -1,10 +1,14 @@
 //! Helpers for scripted scenarios. All times are simulated.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_consensus::Event;
+use dimora_consensus::{Event, Input};
+use dimora_sim::adversary::{Behavior, Context};
 use dimora_sim::{CrashKind, Load, LoadId, Mix, Simulation, SimulationConfig, Violation};
-use dimora_types::{Height, NodeId};
+use dimora_types::{
+    Complaint, Finding, Height, HeldBatch, NodeId, PeerMessage, Rule, Signed, convert_to_ms,
+};
 
 pub type TestResult = Result<(), Violation>;
 
@@ -69,4 +73,58 @@ pub fn get_block_height(simulation: &Simulation, node: NodeId) -> Height {
     simulation
         .get_status(node)
         .map_or(0, |status| status.block_height)
+}
+
+pub fn add_behavior(simulation: &Simulation, node: NodeId, behavior: impl Behavior + 'static) {
+    simulation
+        .get_adversary(node)
+        .start_custom(Box::new(behavior));
+}
+
+/// Drops the received messages that the function selects.
+pub struct DropInputs(pub fn(&PeerMessage) -> bool);
+
+impl Behavior for DropInputs {
+    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
+        let is_dropped = matches!(&input, Input::Message { message, .. } if self.0(message));
+        (!is_dropped).then_some(input)
+    }
+}
+
+struct HearComplaints(Vec<Arc<Signed<Complaint>>>);
+
+impl Behavior for HearComplaints {
+    fn handle_tick(&mut self, context: &mut Context) {
+        let receiver_uptime_ms = convert_to_ms(context.now.uptime);
+        for complaint in self.0.drain(..) {
+            let from = complaint.signer();
+            let message = PeerMessage::Complaint {
+                complaint,
+                receiver_uptime_ms,
+            };
+            context.inject_input(Input::Message { from, message });
+        }
+    }
+}
+
+/// Makes `receiver` hear a complaint from each of `signers`, as if they had reached it alone.
+pub fn deliver_complaints(
+    simulation: &Simulation,
+    receiver: NodeId,
+    signers: impl Iterator<Item = NodeId>,
+    held_batches: &[HeldBatch],
+) {
+    let complaint = Complaint {
+        view: simulation.get_view(),
+        issued_at: simulation.wall_time(),
+        finding: Finding {
+            rule: Rule::Unreachable,
+            measured_ms: 1000,
+            transfers_per_s: Vec::new(),
+            held_batches: held_batches.to_vec(),
+            banks: Vec::new(),
+        },
+    };
+    let complaints = signers.map(|node| simulation.get_identity(node).sign(complaint.clone()));
+    add_behavior(simulation, receiver, HearComplaints(complaints.collect()));
 }

@@ -7,7 +7,9 @@ use crate::observer::*;
 
 fn create_observer_in_cooldown() -> Observer {
     let mut observer = Observer::new();
-    observer.watchdog.restore_cooldown(COOLDOWN, observer.now);
+    observer
+        .watchdog
+        .restore_cooldown(COOLDOWN, false, observer.now);
     observer
 }
 

@@ -1,0 +1,51 @@
+use dimora_types::{Batch, Digest, SecretKey, Signed};
+
+use super::*;
+
+const OWNER: NodeId = NodeId(0);
+
+/// Adds a batch, certifies its parent, and returns the height that the node then acks.
+fn extend_lane(lane: &mut Lane, config: &Config) -> Height {
+    lane.mark_certified(lane.tip());
+    let batch = Batch::new(OWNER, lane.tip(), Timestamp::default(), Vec::new());
+    let batch = Signed::sign(
+        batch,
+        OWNER,
+        &SecretKey::from_seed([1; 32]),
+        &Digest::default(),
+    );
+    lane.insert(
+        StoredBatch::new(Arc::new(batch), false, Verification::Valid),
+        config,
+    );
+    lane.advance_ack(Timestamp::default(), config, &mut Vec::new());
+    lane.own_ack().stored.height
+}
+
+fn create_lane() -> Lane {
+    Lane::new(OWNER, 4, Tip::GENESIS, Ack::default())
+}
+
+/// The ack floors of a recovery are bounds only if this holds.
+#[test]
+fn acks_stay_within_the_limit_above_the_committed_cut() {
+    let (mut lane, config) = (create_lane(), Config::default());
+    let limit = get_uncommitted_limit(&config);
+    let acked_height = (0..limit + 10)
+        .map(|_| extend_lane(&mut lane, &config))
+        .last();
+    assert_eq!(acked_height, Some(limit));
+    lane.mark_committed(lane.certified());
+    assert_eq!(extend_lane(&mut lane, &config), limit + 11);
+}
+
+#[test]
+fn acks_wait_while_more_than_the_budget_awaits_execution() {
+    let (mut lane, config) = (create_lane(), Config::default());
+    lane.unexecuted_bytes.push_back(config.lane_budget_bytes);
+    assert_eq!(extend_lane(&mut lane, &config), 1);
+    lane.unexecuted_bytes.push_back(1);
+    assert_eq!(extend_lane(&mut lane, &config), 1);
+    lane.unexecuted_bytes.pop_front();
+    assert_eq!(extend_lane(&mut lane, &config), 3);
+}

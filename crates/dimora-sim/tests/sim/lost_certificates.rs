@@ -1,0 +1,134 @@
+//! A restart loses the lanes' certificates, and a forked lane cannot form them again.
+
+use dimora_consensus::CutContext;
+use dimora_sim::adversary::{Behavior, Context, Verdict};
+use dimora_sim::{CrashKind, Simulation, Violation};
+use dimora_types::{Batch, InstanceId, NodeId, PeerMessage, View};
+
+use crate::support::*;
+
+/// Sends `victim` another batch than the others, and nothing that could correct it.
+struct ForkLane {
+    victim: NodeId,
+}
+
+impl Behavior for ForkLane {
+    fn filter_send(
+        &mut self,
+        peer: NodeId,
+        message: &PeerMessage,
+        context: &mut Context,
+    ) -> Verdict {
+        match message {
+            PeerMessage::Batch(batch) if peer == self.victim => {
+                let fork = Batch::new(batch.lane(), batch.parent(), batch.timestamp(), Vec::new());
+                Verdict::Replace(PeerMessage::Batch(context.identity.sign(fork)))
+            }
+            _ => Verdict::Pass,
+        }
+    }
+}
+
+struct ForkedCluster {
+    simulation: Simulation,
+    master: NodeId,
+    backup: NodeId,
+    owner: NodeId,
+    victim: NodeId,
+}
+
+impl ForkedCluster {
+    fn start(seed: u64) -> Result<Self, Violation> {
+        // A checkpoint would save the owner's ack.
+        let mut config = build_small_config(seed, 4);
+        config.consensus.checkpoint_bytes = usize::MAX;
+        let mut simulation = Simulation::new(config);
+        simulation.check_progress(from_s(5))?;
+        let [master, backup] = [0, 1].map(|index| simulation.get_primary(InstanceId(index)));
+        let mut others =
+            (simulation.committee().nodes()).filter(|node| ![master, backup].contains(node));
+        let (owner, victim) = others.next().zip(others.next()).expect("4 nodes run");
+        simulation.mark_faulty(owner);
+        let behavior = Box::new(ForkLane { victim });
+        simulation.get_adversary(owner).start_custom(behavior);
+        Ok(Self {
+            simulation,
+            master,
+            backup,
+            owner,
+            victim,
+        })
+    }
+
+    /// Certifies one branch of the fork while `nodes` drop messages, and then cuts the power. The
+    /// owner stays down, so that its ack is missing.
+    fn cut_power(&mut self, nodes: &[NodeId], is_dropped: fn(&PeerMessage) -> bool) -> TestResult {
+        let simulation = &mut self.simulation;
+        let start_filter = |node: &NodeId| {
+            let handle = simulation.get_adversary(*node).clone();
+            (
+                handle.start_custom(Box::new(DropInputs(is_dropped))),
+                handle,
+            )
+        };
+        let filters: Vec<_> = nodes.iter().map(start_filter).collect();
+        let request = simulation.submit_probe(self.owner);
+        simulation.run_for(from_ms(450))?;
+        assert!(simulation.is_pending(&request));
+        simulation.crash_node(self.owner, CrashKind::PowerLoss);
+        for node in [self.master, self.backup, self.victim] {
+            simulation.restart_node(node, CrashKind::PowerLoss, from_ms(500));
+        }
+        filters.iter().for_each(|(id, handle)| handle.stop(*id));
+        Ok(())
+    }
+
+    fn check_master_stays(&mut self) -> TestResult {
+        let simulation = &mut self.simulation;
+        simulation.run_for(from_s(2))?;
+        let request = simulation.submit_probe(self.master);
+        let is_answered = simulation.run_until(from_s(1), |s| !s.is_pending(&request))?;
+        simulation.run_for(from_s(15))?;
+        assert!(
+            is_answered && simulation.get_view() == View(0),
+            "is_answered: {is_answered}, {:?}",
+            simulation.record().replacements
+        );
+        Ok(())
+    }
+}
+
+#[test]
+fn master_stays_although_its_last_proposal_has_lost_its_certificate() -> TestResult {
+    let mut cluster = ForkedCluster::start(1)?;
+    let nodes: Vec<_> = cluster.simulation.committee().nodes().collect();
+    cluster.cut_power(&nodes, |message| {
+        matches!(
+            message,
+            PeerMessage::Proposal(_) | PeerMessage::CutCertificate(_)
+        )
+    })?;
+    cluster.check_master_stays()
+}
+
+/// Proposes nothing, like a primary that has not yet seen the certificate.
+struct ProposeNothing;
+
+impl Behavior for ProposeNothing {
+    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [u64]) {
+        heights.copy_from_slice(&context.parent.heights());
+    }
+}
+
+#[test]
+fn master_stays_although_a_backup_has_committed_a_batch_that_has_lost_its_certificate() -> TestResult
+{
+    let mut cluster = ForkedCluster::start(2)?;
+    let handle = cluster.simulation.get_adversary(cluster.master).clone();
+    let behavior = handle.start_custom(Box::new(ProposeNothing));
+    cluster.cut_power(&[cluster.victim], |message| {
+        matches!(message, PeerMessage::CutCertificate(_))
+    })?;
+    handle.stop(behavior);
+    cluster.check_master_stays()
+}
