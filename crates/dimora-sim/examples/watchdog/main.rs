@@ -10,6 +10,7 @@ mod plot;
 mod run;
 mod search;
 mod soak;
+mod starvation;
 
 use std::path::PathBuf;
 
@@ -45,6 +46,8 @@ enum Command {
     Soak,
     /// Searches for the greatest harm that a primary can do without being replaced.
     Search,
+    /// Measures the waits under a primary that sends its proposals to few nodes.
+    Starve,
     /// Plots one attack as SVG.
     Plot { output_file: PathBuf },
 }
@@ -90,6 +93,12 @@ fn main() -> Result<()> {
             &filter,
             |strategy| strategy.name,
             |strategy| strategy.format_row(first_seed),
+        ),
+        Command::Starve => print_rows(
+            starvation::CASES,
+            &filter,
+            |case| case.name,
+            |case| case.format_row(seeds.clone()),
         ),
         Command::Plot { output_file } => Ok(std::fs::write(
             output_file,
