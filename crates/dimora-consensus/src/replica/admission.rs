@@ -131,7 +131,7 @@ impl Replica {
         if self.announcements.are_heartbeats_requested
             && undelivered_count < self.config.lane_window
         {
-            return Some(sealed_at + self.config.proposal_interval);
+            return Some(sealed_at + self.config.batch_interval);
         }
         let interval = self.config.heartbeat_interval;
         let idle_limit = interval + interval / 4 * u32::from(self.node.0);

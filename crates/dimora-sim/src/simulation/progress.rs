@@ -14,10 +14,8 @@ impl Simulation {
     pub fn check_progress(&mut self, timeout: Duration) -> Result<(), Violation> {
         let deadline = self.now + timeout;
         self.run_for(Duration::ZERO)?;
-        let mut nodes = self.get_correct_nodes();
-        nodes.retain(|node| self.hosts[node.index()].process.is_some());
-        for node in &nodes {
-            self.submit_probe(*node);
+        for node in self.list_running_correct_nodes() {
+            self.submit_probe(node);
         }
         let mut requests: Vec<_> = self.pending_requests.keys().copied().collect();
         let are_answered = self.run_until(timeout, |simulation| {
@@ -34,6 +32,8 @@ impl Simulation {
                 "{count} requests via {entry_nodes:?} lack a receipt"
             )));
         }
+        // This includes the nodes that have started meanwhile.
+        let mut nodes = self.list_running_correct_nodes();
         let (saved_height, owners) = (self.saved_height, nodes.clone());
         let is_current = |simulation: &Self, node: &NodeId| {
             let status = simulation.get_status(*node);
@@ -56,6 +56,12 @@ impl Simulation {
             );
         }
         Ok(())
+    }
+
+    fn list_running_correct_nodes(&self) -> Vec<NodeId> {
+        let mut nodes = self.get_correct_nodes();
+        nodes.retain(|node| self.hosts[node.index()].process.is_some());
+        nodes
     }
 
     fn describe_stall(&self, mut detail: String) -> Violation {
