@@ -84,7 +84,11 @@ impl Replica {
             return Admission::Overloaded;
         }
         match stage {
-            Some(_) => self.resends.hold_request(request, self.now.uptime),
+            Some(_) => {
+                let own_delay = self.congestion.get_queueing_delay(self.now.uptime);
+                self.resends
+                    .hold_request(request, own_delay, self.now.uptime);
+            }
             None => self.queue_request(request),
         }
         Admission::Accepted

@@ -1,8 +1,8 @@
 //! Keeps a resent request from being ordered twice, since a stall would otherwise multiply the load.
 //!
 //! A request in a certified batch only waits for its outcome. One in a batch that is merely stored is
-//! held for a moment, because that batch may be late or may never be certified. The index is filled
-//! only when a resend arrives, so it costs nothing while banks get prompt answers.
+//! held for as long as this node's own batches are late: if they are not, the fault is that lane's.
+//! The index is filled only when a resend arrives, so it costs nothing while banks get prompt answers.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,8 +12,8 @@ use dimora_types::{Block, Digest, Height, SignedBatch, SignedRequest};
 
 use crate::lane::Lane;
 
-/// The delay that a censoring entry node can add by sending a batch that is never certified.
-const HOLD_DURATION: Duration = Duration::from_millis(300);
+/// The most that a censoring entry node can add by sending a batch that is never certified.
+const MAX_HOLD_DURATION: Duration = Duration::from_millis(300);
 
 /// How often the index forgets the uncertified batches, some of which may be abandoned forks.
 const PURGE_INTERVAL: Duration = Duration::from_secs(1);
@@ -89,10 +89,16 @@ impl Resends {
         self.stages.get(&request.digest()).copied()
     }
 
-    pub fn hold_request(&mut self, request: Arc<SignedRequest>, uptime: Duration) {
+    pub fn hold_request(
+        &mut self,
+        request: Arc<SignedRequest>,
+        own_delay: Duration,
+        uptime: Duration,
+    ) {
         self.held_bytes += request.encoded_len();
         self.await_request(&request);
-        self.held.push_back((request, uptime + HOLD_DURATION));
+        self.held
+            .push_back((request, uptime + own_delay.min(MAX_HOLD_DURATION)));
     }
 
     /// Returns the held requests whose batches were not certified in time.
