@@ -20,7 +20,8 @@ pub struct ClientConfig {
     /// The time after which a request fails early if f+1 nodes are down or have no quorum.
     /// `None` keeps retrying until `timeout`.
     pub unavailable_timeout: Option<Duration>,
-    /// The time after which an unanswered request goes to other nodes: to f+1 by twice it.
+    /// The time by which an unanswered request goes to a second node. It goes to f+1 by twice this
+    /// time, and up to 40% earlier if recent requests were fast.
     pub resend_delay: Duration,
     /// The limit on the TCP connection and the TLS handshake together. It triples after failures.
     pub connect_timeout: Duration,

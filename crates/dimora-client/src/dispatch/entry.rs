@@ -38,6 +38,14 @@ pub(super) struct EntryMonitor {
     probe_count: usize,
 }
 
+impl EntryMonitor {
+    pub fn get_median_latency(&self) -> Option<Duration> {
+        let mut latencies = Vec::from(self.latencies.clone());
+        latencies.sort();
+        latencies.get(latencies.len() / 2).copied()
+    }
+}
+
 /// A receipt that `sender` has delivered, and that `carrier` must deliver by `deadline`.
 struct MissingReceipt {
     digest: Digest,
@@ -155,9 +163,7 @@ impl Dispatcher {
         if let Some(probe) = self.monitor.probe.take_if(is_answered) {
             self.router.release(node);
             let latency = now.saturating_sub(probe.started_at);
-            let mut latencies = Vec::from(self.monitor.latencies.clone());
-            latencies.sort();
-            if let Some(&median) = latencies.get(latencies.len() / 2)
+            if let Some(median) = self.monitor.get_median_latency()
                 && latency + latency / 5 + PROBE_MARGIN < median
             {
                 let reason =

@@ -83,6 +83,8 @@ pub(crate) struct Dispatcher {
     next_sequence: u64,
     /// The requests before this one have used up three quarters of their timeout.
     first_timely_sequence: u64,
+    /// The age at which a request is first resent, which follows the recent latency.
+    first_resend_delay: Duration,
     last_receipt_at: Duration,
     last_tick_at: Duration,
     statistics: ClientStatistics,
@@ -97,6 +99,7 @@ impl Dispatcher {
         seed: u64,
     ) -> Self {
         Self {
+            first_resend_delay: config.resend_delay,
             config,
             router: Router::new(committee, ranking, seed),
             monitor: EntryMonitor::default(),
@@ -139,7 +142,7 @@ impl Dispatcher {
         }
         match self.pending.first_key_value() {
             Some((_, oldest)) => {
-                let allowance = self.config.resend_delay.min(self.config.timeout);
+                let allowance = self.first_resend_delay.min(self.config.timeout);
                 Some((oldest.submitted_at + allowance).min(later).max(soon))
             }
             None => self.router.has_connections().then_some(later),

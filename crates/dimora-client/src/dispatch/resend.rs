@@ -27,6 +27,7 @@ impl Dispatcher {
         self.mark_late_requests(now);
         self.expire_queries(now);
         self.monitor_entry_node(now);
+        self.update_first_resend_delay(now);
         self.select_overdue_requests(now);
         for sequence in self.resent.clone() {
             self.resend_request(sequence, now);
@@ -83,6 +84,15 @@ impl Dispatcher {
         }
     }
 
+    /// Resends early only where that costs no handshake. The lower bound leaves the entry node the
+    /// allowance that `entry` grants it.
+    fn update_first_resend_delay(&mut self, now: Duration) {
+        let limit = self.config.resend_delay;
+        self.first_resend_delay = (self.monitor.get_median_latency())
+            .filter(|_| self.router.has_standby_connections(now))
+            .map_or(limit, |median| (median * 3 / 2).clamp(limit * 3 / 5, limit));
+    }
+
     /// Fills the window with the oldest request and with random ones. A hostile entry node that
     /// could predict the choice would order just those requests in time.
     fn select_overdue_requests(&mut self, now: Duration) {
@@ -97,7 +107,7 @@ impl Dispatcher {
                 .find(|(s, _)| !self.resent.contains(s));
             if let Some((&sequence, pending)) = candidate
                 && self.resent.len() < RESEND_WINDOW
-                && now >= pending.submitted_at + self.config.resend_delay
+                && now >= pending.submitted_at + self.first_resend_delay
             {
                 self.resent.push(sequence);
             }
@@ -117,7 +127,8 @@ impl Dispatcher {
         let has_backlog = self.pending.len() > RESEND_WINDOW;
         let delay_count =
             u32::from(has_backlog) + u32::from(!self.router.has_standby_connections(now));
-        let is_late = age >= self.config.resend_delay * (4 - delay_count) / 2;
+        let is_late =
+            age >= self.first_resend_delay + self.config.resend_delay * (2 - delay_count) / 2;
         let holder_count = if is_late { self.router.weak_quorum } else { 2 };
         while self.pending[&sequence].holders.len() < holder_count && self.add_holder(sequence, now)
         {
