@@ -122,13 +122,16 @@ impl Dispatcher {
             self.remove_holder(sequence, holder.node);
         }
         let age = now.saturating_sub(self.pending[&sequence].submitted_at);
-        // Requests outside the window move only after the sample's receipt, one round trip later.
-        // A missing standby connection costs about as much.
-        let has_backlog = self.pending.len() > RESEND_WINDOW;
-        let delay_count =
-            u32::from(has_backlog) + u32::from(!self.router.has_standby_connections(now));
-        let is_late =
-            age >= self.first_resend_delay + self.config.resend_delay * (2 - delay_count) / 2;
+        // Requests outside the window move only after the sample's receipt, one round trip later, so
+        // the few banks that have some do not wait. A missing standby connection costs as much.
+        let spread_delay = if self.pending.len() > RESEND_WINDOW {
+            Duration::ZERO
+        } else if self.router.has_standby_connections(now) {
+            self.config.resend_delay
+        } else {
+            self.config.resend_delay / 2
+        };
+        let is_late = age >= self.first_resend_delay + spread_delay;
         let holder_count = if is_late { self.router.weak_quorum } else { 2 };
         while self.pending[&sequence].holders.len() < holder_count && self.add_holder(sequence, now)
         {
