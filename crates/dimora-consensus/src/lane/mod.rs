@@ -4,6 +4,7 @@
 //! verified it. At most one batch per height is certified (L1), and whatever the owner sends stays
 //! within this lane's window and byte budget (L3).
 
+mod acks;
 mod epoch;
 mod proof;
 mod store;
@@ -13,22 +14,15 @@ mod tests;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use dimora_types::{
-    Ack, Committee, Height, NodeId, SignedBatch, SignedStatement, Timestamp, Tip, get_epoch_origin,
-};
+use dimora_types::{Ack, Committee, Height, NodeId, SignedStatement, Tip, get_epoch_origin};
 
 use crate::chain::Chain;
 use crate::config::Config;
 use crate::tally::{Tally, Vote};
+pub use acks::get_uncommitted_limit;
 use proof::Proof;
 pub use proof::{adopt_cut_certificate, build_cut_certificate};
 pub use store::{BatchStore, StoredBatch, Verification};
-
-/// Returns how far above its height in the last committed cut a lane is extended and acked. Recovery
-/// relies on this bound. It also keeps an epoch empty until its origin is committed.
-pub fn get_uncommitted_limit(config: &Config) -> Height {
-    4 * config.lane_window
-}
 
 #[derive(Debug)]
 pub struct Lane {
@@ -79,34 +73,6 @@ impl Lane {
 
     pub fn own_ack(&self) -> Ack {
         self.own_ack
-    }
-
-    /// Returns the parent of the owner's next batch, unless the lane has no room or the chain may
-    /// lack a batch that the owner has signed.
-    pub fn get_batch_parent(&self, config: &Config) -> Option<Tip> {
-        let limit = self.certified().height + config.lane_window / 2;
-        let has_room = self.tip().height < limit.min(self.get_height_limit(config));
-        (has_room && self.may_ack_chain()).then(|| self.tip())
-    }
-
-    fn get_height_limit(&self, config: &Config) -> Height {
-        self.committed_height + get_uncommitted_limit(config)
-    }
-
-    /// A correct owner stops admitting requests when execution falls behind. A hostile one does not,
-    /// so its lane waits here instead of filling the executor's queue (L3).
-    fn get_ack_limit(&self, config: &Config) -> Height {
-        let has_new_batches = self.tip().height > self.own_ack.stored.height;
-        if has_new_batches && self.unexecuted_bytes.iter().sum::<usize>() > config.lane_budget_bytes
-        {
-            return self.own_ack.stored.height;
-        }
-        self.tip().height.min(self.get_height_limit(config))
-    }
-
-    fn may_ack_chain(&self) -> bool {
-        self.certified().height >= self.ack_floor
-            && self.chain.permits_vote_after(self.own_ack.stored)
     }
 
     /// Returns the certified batch at `height`, if its digest is known.
@@ -260,68 +226,6 @@ impl Lane {
         });
         self.mark_certified(tip);
         true
-    }
-
-    /// Advances this node's ack over the batches stamped no later than `time_limit`, adds them to
-    /// `writes`, and returns whether the ack says anything new.
-    pub fn advance_ack(
-        &mut self,
-        time_limit: Timestamp,
-        config: &Config,
-        writes: &mut Vec<Arc<SignedBatch>>,
-    ) -> bool {
-        if !self.may_ack_chain() {
-            return false;
-        }
-        let (root, previous) = (self.certified(), self.own_ack);
-        let last_height = self.get_ack_limit(config);
-        for height in root.height.max(previous.stored.height) + 1..=last_height {
-            let stored = self
-                .store
-                .get_pending_mut(height)
-                .expect("the chain is in the store");
-            if stored.batch.timestamp() > time_limit {
-                break;
-            }
-            stored.persist(writes);
-            self.own_ack.stored = stored.batch.tip();
-        }
-        for height in root.height.max(previous.verified_height) + 1..=self.own_ack.stored.height {
-            let stored = self
-                .store
-                .get_pending_mut(height)
-                .expect("the chain is in the store");
-            if stored.verification != Verification::Valid {
-                break;
-            }
-            self.own_ack.verified_height = height;
-        }
-        self.own_ack != previous
-    }
-
-    /// Returns the uncertified batches of the chain whose verification has not been started.
-    pub fn start_verification(&mut self) -> Vec<Arc<SignedBatch>> {
-        let first_height = self.certified().height.max(self.own_ack.verified_height) + 1;
-        let mut batches = Vec::new();
-        for height in first_height..=self.tip().height {
-            let stored = self
-                .store
-                .get_pending_mut(height)
-                .expect("the chain is in the store");
-            if stored.verification == Verification::NotStarted {
-                stored.verification = Verification::Started;
-                batches.push(stored.batch.clone());
-            }
-        }
-        batches
-    }
-
-    pub fn record_valid(&mut self, tip: Tip) {
-        if let Some(stored) = self.store.get_pending_mut(tip.height)
-            && stored.batch.tip() == tip
-        {
-            stored.verification = Verification::Valid;
-        }
     }
 
     /// Returns the height up to which this node holds every batch, and the highest certified batch

@@ -1,4 +1,4 @@
-use dimora_types::{Batch, Digest, SecretKey, Signed};
+use dimora_types::{Batch, Digest, SecretKey, Signed, Timestamp};
 
 use super::*;
 

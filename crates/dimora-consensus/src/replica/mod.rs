@@ -11,6 +11,7 @@ mod block_sync;
 mod congestion;
 mod epochs;
 mod execution;
+mod floors;
 mod group_commit;
 mod messages;
 

@@ -1,32 +1,26 @@
 //! Finds out at every start whether the disk is current, and rejoins safely if it is not.
 //!
 //! A node cannot tell an old disk from a current one, so it asks its peers for the newest statement
-//! that it has signed. If it has lost data, it may have forgotten votes. The locks of 2f+1 other
-//! nodes bound those, and the node signs nothing until the cluster has passed that floor.
+//! that it has signed. If it has lost data, it may have forgotten votes. It then signs nothing until
+//! the master has passed its floor (see `floors.rs`).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Height, InstanceView, NodeId, PeerMessage, Phase, ProbeResponse, Rank, Role, SignedStatement,
-    Timestamp, get_next_epoch_origin, get_rank,
+    Height, NodeId, PeerMessage, Phase, ProbeResponse, Role, SignedStatement, Timestamp,
 };
 
 use super::{MessageResult, Replica};
 use crate::api::{Event, Recipient};
-use crate::instance::Instance;
-use crate::journal::JournalRecord;
-use crate::lane::{build_cut_certificate, get_uncommitted_limit};
+use crate::lane::build_cut_certificate;
 use crate::tally::find_nth_highest;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How long the remaining peers may take to answer once 2f have.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(750);
-
-/// The height of a floor until this node holds a lock of the floor's view.
-const UNKNOWN_HEIGHT: Height = Height::MAX;
 
 /// Sequence numbers follow the cluster's clock at this rate. No node signs statements that fast.
 const SEQUENCES_PER_MS: u64 = 1 << 10;
@@ -38,7 +32,7 @@ pub struct Recovery {
     pub has_lost_data: bool,
     is_probe_complete: bool,
     /// Each peer that has answered, with its own statement unless it is recovering too.
-    responses: BTreeMap<NodeId, Option<Arc<SignedStatement>>>,
+    pub responses: BTreeMap<NodeId, Option<Arc<SignedStatement>>>,
     /// The highest sequence number of this node that a peer has shown.
     peer_sequence: u64,
     /// The same under the current key alone. The thief of a former key may have signed any number.
@@ -48,7 +42,7 @@ pub struct Recovery {
     next_probe_at: Duration,
     enough_responses_at: Option<Duration>,
     /// Set when 2f+1 peers have answered.
-    has_floors: bool,
+    pub has_floors: bool,
     /// Set once this node has voted for the view of its master floor. Its statements then carry
     /// that vote, and no new ack or vote on a proposal.
     pub has_voted_for_floor: bool,
@@ -200,92 +194,10 @@ impl Replica {
         }
     }
 
-    fn update_floors(&mut self) {
-        let statements: Vec<_> = self
-            .recovery
-            .responses
-            .values()
-            .flatten()
-            .cloned()
-            .collect();
-        let Some(spare_count) = statements.len().checked_sub(self.committee.quorum()) else {
-            return;
-        };
-        let is_first_update = !std::mem::replace(&mut self.recovery.has_floors, true);
-        if is_first_update {
-            self.set_lane_floors();
-        }
-        // This node can have entered a view only if 2f others had voted for it, and every 2f+1 peers
-        // include a correct one of those. Further answers lower a bound that a false one has raised.
-        for instance in &mut self.instances {
-            let views = statements
-                .iter()
-                .map(|s| s.votes[instance.id().index()].voted_view);
-            let view = find_nth_highest(views, spare_count + 1).unwrap_or_default();
-            if is_first_update || instance.vote_floor.is_none_or(|floor| floor.0 != view) {
-                instance.vote_floor = Some((view, UNKNOWN_HEIGHT));
-            }
-        }
-        if self.master().is_memory_complete() {
-            self.recovery.has_lost_data = false;
-
-            self.resume_statements();
-            self.commits.request_checkpoint();
-        }
-    }
-
-    /// The master's highest lock covers every cut that this node can have known to be committed.
-    fn set_lane_floors(&mut self) {
-        let locked_cut = self.master().lock().map(|lock| lock.proposal.cut.heights());
-        for (owner, lane) in self.committee.nodes().zip(&mut self.lanes) {
-            let locked_height = locked_cut
-                .as_ref()
-                .map_or(0, |heights| heights[owner.index()]);
-            lane.ack_floor = if owner == self.node {
-                get_next_epoch_origin(locked_height).map_or(Height::MAX, |origin| origin.height)
-            } else {
-                locked_height + get_uncommitted_limit(&self.config)
-            };
-        }
-    }
-
-    /// Only a lock of the floor's own view bounds the votes of that view. Its base may be higher
-    /// than any lock of an earlier view that the peers hold.
-    fn set_floor_heights(&mut self) {
-        for instance in &mut self.instances {
-            let (view, height) = get_rank(instance.lock());
-            if instance.vote_floor == Some((view, UNKNOWN_HEIGHT)) {
-                instance.vote_floor = Some((view, height + 2 * self.config.proposal_window));
-            }
-        }
-    }
-
-    /// A floor can lie in a view that too few nodes have voted for, and that the cluster would never
-    /// enter. This node's vote makes f+1 once every peer has answered. It is cast for the next view
-    /// only, so that false answers cost at most one view change.
-    fn vote_for_floor_views(&mut self) {
-        for id in self.committee.instances() {
-            let view = self.instances[id.index()].view();
-            let is_next = |floor_view: &InstanceView| match id.is_master() {
-                true => *floor_view > view && floor_view.master <= view.master.next(),
-                false => *floor_view == view.next_rotation(),
-            };
-            let floor = self.instances[id.index()].vote_floor;
-            if let Some(next_view) = floor.map(|floor| floor.0).filter(is_next) {
-                self.vote_for_view(id, next_view);
-                if id.is_master()
-                    && !std::mem::replace(&mut self.recovery.has_voted_for_floor, true)
-                {
-                    self.resume_statements();
-                }
-            }
-        }
-    }
-
     /// Schedules a statement, which shows the peers that this node has started with this disk.
     /// Its sequence number passes those of lost statements, even ones that no peer has shown:
     /// a peer that holds a higher one would ignore this node.
-    fn resume_statements(&mut self) {
+    pub(super) fn resume_statements(&mut self) {
         let known_sequence = self
             .commits
             .sequence
@@ -293,51 +205,5 @@ impl Replica {
         let clock_sequence = self.peers.attested_clock.0.saturating_mul(SEQUENCES_PER_MS);
         self.commits.sequence = known_sequence.max(clock_sequence.min(u64::MAX / 2));
         self.commits.has_new_votes = true;
-    }
-
-    /// Returns the lanes whose floor is still ahead.
-    pub(super) fn list_recovering_lanes(&self) -> Vec<NodeId> {
-        let lanes = self.committee.nodes().zip(&self.lanes);
-        let recovering = lanes.filter(|(_, lane)| lane.certified().height < lane.ack_floor);
-        recovering.map(|(owner, _)| owner).collect()
-    }
-
-    /// An instance advances with any lane. A lane whose owner is down stays on the list until the
-    /// owner is back, which costs the other lanes nothing.
-    pub(super) fn list_heartbeat_lanes(&self) -> Vec<NodeId> {
-        let is_floor_in_view = |instance: &Instance| {
-            !instance.is_memory_complete()
-                && instance
-                    .vote_floor
-                    .is_some_and(|floor| floor.0 <= instance.view())
-        };
-        if self.instances.iter().any(is_floor_in_view) {
-            self.committee.nodes().collect()
-        } else {
-            self.list_recovering_lanes()
-        }
-    }
-
-    pub(super) fn build_recovery_record(&self) -> JournalRecord {
-        if self.recovery.has_lost_data {
-            return JournalRecord::DataLost;
-        }
-        JournalRecord::Floors {
-            lanes: self.lanes.iter().map(|lane| lane.ack_floor).collect(),
-            instances: self
-                .instances
-                .iter()
-                .map(|instance| instance.vote_floor)
-                .collect(),
-        }
-    }
-
-    pub(super) fn set_floors(&mut self, ack_floors: Vec<Height>, vote_floors: Vec<Option<Rank>>) {
-        for (lane, floor) in self.lanes.iter_mut().zip(ack_floors) {
-            lane.ack_floor = floor;
-        }
-        for (instance, floor) in self.instances.iter_mut().zip(vote_floors) {
-            instance.vote_floor = floor;
-        }
     }
 }
