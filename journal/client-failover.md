@@ -72,5 +72,20 @@ From the model in `dispatch/tests`: virtual time, 13 nodes, 200 ms to a receipt,
 
 - A hostile node that orders the sample, is promoted and then censors costs the moved requests
   another round of resends. Each round demotes a hostile node, but the total can exceed 1.5 s.
-- A bank keeps f+1 connections during a stall and closes the extra ones 3 s after it. Keeping them
-  open would save 260 ms, at five times the connections on every node.
+
+## Standby connections
+
+At first a bank opened its other f connections when a request was late, to spare the nodes five times the
+connections. But a stall makes all banks late at once, and 9,600 handshakes arrive when CPU is shortest
+(`resends-under-overload.md`).
+
+| option | verdict |
+|---|---|
+| the second node answers "in progress", and the bank spreads no further | two colluding nodes take the wait past 1.5 s; not built |
+| spread later and with jitter | the same handshakes, and a censor gains the time; not built |
+| **open them in advance, one per 500 ms after a receipt** | about 920 connections per node instead of 185 |
+
+A client that sends one request and exits never opens them. With a resend that costs no handshake, the
+first one can come at 1.5 times the recent latency. Under four flooding entry nodes, p99 of a 10 s run
+went from 1,107 to 1,041 ms with that alone, which is within the noise. Sending a busy bank's samples to
+f+1 nodes at once matters more, because the second node is often in the same region and hostile too.

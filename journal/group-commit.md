@@ -61,3 +61,55 @@ gains are known only from profiles: statement and batch signatures on the core t
 
 3 ms, with wake-ups every 0.5 ms. The tail ranks above CPU, and 2 ms leaves a shared host no slack.
 `Config::commit_interval` at 5 ms with wake-ups every 1 ms saves about 3 cores and costs about 10 ms.
+
+## The master's steps skip the interval
+
+The choice above was replaced. A proposal, a prepare, a commit and a block occur once per 10 ms, so they
+can start a group commit at once for at most 400 a second, and the acks ride along or wait 5 ms. A block
+alone is written without a statement.
+
+| | reference p50 | loopback p50 | group commits/s | node cores |
+|---|---|---|---|---|
+| every step waits 5 ms (`master_commit_interval`), blocks do not | 227 ms | | 176 | 13.8 |
+| the master's steps do not wait | 211 to 224 ms | 44 to 49 ms | 235 to 260 | 14.3 to 15.0 |
+| before, every step waits 3 ms | | 75 ms | 122 | |
+
+The first comparison showed no gain at all. The old binary had used 11.0 cores for 222 ms ten minutes
+earlier, and used 14.7 for 242 ms half an hour later. Only adjacent runs compare on this host.
+
+A trace gives what each step adds to its network floor, as medians:
+
+| step | ms | of which |
+|---|---|---|
+| wait for a batch, and its sync | 4.4 | half of 5.6 ms between batches; sync 1.6 |
+| ack | 6.9 | |
+| proposal | 10.2 | half of the 10 ms between proposals |
+| prepare, commit, block | 5.0, 4.9, 4.8 | link shaping, jitter and wake-ups 2.2; sync 1.6; the commit in flight |
+| execution, replies | 1.7, 2.2 | |
+
+So 175 ms is out of reach with certified cuts: the floor with the banks' links is 156 to 166 ms, and nine
+hops of shaping and six syncs add 30 ms before any pacing.
+
+| tried for loopback | p50 / p99 | node cores | verdict |
+|---|---|---|---|
+| defaults | 49 / 74 ms | 14.0 | |
+| all intervals cut to between a fifth and a half | 47 / 70 ms | 18.2 | the syncs queue instead |
+| defaults on tmpfs | 38 / 46 ms | 14.7 | |
+| halved intervals on tmpfs | 24 / 31 ms | 18.8 | even a free disk misses 25 ms |
+
+Thirteen writers in a test program took 1.2 to 1.3 ms to sync an appended and an overwritten file, 0.9 to
+1.0 ms if both were overwritten, and 0.6 ms for one file. Filling the log with zeros in advance would thus
+gain 2 ms per transfer for twice the writes, and was not built.
+
+## The backups' share
+
+With backups that propose every 10 ms, every 25 ms and almost never, two runs each, the nodes used 14.7
+and 14.6, 14.3 and 14.3, and 14.5 and 13.9 cores. So four backups cost about 3%, and a slower pace for them
+was not kept: it gains 2% and makes the benchmark coarser.
+
+## Huge pages
+
+The first second of a run had a p99 of 300 to 410 ms, with up to 2.8 cores clearing pages in the verifier
+threads. The allocator asked for transparent huge pages, and this virtual machine takes free memory back, so
+each was 512 faults on the host. Without them the first second is like the others (231 to 237 ms), and a node
+has 110 MiB instead of 210. Execution at 700,000 transfers/s cost 8.7 cores against 8.6.

@@ -70,3 +70,31 @@ The run with half the mean showed two things that the model lacks.
 A slow disk or a pause also makes queues old, at any load. With an almost empty table the share would
 then fall to nothing, and the next burst would be refused for 2 s. So a queue counts only while at
 least 1/32 of the table (384 KiB) is in use. That is why the model's queue settles at 90 ms and not 50.
+
+## A stalled master and the table
+
+The half-full table was at first a fourth queue of the feedback. During a stall it only grows, so within a
+second every share was 512 bytes, small banks were refused, and the shares needed 2 s to come back. It is
+now a stateless rule, the dynamic threshold of shared switch buffers: a bank may hold as much as is still
+free. It also replaced the reserve for idle banks.
+
+## One flooding bank
+
+`scenarios/faults/flooding-bank.toml` adds 200,000 transfers/s from one bank. One run per row, cumulative,
+with the flood shortened to 7 to 10 s.
+
+| change | other banks' p99 | longest wait |
+|---|---|---|
+| the certification delay counts above its recent minimum, target 100 ms instead of 400 in all | 2,733 ms | 3.3 s |
+| only the busiest lanes shrink their shares | 1,741 ms | 3.0 s |
+| the flooding bank has a generator process of its own | 1,691 to 2,195 ms | 2.0 to 2.6 s |
+| **a window of 512 KiB per bank** | 622 ms | 0.95 s |
+
+Three guesses failed before I looked at each node's gauges over time. The bank put its whole share of 6 MiB
+into one node within 100 ms. That is 72 MB for twelve peers, or 0.6 s of the link, ahead of every other
+bank there. When the feedback refused it, it did the same to the next node. No feedback at 100 ms can
+catch that, so the limit has to hold from the first byte.
+
+A fair queue per bank inside the lane would admit the burst and still spare the others. It was rejected
+because the queued requests are in no batch, so their resends would be ordered twice. An exact count of
+uncertified bytes in the core was rejected because it refuses only after the signature check.

@@ -13,13 +13,39 @@ drained so slowly that 17,846 requests were unanswered after 40 s, with the node
 | A resend was recognised only until its batch entered a block. Under overload most of the wait is *after* that, in the executor's queue. | Recognise it until the block is executed. | 180,000 to 265,000 receipts/s, one run each |
 | The client sent its backlog oldest first. With a queue longer than the timeout, each request went out just before the client gave up on it. | Requests in the last quarter of their timeout go last. | in the client's model, receipts for 1,902 of 3,860 executed requests before, and over 95% after |
 
-## Not fixed
+## The collapse with one transfer per request
 
-With one transfer per request, those machines reached 100,000/s on a ramp. At a steady 90,000/s they
-held for 4 s. Then one hiccup took latency over the 500 ms resend delay, 2,400 banks opened connections
-to four more nodes each and resent, and throughput stayed near 60,000/s. The likely cost is the
-handshakes, the signature checks of the copies, and copies of requests that are not yet certified.
+On those machines a steady 90,000/s held for 4 s. Then one hiccup took latency over the 500 ms resend
+delay, and throughput stayed near 60,000/s. The same happened to the plain reference scenario on one
+host, when a package installation ran beside its first second: p50 2.4 s, and no recovery in 8 s.
 
-Refusing resends first under congestion would stop it, but a resend is also how a bank escapes a
-censoring entry node, and hostile nodes can cause congestion. Holding a resend for a moment while its
-batch is stored but uncertified looks safe, and was not built.
+Per-thread CPU and the nodes' counters showed three loops, each of which turns a delay into load.
+
+| loop | evidence | fix |
+|---|---|---|
+| 2,400 banks open 4 connections each, time out, and close idle ones after 3 s | 9,261 failed handshakes; generators 1.1 s late | standby connections (`client-failover.md`) |
+| every node verifies every lane once a verifier is 75 ms late | 440,000 checks/s instead of 200,000 | substitutes (`signature-verifiers.md`) |
+| a resend of a stored but uncertified request is ordered again, up to 4 times | 46,000 receipts/s for 27,000 saved | hold it (`replica/resends.rs`) |
+
+The three were built together, so their separate gains are not known. Longest waits at 40,000/s, one run
+each:
+
+| scenario | before | after |
+|---|---|---|
+| 0.75x master with 3 colluding backups | 1.8 to 7.2 s | 1.4 s |
+| master cut off | 6.2 s | 2.5 s |
+| four silent masters in a row | 16.6 s | 16.4 s |
+
+The last row did not move, and had three causes of its own.
+
+| cause | fix | longest wait |
+|---|---|---|
+| The first block after a stall had over 100,000 outcomes, which was the limit on those that wait for replies. Nodes dropped it, and 155,000 requests were resent. Also, a half-full table shrank every share to 512 bytes. | a limit of 2^20, and the table rule of `overload-admission.md` | 8.4 s |
+| Nodes finish a large block at different times. One bank took that for a withheld receipt, closed the connection and resent 12,000 executed requests, which waited for the next master. | the allowance grows with the latency, and a demoted node's connection stays open | 4.95 s |
+
+**Wrong guess: a fixed hold of 300 ms.** Under four flooding nodes it added 300 ms twice to every bank
+that had to leave one of them. The hold now lasts as long as the node's own batches are late. If they
+are not, the fault is that one lane's, and a second copy is what the bank needs.
+
+Refusing resends first under congestion was rejected: a resend is also how a bank escapes a censoring
+entry node, and hostile nodes can cause congestion.

@@ -35,3 +35,34 @@ Half of a batched check is point decompression, of R and of each distinct key. e
 verifier cannot take a decompressed key, so the batch equation is written out over curve25519-dalek,
 and tests compare it with zebra's single check on flipped bits and on small-order and non-canonical
 points. R cannot be spared: dalek has no public way to build a point from both coordinates.
+
+## Verifiers by region
+
+A trace of every batch in the reference scenario showed certificates that waited up to 26 ms for their
+fifth verifier after nine nodes had stored the batch. The ring took lanes of region 1 through region 3,
+which is a detour on the way to a primary in region 0.
+
+The nearest nodes are not the answer either: region 2's nearest is region 3, a detour of 15 ms. Only the
+owner's region and the primary's are never one, and the cluster file names both.
+
+| lanes' verifiers | late by, p98 | batch to proposal, region 1 / 2, median | p50 | steady p99 |
+|---|---|---|---|---|
+| the next four of the ring | 26.5 ms | 81 / 82 ms | 221 ms | 243 ms |
+| owner's region, then the primary's | 3.5 ms | 71 / 61 ms | 210 ms | 227 ms |
+
+The price is balance: a node in the primary's region verifies about 8 of 13 lanes, and the others 3 to 4.
+
+## Substitutes
+
+The guard of 512 outstanding checks does not work on a shared host. Each node has a second verifier thread
+that keeps its own queue short, at the expense of everybody's core threads. So a late verifier now gets
+one substitute, everybody joins only after 150 ms, and a node that is itself late starts no timer.
+
+Marking a late node for all lanes would react faster to four hostile verifiers. But a hostile owner could
+then get correct nodes marked by withholding its batches from them, so the count stays per lane.
+
+## What would be next
+
+At 150,000 requests/s the square root for R is 16% of the whole host. The owner could send R's other
+coordinate, and curve25519-dalek 5 still has no constructor for that. ed25519-simd checks eight signatures
+per vector, but is at version 0.1 and was not tried.
