@@ -70,11 +70,7 @@ recur in two runs on a quieter host, on a50cacc and f00e716, and no change was a
 The testbed excuses one as a primary that was down, and so reports no breach
 of P4.
 
-The cause is inferred from the code and not confirmed. A primary journals its proposal and not the
-certificates of its tips. After the restart a forked lane's tip has 5 correct acks, the hostile nodes
-do not repeat theirs, and the other 4 have acked the fork. Nobody can vote for the proposal, and the
-primary may not withdraw it. Journaling the certificates would add 9 statements to every proposal.
-`docs/guarantees.md` states the exception.
+It was fixed later: `lost-certificates.md` has the two causes.
 
 **On a starved host banks wait far longer than any promise suggests.** The first run of
 `equivocate-power-loss` got 2.7 cores, needs about 7, and had a median latency over 2 s before any

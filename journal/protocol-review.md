@@ -16,7 +16,7 @@ its adversaries do not coordinate.
 
 | # | execution | consequence | fix | test |
 |---|---|---|---|---|
-| 1 | A node loses its disk. Hostile nodes hold its last batch A and its ack, and relay A to 4 correct nodes while it signs and acks B at that height. Its own lane had no ack floor. | A and B are both certified. A cut names A, a later one a child of B, and every node halts. | The owner does not ack its lane until the others alone have certified a new batch. | `rejoining::owner_does_not_ack…` |
+| 1 | A node loses its disk. Hostile nodes hold its last batch A and its ack, and relay A to 4 correct nodes while it signs and acks B at that height. Its own lane had no ack floor. | A and B are both certified. A cut names A, a later one a child of B, and every node halts. | The owner does not ack its lane until the others alone have certified a new batch. | replaced by `lane_epochs` |
 | 2 | All nodes restart, one with an empty disk. Lane certificates are not journaled, so the answers held none. | The floors were 32 with forgotten acks at 294, so a hostile owner could collect two acks at one height. Then as in 1. | Floors start from the cut of the highest master lock. | `rejoining::ack_floors_cover…` |
 | 3 | Hostile peers withdraw and renew a claim, which clears their back-off, and relay an accomplice's batch, which clears their count of unanswered fetches. | They attract every fetch: no truthful peer was asked in 10 s. If they also withhold acks, one lost batch stops a correct lane for good. | The peer that has been due longest is asked too. | `repair_timer::tests` |
 | 4 | A hostile owner gets a node to ack a 24 MiB branch, certifies another batch, and repeats. The core dropped the dead branch, and the log's appender kept it until the cut passed its height. | Up to 256 branches, or 6 GiB per lane (computed), in memory and at every start, and the segment is never sealed. | The appender drops branches that conflict with the cut. | `forks::dead_branches…` |
@@ -34,25 +34,21 @@ The price of 1 is that the lane needs 2f+1 *other* nodes for about one second lo
 of a recovery does. The price of 7 is a needless cooldown at a node that complained once, hours
 before a handover.
 
-## What remains
+## What the reading left open
 
-All of these are reasoned and not tested.
+The reading left six weaknesses. Each fix has a test that fails without it.
 
-- **A forked lane can stop for good.** After a loss of data, hostile nodes can split the correct
-  ones between the lost batch and its replacement, and ack neither. Only that lane stops. Resolving
-  it safely needs a view change for lanes.
-- **The floors are not bounds in two corners.** The instance floor uses the height of the
-  highest-ranking lock, and a hostile primary may pick a base of lower rank and greater height. The
-  lane floor is too low if the master stalls for more than a window of batches and every holder of
-  the newer certificates then restarts.
-- **A hostile lane is limited in memory, not in rate.** It can order self-signed junk as fast as it
-  is certified, which fills disks and can make execution fall behind until admission stops. A
-  hostile node can also request heartbeats for ever, about 100 blocks/s.
-- **Certificates can be padded.** Unused links are accepted and forwarded: up to 74 KB per lane and
-  110 KB per lock. That uses up the budget from which a node forwards certificates to the primary.
-- **A restart forgets a pending cooldown**, if it falls between the complaint and the end of the view.
-- **One wrong clock and 4 hostile nodes move ledger time forward for good.** A wrong clock counts as
-  a fault.
+| weakness | outcome |
+|---|---|
+| A forked lane could stop for good. | Closed by epochs, which also replaced the fix for fault 1 (`lane-epochs.md`). |
+| The instance floor used the highest-ranking lock, and a hostile primary may pick a base of lower rank and greater height. | Closed. The floor's height now waits for a lock of the floor's own view. |
+| The lane floor was too low if the master stalled for a window of batches and every holder of the newer certificates restarted. | Closed. Acks are bounded by the committed cut, which locks do preserve. Floors from the peers' acks were rejected: f false answers could raise one for ever. |
+| A hostile lane could put 64 blocks of 24 MiB in the executor's queue, and stop admission. Heartbeats could be requested for ever. | Acks wait for execution, and heartbeats have a budget per peer. A fixed byte rate was rejected: it must exceed the busiest correct lane, and would then still let a hostile one write terabytes a day. |
+| Certificates could be padded with links. | Unused links are refused. That gains less than it seemed to: a hostile signer can make its padding "used" by voting for the end of it. |
+| A restart forgot a pending cooldown. | Closed. One journal record per change, written before the complaint is sent. |
+
+`docs/guarantees.md` lists what stays. One wrong clock and 4 hostile nodes can also move ledger time forward
+for good; a wrong clock counts as a fault.
 
 ## Suspicions that proved wrong
 

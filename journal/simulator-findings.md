@@ -40,9 +40,9 @@ None broke agreement or lost a saved transfer. All were in recovery and catch-up
 
 **The floor in the next view.** My first idea was to ignore a view that fewer than f+1 peers have voted for. That is unsafe at n = 4: the node itself, one correct peer and one liar may have entered it, and the node's forgotten view change would later justify a base below what it helps commit in the old view. So the cluster has to move. The recovering node adds its own vote, which makes f+1 once all peers have answered. It votes for the next view only, or f hostile answers could drive the view number anywhere. The price is that f hostile nodes and one lost disk, which are f+1 faults, can cause one replacement.
 
-## Open
+## The split lane
 
-Seed 126261, on `5c4fdfd`, stops a lane for good with no hostile node. The owner lost its disk. It waited until 2f+1 peers were at its tip and signed a new batch, but the lost batch at that height was still in the network, and reached two of six peers first. A recovering owner does not ack its own lane, so four acks stand against two, and a quorum is five. Waiting longer only moves the race. The cure is a view change for lanes: an epoch, ordered by the master, that voids the uncertified acks of the previous one. It would also revive the lane of a node that was once hostile.
+Seeds 126261 and 38622 stopped a lane for good with no hostile node. The owner lost its disk. It waited until 2f+1 peers were at its tip and signed a new batch, but the lost batch at that height was still in the network, and reached two of six peers first. A recovering owner did not ack its own lane, so four acks stood against two, and a quorum is five. Waiting longer only moves the race. It was the fourth stuck lane with the same root, and `lane-epochs.md` describes the cure, which removed the fixes for 39817 and 171.
 
 ## Wrong guesses in the simulator itself
 
@@ -52,6 +52,7 @@ Seed 126261, on `5c4fdfd`, stops a lane for good with no hostile node. The owner
 - The first test of forged catch-up data passed without one forged block being examined: the node had learned the true digests from the forgers' own commit certificates. It failed only its assertion that something had been rejected.
 - The audit compared batches with their signatures. When nodes stopped checking the signature of a batch that its connection or a certificate vouches for, about 1 seed in 200 failed on bytes that no digest covers. It compares digests now.
 - The simulator did not find what a reading of the protocol did (`protocol-review.md`). Its adversaries are generic, and those attacks take a plan of several steps.
+- `check_progress` ignored the nodes that were down when it was called. One test thus stopped a node while another was still recovering a lane, which is f+1 faults, and passed only while lanes passed their floors before the master did. The check now includes nodes that start meanwhile.
 - The simulated disk kept removed files, and two copies of the rest. Runs of simulated hours took tens of gigabytes.
 
 ## The campaign on `6cae049`

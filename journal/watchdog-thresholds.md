@@ -63,3 +63,18 @@ runs on an idle host as well as a starved one.
 
 Evidence is verified against them, and a node with laxer settings would be a veto when four others
 are silent. So there is nothing to configure but memory.
+
+## Timing a batch that others name
+
+A node starts a batch's clock when f+1 live complaints name it, but not before it holds the certificate.
+Without that condition, f hostile nodes and one correct node behind a slow link could start every clock on
+a batch that the primary cannot obtain. The gain is small: the rule skips what is left of the 1.1 s allowance,
+and a complaint comes at least 1.2 s after its signer's clock started. It helps only a node that learned of the
+batch late and sees no backup commit it.
+
+## A punctual primary that starves witnesses
+
+We considered a rule against proposals that arrive only by relay, and did not build it. A primary that serves
+5 correct nodes leaves at most 7 witnesses, and a replacement needs 9. A threshold of f+1 would let 4 hostile
+nodes and one bad link unseat a correct master. `docs/watchdog.md` has the harm, which is below what any primary
+can do unnoticed.
