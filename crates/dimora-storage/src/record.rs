@@ -40,6 +40,7 @@ pub(crate) enum RecordKind {
     Value = 7,
     IndexEntries = 8,
     IdPage = 9,
+    Sender = 10,
 }
 
 /// A payload that is written without a length prefix.

@@ -120,17 +120,6 @@ impl Signable for Batch {
 }
 
 impl SignedBatch {
-    /// Decodes request `index` of an encoded batch, without decoding or hashing the others.
-    pub fn decode_request(mut bytes: &[u8], index: usize) -> io::Result<SignedRequest> {
-        let (_signer, _lane, _parent, _timestamp, count) =
-            <(NodeId, NodeId, Tip, Timestamp, u32)>::deserialize(&mut bytes)?;
-        if index >= count as usize {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        (0..index).try_for_each(|_| SignedRequest::skip_encoding(&mut bytes))?;
-        SignedRequest::deserialize_reader(&mut bytes)
-    }
-
     pub fn tip(&self) -> Tip {
         Tip {
             height: self.height(),

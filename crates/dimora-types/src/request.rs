@@ -146,6 +146,18 @@ impl SignedRequest {
         Ok(request.with_signature(signature))
     }
 
+    /// Validates `body`, which is the concatenation of what [`Self::split_body`] returns.
+    pub fn from_parts(body: Box<[u8]>, signature: Signature) -> Result<Self, RequestError> {
+        check_body_length(body.len())?;
+        Ok(UnsignedRequest::parse(body)?.with_signature(signature))
+    }
+
+    /// Returns the encoded public key and submitter, and the encoded operation.
+    pub fn split_body(&self) -> (&[u8], &[u8]) {
+        let content = &self.content;
+        content.body.split_at(content.operation_offset.into())
+    }
+
     /// Identifies the request. It covers the public key, the submitter and the operation, but not
     /// the signature.
     pub fn digest(&self) -> Digest {
@@ -203,13 +215,6 @@ impl SignedRequest {
         (0..self.transfer_count()).map(move |_| TransferView::parse(&mut reader).expect(VALIDATED))
     }
 
-    /// Moves `reader` past one encoded request.
-    pub(crate) fn skip_encoding(reader: &mut &[u8]) -> io::Result<()> {
-        let length = read_varint::<usize>(reader)?.saturating_add(SIGNATURE_BYTES);
-        *reader = reader.get(length..).ok_or(io::ErrorKind::UnexpectedEof)?;
-        Ok(())
-    }
-
     fn get_transfer_bytes(&self) -> &[u8] {
         &self.get_operation_bytes()[1 + get_varint_len(self.transfer_count() as u64)..]
     }
@@ -225,7 +230,7 @@ impl SignedRequest {
     }
 
     fn get_operation_bytes(&self) -> &[u8] {
-        &self.content.body[self.content.operation_offset.into()..]
+        self.split_body().1
     }
 }
 

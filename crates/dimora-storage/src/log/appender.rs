@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use dimora_types::{Block, BlockCertificate, Digest, Height, SignedBatch, SignedProposal};
 
+use super::batch_record::{BatchEncoder, BatchForm};
 use super::segment::{
-    BatchReference, BlockRecord, SEGMENT_NAMES, Segment, SegmentScan, SegmentTable, is_above_cut,
+    BatchReference, BlockRecord, LaneTips, SEGMENT_NAMES, Segment, SegmentScan, SegmentTable,
+    is_above_cut,
 };
 use crate::commit::{CommitWriter, Sequences};
 use crate::directory::DataDirectory;
@@ -17,8 +19,11 @@ use crate::record::RecordKind;
 /// at most this fraction of it.
 const MAX_REPEATED_FRACTION_DIVISOR: u64 = 8;
 
+const MAX_REWRITE_COMMIT_BYTES: usize = 4 << 20;
+
 pub(crate) struct LogAppender {
     pub commits: CommitWriter,
+    batch_encoder: BatchEncoder,
     first_height: Height,
     last_proposal: Option<Arc<SignedProposal>>,
     /// The written batches that a later block can include, with their offsets.
@@ -43,6 +48,7 @@ impl LogAppender {
         let (pending_batches, new_offsets) = Default::default();
         Ok(Self {
             commits,
+            batch_encoder: BatchEncoder::default(),
             first_height,
             last_proposal,
             pending_batches,
@@ -55,6 +61,7 @@ impl LogAppender {
         let batches = scan.read_pending_batches()?.into_iter();
         let mut appender = Self {
             commits: CommitWriter::resume(scan.segment.file.clone(), scan.valid_bytes)?,
+            batch_encoder: BatchEncoder::default(),
             first_height: scan.segment.first_height,
             last_proposal: scan.last_proposal.clone(),
             pending_batches: batches.map(|entry| (entry.1.digest(), entry)).collect(),
@@ -117,25 +124,52 @@ impl LogAppender {
     /// Adds `batch` unless it is stored already or no future block can include it.
     pub fn add_batch(&mut self, batch: &Arc<SignedBatch>) {
         if is_above_cut(batch, self.last_proposal.as_deref()) {
-            self.ensure_batch(batch);
+            self.ensure_batch(batch, BatchForm::Whole);
         }
     }
 
-    fn ensure_batch(&mut self, batch: &Arc<SignedBatch>) -> BatchReference {
+    fn ensure_batch(&mut self, batch: &Arc<SignedBatch>, form: BatchForm) -> BatchReference {
         let entry = self.pending_batches.entry(batch.digest());
         let (offset, _) = entry.or_insert_with(|| {
             (
-                self.commits.add_record(RecordKind::Batch, batch),
+                self.batch_encoder.add_batch(&mut self.commits, batch, form),
                 batch.clone(),
             )
         });
         BatchReference {
             offset: *offset,
-            request_count: batch.requests().len() as u16,
+            request_count: batch.requests().len() as u64,
         }
     }
 
     pub fn add_block(&mut self, block: &Block) -> Result<()> {
+        self.add_block_as(block, |_| BatchForm::Whole)
+    }
+
+    /// For a segment that will never be the active one.
+    pub fn add_compact_block(&mut self, block: &Block) -> Result<()> {
+        let mut tips = LaneTips::new(self.last_proposal.as_deref());
+        self.add_block_as(block, |batch| {
+            let implied_parent = tips.get_tip(batch.lane());
+            tips.advance_lane(batch);
+            BatchForm::Compact { implied_parent }
+        })
+    }
+
+    /// Bounds the memory and the dirty data of a segment that is being rewritten.
+    pub fn sync_large_commit(&mut self) -> Result<()> {
+        if self.commits.buffered_bytes() >= MAX_REWRITE_COMMIT_BYTES {
+            self.commits.write_commit(Sequences::default())?;
+            self.commits.file.sync()?;
+        }
+        Ok(())
+    }
+
+    fn add_block_as(
+        &mut self,
+        block: &Block,
+        mut select_form: impl FnMut(&SignedBatch) -> BatchForm,
+    ) -> Result<()> {
         let (height, last_height) = (block.height(), self.last_height());
         if height != last_height + 1 {
             return Err(StorageError::NonConsecutiveBlock {
@@ -146,7 +180,7 @@ impl LogAppender {
         let batches = block
             .batches
             .iter()
-            .map(|batch| self.ensure_batch(batch))
+            .map(|batch| self.ensure_batch(batch, select_form(batch)))
             .collect();
         let record = BlockRecord {
             proposal: block.proposal.clone(),

@@ -6,9 +6,11 @@
 //! block. So recovery reads one segment, and any sealed segment can be moved or rewritten alone.
 
 mod appender;
+mod batch_record;
 mod reader;
 mod segment;
 
 pub(crate) use appender::LogAppender;
+pub(crate) use batch_record::OPTIONAL_BATCH_BYTES;
 pub(crate) use reader::{LogReader, read_table};
 pub(crate) use segment::{SEGMENT_NAMES, Segment, SegmentScan, StoredBlock, TABLE_NAMES};

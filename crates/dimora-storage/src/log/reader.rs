@@ -172,7 +172,12 @@ impl LogReader {
     }
 
     pub fn read_block(&self, height: Height) -> Result<Block> {
-        self.find_block(height)?.read_block()
+        self.find_block(height)?.read_block(|| {
+            if self.state.lock().first_heights.contains(&height) {
+                return self.read_segment_start(height);
+            }
+            Ok(Some(self.find_block(height - 1)?.record.proposal))
+        })
     }
 
     pub fn find_block(&self, height: Height) -> Result<StoredBlock> {
@@ -221,27 +226,25 @@ impl LogReader {
             .cloned()
     }
 
+    pub fn get_sealed_segment(&self, first_height: Height) -> Result<Arc<Segment>> {
+        let cached = self.get_cached_segment(first_height);
+        let segment = cached.map_or_else(|| self.load_segment(first_height).map(Arc::new), Ok)?;
+        self.state.lock().cache_segment(segment.clone());
+        Ok(segment)
+    }
+
     fn find_record(
         &self,
         first_height: Height,
         select: impl Fn(&SegmentTable) -> Option<&u64>,
     ) -> Result<(RecordFile, Option<u64>)> {
         let locate = |segment: &Segment| (segment.file.clone(), select(&segment.table).copied());
-        let is_match = |segment: &Segment| segment.first_height == first_height;
-        let cached = {
-            let state = self.state.lock();
-            if let Some(active) = state.active.as_ref().filter(|active| is_match(active)) {
-                return Ok(locate(active));
-            }
-            state
-                .open_segments
-                .iter()
-                .find(|segment| is_match(segment))
-                .cloned()
-        };
-        let segment = cached.map_or_else(|| self.load_segment(first_height).map(Arc::new), Ok)?;
-        self.state.lock().cache_segment(segment.clone());
-        Ok(locate(&segment))
+        if let Some(active) = &self.state.lock().active
+            && active.first_height == first_height
+        {
+            return Ok(locate(active));
+        }
+        Ok(locate(&*self.get_sealed_segment(first_height)?))
     }
 
     fn load_segment(&self, first_height: Height) -> Result<Segment> {

@@ -4,12 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{Block, BlockCertificate, Height, SignedBatch, SignedProposal, SignedRequest};
+use dimora_types::varint::{read_varint, write_varint};
+use dimora_types::{
+    Block, BlockCertificate, Height, NodeId, SignedBatch, SignedProposal, SignedRequest, Tip,
+};
 
+use super::batch_record::{BatchDecoder, StoredBatch};
 use crate::commit::{CommitScanner, Sequences};
 use crate::directory::NamePattern;
 use crate::error::{Result, StorageError};
-use crate::record::{RECORD_HEADER_BYTES, Record, RecordFile, RecordKind};
+use crate::record::{Record, RecordFile, RecordKind};
 
 pub(crate) const SEGMENT_NAMES: NamePattern = NamePattern {
     prefix: "segment",
@@ -31,9 +35,11 @@ pub(crate) struct BlockRecord {
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BatchReference {
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub offset: u64,
     /// Lets a reader find one request of a block without reading the other batches.
-    pub request_count: u16,
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
+    pub request_count: u64,
 }
 
 /// Record offsets by block height. A certificate may belong to a block of an earlier segment.
@@ -51,12 +57,31 @@ pub(crate) struct Segment {
     pub table: SegmentTable,
 }
 
+/// The parent that each lane's next batch has, unless the lane starts a new epoch.
+pub(crate) struct LaneTips(Vec<Tip>);
+
+impl LaneTips {
+    pub fn new(previous: Option<&SignedProposal>) -> Self {
+        Self(previous.map_or(Vec::new(), |proposal| proposal.cut.0.clone()))
+    }
+
+    pub fn get_tip(&self, lane: NodeId) -> Option<Tip> {
+        self.0.get(lane.index()).copied()
+    }
+
+    pub fn advance_lane(&mut self, batch: &SignedBatch) {
+        if let Some(tip) = self.0.get_mut(batch.lane().index()) {
+            *tip = batch.tip();
+        }
+    }
+}
+
 /// A block whose batches have not been read.
 pub(crate) struct StoredBlock {
-    pub file: RecordFile,
+    decoder: BatchDecoder,
     pub record: BlockRecord,
-    /// The offset and the record of the batch that `read_request` read last.
-    cached_batch: Option<(u64, Vec<u8>)>,
+    /// The batch that `read_request` read last.
+    cached_batch: Option<StoredBatch>,
 }
 
 impl StoredBlock {
@@ -67,46 +92,55 @@ impl StoredBlock {
             return Err(file.report_damage(offset));
         }
         Ok(Self {
-            file,
+            decoder: BatchDecoder::new(file),
             record,
             cached_batch: None,
         })
     }
 
+    /// Returns true if the block's first batch is compact.
+    pub fn is_compact(&self) -> Result<bool> {
+        let first = self.record.batches.first();
+        first.map_or(Ok(false), |it| {
+            Ok(self.decoder.read_record(it.offset)?.is_compact())
+        })
+    }
+
     /// Reads the request at `request_index` among the block's requests.
     pub fn read_request(&mut self, request_index: u32) -> Result<SignedRequest> {
-        let mut index = request_index as usize;
-        for BatchReference {
-            offset,
-            request_count,
-        } in self.record.batches.iter().copied()
-        {
-            if let Some(remainder) = index.checked_sub(request_count.into()) {
+        let mut index = u64::from(request_index);
+        for reference in &self.record.batches {
+            if let Some(remainder) = index.checked_sub(reference.request_count) {
                 index = remainder;
                 continue;
             }
-            let (_, bytes) = match &mut self.cached_batch {
-                Some(cached) if cached.0 == offset => cached,
-                slot => slot.insert((offset, self.file.read_record(offset, RecordKind::Batch)?)),
+            let batch = match &mut self.cached_batch {
+                Some(cached) if cached.offset == reference.offset => cached,
+                slot => slot.insert(self.decoder.read_record(reference.offset)?),
             };
-            let request = SignedBatch::decode_request(&bytes[RECORD_HEADER_BYTES..], index);
-            return request.map_err(|_| self.file.report_damage(offset));
+            return self.decoder.decode_request(batch, index as usize);
         }
         Err(StorageError::MissingBlock(self.record.proposal.height()))
     }
 
-    fn read_batch(&self, reference: &BatchReference) -> Result<Arc<SignedBatch>> {
-        self.file.read_value(reference.offset, RecordKind::Batch)
-    }
-
-    pub fn read_block(self) -> Result<Block> {
-        let batches = self
-            .record
-            .batches
-            .iter()
-            .map(|reference| self.read_batch(reference));
+    /// Calls `read_previous` for the previous block's proposal only if a batch lacks its parent.
+    pub fn read_block(
+        mut self,
+        read_previous: impl Fn() -> Result<Option<Arc<SignedProposal>>>,
+    ) -> Result<Block> {
+        let (mut batches, mut tips) = (Vec::<Arc<SignedBatch>>::new(), None::<LaneTips>);
+        for reference in &self.record.batches {
+            let stored = self.decoder.read_record(reference.offset)?;
+            if stored.parent.is_none() && tips.is_none() {
+                let tips = tips.insert(LaneTips::new(read_previous()?.as_deref()));
+                batches.iter().for_each(|batch| tips.advance_lane(batch));
+            }
+            let parent = tips.as_ref().and_then(|tips| tips.get_tip(stored.lane));
+            let batch = batches.push_mut(self.decoder.decode_batch(&stored, parent)?);
+            tips.iter_mut().for_each(|tips| tips.advance_lane(batch));
+        }
         Ok(Block {
-            batches: batches.collect::<Result<_>>()?,
+            batches,
             proposal: self.record.proposal,
         })
     }
@@ -174,7 +208,7 @@ impl SegmentScan {
             table.certificates.insert(certificate.header.height, offset);
         } else if record.has_kind(RecordKind::SegmentStart) {
             self.last_proposal = file.decode_at(offset, record.payload)?;
-        } else {
+        } else if !record.has_kind(RecordKind::Sender) {
             return Err(file.report_damage(offset));
         }
         Ok(())
@@ -188,10 +222,9 @@ impl SegmentScan {
 
     /// Returns the batches above the last block's cut with their offsets, in the order of writing.
     pub fn read_pending_batches(&self) -> Result<Vec<(u64, Arc<SignedBatch>)>> {
-        let mut batches = Vec::new();
+        let (mut batches, mut decoder) = (Vec::new(), BatchDecoder::new(self.segment.file.clone()));
         for &offset in &self.unreferenced_batches {
-            let batch: Arc<SignedBatch> =
-                self.segment.file.read_value(offset, RecordKind::Batch)?;
+            let batch = decoder.decode_batch(&decoder.read_record(offset)?, None)?;
             if is_above_cut(&batch, self.last_proposal.as_deref()) {
                 batches.push((offset, batch));
             }

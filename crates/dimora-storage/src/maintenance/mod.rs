@@ -1,7 +1,8 @@
-//! Background work on sealed segments: tables, scrub, repair, archiving and pruning.
+//! Background work on sealed segments: tables, compaction, scrub, repair, archiving and pruning.
 //!
 //! It has no clock or thread of its own. The caller runs one step at a time and sets the pace.
 
+mod compaction;
 mod repair;
 
 use std::ops::Range;
@@ -9,10 +10,11 @@ use std::ops::Range;
 use dimora_types::Height;
 pub use repair::{RepairError, RepairSource};
 
+use crate::commit::Sequences;
 use crate::directory::DataDirectory;
 use crate::disk::DiskSpace;
 use crate::error::{IoContext, Result, StorageError, tolerate_damage};
-use crate::log::{SEGMENT_NAMES, Segment, TABLE_NAMES, read_table};
+use crate::log::{LogAppender, LogReader, SEGMENT_NAMES, Segment, TABLE_NAMES, read_table};
 use crate::reader::Reader;
 
 /// A gap in the log is fetched from its end in segments of this many blocks.
@@ -46,8 +48,8 @@ pub struct Maintenance {
     retention: Retention,
     /// The pass goes from new to old, and has visited the blocks from this height on.
     scrubbed_from: Height,
-    /// The segments below this height need no table from memory.
-    tables_saved_below: Height,
+    /// The segments below this height need no table from memory and no compaction.
+    processed_below: Height,
 }
 
 impl Maintenance {
@@ -56,12 +58,12 @@ impl Maintenance {
         if matches!(retention, Retention::Archive { .. }) && reader.log.archive.is_none() {
             return Err(StorageError::MissingArchive);
         }
-        let tables_saved_below = reader.log.list_segments().pop().unwrap_or(0);
+        let processed_below = reader.log.list_segments().pop().unwrap_or(0);
         Ok(Self {
             reader,
             retention,
             scrubbed_from: Height::MAX,
-            tables_saved_below,
+            processed_below,
         })
     }
 
@@ -74,22 +76,22 @@ impl Maintenance {
             .add_context("measure", "the data directory")
     }
 
-    /// Saves the tables of newly sealed segments and applies the retention to at most one segment.
-    /// Returns true if it moved or deleted one.
+    /// Compacts newly sealed segments, saves their tables, and applies the retention to at most
+    /// one segment. Returns true if it moved or deleted one.
     pub fn process_sealed_segments(&mut self) -> Result<bool> {
         let log = &self.reader.log;
         let ranges = log.list_sealed_ranges();
         for heights in ranges
             .iter()
-            .filter(|heights| heights.start >= self.tables_saved_below)
+            .filter(|heights| heights.start >= self.processed_below)
         {
+            // The scrub finds the damage and repairs the segment.
+            tolerate_damage(self.compact_segment(heights.clone()))?;
             if let Some(segment) = log.get_cached_segment(heights.start) {
                 save_table(&log.directory, &segment)?;
             }
         }
-        self.tables_saved_below = ranges
-            .last()
-            .map_or(self.tables_saved_below, |last| last.end);
+        self.processed_below = ranges.last().map_or(self.processed_below, |last| last.end);
         let (Retention::Archive {
             local_segment_count,
         }
@@ -193,6 +195,18 @@ impl Maintenance {
         self.scrubbed_from = self.scrubbed_from.min(start);
         ScrubStep::Damaged(start..gap.end)
     }
+}
+
+/// Replaces a sealed segment with the one that `appender` has written.
+fn install_segment(
+    log: &LogReader,
+    directory: &DataDirectory,
+    mut appender: LogAppender,
+) -> Result<()> {
+    let segment = appender.publish(directory, Sequences::default())?;
+    save_table(directory, &segment)?;
+    log.insert_segment(segment);
+    Ok(())
 }
 
 fn save_table(directory: &DataDirectory, segment: &Segment) -> Result<()> {

@@ -10,13 +10,10 @@ use dimora_types::{
     Block, BlockCertificate, Committee, Digest, Height, SignedBatch, SignedProposal,
 };
 
-use super::{Maintenance, save_table};
+use super::{Maintenance, install_segment};
 use crate::chain::{ChainError, assemble_block};
-use crate::commit::Sequences;
 use crate::error::StorageError;
 use crate::log::LogAppender;
-
-const COMMIT_BYTES: usize = 4 << 20;
 
 /// One peer's blocks. A method returns `None` if the peer does not answer in time.
 pub trait RepairSource {
@@ -71,10 +68,7 @@ impl Maintenance {
             appender.add_block(&block)?;
             certificate.inspect(|certificate| appender.add_certificate(certificate));
             parent = Some(block.proposal);
-            if appender.commits.buffered_bytes() >= COMMIT_BYTES {
-                appender.commits.write_commit(Sequences::default())?;
-                appender.commits.file.sync()?;
-            }
+            appender.sync_large_commit()?;
         }
         if parent.map(|last| last.tip()) != expected_last.map(|last| last.tip()) {
             return Err(RepairError::Chain {
@@ -82,9 +76,7 @@ impl Maintenance {
                 cause: ChainError::WrongParent,
             });
         }
-        let segment = appender.publish(directory, Sequences::default())?;
-        save_table(directory, &segment)?;
-        log.insert_segment(segment);
+        install_segment(log, directory, appender)?;
         // The pass continues here, so it checks the new segment and returns to the rest of a gap.
         self.scrubbed_from = heights.end;
         Ok(())
