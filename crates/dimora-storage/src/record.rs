@@ -160,6 +160,10 @@ impl RecordFile {
         self.file.sync().add_context("sync", &self.name)
     }
 
+    pub fn release_cache(&self, end: u64) {
+        self.file.release_cache(end);
+    }
+
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.file
             .write_at(offset, bytes)

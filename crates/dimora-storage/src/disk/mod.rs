@@ -53,6 +53,9 @@ pub trait DiskFile: Send + Sync {
 
     /// Makes the content and the size durable.
     fn sync(&self) -> io::Result<()>;
+
+    /// Advises that the synced bytes below `end` will not be read soon. It changes no content.
+    fn release_cache(&self, _end: u64) {}
 }
 
 /// Capacity of a file system.

@@ -43,7 +43,9 @@ impl IdIndex {
         let open_page_number = id_log.open_page_number();
         if self.is_memtable_due(open_page_number) {
             // The open page's later records go to the successor, so a restart indexes it again.
-            let successor = self.active.create_successor(open_page_number);
+            let successor = self
+                .active
+                .create_successor(open_page_number, self.spare.take());
             self.frozen = Some(Arc::new(std::mem::replace(&mut self.active, successor)));
         }
         let first_generation = id_log.list_generations().next();
@@ -62,7 +64,9 @@ impl IdIndex {
     }
 
     pub fn finish_flush(&mut self, flushed: FlushedIds) {
-        self.frozen = None;
+        if let Some(memtable) = self.frozen.take() {
+            self.spare = Arc::into_inner(memtable);
+        }
         self.pages.finish_flush(flushed.files);
         self.run_set.finish_flush(flushed.run);
     }

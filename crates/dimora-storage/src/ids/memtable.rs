@@ -24,12 +24,14 @@ pub(super) struct Memtable {
 
 impl Memtable {
     pub fn new(first_page_number: u64) -> Self {
-        Self::with_slots(first_page_number, MIN_SLOT_COUNT)
+        Self::with_slots(first_page_number, MIN_SLOT_COUNT, Vec::new())
     }
 
-    fn with_slots(first_page_number: u64, slot_count: usize) -> Self {
-        let mut slots = vec![0; slot_count + OVERFLOW_SLOT_COUNT.min(slot_count)];
-        slots.truncate(slot_count);
+    /// Reuses the allocation of `slots` if it is large enough.
+    fn with_slots(first_page_number: u64, slot_count: usize, mut slots: Vec<u64>) -> Self {
+        slots.clear();
+        slots.reserve_exact(slot_count + OVERFLOW_SLOT_COUNT.min(slot_count));
+        slots.resize(slot_count, 0);
         Self {
             slots,
             shift: u64::BITS - slot_count.ilog2(),
@@ -40,9 +42,10 @@ impl Memtable {
     }
 
     /// Returns an empty memtable that can take as much as this one without growing.
-    pub fn create_successor(&self, first_page_number: u64) -> Self {
+    pub fn create_successor(&self, first_page_number: u64, spare: Option<Self>) -> Self {
         let slot_count = (self.entry_count * 4 / 3).max(MIN_SLOT_COUNT);
-        Self::with_slots(first_page_number, slot_count.next_power_of_two())
+        let slots = spare.map_or(Vec::new(), |spare| spare.slots);
+        Self::with_slots(first_page_number, slot_count.next_power_of_two(), slots)
     }
 
     /// Loads the first slot of each hash, so that the cache misses overlap.
@@ -118,7 +121,7 @@ impl Memtable {
 
     #[cold]
     fn resize_table(&mut self, slot_count: usize) {
-        let mut table = Self::with_slots(self.first_page_number, slot_count);
+        let mut table = Self::with_slots(self.first_page_number, slot_count, Vec::new());
         for slot in self.slots.iter().filter(|slot| **slot != 0) {
             table.insert_slot(*slot, usize::MAX);
         }

@@ -43,6 +43,8 @@ pub(crate) struct IdIndex {
     active: Memtable,
     /// The memtable that a checkpoint is writing.
     frozen: Option<Arc<Memtable>>,
+    /// The last frozen memtable, whose allocation the next one takes over.
+    spare: Option<Memtable>,
     /// A memtable becomes a run at the first checkpoint after this many records.
     memtable_record_count: u64,
     pub run_set: RunSet,

@@ -10,6 +10,10 @@ use super::page_file::{PAGE_FILE_NAMES, PageFile};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
 
+/// Resends find their records among the newest pages: these are about 3 million. Older pages leave
+/// the page cache to the filters, which every transfer reads.
+const CACHED_PAGE_COUNT: u64 = 24_576;
+
 pub(super) type PageRecords = Vec<(TransferKey, TransferRecord)>;
 
 /// Consecutive pages, of which the last may be incomplete.
@@ -24,6 +28,8 @@ pub(super) struct PageStore {
     /// The pages that a checkpoint is writing.
     frozen: Option<Arc<PageBuffer>>,
     active: PageBuffer,
+    /// The allocation of the last frozen buffer. A new one would cost a page fault per page.
+    spare_bytes: Vec<u8>,
     open_page_number: u64,
     /// The page that was read last. The transfers of a resent request share their pages.
     cached_page_number: Option<u64>,
@@ -35,6 +41,7 @@ pub(super) struct PageFlush {
     files: Vec<PageFile>,
     generations: Vec<Generation>,
     buffer: Arc<PageBuffer>,
+    first_cached_number: u64,
 }
 
 impl PageBuffer {
@@ -63,6 +70,7 @@ impl PageStore {
         Ok(Self {
             files,
             frozen: None,
+            spare_bytes: Vec::new(),
             active: PageBuffer {
                 first_number: id_log.open_page_number(),
                 bytes: id_log.open_page().to_vec(),
@@ -136,7 +144,8 @@ impl PageStore {
     pub fn start_flush(&mut self, id_log: &IdLog) -> PageFlush {
         let first_number = id_log.open_page_number();
         self.open_page(first_number);
-        let mut bytes = Vec::with_capacity(self.active.bytes.capacity());
+        let mut bytes = std::mem::take(&mut self.spare_bytes);
+        bytes.clear();
         let offset = self.active.get_offset(first_number);
         bytes.extend(self.active.bytes.drain(offset..));
         let successor = PageBuffer {
@@ -149,11 +158,15 @@ impl PageStore {
             files: self.files.clone(),
             generations: id_log.list_generations().cloned().collect(),
             buffer,
+            first_cached_number: first_number.saturating_sub(CACHED_PAGE_COUNT),
         }
     }
 
     pub fn finish_flush(&mut self, files: Vec<PageFile>) {
-        (self.files, self.frozen) = (files, None);
+        self.files = files;
+        if let Some(buffer) = self.frozen.take().and_then(Arc::into_inner) {
+            self.spare_bytes = buffer.bytes;
+        }
     }
 }
 
@@ -177,6 +190,7 @@ impl PageFlush {
                     None => directory.publish_file(&file.file)?,
                 }
             }
+            file.release_cache(self.first_cached_number);
             Ok(file)
         };
         self.generations.iter().map(write_file).collect()

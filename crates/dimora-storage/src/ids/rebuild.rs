@@ -36,6 +36,7 @@ impl IdIndex {
             pages,
             active: Memtable::new(first_number),
             frozen: None,
+            spare: None,
             memtable_record_count: options.id_memtable_record_count,
             prepared: PreparedBlock::new(context.uses_threads),
             run_set: RunSet::open(context, options.id_filter_bytes, &checkpoint.runs)?,
@@ -76,7 +77,7 @@ impl IdIndex {
 
     /// Turns the memtable into a run, and starts one at `next_page_number`.
     fn write_memtable(&mut self, next_page_number: u64) -> Result<()> {
-        let successor = self.active.create_successor(next_page_number);
+        let successor = self.active.create_successor(next_page_number, None);
         let memtable = std::mem::replace(&mut self.active, successor);
         let run = memtable.write_run(&self.run_set.allocate_output(), next_page_number)?;
         self.run_set.finish_flush(Some(run));

@@ -20,6 +20,10 @@ use crate::reader::Reader;
 /// A gap in the log is fetched from its end in segments of this many blocks.
 const MAX_FETCHED_BLOCK_COUNT: u64 = 1024;
 
+/// A segment with fewer blocks has filled within seconds. At that rate the log would displace the
+/// id index from the page cache, so its pages are released for reuse.
+const MIN_CACHED_SEGMENT_BLOCK_COUNT: u64 = 1024;
+
 /// What happens to sealed segments, oldest first, once more than `local_segment_count` are in
 /// the data directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -89,6 +93,9 @@ impl Maintenance {
             tolerate_damage(self.compact_segment(heights.clone()))?;
             if let Some(segment) = log.get_cached_segment(heights.start) {
                 save_table(&log.directory, &segment)?;
+                if heights.end - heights.start < MIN_CACHED_SEGMENT_BLOCK_COUNT {
+                    segment.file.release_cache(segment.file.get_size()?);
+                }
             }
         }
         self.processed_below = ranges.last().map_or(self.processed_below, |last| last.end);

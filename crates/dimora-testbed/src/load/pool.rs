@@ -99,6 +99,13 @@ fn find_isolated_rank(scenario: &Scenario) -> Option<u32> {
     })
 }
 
+fn estimate_transfer_count(scenario: &Scenario) -> usize {
+    let phases = scenario.phases.iter();
+    let counts =
+        phases.map(|it| it.transfers_per_s.peak() * it.duration_s.as_seconds().as_secs_f64());
+    (counts.sum::<f64>() * scenario.load_factor * 1.05) as usize
+}
+
 impl GeneratorPool {
     pub fn start(
         scenario: &Scenario,
@@ -139,7 +146,11 @@ impl GeneratorPool {
             });
             processes.push(process);
         }
-        let (stages, history) = (vec![Stage::Connecting; processes.len()], History::default());
+        let (stages, mut history) = (vec![Stage::Connecting; processes.len()], History::default());
+        // Growing a history of gigabytes would copy it while the nodes need the processors.
+        let _ = history
+            .transfers
+            .try_reserve(estimate_transfer_count(scenario));
         let openings = vec![AccountSnapshot::default(); scenario.banks.count as usize];
         Ok(Self {
             processes,

@@ -204,6 +204,10 @@ impl DiskFile for FaultFile {
         })
     }
 
+    fn release_cache(&self, end: u64) {
+        self.file.release_cache(end);
+    }
+
     fn get_size(&self) -> io::Result<u64> {
         self.file.get_size()
     }
