@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::varint::{encode_zigzag, push_varint};
+use dimora_types::varint::{encode_zigzag, push_varints};
 use dimora_types::{
     AccountState, BankId, Currency, Digest, Hasher, MAX_CURRENCY_COUNT, Timestamp, Transfer,
     TransferId, TransferKey, decode_list, hash_value,
@@ -171,15 +171,20 @@ impl Books {
 fn hash_partition(books: &[Book], buffer: &mut Vec<u8>) -> Digest {
     buffer.clear();
     for book in books {
-        push_varint(book.accounts.len() as u64, buffer);
+        push_varints([book.accounts.len() as u64], buffer);
         for account in &book.accounts {
             buffer.extend_from_slice(&account.currency.to_bytes());
-            push_varint(encode_zigzag(account.balance.0.cast_unsigned(), 0), buffer);
-            push_varint(account.reserved.0, buffer);
-            push_varint(account.credit_limit.0, buffer);
-            push_varint(account.entry_count, buffer);
+            push_varints(
+                [
+                    encode_zigzag(account.balance.0.cast_unsigned(), 0),
+                    account.reserved.0,
+                    account.credit_limit.0,
+                    account.entry_count,
+                ],
+                buffer,
+            );
         }
-        push_varint(book.pending_digests.len() as u64, buffer);
+        push_varints([book.pending_digests.len() as u64], buffer);
         book.pending_digests
             .values()
             .for_each(|digest| buffer.extend(digest.0));

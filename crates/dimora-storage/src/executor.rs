@@ -73,23 +73,40 @@ impl Executor {
 
     /// Executes the next block, which must be durable. After one error, every later call fails.
     pub fn execute(&mut self, block: &Block) -> Result<ExecutedBlock> {
+        let executed = self.compute_result(block)?;
+        self.finish_block()?;
+        Ok(executed)
+    }
+
+    /// The part of [`Self::execute`] for which a reply waits. [`Self::finish_block`] must follow.
+    pub fn compute_result(&mut self, block: &Block) -> Result<ExecutedBlock> {
+        self.run_step(|executor| executor.execute_once(block))
+    }
+
+    /// Maintains the indexes, and starts a checkpoint if one is due.
+    pub fn finish_block(&mut self) -> Result<()> {
+        self.run_step(Self::maintain_state)
+    }
+
+    /// If `step` finds damage, restores the state from before it and runs it again.
+    fn run_step<T>(&mut self, step: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
         if std::mem::replace(&mut self.has_failed, true) {
             return Err(StorageError::Stopped);
         }
-        let executed = match tolerate_damage(self.execute_once(block))? {
-            Some(executed) => executed,
+        let height = self.state.ledger.height();
+        let result = match tolerate_damage(step(self))? {
+            Some(result) => result,
             None => {
                 self.discard_state()?;
-                self.replay_blocks(block.height() - 1)?;
-                let next_height = self.state.ledger.height() + 1;
-                if next_height < block.height() {
-                    return Err(StorageError::IncompleteLog(next_height));
+                self.replay_blocks(height)?;
+                if self.state.ledger.height() < height {
+                    return Err(StorageError::IncompleteLog(self.state.ledger.height() + 1));
                 }
-                self.execute_once(block)?
+                step(self)?
             }
         };
         self.has_failed = false;
-        Ok(executed)
+        Ok(result)
     }
 
     /// Writes a checkpoint now and waits for it, so that the next start replays nothing.
@@ -117,6 +134,7 @@ impl Executor {
                 break;
             };
             self.execute_once(&block)?;
+            self.maintain_state()?;
         }
         Ok(())
     }
@@ -127,19 +145,24 @@ impl Executor {
             .requests()
             .map(|request| request.transfer_count().max(1) as u64);
         self.transfers_since_checkpoint += counts.sum::<u64>();
+        Ok(ExecutedBlock::new(block, &self.state.ledger, outcomes))
+    }
+
+    fn maintain_state(&mut self) -> Result<()> {
         if let Some(handle) = &self.running_checkpoint
             && let Some(flushed) = handle.poll_result()?
         {
             self.running_checkpoint = None;
             self.state.finish_checkpoint(flushed);
         }
-        self.state.advance_merges()?;
+        self.state.maintain_indexes()?;
         if self.transfers_since_checkpoint >= self.options.checkpoint_transfer_count
-            || block.height() - self.checkpoint_height >= self.options.checkpoint_block_count
+            || self.state.ledger.height() - self.checkpoint_height
+                >= self.options.checkpoint_block_count
         {
             self.start_checkpoint()?;
         }
-        Ok(ExecutedBlock::new(block, &self.state.ledger, outcomes))
+        Ok(())
     }
 
     /// Waits for the previous checkpoint first, which bounds the memory when the disk is slow.

@@ -80,7 +80,8 @@ impl Reader {
         };
         let end = start.saturating_add(entry_count);
         let lookups: Vec<_> = {
-            let history = &self.state.lock().history;
+            let history = &mut self.state.lock().history;
+            history.apply_queue();
             if end > history.get_entry_count(range.bank, range.currency) {
                 return Ok(HistoryPage::NotReady);
             }

@@ -21,20 +21,34 @@ pub fn write_varint<W: io::Write>(value: &u64, writer: &mut W) -> io::Result<()>
     writer.write_all(&[remainder as u8])
 }
 
-/// Like [`write_varint`], but without a branch on the length, which is hard to predict.
-#[inline]
-pub fn push_varint(value: u64, bytes: &mut Vec<u8>) {
-    if value >> 56 != 0 {
-        return write_varint(&value, bytes).expect("writing to a Vec cannot fail");
+/// Like [`write_varint`] for each value, but without a branch on its length, which is hard to
+/// predict.
+#[inline(always)]
+pub fn push_varints<const N: usize>(values: [u64; N], bytes: &mut Vec<u8>) {
+    if values.iter().fold(0, |bits, value| bits | value) >> 56 != 0 {
+        let result = values.iter().try_for_each(|it| write_varint(it, bytes));
+        return result.expect("writing to a Vec cannot fail");
     }
+    let (start, mut length) = (bytes.len(), 0);
+    bytes.extend_from_slice([[0; 8]; N].as_flattened());
+    let output = &mut bytes[start..];
+    for value in values {
+        let (word, word_length) = encode_short_varint(value);
+        output[length..length + 8].copy_from_slice(&word.to_le_bytes());
+        length += word_length;
+    }
+    bytes.truncate(start + length);
+}
+
+/// Returns the encoding of a value below 2^56, and its length.
+#[inline(always)]
+fn encode_short_varint(value: u64) -> (u64, usize) {
     let mut word = (value & 0x0fff_ffff) | ((value & 0x00ff_ffff_f000_0000) << 4);
     word = (word & 0x0000_3fff_0000_3fff) | ((word & 0x0fff_c000_0fff_c000) << 2);
     word = (word & 0x007f_007f_007f_007f) | ((word & 0x3f80_3f80_3f80_3f80) << 1);
     let last_index = (word | 1).ilog2() as usize / 8;
     word |= CONTINUATION_BITS & ((1 << (8 * last_index)) - 1);
-    let end = bytes.len() + last_index + 1;
-    bytes.extend_from_slice(&word.to_le_bytes());
-    bytes.truncate(end);
+    (word, last_index + 1)
 }
 
 /// Like [`read_varint`] for a slice, but without a branch on the length.
@@ -117,7 +131,7 @@ mod tests {
         for value in powers.flat_map(|it| [it - 1, it, it | (0x5a5a_c3c3_9696_e1e1 & (it - 1))]) {
             let (mut expected, mut bytes) = (Vec::new(), Vec::new());
             write_varint(&value, &mut expected).unwrap();
-            push_varint(value, &mut bytes);
+            push_varints([value], &mut bytes);
             assert_eq!(bytes, expected);
             bytes.extend([0xff; 8]);
             let mut reader = &bytes[..];

@@ -12,7 +12,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::varint::{decode_zigzag, encode_zigzag, push_varint, read_varint};
+use dimora_types::varint::{decode_zigzag, encode_zigzag, push_varints, read_varint};
 use dimora_types::{
     Amount, BankId, Currency, Height, PaymentDetails, Timestamp, TransferKey, TransferRecord,
     TransferStatus,
@@ -95,20 +95,22 @@ impl OpenPage {
         bytes.push(flags);
         bytes.extend_from_slice(&key.id.0);
         bytes.extend_from_slice(&record.details.fingerprint);
-        push_varint(record.details.payee.0.into(), bytes);
-        push_varint(record.details.amount.0, bytes);
+        push_varints(
+            [record.details.payee.0.into(), record.details.amount.0],
+            bytes,
+        );
         if flags & FLAG_PAYER != 0 {
-            push_varint(next.payer.0.into(), bytes);
+            push_varints([next.payer.0.into()], bytes);
         }
         if flags & FLAG_CURRENCY != 0 {
             bytes.extend_from_slice(&next.currency.to_bytes());
         }
         if flags & FLAG_HEIGHT != 0 {
-            push_varint(encode_zigzag(next.height, previous.height), bytes);
+            push_varints([encode_zigzag(next.height, previous.height)], bytes);
         }
         if flags & FLAG_RETAIN_UNTIL != 0 {
             let difference = encode_zigzag(next.retain_until, previous.retain_until);
-            push_varint(difference, bytes);
+            push_varints([difference], bytes);
         }
         if flags & FLAG_STATUS != 0 {
             record

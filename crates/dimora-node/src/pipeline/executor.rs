@@ -36,7 +36,7 @@ pub fn spawn_executor(
             metrics
                 .execution_delay_ms
                 .set_usage((start - queued_at).as_millis() as usize);
-            let executed = executor.execute(&block)?;
+            let executed = executor.compute_result(&block)?;
             metrics
                 .execution_seconds
                 .observe(start.elapsed().as_secs_f64());
@@ -54,6 +54,7 @@ pub fn spawn_executor(
                 context.update_directory(directory)?;
             }
             context.send_to_core(CoreEvent::Executed(executed));
+            executor.finish_block()?;
         }
         Ok(executor.write_checkpoint()?)
     })?;

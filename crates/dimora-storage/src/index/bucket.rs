@@ -5,14 +5,14 @@
 //! ```
 //!
 //! The high bits of a hash select the bucket, and its low 36 bits one bit in each filter word. At
-//! 32 keys per bucket, about 0.6% of the absent keys pass the filter.
+//! 24 keys per bucket, about 0.16% of the absent keys pass the filter.
 
 use crate::error::Result;
 use crate::record::RecordFile;
 
 pub(super) const BUCKET_BYTES: usize = 64;
 const CHECKSUM_OFFSET: usize = 60;
-const MEAN_BUCKET_ENTRY_COUNT: u64 = 32;
+const MEAN_BUCKET_ENTRY_COUNT: u64 = 24;
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]

@@ -1,10 +1,13 @@
 //! Account history: complete chunks in an index, and each account's last chunk in memory.
+//!
+//! Entries are queued and applied in groups. A small block would touch each account once, with a
+//! cold cache, and its reply need not wait for that.
 
 use borsh::BorshSerialize;
-use dimora_ledger::{Posting, PostingSide};
-use dimora_types::{BankId, Currency, Direction};
+use dimora_ledger::{Posting, TransferSource};
+use dimora_types::{BankId, Currency, Direction, Height};
 
-use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT};
+use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT, EntryContent};
 use crate::error::Result;
 use crate::index::{Index, IndexContext, IndexPolicy, Key, KeyHasher, Lookup, RunDescriptor};
 
@@ -15,11 +18,23 @@ const POLICY: IndexPolicy = IndexPolicy {
     tolerates_loss: true,
 };
 
+/// The queue is applied after the block that fills it to this length, and before a read.
+const DUE_ENTRY_COUNT: usize = 8192;
+
+struct QueuedEntry {
+    bank: BankId,
+    currency: Currency,
+    sequence: u64,
+    content: EntryContent,
+    source: TransferSource,
+}
+
 pub(crate) struct History {
     /// An entry's `retain_until` is the height of the chunk's last block.
     pub(super) index: Index,
     /// By bank, then in the order of first use.
     pub(super) tails: Vec<Vec<AccountTail>>,
+    queue: Vec<QueuedEntry>,
 }
 
 impl History {
@@ -32,40 +47,86 @@ impl History {
         Ok(Self {
             index: Index::open(context, hasher, POLICY, runs)?,
             tails,
+            queue: Vec::new(),
         })
     }
 
+    #[inline]
     pub(super) fn append_posting(&mut self, posting: &Posting<'_>) {
-        if let Some(side) = posting.debit {
-            self.append_entry(posting, Direction::Debit, side);
-        }
-        if let Some(side) = posting.credit {
-            self.append_entry(posting, Direction::Credit, side);
+        let Some(source) = posting.source else {
+            return self.append_whole_entries(posting);
+        };
+        for (direction, side) in [
+            (Direction::Debit, posting.debit),
+            (Direction::Credit, posting.credit),
+        ] {
+            let Some(side) = side else { continue };
+            self.queue.push(QueuedEntry {
+                bank: side.bank,
+                currency: posting.currency,
+                sequence: side.sequence,
+                content: EntryContent {
+                    kind: posting.kind,
+                    direction,
+                    height: posting.height,
+                    time: posting.time,
+                    balance: side.balance,
+                },
+                source,
+            });
         }
     }
 
-    fn append_entry(&mut self, posting: &Posting<'_>, direction: Direction, side: PostingSide) {
-        let bank_index = side.bank.0 as usize;
+    fn append_whole_entries(&mut self, posting: &Posting<'_>) {
+        self.apply_queue();
+        let directions = [Direction::Debit, Direction::Credit].into_iter();
+        for (bank, entry) in directions.filter_map(|direction| posting.to_entry(direction)) {
+            self.update_tail(bank, entry.currency, entry.height, |tail| {
+                tail.append_whole_entry(&entry)
+            });
+        }
+    }
+
+    pub(super) fn apply_queue_if_due(&mut self) {
+        if self.queue.len() >= DUE_ENTRY_COUNT {
+            self.apply_queue();
+        }
+    }
+
+    /// Must precede every read of the tails or the index.
+    pub fn apply_queue(&mut self) {
+        let mut queue = std::mem::take(&mut self.queue);
+        for entry in &queue {
+            self.update_tail(entry.bank, entry.currency, entry.content.height, |tail| {
+                tail.append_pointer(entry.sequence, &entry.content, entry.source);
+            });
+        }
+        queue.clear();
+        self.queue = queue;
+    }
+
+    /// Calls `append_entry` on the account's tail, and moves a complete chunk to the index.
+    #[inline]
+    fn update_tail(
+        &mut self,
+        bank: BankId,
+        currency: Currency,
+        height: Height,
+        append_entry: impl FnOnce(&mut AccountTail),
+    ) {
+        let bank_index = bank.0 as usize;
         if bank_index >= self.tails.len() {
             self.tails.resize(bank_index + 1, Vec::new());
         }
         let tails = &mut self.tails[bank_index];
-        let tail = match tails
-            .iter()
-            .position(|tail| tail.currency == posting.currency)
-        {
+        let tail = match tails.iter().position(|tail| tail.currency == currency) {
             Some(index) => &mut tails[index],
-            None => tails.push_mut(AccountTail::new(posting.currency)),
+            None => tails.push_mut(AccountTail::new(currency)),
         };
-        tail.append_entry(posting, direction, side)
-            .expect("writing to a Vec cannot fail");
-        if side.sequence.is_multiple_of(CHUNK_ENTRY_COUNT) {
-            let key = encode_key(
-                side.bank,
-                posting.currency,
-                side.sequence / CHUNK_ENTRY_COUNT - 1,
-            );
-            self.index.insert(&key, &tail.bytes, posting.height);
+        append_entry(tail);
+        if tail.entry_count.is_multiple_of(CHUNK_ENTRY_COUNT) {
+            let key = encode_key(bank, currency, tail.entry_count / CHUNK_ENTRY_COUNT - 1);
+            self.index.insert(&key, &tail.bytes, height);
             tail.start_chunk();
         }
     }

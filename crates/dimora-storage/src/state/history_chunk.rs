@@ -12,8 +12,8 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_ledger::{Posting, PostingSide, TransferSource};
-use dimora_types::varint::{decode_zigzag, encode_zigzag, push_varint, read_varint};
+use dimora_ledger::TransferSource;
+use dimora_types::varint::{decode_zigzag, encode_zigzag, push_varints, read_varint};
 use dimora_types::{AccountEntry, Balance, Currency, Direction, EntryKind, Height, Timestamp};
 
 /// Chunk `n` holds the entries from sequence number `n * CHUNK_ENTRY_COUNT + 1`.
@@ -71,29 +71,28 @@ impl AccountTail {
         self.baseline = Baseline::default();
     }
 
+    pub(super) fn append_whole_entry(&mut self, entry: &AccountEntry) {
+        self.entry_count = entry.sequence;
+        (0u8, entry)
+            .serialize(&mut self.bytes)
+            .expect("writing to a Vec cannot fail");
+    }
+
     #[inline]
-    pub(super) fn append_entry(
+    pub(super) fn append_pointer(
         &mut self,
-        posting: &Posting<'_>,
-        direction: Direction,
-        side: PostingSide,
-    ) -> io::Result<()> {
-        self.entry_count = side.sequence;
-        let Some(source) = posting.source else {
-            let entry = posting.to_entry(direction).map(|(_, entry)| (0u8, entry));
-            return entry.map_or(Ok(()), |entry| entry.serialize(&mut self.bytes));
-        };
-        let credit_flag = if direction == Direction::Credit {
-            FLAG_CREDIT
-        } else {
-            0
-        };
+        sequence: u64,
+        content: &EntryContent,
+        source: TransferSource,
+    ) {
+        self.entry_count = sequence;
+        let credit_flag = FLAG_CREDIT * u8::from(content.direction == Direction::Credit);
         self.bytes
-            .push(FLAG_POINTER | credit_flag | ((posting.kind as u8) << KIND_SHIFT));
+            .push(FLAG_POINTER | credit_flag | ((content.kind as u8) << KIND_SHIFT));
         let next = Baseline {
-            height: posting.height,
-            time: posting.time.0,
-            balance: side.balance.0.cast_unsigned(),
+            height: content.height,
+            time: content.time.0,
+            balance: content.balance.0.cast_unsigned(),
         };
         let previous = std::mem::replace(&mut self.baseline, next);
         let numbers = [
@@ -103,10 +102,7 @@ impl AccountTail {
             source.request_index.into(),
             source.transfer_index.into(),
         ];
-        for number in numbers {
-            push_varint(number, &mut self.bytes);
-        }
-        Ok(())
+        push_varints(numbers, &mut self.bytes);
     }
 }
 

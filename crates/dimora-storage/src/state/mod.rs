@@ -114,6 +114,7 @@ impl State {
     pub fn start_checkpoint(&mut self) -> CheckpointJob {
         let mut readable = self.readable.lock();
         let ids = self.ids.start_flush(self.ledger.id_log());
+        readable.history.apply_queue();
         let pruned_below = readable.pruned_below;
         let history = readable.history.index.start_flush(pruned_below);
         let checkpoint = Checkpoint {
@@ -146,9 +147,11 @@ impl State {
         readable.evidence.mark_saved(&flushed.evidence_views);
     }
 
-    pub fn advance_merges(&mut self) -> Result<()> {
+    pub fn maintain_indexes(&mut self) -> Result<()> {
         self.ids.advance_merges()?;
-        self.readable.lock().history.index.advance_merges()
+        let history = &mut self.readable.lock().history;
+        history.apply_queue_if_due();
+        history.index.advance_merges()
     }
 
     pub fn stop_merges(&mut self) {
