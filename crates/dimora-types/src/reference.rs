@@ -45,11 +45,20 @@ impl Reference {
 
     /// `bytes` must have passed [`Self::validate_bytes`].
     #[inline]
-    pub(crate) fn from_validated_bytes(bytes: &[u8]) -> Self {
+    fn from_validated_bytes(bytes: &[u8]) -> Self {
         let mut reference = Self::EMPTY;
-        reference.buffer[..bytes.len()].copy_from_slice(bytes);
-        reference.length = bytes.len() as u8;
+        reference.assign_validated_bytes(bytes);
         reference
+    }
+
+    /// `bytes` must have passed [`Self::validate_bytes`].
+    #[inline]
+    pub(crate) fn assign_validated_bytes(&mut self, bytes: &[u8]) {
+        if bytes.len() < self.length.into() {
+            self.buffer = [0; MAX_REFERENCE_BYTES];
+        }
+        self.buffer[..bytes.len()].copy_from_slice(bytes);
+        self.length = bytes.len() as u8;
     }
 
     #[inline]

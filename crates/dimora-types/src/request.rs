@@ -19,7 +19,7 @@ use crate::ids::BankId;
 use crate::keys::{PublicKey, SecretKey, Signature, compute_signing_digest};
 use crate::operation::{Operation, Submitter, TAG_TRANSFERS, read_item_count};
 use crate::transfer::{Transfer, TransferId};
-use crate::transfer_view::TransferView;
+use crate::transfer_view::{TransferView, create_blank_transfer};
 use crate::varint::{build_decode_error, get_varint_len, read_varint, write_varint};
 
 /// The limit on an encoded request. The most transfers with the longest fields fit.
@@ -201,6 +201,21 @@ impl SignedRequest {
     pub fn transfers(&self) -> impl ExactSizeIterator<Item = Transfer> + Clone {
         self.list_views()
             .map(|view| view.to_transfer().expect(VALIDATED))
+    }
+
+    /// Like [`Self::transfers`], but faster, because all are decoded into one buffer.
+    #[inline]
+    pub fn visit_transfers<E>(
+        &self,
+        mut visit: impl FnMut(&Transfer) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (mut reader, mut transfer) = (self.get_transfer_bytes(), create_blank_transfer());
+        for _ in 0..self.transfer_count() {
+            let view = TransferView::parse(&mut reader).expect(VALIDATED);
+            view.copy_to(&mut transfer).expect(VALIDATED);
+            visit(&transfer)?;
+        }
+        Ok(())
     }
 
     /// The id of each transfer, without decoding the rest.

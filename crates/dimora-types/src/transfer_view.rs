@@ -61,21 +61,35 @@ impl<'a> TransferView<'a> {
         self.flags & FLAG_LINKED != 0
     }
 
-    /// The view must be valid.
-    #[inline]
-    pub fn to_transfer(&self) -> Option<Transfer> {
-        Some(Transfer {
-            id: self.id,
-            payee: self.payee,
-            amount: Amount(self.amount),
-            currency: Currency::from_code(self.currency)?,
-            created_at: Timestamp(self.created_at),
-            expires_at: self.expires_at.map(Timestamp),
-            reference: Reference::from_validated_bytes(self.reference),
-            is_two_phase: self.flags & FLAG_TWO_PHASE != 0,
-            is_linked: self.is_linked(),
-        })
+    /// Overwrites `transfer`, which is large to move. The view must be valid.
+    #[inline(always)]
+    pub fn copy_to(&self, transfer: &mut Transfer) -> Option<()> {
+        transfer.id = self.id;
+        transfer.payee = self.payee;
+        transfer.amount = Amount(self.amount);
+        transfer.currency = Currency::from_code(self.currency)?;
+        transfer.created_at = Timestamp(self.created_at);
+        transfer.expires_at = self.expires_at.map(Timestamp);
+        transfer.reference.assign_validated_bytes(self.reference);
+        transfer.is_two_phase = self.flags & FLAG_TWO_PHASE != 0;
+        transfer.is_linked = self.is_linked();
+        Some(())
     }
+
+    pub fn to_transfer(&self) -> Option<Transfer> {
+        let mut transfer = create_blank_transfer();
+        self.copy_to(&mut transfer).map(|()| transfer)
+    }
+}
+
+pub(crate) fn create_blank_transfer() -> Transfer {
+    Transfer::new(
+        0.into(),
+        BankId(0),
+        Amount::ZERO,
+        Currency::EUR,
+        Timestamp(0),
+    )
 }
 
 #[cfg(test)]

@@ -43,21 +43,22 @@ impl<S: LedgerStore> Execution<'_, S> {
     ) -> Result<Vec<TransferResult>, S::Error> {
         let mut results = Vec::with_capacity(request.transfer_count());
         let mut chain = Vec::new();
-        for (transfer_index, transfer) in (0..).zip(request.transfers()) {
+        request.visit_transfers(|transfer| {
             let source = TransferSource {
                 request_index,
-                transfer_index,
+                transfer_index: (results.len() + chain.len()) as u16,
             };
             if transfer.is_linked {
-                chain.push((source, transfer));
+                chain.push((source, transfer.clone()));
             } else if chain.is_empty() {
-                results.push(self.execute_transfer(payer, source, &transfer, None)?);
+                results.push(self.execute_transfer(payer, source, transfer, None)?);
             } else {
-                chain.push((source, transfer));
+                chain.push((source, transfer.clone()));
                 self.execute_chain(payer, &chain, &mut results)?;
                 chain.clear();
             }
-        }
+            Ok(())
+        })?;
         Ok(results)
     }
 
