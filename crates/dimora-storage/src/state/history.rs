@@ -1,13 +1,10 @@
 //! Account history: complete chunks in an index, and each account's last chunk in memory.
-//!
-//! Entries are queued and applied in groups. A small block would touch each account once, with a
-//! cold cache, and its reply need not wait for that.
 
 use borsh::BorshSerialize;
-use dimora_ledger::{Posting, TransferSource};
-use dimora_types::{BankId, Currency, Direction, Height};
+use dimora_types::{BankId, Currency, Height};
 
-use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT, EntryContent};
+use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT};
+use super::history_queue::{HistoryQueue, QueuedEntry};
 use crate::error::Result;
 use crate::index::{Index, IndexContext, IndexPolicy, Key, KeyHasher, Lookup, RunDescriptor};
 
@@ -18,23 +15,12 @@ const POLICY: IndexPolicy = IndexPolicy {
     tolerates_loss: true,
 };
 
-/// The queue is applied after the block that fills it to this length, and before a read.
-const DUE_ENTRY_COUNT: usize = 8192;
-
-struct QueuedEntry {
-    bank: BankId,
-    currency: Currency,
-    sequence: u64,
-    content: EntryContent,
-    source: TransferSource,
-}
-
 pub(crate) struct History {
     /// An entry's `retain_until` is the height of the chunk's last block.
     pub(super) index: Index,
     /// By bank, then in the order of first use.
     pub(super) tails: Vec<Vec<AccountTail>>,
-    queue: Vec<QueuedEntry>,
+    pub(super) queue: HistoryQueue,
 }
 
 impl History {
@@ -47,62 +33,32 @@ impl History {
         Ok(Self {
             index: Index::open(context, hasher, POLICY, runs)?,
             tails,
-            queue: Vec::new(),
+            queue: HistoryQueue::default(),
         })
-    }
-
-    #[inline]
-    pub(super) fn append_posting(&mut self, posting: &Posting<'_>) {
-        let Some(source) = posting.source else {
-            return self.append_whole_entries(posting);
-        };
-        for (direction, side) in [
-            (Direction::Debit, posting.debit),
-            (Direction::Credit, posting.credit),
-        ] {
-            let Some(side) = side else { continue };
-            self.queue.push(QueuedEntry {
-                bank: side.bank,
-                currency: posting.currency,
-                sequence: side.sequence,
-                content: EntryContent {
-                    kind: posting.kind,
-                    direction,
-                    height: posting.height,
-                    time: posting.time,
-                    balance: side.balance,
-                },
-                source,
-            });
-        }
-    }
-
-    fn append_whole_entries(&mut self, posting: &Posting<'_>) {
-        self.apply_queue();
-        let directions = [Direction::Debit, Direction::Credit].into_iter();
-        for (bank, entry) in directions.filter_map(|direction| posting.to_entry(direction)) {
-            self.update_tail(bank, entry.currency, entry.height, |tail| {
-                tail.append_whole_entry(&entry)
-            });
-        }
-    }
-
-    pub(super) fn apply_queue_if_due(&mut self) {
-        if self.queue.len() >= DUE_ENTRY_COUNT {
-            self.apply_queue();
-        }
     }
 
     /// Must precede every read of the tails or the index.
     pub fn apply_queue(&mut self) {
-        let mut queue = std::mem::take(&mut self.queue);
-        for entry in &queue {
-            self.update_tail(entry.bank, entry.currency, entry.content.height, |tail| {
-                tail.append_pointer(entry.sequence, &entry.content, entry.source);
-            });
+        let blocks = std::mem::take(&mut *self.queue.lock());
+        for entry in blocks.iter().flatten() {
+            match entry {
+                QueuedEntry::Whole(bank, entry) => {
+                    let append = |tail: &mut AccountTail| tail.append_whole_entry(entry);
+                    self.update_tail(*bank, entry.currency, entry.height, append);
+                }
+                QueuedEntry::Pointer {
+                    bank,
+                    currency,
+                    sequence,
+                    content,
+                    source,
+                } => {
+                    let append =
+                        |tail: &mut AccountTail| tail.append_pointer(*sequence, content, *source);
+                    self.update_tail(*bank, *currency, content.height, append);
+                }
+            }
         }
-        queue.clear();
-        self.queue = queue;
     }
 
     /// Calls `append_entry` on the account's tail, and moves a complete chunk to the index.

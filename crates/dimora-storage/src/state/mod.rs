@@ -4,6 +4,7 @@ mod checkpoint;
 mod evidence;
 mod history;
 mod history_chunk;
+mod history_queue;
 mod restore;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use dimora_types::{
 pub(crate) use evidence::{EVIDENCE_NAMES, EvidenceSet};
 pub(crate) use history::History;
 pub(crate) use history_chunk::{CHUNK_ENTRY_COUNT, ChunkEntry, EntryContent, decode_chunk};
+use history_queue::{HistoryQueue, QueuedEntry};
 use parking_lot::Mutex;
 pub(crate) use restore::{IdIndexSource, rebuild_state, restore_state};
 
@@ -26,6 +28,10 @@ use crate::error::{Result, StorageError};
 use crate::ids::IdIndex;
 use crate::index::{IndexContext, KeyHasher};
 use crate::options::StoreOptions;
+use crate::worker::{JobHandle, Worker};
+
+/// The history's thread is woken once this many entries are queued.
+const DUE_HISTORY_ENTRY_COUNT: usize = 8192;
 
 /// The part of the state that readers on other threads see.
 pub(crate) struct ReadableState {
@@ -44,11 +50,17 @@ pub(crate) struct State {
     ids: IdIndex,
     hash_secret: u128,
     context: IndexContext,
+    history_queue: HistoryQueue,
+    /// The entries that have been queued since `history_job` started.
+    new_entry_count: usize,
+    history_job: Option<JobHandle<()>>,
+    history_worker: Worker,
 }
 
 struct StateAccess<'a> {
     ids: &'a mut IdIndex,
-    readable: &'a mut ReadableState,
+    readable: &'a Mutex<ReadableState>,
+    entries: Vec<QueuedEntry>,
 }
 
 impl State {
@@ -81,6 +93,10 @@ impl State {
             ids: IdIndex::open(context.clone(), options, checkpoint.ids, &ledger)?,
             ledger,
             last_proposal: checkpoint.last_proposal,
+            history_queue: readable.history.queue.clone(),
+            new_entry_count: 0,
+            history_job: None,
+            history_worker: Worker::start("storage-history", options.uses_threads)?,
             readable: Arc::new(Mutex::new(readable)),
             hash_secret: checkpoint.hash_secret,
             context,
@@ -90,9 +106,11 @@ impl State {
     /// After an error the state must be discarded.
     pub fn execute_block(&mut self, block: &Block) -> Result<Vec<Outcome>> {
         self.ids.prepare_block(block)?;
+        let counts = block.requests().map(|request| 2 * request.transfer_count());
         let mut access = StateAccess {
             ids: &mut self.ids,
-            readable: &mut self.readable.lock(),
+            readable: &self.readable,
+            entries: Vec::with_capacity(counts.sum()),
         };
         let outcomes =
             self.ledger
@@ -106,6 +124,10 @@ impl State {
                         }
                     }
                 })?;
+        if !access.entries.is_empty() {
+            self.new_entry_count += access.entries.len();
+            self.history_queue.lock().push(access.entries);
+        }
         self.last_proposal = Some(block.proposal.clone());
         Ok(outcomes)
     }
@@ -145,16 +167,31 @@ impl State {
         readable.history.index.finish_flush(flushed.history);
         readable.checkpoint_height = flushed.height;
         readable.evidence.mark_saved(&flushed.evidence_views);
+        // A merge may be due now.
+        self.new_entry_count = DUE_HISTORY_ENTRY_COUNT;
     }
 
     pub fn maintain_indexes(&mut self) -> Result<()> {
         self.ids.advance_merges()?;
-        let history = &mut self.readable.lock().history;
-        history.apply_queue_if_due();
-        history.index.advance_merges()
+        if let Some(job) = &self.history_job
+            && job.poll_result()?.is_some()
+        {
+            self.history_job = None;
+        }
+        if self.history_job.is_none() && self.new_entry_count >= DUE_HISTORY_ENTRY_COUNT {
+            let readable = self.readable.clone();
+            self.new_entry_count = 0;
+            self.history_job = Some(self.history_worker.submit(move || {
+                let history = &mut readable.lock().history;
+                history.apply_queue();
+                history.index.advance_merges()
+            }));
+        }
+        Ok(())
     }
 
     pub fn stop_merges(&mut self) {
+        drop(self.history_job.take().map(|job| job.wait_for_result()));
         self.ids.run_set.stop_merges();
         self.readable.lock().history.index.run_set.stop_merges();
     }
@@ -200,11 +237,12 @@ impl LedgerStore for StateAccess<'_> {
         self.ids.put_record(&key, location);
     }
 
+    #[inline]
     fn append_posting(&mut self, posting: &Posting<'_>) {
-        self.readable.history.append_posting(posting);
+        history_queue::append_entries(posting, &mut self.entries);
     }
 
     fn put_evidence(&mut self, view: View, evidence: &Evidence) {
-        self.readable.evidence.insert(view, evidence.clone());
+        self.readable.lock().evidence.insert(view, evidence.clone());
     }
 }
