@@ -78,6 +78,11 @@ impl Executor {
         Ok(executed)
     }
 
+    /// Optional: names the block after the next, so that its id lookups are prepared meanwhile.
+    pub fn announce_block(&mut self, block: &Arc<Block>) {
+        self.state.ids.announce_block(block);
+    }
+
     /// The part of [`Self::execute`] for which a reply waits. [`Self::finish_block`] must follow.
     pub fn compute_result(&mut self, block: &Block) -> Result<ExecutedBlock> {
         self.run_step(|executor| executor.execute_once(block))

@@ -31,7 +31,11 @@ pub fn spawn_executor(
     let context = context.clone();
     threads.spawn("execute", move || {
         let metrics = &context.metrics;
-        for (block, queued_at) in blocks {
+        let mut next = None;
+        while let Some((block, queued_at)) = next.take().or_else(|| blocks.recv().ok()) {
+            next = blocks.try_recv().ok();
+            next.iter()
+                .for_each(|(block, _)| executor.announce_block(block));
             let start = Instant::now();
             metrics
                 .execution_delay_ms

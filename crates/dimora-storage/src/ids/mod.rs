@@ -9,6 +9,7 @@
 
 mod checkpoint;
 mod entry;
+mod lookahead;
 mod memtable;
 mod merge;
 mod page_file;
@@ -21,9 +22,10 @@ use std::sync::Arc;
 
 pub(crate) use checkpoint::{FlushedIds, IdCheckpoint, IdFlush};
 use dimora_ledger::{RecordLocation, TransferSource};
-use dimora_types::{Block, TransferId, TransferKey, TransferRecord};
+use dimora_types::{TransferId, TransferKey, TransferRecord};
 pub(crate) use entry::encode_id_key;
 use entry::{IdEntry, IdHash};
+use lookahead::Lookahead;
 use memtable::Memtable;
 pub(crate) use page_file::PageFile;
 use page_store::PageStore;
@@ -51,18 +53,12 @@ pub(crate) struct IdIndex {
     /// By payer. A greater id is new, so a bank with time-ordered ids needs no lookup.
     greatest_ids: Vec<Option<TransferId>>,
     prepared: PreparedBlock,
+    lookahead: Lookahead,
     /// The key of the last lookup, which is usually the next to be written.
     last_lookup: Option<(TransferKey, IdHash)>,
 }
 
 impl IdIndex {
-    /// Must precede the lookups of `block`.
-    pub fn prepare_block(&mut self, block: &Block) -> Result<()> {
-        let may_be_stored = |key: &TransferKey| !exceeds_greatest_id(&self.greatest_ids, key);
-        self.prepared
-            .prepare_block(block, &self.hasher, self.run_set.runs(), may_be_stored)
-    }
-
     /// `source` is the position of `key` in the prepared block, if it is there.
     #[inline]
     pub fn get_record(

@@ -19,8 +19,8 @@ struct PreparedLookup {
     may_be_in_runs: bool,
 }
 
+#[derive(Default)]
 pub(super) struct PreparedBlock {
-    prober: Prober,
     lookups: Vec<PreparedLookup>,
     /// For each request, the index of its first lookup.
     request_offsets: Vec<usize>,
@@ -28,32 +28,22 @@ pub(super) struct PreparedBlock {
 }
 
 impl PreparedBlock {
-    pub fn new(uses_threads: bool) -> Self {
-        Self {
-            prober: Prober::new(uses_threads),
-            lookups: Vec::new(),
-            request_offsets: Vec::new(),
-            prefetched_count: 0,
-        }
-    }
-
     /// Probes the filters of `runs` for the keys that pass `may_be_stored`.
-    pub fn prepare_block(
-        &mut self,
+    pub fn new(
         block: &Block,
         hasher: &KeyHasher,
+        prober: &Prober,
         runs: &[Run],
         may_be_stored: impl Fn(&TransferKey) -> bool,
-    ) -> Result<()> {
-        self.lookups.clear();
-        self.request_offsets.clear();
-        self.prefetched_count = 0;
+    ) -> Result<Self> {
+        let count = block.requests().map(|it| it.transfer_count()).sum();
+        let (mut lookups, mut request_offsets) = (Vec::with_capacity(count), Vec::new());
         for request in block.requests() {
-            self.request_offsets.push(self.lookups.len());
+            request_offsets.push(lookups.len());
             let Some(payer) = request.submitter().as_bank() else {
                 continue;
             };
-            self.lookups.extend(request.transfer_ids().map(|id| {
+            lookups.extend(request.transfer_ids().map(|id| {
                 let key = TransferKey { payer, id };
                 PreparedLookup {
                     key,
@@ -62,14 +52,18 @@ impl PreparedBlock {
                 }
             }));
         }
-        let probed = self.lookups.iter().filter(|lookup| lookup.may_be_in_runs);
+        let probed = lookups.iter().filter(|lookup| lookup.may_be_in_runs);
         let hashes: Vec<_> = probed.map(|lookup| lookup.hash.expand_bits()).collect();
-        let candidates = self.prober.find_candidates(runs, &hashes)?;
-        let probed = self.lookups.iter_mut().filter(|it| it.may_be_in_runs);
+        let candidates = prober.find_candidates(runs, &hashes)?;
+        let probed = lookups.iter_mut().filter(|it| it.may_be_in_runs);
         for (lookup, is_candidate) in probed.zip(candidates) {
             lookup.may_be_in_runs = is_candidate;
         }
-        Ok(())
+        Ok(Self {
+            lookups,
+            request_offsets,
+            prefetched_count: 0,
+        })
     }
 
     /// Returns the hash of `key` and whether a run may hold it, if `key` is at `source`.

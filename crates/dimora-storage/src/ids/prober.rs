@@ -4,6 +4,7 @@
 //! call, or a disk read if the page cache lacks it, so those are spread over a few threads.
 
 use std::num::NonZeroUsize;
+use std::sync::OnceLock;
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -18,19 +19,19 @@ const MAX_THREAD_COUNT: usize = 8;
 pub(super) struct Prober {
     uses_threads: bool,
     /// Started when a filter first stays on disk.
-    pool: Option<ThreadPool>,
+    pool: OnceLock<ThreadPool>,
 }
 
 impl Prober {
     pub fn new(uses_threads: bool) -> Self {
         Self {
             uses_threads,
-            pool: None,
+            pool: OnceLock::new(),
         }
     }
 
     /// Returns, for each hash, whether one of `runs` may hold it.
-    pub fn find_candidates(&mut self, runs: &[Run], hashes: &[u64]) -> Result<Vec<bool>> {
+    pub fn find_candidates(&self, runs: &[Run], hashes: &[u64]) -> Result<Vec<bool>> {
         let mut candidates = vec![false; hashes.len()];
         let probe_group = |(hashes, candidates): (&[u64], &mut [bool])| {
             let probes: Vec<_> = hashes
@@ -56,18 +57,16 @@ impl Prober {
         Ok(candidates)
     }
 
-    fn ensure_pool(&mut self) -> Result<&ThreadPool> {
-        let pool = match self.pool.take() {
-            Some(pool) => pool,
-            None => {
-                let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-                let builder =
-                    ThreadPoolBuilder::new().num_threads(core_count.min(MAX_THREAD_COUNT));
-                let pool = builder.thread_name(|_| "storage-probe".to_owned()).build();
-                pool.map_err(std::io::Error::other)
-                    .add_context("start thread", "storage-probe")?
-            }
-        };
-        Ok(self.pool.insert(pool))
+    fn ensure_pool(&self) -> Result<&ThreadPool> {
+        if let Some(pool) = self.pool.get() {
+            return Ok(pool);
+        }
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let builder = ThreadPoolBuilder::new().num_threads(core_count.min(MAX_THREAD_COUNT));
+        let pool = builder.thread_name(|_| "storage-probe".to_owned()).build();
+        let pool = pool
+            .map_err(std::io::Error::other)
+            .add_context("start thread", "storage-probe")?;
+        Ok(self.pool.get_or_init(|| pool))
     }
 }

@@ -2,6 +2,7 @@
 
 use dimora_ledger::Ledger;
 
+use super::lookahead::Lookahead;
 use super::memtable::Memtable;
 use super::page_store::{PageStore, decode_page};
 use super::prepared::PreparedBlock;
@@ -38,7 +39,8 @@ impl IdIndex {
             frozen: None,
             spare: None,
             memtable_record_count: options.id_memtable_record_count,
-            prepared: PreparedBlock::new(context.uses_threads),
+            prepared: PreparedBlock::default(),
+            lookahead: Lookahead::start(context.uses_threads)?,
             run_set: RunSet::open(context, options.id_filter_bytes, &checkpoint.runs)?,
             greatest_ids: checkpoint.greatest_ids,
             last_lookup: None,

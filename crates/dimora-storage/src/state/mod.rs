@@ -47,7 +47,7 @@ pub(crate) struct State {
     pub ledger: Ledger,
     pub last_proposal: Option<Arc<SignedProposal>>,
     pub readable: Arc<Mutex<ReadableState>>,
-    ids: IdIndex,
+    pub ids: IdIndex,
     hash_secret: u128,
     context: IndexContext,
     history_queue: HistoryQueue,

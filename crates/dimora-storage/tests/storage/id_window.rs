@@ -145,3 +145,55 @@ fn rewritten_and_expiring_records_match_the_model() {
         assert!((6..=10).contains(&file_count), "{file_count} page files");
     }
 }
+
+/// Each block repeats the previous block's ids, which a flush moves to a run between the
+/// announcement and the execution of some blocks.
+#[test]
+fn an_announced_block_finds_the_ids_of_the_block_before_it() {
+    let cluster = TestCluster::new(4, 2);
+    let mut blocks: Vec<Arc<Block>> = Vec::new();
+    for height in 1..=24u64 {
+        let time = Timestamp(1_800_000_000_000);
+        let transfers = (height * 600..(height + 2) * 600).map(|number| {
+            Transfer::new(
+                u128::from(number).into(),
+                BankId(2),
+                Amount(0),
+                Currency::EUR,
+                time,
+            )
+        });
+        let operation = Operation::Transfers(transfers.collect());
+        let requests = vec![cluster.sign_request(Submitter::Bank(BankId(1)), &operation)];
+        let block = cluster.build_block(blocks.last().map(|it| &**it), time, requests);
+        blocks.push(Arc::new(block));
+    }
+    for uses_threads in [false, true] {
+        let options = StoreOptions {
+            uses_threads,
+            checkpoint_transfer_count: u64::MAX,
+            ..create_options()
+        };
+        let disk = Arc::new(SimulatedDisk::default());
+        let mut executor = Store::open(disk, &cluster.file, options).unwrap().executor;
+        for (index, block) in blocks.iter().enumerate() {
+            blocks
+                .get(index + 1)
+                .inspect(|next| executor.announce_block(next));
+            let executed = executor.execute(block).unwrap();
+            let Outcome::Transfers(results) = &executed.outcomes[0].outcome else {
+                panic!("block {} failed", block.height());
+            };
+            let duplicate_count = results.iter().filter(|it| it.is_duplicate).count();
+            assert_eq!(
+                duplicate_count,
+                index.min(1) * 600,
+                "block {}",
+                block.height()
+            );
+            if index % 3 == 0 {
+                executor.write_checkpoint().unwrap();
+            }
+        }
+    }
+}

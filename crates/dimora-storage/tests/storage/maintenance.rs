@@ -174,3 +174,40 @@ fn a_pruned_store_stops_when_its_id_index_is_damaged() {
         "{result:?}"
     );
 }
+
+#[test]
+fn compaction_shrinks_sealed_segments_and_keeps_every_block_and_certificate() {
+    let (script, disk) = (Script::generate(40, 1, 3600), SimulatedDisk::default());
+    let measure_log = || -> usize {
+        let names = list_files(&disk, ".log").into_iter();
+        names.map(|name| read_file(&disk, &name).len()).sum()
+    };
+    let mut store = script.open_store(&disk).unwrap();
+    let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll).unwrap();
+    for step in &script.steps {
+        // Eight batches of one request each, as at a low rate.
+        store
+            .writer
+            .commit(&script.build_group(step.block.height()))
+            .unwrap();
+        script
+            .execute_block(&mut store, step.block.height())
+            .unwrap();
+    }
+    let (initial_bytes, report) = (measure_log(), script.verify_disk(&disk).unwrap());
+    maintenance.process_sealed_segments().unwrap();
+    assert!(
+        measure_log() < initial_bytes / 8 * 7,
+        "{} of {initial_bytes}",
+        measure_log()
+    );
+    assert_eq!(script.verify_disk(&disk).unwrap(), report);
+    drop((store, maintenance));
+    let reader = script.open_store(&disk).unwrap().reader;
+    assert_eq!(script.repair_store(&reader), 0);
+    script.check_reads(&reader);
+    for step in &script.steps[..39] {
+        let certificate = reader.read_certificate(step.block.height()).unwrap();
+        assert_eq!(certificate.as_ref(), Some(&step.certificate));
+    }
+}
