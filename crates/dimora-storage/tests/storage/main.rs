@@ -1,5 +1,6 @@
 mod backup;
 mod bit_flip;
+mod compaction;
 mod crash;
 mod execution;
 mod forks;
