@@ -80,8 +80,12 @@ impl NodeConfig {
 /// write and merge their indexes at the same moment, and no quorum could hide the delay.
 fn stagger_checkpoints(node: NodeId, node_count: usize) -> StoreOptions {
     let mut options = StoreOptions::default();
-    options.checkpoint_transfer_count -=
-        options.checkpoint_transfer_count * u64::from(node.0) / (3 * node_count as u64);
+    for count in [
+        &mut options.checkpoint_transfer_count,
+        &mut options.id_memtable_record_count,
+    ] {
+        *count -= *count * u64::from(node.0) / (3 * node_count as u64);
+    }
     options
 }
 

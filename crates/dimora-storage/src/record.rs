@@ -160,8 +160,8 @@ impl RecordFile {
         self.file.sync().add_context("sync", &self.name)
     }
 
-    pub fn release_cache(&self, end: u64) {
-        self.file.release_cache(end);
+    pub fn release_cache(&self) {
+        self.file.release_cache();
     }
 
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {

@@ -137,10 +137,8 @@ impl DiskFile for File {
     }
 
     #[cfg(target_os = "linux")]
-    fn release_cache(&self, end: u64) {
-        if let Some(length) = std::num::NonZeroU64::new(end) {
-            // Advice that fails leaves the pages to the kernel's own eviction.
-            let _ = rustix::fs::fadvise(self, 0, Some(length), rustix::fs::Advice::DontNeed);
-        }
+    fn release_cache(&self) {
+        // Advice that fails leaves the pages to the kernel's own eviction.
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
     }
 }

@@ -54,8 +54,8 @@ pub trait DiskFile: Send + Sync {
     /// Makes the content and the size durable.
     fn sync(&self) -> io::Result<()>;
 
-    /// Advises that the synced bytes below `end` will not be read soon. It changes no content.
-    fn release_cache(&self, _end: u64) {}
+    /// Advises that the synced content will not be read soon. It changes no content.
+    fn release_cache(&self) {}
 }
 
 /// Capacity of a file system.

@@ -57,14 +57,6 @@ impl PageFile {
         FILE_HEADER_BYTES + (page_number - self.pages.start) * PAGE_RECORD_BYTES as u64
     }
 
-    /// Releases the cache of the pages below `end_number`.
-    pub(super) fn release_cache(&self, end_number: u64) {
-        if end_number > self.pages.start {
-            self.file
-                .release_cache(self.get_offset(end_number.min(self.pages.end)));
-        }
-    }
-
     /// Writes the whole pages in `bytes`, of which the first has `first_number`.
     pub(super) fn write_pages(&self, first_number: u64, bytes: &[u8]) -> Result<()> {
         let (mut offset, mut buffer) = (self.get_offset(first_number), Vec::new());

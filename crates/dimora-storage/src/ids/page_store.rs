@@ -10,10 +10,6 @@ use super::page_file::{PAGE_FILE_NAMES, PageFile};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
 
-/// Resends find their records among the newest pages: these are about 3 million. Older pages leave
-/// the page cache to the filters, which every transfer reads.
-const CACHED_PAGE_COUNT: u64 = 24_576;
-
 pub(super) type PageRecords = Vec<(TransferKey, TransferRecord)>;
 
 /// Consecutive pages, of which the last may be incomplete.
@@ -41,7 +37,6 @@ pub(super) struct PageFlush {
     files: Vec<PageFile>,
     generations: Vec<Generation>,
     buffer: Arc<PageBuffer>,
-    first_cached_number: u64,
 }
 
 impl PageBuffer {
@@ -158,7 +153,6 @@ impl PageStore {
             files: self.files.clone(),
             generations: id_log.list_generations().cloned().collect(),
             buffer,
-            first_cached_number: first_number.saturating_sub(CACHED_PAGE_COUNT),
         }
     }
 
@@ -190,7 +184,6 @@ impl PageFlush {
                     None => directory.publish_file(&file.file)?,
                 }
             }
-            file.release_cache(self.first_cached_number);
             Ok(file)
         };
         self.generations.iter().map(write_file).collect()

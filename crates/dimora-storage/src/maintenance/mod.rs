@@ -94,7 +94,7 @@ impl Maintenance {
             if let Some(segment) = log.get_cached_segment(heights.start) {
                 save_table(&log.directory, &segment)?;
                 if heights.end - heights.start < MIN_CACHED_SEGMENT_BLOCK_COUNT {
-                    segment.file.release_cache(segment.file.get_size()?);
+                    segment.file.release_cache();
                 }
             }
         }

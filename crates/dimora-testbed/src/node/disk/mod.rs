@@ -204,8 +204,8 @@ impl DiskFile for FaultFile {
         })
     }
 
-    fn release_cache(&self, end: u64) {
-        self.file.release_cache(end);
+    fn release_cache(&self) {
+        self.file.release_cache();
     }
 
     fn get_size(&self) -> io::Result<u64> {
