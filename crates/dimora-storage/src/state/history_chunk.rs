@@ -1,12 +1,13 @@
-//! A chunk: consecutive entries of one account, about 9 bytes each.
+//! A chunk: consecutive entries of one account, 3 to 9 bytes each.
 //!
 //! ```text
 //! entry = 0 | whole AccountEntry
-//!       | 1 | kind | direction | height | time | balance | request index | transfer index
+//!       | 1 | kind | direction | flags | (height | time)? | balance | (request | transfer)?
 //! ```
 //!
-//! The first three fields share one byte, and the numbers are varints. Height, time and balance
-//! are differences from the chunk's previous entry of the second form. That form points at the
+//! The first four fields share one byte, and the numbers are varints. Height, time and balance
+//! are differences from the chunk's previous entry of the second form. The flags omit the block if
+//! it is that entry's, and the indexes if they are the next transfer's. This form points at the
 //! transfer in the log, so id, amount and reference are stored once per node.
 
 use std::io;
@@ -21,7 +22,9 @@ pub(crate) const CHUNK_ENTRY_COUNT: u64 = 64;
 
 const FLAG_POINTER: u8 = 1;
 const FLAG_CREDIT: u8 = 2;
-const KIND_SHIFT: u8 = 2;
+const FLAG_SAME_BLOCK: u8 = 4;
+const FLAG_NEXT_TRANSFER: u8 = 8;
+const KIND_SHIFT: u8 = 4;
 
 /// The values that the next entry's differences refer to.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -30,6 +33,8 @@ struct Baseline {
     time: u64,
     /// In two's complement.
     balance: u64,
+    /// The request index and the transfer index that follow the entry's.
+    next_source: (u32, u16),
 }
 
 /// An account's incomplete last chunk.
@@ -86,23 +91,37 @@ impl AccountTail {
         source: TransferSource,
     ) {
         self.entry_count = sequence;
-        let credit_flag = FLAG_CREDIT * u8::from(content.direction == Direction::Credit);
-        self.bytes
-            .push(FLAG_POINTER | credit_flag | ((content.kind as u8) << KIND_SHIFT));
         let next = Baseline {
             height: content.height,
             time: content.time.0,
             balance: content.balance.0.cast_unsigned(),
+            next_source: (source.request_index, source.transfer_index.wrapping_add(1)),
         };
         let previous = std::mem::replace(&mut self.baseline, next);
-        let numbers = [
-            next.height.wrapping_sub(previous.height),
-            next.time.wrapping_sub(previous.time),
-            encode_zigzag(next.balance, previous.balance),
-            source.request_index.into(),
-            source.transfer_index.into(),
-        ];
-        push_varints(numbers, &mut self.bytes);
+        let is_same_block = (next.height, next.time) == (previous.height, previous.time);
+        let is_next = (source.request_index, source.transfer_index) == previous.next_source;
+        let bytes = &mut self.bytes;
+        bytes.push(
+            FLAG_POINTER
+                | (FLAG_CREDIT * u8::from(content.direction == Direction::Credit))
+                | (FLAG_SAME_BLOCK * u8::from(is_same_block))
+                | (FLAG_NEXT_TRANSFER * u8::from(is_next))
+                | ((content.kind as u8) << KIND_SHIFT),
+        );
+        if !is_same_block {
+            let height_change = next.height.wrapping_sub(previous.height);
+            push_varints(
+                [height_change, next.time.wrapping_sub(previous.time)],
+                bytes,
+            );
+        }
+        push_varints([encode_zigzag(next.balance, previous.balance)], bytes);
+        if !is_next {
+            push_varints(
+                [source.request_index.into(), source.transfer_index.into()],
+                bytes,
+            );
+        }
     }
 }
 
@@ -116,8 +135,10 @@ pub(crate) fn decode_chunk(mut bytes: &[u8]) -> io::Result<Vec<ChunkEntry>> {
             )?)));
             continue;
         }
-        baseline.height = baseline.height.wrapping_add(read_varint(reader)?);
-        baseline.time = baseline.time.wrapping_add(read_varint(reader)?);
+        if flags & FLAG_SAME_BLOCK == 0 {
+            baseline.height = baseline.height.wrapping_add(read_varint(reader)?);
+            baseline.time = baseline.time.wrapping_add(read_varint(reader)?);
+        }
         baseline.balance = decode_zigzag(read_varint(reader)?, baseline.balance);
         let content = EntryContent {
             kind: EntryKind::try_from_slice(&[flags >> KIND_SHIFT])?,
@@ -130,7 +151,11 @@ pub(crate) fn decode_chunk(mut bytes: &[u8]) -> io::Result<Vec<ChunkEntry>> {
             time: Timestamp(baseline.time),
             balance: Balance(baseline.balance.cast_signed()),
         };
-        let (request_index, transfer_index) = (read_varint(reader)?, read_varint(reader)?);
+        let (request_index, transfer_index) = match flags & FLAG_NEXT_TRANSFER {
+            0 => (read_varint(reader)?, read_varint(reader)?),
+            _ => baseline.next_source,
+        };
+        baseline.next_source = (request_index, transfer_index.wrapping_add(1));
         entries.push(ChunkEntry::Pointer(
             content,
             TransferSource {
