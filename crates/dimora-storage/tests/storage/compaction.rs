@@ -21,7 +21,7 @@ fn build_block(cluster: &TestCluster, parent: Option<&SignedProposal>) -> Block 
     let committee = cluster.file.committee();
     let height = parent.map_or(0, |parent| parent.height()) + 1;
     let mut cut = parent.map_or(Cut::genesis(4), |parent| parent.cut.clone());
-    if height % 3 == 0 {
+    if height.is_multiple_of(3) {
         cut.0[2] = get_next_epoch_origin(cut.0[2].height).unwrap();
     }
     let time = Timestamp(1_800_000_000_000 + height);
