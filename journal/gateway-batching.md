@@ -24,7 +24,20 @@ We expected the batching delay to dominate. It does not: without any batching th
 
 Batching stays because it lowers the total: in the alternating runs the p50 from request to response was 40 to 43 ms with it, and 49 to 70 ms without.
 
-The target is missed by 0.14 ms. The next thing to try is to send a batch as soon as it has ten transfers, which should halve the wait at this load for two to three times the signatures. Commit c8a8baa does that. It was removed because it has not been measured on an idle host.
+That one run missed the target by 0.14 ms, and the miss did not reproduce. Later the same gateway and node code gave an added p99 of 3.80 ms over 15 s, and with faster nodes (commit 3a4000a) 3.36, 3.32 and 3.19 ms. The gateway's code for this path did not change, so we attribute the difference to the host.
+
+To see where the time goes, we timed each stage with temporary headers, in alternating runs of 4 s. The second design sends a batch as soon as it has ten transfers (commit c8a8baa). Each cell is the p99 in milliseconds, of two runs:
+
+| stage | 1 ms interval | ten transfers or 1 ms |
+|---|---|---|
+| the generator starts the request late | 0.39, 0.34 | 0.57, 0.41 |
+| the transfer waits for its batch | 1.13, 1.15 | 0.80, 0.76 |
+| from the receipt until the handler runs | 0.87, 0.87 | 0.88, 0.85 |
+| HTTP and sockets, in both processes | 1.82, 1.57 | 1.97, 1.79 |
+| added in all | 3.29, 3.00 | 2.96, 2.78 |
+| from request to response | 56.9, 53.9 | 58.8, 55.8 |
+
+Most of it is the burst of responses after a block, which scales with the speed of the cores. The second design gains 0.3 ms here, at least doubles the signatures that the cluster verifies, and was no faster in total, so the interval stays.
 
 Waiting for the previous receipt before sending the next request, as group commit does, needs no timer, but it would add up to a whole wide-area ordering time. It was not built.
 
