@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use dimora_types::{Block, GroupCommit, Height, SignedProposal, Tip};
+use dimora_types::{Block, GroupCommit, Height, NodeId, SignedProposal, Tip};
 
 use crate::api::HaltReason;
 use crate::instance::ProposalStore;
@@ -66,6 +66,12 @@ impl Delivery {
         recent
             .or_else(|| self.committed.get(&tip.height))
             .filter(|found| found.tip() == tip)
+    }
+
+    /// Returns the tip of `lane` in each committed proposal above the last block, in ascending order.
+    pub fn list_committed_tips(&self, lane: NodeId) -> impl Iterator<Item = Tip> {
+        let proposals = self.committed.values();
+        proposals.map(move |proposal| proposal.cut.0[lane.index()])
     }
 
     /// Returns true if the block at `height` lacks no batch of its own or of an earlier block.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use dimora_types::{Height, SignedBatch, Timestamp, Tip};
 
+use super::store::compute_batch_size;
 use super::{Lane, Verification};
 use crate::config::Config;
 
@@ -80,25 +81,34 @@ impl Lane {
     }
 
     /// Returns the uncertified batches of the chain whose verification has not been started.
-    pub fn start_verification(&mut self) -> Vec<Arc<SignedBatch>> {
+    ///
+    /// A batch stays in the driver's queue even if it is certified or abandoned meanwhile, so the
+    /// lane's window does not bound that queue. The byte budget does.
+    pub fn start_verification(&mut self, config: &Config) -> Vec<Arc<SignedBatch>> {
         let first_height = self.certified().height.max(self.own_ack.verified_height) + 1;
         let mut batches = Vec::new();
         for height in first_height..=self.tip().height {
+            if self.verifying_bytes >= config.lane_budget_bytes {
+                break;
+            }
             let stored = self
                 .store
                 .get_pending_mut(height)
                 .expect("the chain is in the store");
             if stored.verification == Verification::NotStarted {
                 stored.verification = Verification::Started;
+                self.verifying_bytes += stored.size_bytes();
                 batches.push(stored.batch.clone());
             }
         }
         batches
     }
 
-    pub fn record_valid(&mut self, tip: Tip) {
-        if let Some(stored) = self.store.get_pending_mut(tip.height)
-            && stored.batch.tip() == tip
+    pub fn record_verification(&mut self, batch: &SignedBatch, is_valid: bool) {
+        self.verifying_bytes = (self.verifying_bytes).saturating_sub(compute_batch_size(batch));
+        if is_valid
+            && let Some(stored) = self.store.get_pending_mut(batch.height())
+            && stored.batch.tip() == batch.tip()
         {
             stored.verification = Verification::Valid;
         }

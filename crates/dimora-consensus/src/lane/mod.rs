@@ -44,6 +44,8 @@ pub struct Lane {
     next_block_height: Height,
     /// The bytes that the lane has in each delivered block that awaits execution.
     pub unexecuted_bytes: VecDeque<usize>,
+    /// The size of the batches whose signatures the driver has yet to answer for.
+    verifying_bytes: usize,
 }
 
 impl Lane {
@@ -60,6 +62,7 @@ impl Lane {
             committed_height: delivered.height,
             next_block_height: 0,
             unexecuted_bytes: VecDeque::new(),
+            verifying_bytes: 0,
         }
     }
 
@@ -229,23 +232,21 @@ impl Lane {
     }
 
     /// Returns the height up to which this node holds every batch, and the highest certified batch
-    /// that it lacks, if any.
-    pub fn find_gap(&self) -> (Height, Option<Tip>) {
-        let delivered = self.store.delivered();
-        // The certified tip does not identify the batches that the next block takes from an old epoch.
-        let target = if get_epoch_origin(self.certified().height).height > delivered.height {
-            let next_tip = self.store.get_certified_tip(self.next_block_height);
-            next_tip
-                .filter(|tip| !tip.is_epoch_origin())
-                .unwrap_or(delivered)
-        } else {
-            self.certified()
-        };
-        let end = self.store.find_chain_end(target);
-        if end.height <= delivered.height {
-            (self.tip().height, None)
-        } else {
-            (self.store.find_complete_height(), Some(end))
+    /// that it lacks in the first epoch with a gap, if any. `committed_tips` ascend. Only they
+    /// identify the batches that blocks take from an epoch that has ended.
+    pub fn find_gap(&self, committed_tips: impl Iterator<Item = Tip>) -> (Height, Option<Tip>) {
+        let mut tips = committed_tips.chain([self.certified()]).peekable();
+        while let Some(tip) = tips.next() {
+            let origin = get_epoch_origin(tip.height);
+            if (tips.peek()).is_some_and(|next| get_epoch_origin(next.height) == origin) {
+                continue;
+            }
+            let end = self.store.find_chain_end(tip);
+            if end.height > origin.height.max(self.store.delivered().height) {
+                let complete_height = self.store.find_complete_height().max(origin.height);
+                return (complete_height, Some(end));
+            }
         }
+        (self.tip().height, None)
     }
 }

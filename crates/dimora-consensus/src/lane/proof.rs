@@ -26,6 +26,17 @@ impl Lane {
         self.proof.as_ref().map_or(0, |proof| proof.tip.height)
     }
 
+    /// Returns true if this node knows the batch at `height` to be certified, or a descendant of it.
+    /// A tip of a later epoch is higher, but no descendant.
+    pub fn has_certificate(&self, height: Height) -> bool {
+        let previous_tip = self.previous_epoch_proof.as_ref().map(|proof| proof.tip);
+        let covers_height =
+            |tip: Tip| (get_epoch_origin(tip.height).height..=tip.height).contains(&height);
+        height <= self.committed_height
+            || covers_height(self.certified())
+            || previous_tip.is_some_and(covers_height)
+    }
+
     /// Keeps `proof`, which must be higher than the last one.
     pub(super) fn record_proof(&mut self, proof: Proof) {
         let origin_height = get_epoch_origin(proof.tip.height).height;

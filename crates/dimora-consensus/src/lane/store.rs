@@ -34,9 +34,14 @@ pub struct StoredBatch {
     size_bytes: usize,
 }
 
+/// Returns what `batch` counts against a lane's byte budget.
+pub fn compute_batch_size(batch: &SignedBatch) -> usize {
+    batch.payload_bytes() + BATCH_OVERHEAD_BYTES
+}
+
 impl StoredBatch {
     pub fn new(batch: Arc<SignedBatch>, is_persisted: bool, verification: Verification) -> Self {
-        let size_bytes = batch.payload_bytes() + BATCH_OVERHEAD_BYTES;
+        let size_bytes = compute_batch_size(&batch);
         Self {
             batch,
             is_persisted,
@@ -175,7 +180,8 @@ impl BatchStore {
     pub fn prune_digests(&mut self, next_block_height: Height, certified_height: Height) {
         let start = next_block_height.max(self.delivered.height) + KEPT_DIGEST_COUNT;
         let end = certified_height.saturating_sub(KEPT_DIGEST_COUNT);
-        if start < end {
+        // The heights of two epochs are far apart, however few digests lie between them.
+        if start < end && self.certified.len() as Height > 2 * KEPT_DIGEST_COUNT {
             self.certified
                 .extract_if(start..end, |_, _| true)
                 .for_each(drop);

@@ -4,9 +4,10 @@
 //! may then be unable to prove a tip that it has proposed or must cover, and only a view change
 //! withdraws a proposal. The watchdog's clocks keep running, so a hostile primary gains no time.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{InstanceId, View};
+use dimora_types::{InstanceId, SignedProposal, View};
 
 use crate::replica::Replica;
 
@@ -45,13 +46,14 @@ impl Replica {
     /// Returns true if the master's chain needs a tip that this node does not know to be certified.
     fn lacks_certificate(&self) -> bool {
         let (master, progress) = (self.master(), self.master().get_progress());
-        let needed_heights = match master.get_proposals_above(progress.prepared_height).last() {
-            Some(proposal) => Some(proposal.cut.heights()),
-            None => {
-                (progress.proposed_height).and_then(|height| master.get_required_heights(height))
-            }
+        let is_unproven = |proposal: &Arc<SignedProposal>| {
+            let mut pairs = self.lanes.iter().zip(&proposal.cut.0);
+            pairs.any(|(lane, tip)| !lane.has_certificate(tip.height))
         };
-        let mut pairs = self.lanes.iter().zip(needed_heights.unwrap_or_default());
+        let required_heights =
+            (progress.proposed_height).and_then(|height| master.get_required_heights(height));
+        let mut pairs = self.lanes.iter().zip(required_heights.unwrap_or_default());
         pairs.any(|(lane, height)| lane.certified().height < height)
+            || (master.get_proposals_above(progress.prepared_height)).any(is_unproven)
     }
 }

@@ -58,9 +58,8 @@ impl Replica {
     pub(super) fn handle_verified(&mut self, batch: &SignedBatch, is_valid: bool) {
         let count = &mut self.verification.outstanding_count;
         *count = count.saturating_sub(batch.requests().len());
-        if is_valid {
-            self.lanes[batch.lane().index()].record_valid(batch.tip());
-        } else {
+        self.lanes[batch.lane().index()].record_verification(batch, is_valid);
+        if !is_valid {
             self.report_invalid_message(batch.lane(), "batch with an invalid bank signature");
         }
     }
@@ -88,7 +87,7 @@ impl Replica {
                 continue;
             }
             if duty.is_verifier {
-                for batch in lane.start_verification() {
+                for batch in lane.start_verification(&self.config) {
                     self.verification.outstanding_count += batch.requests().len();
                     self.outbox.effects.push_back(Effect::VerifyBatch(batch));
                 }

@@ -78,7 +78,8 @@ impl Replica {
 
     fn fetch_batches(&mut self) {
         for lane in self.committee.nodes() {
-            let (above_height, missing) = self.lanes[lane.index()].find_gap();
+            let committed_tips = self.delivery.list_committed_tips(lane);
+            let (above_height, missing) = self.lanes[lane.index()].find_gap(committed_tips);
             let get_ack = |peer: &Peer| -> Option<Tip> {
                 Some(peer.statement.as_ref()?.acks[lane.index()].stored)
             };

@@ -2,7 +2,7 @@
 //!
 //! Every lane and the node's own admissions have a queue each, and a round takes an equal share
 //! from all of them, so a flood on one lane delays the others by at most one round (L3). The core
-//! bounds each lane's queue by its window, and the pending table bounds the admissions.
+//! bounds each lane's queue by its byte budget, and the pending table bounds the admissions.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -158,7 +158,7 @@ impl Behavior for HoldFirstEpoch {
 }
 
 /// Asks for the second epoch, and adds no batch to it.
-struct EndFirstEpoch;
+pub struct EndFirstEpoch;
 
 impl Behavior for EndFirstEpoch {
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
@@ -167,7 +167,7 @@ impl Behavior for EndFirstEpoch {
             PeerMessage::Statement(statement) => {
                 let mut content = statement.content().clone();
                 let stored = get_next_epoch_origin(0).expect("a second epoch exists");
-                content.acks[OWNER.index()] = Ack {
+                content.acks[context.identity.node.index()] = Ack {
                     stored,
                     verified_height: stored.height,
                 };

@@ -5,6 +5,7 @@ use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{CrashKind, Simulation, Violation};
 use dimora_types::{Batch, InstanceId, NodeId, PeerMessage, View};
 
+use crate::lane_epochs::EndFirstEpoch;
 use crate::support::*;
 
 /// Sends `victim` another batch than the others, and nothing that could correct it.
@@ -98,16 +99,34 @@ impl ForkedCluster {
     }
 }
 
+fn is_proposal_or_certificate(message: &PeerMessage) -> bool {
+    matches!(
+        message,
+        PeerMessage::Proposal(_) | PeerMessage::CutCertificate(_)
+    )
+}
+
 #[test]
 fn master_stays_although_its_last_proposal_has_lost_its_certificate() -> TestResult {
     let mut cluster = ForkedCluster::start(1)?;
     let nodes: Vec<_> = cluster.simulation.committee().nodes().collect();
-    cluster.cut_power(&nodes, |message| {
-        matches!(
-            message,
-            PeerMessage::Proposal(_) | PeerMessage::CutCertificate(_)
-        )
-    })?;
+    cluster.cut_power(&nodes, is_proposal_or_certificate)?;
+    cluster.check_master_stays()
+}
+
+/// The origin of the next epoch is higher than the proposed tip, but does not prove it.
+#[test]
+fn master_stays_although_the_lane_of_its_unproven_proposal_starts_a_new_epoch() -> TestResult {
+    let mut cluster = ForkedCluster::start(1)?;
+    let nodes: Vec<_> = cluster.simulation.committee().nodes().collect();
+    cluster.cut_power(&nodes, is_proposal_or_certificate)?;
+    let (simulation, owner) = (&mut cluster.simulation, cluster.owner);
+    add_behavior(simulation, owner, EndFirstEpoch);
+    // Without its peers' acks the owner cannot form the certificate again.
+    let is_ack = |message: &PeerMessage| matches!(message, PeerMessage::Statement(_));
+    add_behavior(simulation, owner, DropInputs(is_ack));
+    simulation.run_for(from_ms(500))?;
+    simulation.start_node(owner);
     cluster.check_master_stays()
 }
 

@@ -7,6 +7,7 @@ mod hostile_nodes;
 mod hostile_requests;
 mod key_change;
 mod lane_epochs;
+mod lane_isolation;
 mod lost_certificates;
 mod regressions;
 mod rejoining;
