@@ -89,3 +89,10 @@ A client that sends one request and exits never opens them. With a resend that c
 first one can come at 1.5 times the recent latency. Under four flooding entry nodes, p99 of a 10 s run
 went from 1,107 to 1,041 ms with that alone, which is within the noise. Sending a busy bank's samples to
 f+1 nodes at once matters more, because the second node is often in the same region and hostile too.
+
+## Returning to a near node
+
+The node that takes over is whichever holder ordered the sample first, and may be 80 ms away. After a full
+restart the p99 stayed at 300 ms instead of 240. A probe came only every 20 s, and had to win by a fifth
+plus 25 ms, which a 40 ms detour never does. A move now schedules a probe after 1 s, and 25 ms suffice to
+return to a node that the bank ranked higher at first.

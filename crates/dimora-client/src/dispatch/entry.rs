@@ -24,7 +24,8 @@ const SAMPLE_COUNT: usize = 9;
 const MIN_SAMPLE_COUNT: usize = 3;
 /// The latency of a larger request is not comparable with that of a probe.
 const MAX_SAMPLED_REQUEST_BYTES: usize = 16 << 10;
-/// A probe must beat the median latency by this time and by a fifth.
+/// A probe must beat the median latency by this time, and by a fifth more unless the bank returns to
+/// a node that it ranked higher at first.
 const PROBE_MARGIN: Duration = Duration::from_millis(25);
 const MAX_LATE_FAILURE_COUNT: u32 = 3;
 const MAX_REPORT_COUNT: usize = 16;
@@ -163,12 +164,16 @@ impl Dispatcher {
         if let Some(probe) = self.monitor.probe.take_if(is_answered) {
             self.router.release(node);
             let latency = now.saturating_sub(probe.started_at);
-            if let Some(median) = self.monitor.get_median_latency()
-                && latency + latency / 5 + PROBE_MARGIN < median
-            {
+            let entry_node = self.router.get_entry_node();
+            let median = self.monitor.get_median_latency().unwrap_or_default();
+            if latency + latency / 5 + PROBE_MARGIN < median {
                 let reason =
                     format!("its latency is {median:.0?}, and node {node}'s {latency:.0?}");
-                self.report_slow_node(self.router.get_entry_node(), reason);
+                self.report_slow_node(entry_node, reason);
+                self.router.promote(node);
+            } else if latency + PROBE_MARGIN < median && self.router.is_preferred(node, entry_node)
+            {
+                self.monitor.latencies.clear();
                 self.router.promote(node);
             }
         }
@@ -201,6 +206,9 @@ impl Dispatcher {
     pub(super) fn demote(&mut self, node: NodeId, reason: &str, now: Duration) {
         self.report_slow_node(node, reason.to_owned());
         self.router.demote(node, now);
+        // The node that takes over may be far away, so the best of the others is probed soon.
+        self.monitor.next_probe_at = Some(now + 2 * self.config.resend_delay);
+        self.monitor.probe_count = 0;
         self.release_requests(node);
     }
 
@@ -220,13 +228,17 @@ impl Dispatcher {
         let Some(interval) = self.config.probe_interval else {
             return;
         };
-        if self.monitor.next_probe_at.is_some_and(|time| now < time) {
+        if self
+            .monitor
+            .next_probe_at
+            .is_some_and(|time| now < time || self.monitor.latencies.len() < MIN_SAMPLE_COUNT)
+        {
             return;
         }
         let next_probe_at = now + interval.mul_f64(self.router.rng.random_range(0.5..1.5));
         let is_first_call = self.monitor.next_probe_at.replace(next_probe_at).is_none();
         let is_active = now < self.last_receipt_at + interval;
-        if is_first_call || !is_active || self.monitor.latencies.len() < MIN_SAMPLE_COUNT {
+        if is_first_call || !is_active {
             return;
         }
         let entry_node = self.router.get_entry_node();

@@ -47,6 +47,7 @@ impl NodeSet {
 pub(super) struct Router {
     /// Every node once, best first.
     ranking: Vec<NodeId>,
+    initial_ranking: Vec<NodeId>,
     nodes: Vec<NodeHealth>,
     pub weak_quorum: usize,
     /// The time at which the token bucket is full again.
@@ -60,6 +61,7 @@ impl Router {
     pub fn new(committee: &Committee, ranking: Vec<NodeId>, seed: u64) -> Self {
         Self {
             nodes: committee.nodes().map(|_| NodeHealth::new()).collect(),
+            initial_ranking: ranking.clone(),
             ranking,
             weak_quorum: committee.weak_quorum(),
             bucket_full_at: Duration::ZERO,
@@ -175,6 +177,14 @@ impl Router {
     pub fn record_failure(&mut self, node: NodeId, failure: NodeFailure, now: Duration) {
         let jitter = self.rng.random_range(0.7..1.3);
         self.health_mut(node).record_failure(failure, jitter, now);
+    }
+
+    /// Returns true if `node` was ranked before `other` at first.
+    pub fn is_preferred(&self, node: NodeId, other: NodeId) -> bool {
+        self.initial_ranking
+            .iter()
+            .find(|it| [node, other].contains(it))
+            == Some(&node)
     }
 
     pub fn promote(&mut self, node: NodeId) {

@@ -142,6 +142,18 @@ fn probe_finds_an_entry_node_that_stays_under_the_resend_delay() {
 }
 
 #[test]
+fn bank_that_has_moved_far_away_returns_to_a_near_node_within_seconds() {
+    let mut model = create_default_model();
+    model.modes.fill(Mode::Delaying(Duration::from_millis(40)));
+    model.modes[..2].fill(Mode::Delaying(Duration::from_secs(2)));
+    model.run(1500, 150);
+    assert!(model.dispatcher.get_statistics().entry_node > NodeId(1));
+    model.modes[1] = Mode::Correct;
+    model.run(2500, 250);
+    assert_eq!(model.dispatcher.get_statistics().entry_node, NodeId(1));
+}
+
+#[test]
 fn probes_do_not_move_a_bank_between_equal_nodes() {
     let mut model = create_default_model();
     model.run(300_000, 300);
