@@ -73,3 +73,60 @@ for good; a wrong clock counts as a fault.
 | rustls 0.23.49 | a client must prove its key | `client_auth_mandatory` defaults to true, and the acceptor checks again |
 | borsh 1.9.0 | no trailing bytes, no allocation from a length prefix | `from_slice` refuses them; a vector preallocates at most 4 KiB; `bool` is strict |
 | fsync (from Linux's known behaviour, not tested here) | what a restart reads and syncs is durable | not after a *failed* sync, when the pages are marked clean. A later loss is reported as damage or found by the probe, so it takes the recovery path |
+
+## A second reading: epochs, renewal, resends and the id log
+
+Another language model, which had written none of it, read what changed after `bc3c69b`: lane epochs,
+view renewal, W5, the two kinds of group commit, resends, the choice of verifiers, admission, the
+client's dispatch, the id log, and the compaction of segments. It found no way to lose, double or
+reorder a transfer. It did not read the gateway, the CLI or the testbed.
+
+### Faults that are fixed
+
+Each test failed before its fix, in the simulator. 8 and 10 have one cause: a higher tip was taken
+for a descendant, which is false across epochs.
+
+| # | execution | consequence | fix | test |
+|---|---|---|---|---|
+| 8 | Hostile owners withhold their batches from different correct nodes, end an epoch every 10 batches, and understate their block heights. A node that was one epoch behind fetched only what its next block lacked. | It delivered one block per round trip. No f+1 peers seemed ahead, so it fetched no ranges, and the watchdog does not judge delivery. With 2 hostile nodes of 7, waits passed 5 s (L3). | It fetches from the last committed tip of each epoch. The longest wait is 0.41 s. | `lane_isolation::batches_withheld…` |
+| 9 | A verifier is slow, and the others certify without it. | Every batch of its lanes stayed in its queue: 469 KB after 20 s, under a budget of 32 KiB per lane. An owner that abandons epochs can do the same to any verifier. | A lane has at most its byte budget in the queue. | `lane_isolation::slow_verifier…` |
+| 10 | A power loss takes the certificate of a proposed tip, and the hostile owner then starts an epoch. The primary took the origin, which is higher, for proof of that tip. | It did not renew its view, and was replaced although correct (P4). | The proof must be of the tip's own epoch, for every unprepared proposal. | `lost_certificates::master_stays_although_the_lane…` |
+
+The first fix for 10 checked only the last proposal. The primary had already proposed the origin on
+top of the unprovable tip, so the test still failed.
+
+### Findings that stay
+
+`docs/guarantees.md` states each. The figures of 12 and 13 are from one simulator run each, with
+scripted behaviours that are not in the repository.
+
+| # | finding | evidence | why it is not fixed |
+|---|---|---|---|
+| 11 | One transfer with a distant `created_at` keeps its whole generation of the id log. | `deduplication::a_submission_from_the_future_retains…` | The record must stay, or a replay pays twice. A generation of its own would let a bank create a file per transfer. Copying such records forward needs a second page sequence or a read of 256 MiB within a block. |
+| 12 | While hostile lanes keep 512 checks outstanding, nobody substitutes for a verifier that withholds its work (L3). | 13 nodes, of which 4 verify nothing. The flood's checks never finish, which stands for a saturated verifier. The longest wait was 1.27 s, and 0.42 s without the flood. | Leaving the f busiest lanes out of the count would close it. That also adds verifiers under a skewed honest overload, which was not measured. |
+| 13 | One correct node's vote for the next view also counts for every rotation of the current one, so f nodes can renew a correct master's view at will. | 4 nodes: 15 renewals in 30 s, no replacement, and a longest wait of 0.78 s. | The same nodes could replace the master, and the delay counts as lag. Counting only votes for that very view could strand a recovering node whose floor rests on a later vote. |
+
+### Suspicions that proved wrong
+
+| suspicion | why it holds |
+|---|---|
+| a commit that writes only blocks releases a vote | it sends nothing, and a block that depends on the node's own statement is written after that statement's commit has ended |
+| a crash leaves a block on disk without its lock | that is the state after any block fetch, and the locks of the commit quorum were durable before their votes left |
+| a cut skips an origin | no batch above an origin is acked until the origin is committed |
+| a hostile node re-signs a request, so that the resend waits for a worthless copy | the digest covers the public key, and a certified copy has a valid signature |
+| the tally's flag misses a certificate | a vote is counted only in `record` and `resolve_pending`, which both set it |
+| an old record outlives a newer one whose generation has expired | a key's `retain_until` never falls |
+| lookups prepared for the next block miss a new run | the preparation holds the list of runs, so any change copies the list, and the pointers then differ |
+| a forged id index in a snapshot hides a key | backup and restore both drop the index, and the pages are checked against the state hash |
+| a compacted batch has no signature, so a peer refuses it | a peer needs none once the batch is certified, and blocks are served from the highest down |
+
+### Libraries
+
+The versions of rustls, ed25519-zebra and curve25519-dalek, and the code that calls them, had not changed.
+
+| library | assumption | finding |
+|---|---|---|
+| foldhash 0.2.0 | a peer cannot fill one bucket | It resists only an attacker who cannot study the running process. Its keys are SHA-256 digests, except the segment's senders, of which there are at most 65,536. No output depends on a table's order. |
+| siphasher 1.0.6 | a bank cannot choose colliding ids | the key is 128 random bits, and a new index gets a new one |
+| sha2 0.11.3 | `compress256` with our own padding is SHA-256 | it is the raw compression function, and a test compares both paths at every length up to 189 |
+| fsync and rename | a checkpoint's files are durable before its name | each is synced, renamed, and its directory synced. Appended pages use `fdatasync`, which covers the size. |

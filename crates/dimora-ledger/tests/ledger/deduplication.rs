@@ -164,6 +164,25 @@ fn a_submission_from_the_future_cannot_be_replayed_after_its_correction_has_sett
     assert_eq!(fixture.get_balances(), [990, 1010, 1000, 1000]);
 }
 
+/// A generation expires as a whole, which `docs/guarantees.md` lists as a cost.
+#[test]
+fn a_submission_from_the_future_retains_its_generation_and_no_other() {
+    let mut fixture = Fixture::new();
+    let future = Transfer {
+        created_at: Timestamp(u64::MAX),
+        ..fixture.build_transfer(1, 2, 10)
+    };
+    fixture.send_transfer(1, &future);
+    for id in 2..=4 {
+        fixture.send_transfer(1, &fixture.build_transfer(id, 2, 10));
+        fixture.advance_time(ID_WINDOW * 2);
+    }
+    fixture.execute_block(Vec::new());
+    let generations = fixture.ledger.id_log().list_generations();
+    let first_page_numbers: Vec<_> = generations.map(|it| it.pages.start).collect();
+    assert_eq!(first_page_numbers, [0]);
+}
+
 #[test]
 fn creation_times_at_the_limits() {
     let mut fixture = Fixture::new();

@@ -1,8 +1,8 @@
 //! The threads that check the banks' signatures.
 //!
 //! All jobs of a round share one batch verification. If it fails, each job is checked alone, and a
-//! bank that caused the failure is kept out of shared verifications for a while. A lane causes one
-//! at most, because the core stores nothing above an invalid batch.
+//! bank that caused the failure is kept out of shared verifications for a while. A hostile lane can
+//! cause more, and its owner's links are charged for each invalid batch.
 
 use std::sync::Arc;
 

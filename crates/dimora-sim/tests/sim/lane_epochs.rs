@@ -22,7 +22,7 @@ fn start_idle_cluster(seed: u64) -> Result<Simulation, Violation> {
     Ok(simulation)
 }
 
-fn count_epoch_changes(simulation: &Simulation, lane: NodeId) -> usize {
+pub fn count_epoch_changes(simulation: &Simulation, lane: NodeId) -> usize {
     let heights = simulation
         .history()
         .blocks()

@@ -11,6 +11,7 @@ use dimora_types::{
     get_next_epoch_origin,
 };
 
+use crate::lane_epochs::count_epoch_changes;
 use crate::support::*;
 
 /// Keeps its lane busy, withholds the batches from `victims`, and ends each epoch early.
@@ -96,6 +97,9 @@ fn batches_withheld_in_many_epochs_delay_no_bank_for_long() -> TestResult {
         longest_wait = longest_wait.max(simulation.now() - start);
     }
     assert!(longest_wait < from_ms(600), "{longest_wait:?}");
+    for owner in owners {
+        assert!(count_epoch_changes(&simulation, *owner) >= 5);
+    }
     Ok(())
 }
 
