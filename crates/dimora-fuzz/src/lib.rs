@@ -3,10 +3,12 @@
 //! The tests run each target on seeded mutations, and `run` runs them under libFuzzer. Where a
 //! signature or a checksum would stop a mutation early, the target signs or checksums it again.
 
+mod client_protocol;
+mod consensus;
+mod consensus_seeds;
 mod data_directory;
 mod execution;
 mod files;
-mod messages;
 mod samples;
 
 pub struct Target {
@@ -18,10 +20,10 @@ pub struct Target {
 }
 
 pub const TARGETS: &[Target] = &[
-    messages::PEER_MESSAGE,
-    messages::CLIENT_MESSAGE,
-    messages::NODE_MESSAGE,
-    messages::JOURNAL,
+    consensus::PEER_MESSAGE,
+    client_protocol::CLIENT_MESSAGE,
+    client_protocol::NODE_MESSAGE,
+    consensus::JOURNAL,
     execution::OPERATIONS,
     execution::SNAPSHOT,
     files::CLUSTER_FILE,
