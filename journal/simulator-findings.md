@@ -62,3 +62,14 @@ on all nodes had destroyed a lane's certificates, the owner's ack lay one beyond
 other correct nodes. They could not count it, so they saw no quorum and never started the fallback
 verification. A backup had committed that batch, so every master was replaced for not covering it. A
 node now verifies whatever it has acked and not seen certified for 1 s.
+
+## The campaign on `2f8dac6`
+
+One of 26,000 seeds failed, 3091925. A primary resigned while it was cut off. The resignation was sent
+once and lost, so its vote for the next view stood alone. Later a node lost its disk, and a hostile peer
+did not answer its probe. Its floor lay in the next view, and its own vote made two of the three that
+were needed. A resignation or a proof of misbehaviour is now repeated until the view ends.
+
+That removes this source of a lone vote and not every one: complaints can reach a quorum at one node only,
+and must not be relayed. The earlier argument for the floor in the next view had assumed that every peer
+answers. `docs/guarantees.md` states the case.

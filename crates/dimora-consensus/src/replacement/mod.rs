@@ -9,7 +9,9 @@ mod renewal;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Committee, Complaint, Height, InstanceId, Role, Rule, Signed, convert_to_ms};
+use dimora_types::{
+    Committee, Complaint, Evidence, Height, InstanceId, Role, Rule, Signed, convert_to_ms,
+};
 use dimora_watchdog::Conditions;
 
 use crate::journal::JournalRecord;
@@ -30,6 +32,8 @@ pub struct Replacement {
     /// For each backup, heights that the master has committed and the backup has not, and since when.
     backup_lags: Vec<Option<(Vec<Height>, Duration)>>,
     renewal: renewal::Renewal,
+    /// The proof on which this node has voted to end the view, and when it next sends it.
+    proof: Option<(Arc<Evidence>, Duration)>,
 }
 
 impl Replacement {
@@ -41,6 +45,7 @@ impl Replacement {
             own_complaint: None,
             backup_lags: vec![None; committee.instance_count()],
             renewal: Default::default(),
+            proof: None,
         }
     }
 
@@ -82,6 +87,7 @@ impl Replica {
         }
         self.monitor_backups();
         self.monitor_renewal();
+        self.send_proof();
     }
 
     pub(crate) fn build_cooldown_record(&self) -> JournalRecord {

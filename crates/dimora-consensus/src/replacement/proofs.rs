@@ -2,6 +2,7 @@
 //! misbehaviour and a resignation.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dimora_types::{
     Evidence, InstanceId, Operation, PeerMessage, Proof, Resignation, SignedProposal,
@@ -11,6 +12,8 @@ use dimora_watchdog::verify_evidence;
 
 use crate::api::{Event, Recipient};
 use crate::replica::{MessageResult, Replica};
+
+const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Replica {
     pub(crate) fn report_misbehavior(
@@ -44,6 +47,19 @@ impl Replica {
         Ok(())
     }
 
+    /// Repeats the proof until the view ends. If it were lost, this node's vote would stand alone.
+    pub(super) fn send_proof(&mut self) {
+        let (view, uptime) = (self.master().view().master, self.now.uptime);
+        if let Some((evidence, send_at)) = &mut self.replacement.proof
+            && evidence.view == view
+            && *send_at <= uptime
+        {
+            *send_at = uptime + REPEAT_INTERVAL;
+            self.outbox
+                .send_now(Recipient::All, PeerMessage::Evidence(evidence.clone()));
+        }
+    }
+
     /// If `evidence` is valid and concerns the current view, votes to end that view and puts the
     /// evidence in the ledger (R5).
     pub(super) fn vote_on_evidence(&mut self, evidence: Evidence) {
@@ -60,10 +76,8 @@ impl Replica {
             rule: Some(verdict.rule),
         });
         if !matches!(evidence.proof, Proof::Complaints(_)) {
-            self.outbox.send_now(
-                Recipient::All,
-                PeerMessage::Evidence(Arc::new(evidence.clone())),
-            );
+            self.replacement.proof = Some((Arc::new(evidence.clone()), self.now.uptime));
+            self.send_proof();
         }
         let (submitter, operation) = (
             Submitter::Node(self.node),

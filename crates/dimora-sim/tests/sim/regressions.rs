@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, Context};
-use dimora_sim::{CrashKind, DiskDamage, Simulation};
+use dimora_sim::{CrashKind, DiskDamage, Fault, Simulation};
 use dimora_types::{NodeId, PeerMessage, Role, View};
 
 use crate::support::*;
@@ -141,4 +141,24 @@ fn lane_resumes_although_its_lost_batch_reaches_all_peers_late() -> TestResult {
     simulation.run_for(from_s(10))?;
     is_released.store(true, Ordering::Relaxed);
     check_bare_quorum(&mut simulation, NODE, from_s(15))
+}
+
+/// The primary's vote would otherwise stand alone, and put a later recovery's floor in a view that
+/// the cluster never enters.
+#[test]
+fn resignation_takes_effect_although_its_first_message_is_lost() -> TestResult {
+    let (mut simulation, _) = start_cluster(build_small_config(7, 4))?;
+    let primary = simulation.get_master_primary();
+    let others = simulation
+        .committee()
+        .nodes()
+        .filter(|node| *node != primary);
+    let sides = vec![vec![primary], others.collect()];
+    let partition = simulation.start_fault(Fault::Partition { sides });
+    simulation.resign_primary(primary);
+    simulation.run_for(from_ms(100))?;
+    simulation.stop_fault(partition);
+    simulation.run_for(from_s(1))?;
+    assert_eq!(simulation.get_view(), View(1));
+    simulation.check_progress(from_s(2))
 }
