@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use crate::fixture::{
     Cluster, TEST_TIMEOUT, create_transfer, get_bank_key, get_node_key, wait_until,
 };
-use crate::monitoring::{poll_until, read_metric};
+use crate::monitoring::read_metric;
 
 const BANK_1: Submitter = Submitter::Bank(BankId(1));
 
@@ -138,7 +138,7 @@ async fn only_the_owner_can_request_a_handover() {
         owner.query(NodeQuery::Handover).await,
         Ok(Answer::Handover)
     ));
-    wait_until("the handover", || {
+    wait_until("the handover", async || {
         cluster.get_node(0).get_status().master_primary != primary
     })
     .await;
@@ -273,7 +273,10 @@ async fn flood_from_an_unregistered_key_is_throttled() {
         }
     });
     let series = "dimora_limit_hits_total{limit=\"anonymous_bytes_per_s\",peer=\"\"}";
-    poll_until(async || read_metric(&cluster, 0, series).await > 0.0).await;
+    wait_until("the limit is hit", async || {
+        read_metric(&cluster, 0, series).await > 0.0
+    })
+    .await;
     cluster
         .connect(0, get_bank_key(1))
         .await

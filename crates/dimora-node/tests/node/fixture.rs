@@ -131,7 +131,7 @@ impl Cluster {
 
     /// Waits until every running node votes and sees all the others vote.
     pub async fn wait_until_ready(&self) {
-        wait_until("every running node votes", || {
+        wait_until("every running node votes", async || {
             self.nodes.values().map(Node::get_status).all(|status| {
                 status.role == Role::Voting && status.voting_node_count as usize == self.nodes.len()
             })
@@ -200,9 +200,9 @@ pub fn create_transfer(payee: u32, minor_units: u64) -> Transfer {
     Transfer::new(id, BankId(payee), amount, Currency::EUR, read_wall_clock())
 }
 
-pub async fn wait_until(description: &str, mut is_satisfied: impl FnMut() -> bool) {
+pub async fn wait_until(description: &str, mut is_satisfied: impl AsyncFnMut() -> bool) {
     let poll = async {
-        while !is_satisfied() {
+        while !is_satisfied().await {
             sleep(Duration::from_millis(10)).await;
         }
     };

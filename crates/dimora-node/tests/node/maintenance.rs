@@ -8,7 +8,7 @@ use dimora_storage::*;
 
 use crate::faulty_disk::DiskFaults;
 use crate::fixture::{Cluster, wait_until};
-use crate::monitoring::{poll_until, read_metric};
+use crate::monitoring::read_metric;
 use crate::settlement::settle_transfer;
 
 const FIRST_SEGMENT_NAME: &str = "segment-000000000001.log";
@@ -30,7 +30,7 @@ async fn start_with_history() -> Cluster {
 }
 
 async fn wait_for_whole_ledger(cluster: &Cluster, path: &Path, options: VerifyOptions) {
-    wait_until("the ledger verifies from block 1", || {
+    wait_until("the ledger verifies from block 1", async || {
         let report = verify_ledger_directory(path, &cluster.spec.file, options.clone(), |_, _| {});
         report.is_ok_and(|report| report.first_height == 1 && report.transfer_count >= 30)
     })
@@ -87,7 +87,7 @@ async fn sealed_segments_move_to_the_archive() {
             local_segment_count: 1,
         };
     });
-    wait_until("the first segment is archived", || {
+    wait_until("the first segment is archived", async || {
         !path.join(FIRST_SEGMENT_NAME).exists()
     })
     .await;
@@ -121,7 +121,10 @@ async fn node_warns_below_15_percent_of_free_space() {
         };
         cluster.start_node_with(index, |_, hooks| faults.install(hooks));
         let read_bytes = async |series| read_metric(&cluster, index, series).await as u64;
-        poll_until(async || read_bytes("dimora_disk_size_bytes").await == space.total_bytes).await;
+        wait_until("the disk is measured", async || {
+            read_bytes("dimora_disk_size_bytes").await == space.total_bytes
+        })
+        .await;
         assert_eq!(
             read_bytes("dimora_disk_available_bytes").await,
             space.available_bytes

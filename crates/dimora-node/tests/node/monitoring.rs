@@ -6,9 +6,8 @@ use dimora_watchdog::EvidenceFile;
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
 
-use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, get_node_key};
+use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, get_node_key, wait_until};
 
 /// Returns the status code and the body.
 async fn fetch_path(cluster: &Cluster, index: u8, path: &str) -> (u16, String) {
@@ -36,15 +35,6 @@ pub async fn read_metric(cluster: &Cluster, index: u8, series: &str) -> f64 {
         .unwrap_or_else(|| panic!("no series `{series}` in:\n{text}"))
         .parse()
         .unwrap()
-}
-
-pub async fn poll_until(mut is_satisfied: impl AsyncFnMut() -> bool) {
-    let poll = async {
-        while !is_satisfied().await {
-            sleep(std::time::Duration::from_millis(20)).await;
-        }
-    };
-    timeout(TEST_TIMEOUT, poll).await.unwrap();
 }
 
 #[tokio::test]
@@ -127,7 +117,10 @@ async fn flooding_peer_is_throttled_by_its_cpu_budget() {
         }
     });
     let series = "dimora_limit_hits_total{limit=\"control_cpu_us\",peer=\"3\"}";
-    poll_until(async || read_metric(&cluster, 0, series).await > 0.0).await;
+    wait_until("the limit is hit", async || {
+        read_metric(&cluster, 0, series).await > 0.0
+    })
+    .await;
     assert_eq!(
         read_metric(&cluster, 0, &series.replace('3', "2")).await,
         0.0
@@ -143,7 +136,10 @@ async fn page_data_shows_a_replacement_with_verifiable_evidence() {
 
     let primary = cluster.get_node(0).get_status().master_primary;
     assert!(cluster.get_node(primary.0).hand_over(TEST_TIMEOUT).await);
-    poll_until(async || fetch_path(&cluster, 1, "/api/evidence/0").await.0 == 200).await;
+    wait_until("the evidence is stored", async || {
+        fetch_path(&cluster, 1, "/api/evidence/0").await.0 == 200
+    })
+    .await;
     let fetch_json = async |path| -> Value {
         serde_json::from_str(&fetch_path(&cluster, 1, path).await.1).unwrap()
     };

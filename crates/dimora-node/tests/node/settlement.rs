@@ -74,7 +74,7 @@ async fn node_with_an_empty_disk_catches_up_and_serves_in_a_bare_quorum() {
     cluster.stop_node(2);
     settle_transfer(&client, 1).await;
     assert_eq!(get_spent_amount(&client).await, 101);
-    wait_until("node 0 misses node 2", || {
+    wait_until("node 0 misses node 2", async || {
         cluster.get_node(0).get_status().nodes[NodeId(2).index()]
             .role
             .is_none()
