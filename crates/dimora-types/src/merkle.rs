@@ -41,10 +41,6 @@ impl MerkleTree {
             .unwrap_or_default()
     }
 
-    pub fn leaf_count(&self) -> usize {
-        self.levels[0].len()
-    }
-
     /// Returns the path of the leaf at `index`, or `None` if the tree has no such leaf.
     pub fn get_path(&self, index: usize) -> Option<MerklePath> {
         self.levels[0].get(index)?;

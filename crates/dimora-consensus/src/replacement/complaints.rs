@@ -2,7 +2,7 @@
 //! directly from their signers.
 //!
 //! A complaint repeats the receiver's own recent uptime, and expires a fixed time after that. One
-//! that was delayed in a queue, or hoarded by another node, therefore never counts.
+//! that was delayed in a queue, or stored by another node, therefore never counts.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -196,7 +196,7 @@ impl Replica {
     }
 
     /// L2: proves to the master's primary each batch that it has neither proposed nor claimed to
-    /// know. From then on the primary has no excuse, and the watchdog's clock runs (W4).
+    /// know. From then on the primary can propose it, so the watchdog's clock runs (W4).
     fn forward_certificates(&mut self) {
         let uptime = self.now.uptime;
         if uptime < self.repair.forward_sample.1 + FORWARD_INTERVAL {

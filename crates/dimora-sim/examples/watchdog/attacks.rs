@@ -195,7 +195,7 @@ impl Case {
                 victim_load = Some(victim.start_load(&mut run, 2.0));
             }
             Attack::StarveAndDelay => {
-                run.start_on_primaries(MASTER, BehaviorSpec::Starve { content_count: 5 });
+                run.start_on_primaries(MASTER, BehaviorSpec::Starve { served_count: 5 });
                 run.start_on_primaries(MASTER, BehaviorSpec::Delay { delay_ms: 600 });
             }
             Attack::Unvotable(instances) => {

@@ -128,7 +128,7 @@ pub const CASES: &[Case] = &[
     Case {
         max_wait_ms: 1000,
         ..define_case("master starves 7 witnesses only", |run| {
-            run.start_on_primaries(&[0], BehaviorSpec::Starve { content_count: 5 });
+            run.start_on_primaries(&[0], BehaviorSpec::Starve { served_count: 5 });
             run.advance(8000)
         })
     },

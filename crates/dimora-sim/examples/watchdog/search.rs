@@ -1,6 +1,6 @@
 //! Bisects each strategy's strength for the greatest that goes unnoticed.
 //!
-//! The master has three accomplices that lead backups and never complain, so all nine correct
+//! The master has three colluders that lead backups and never complain, so all nine correct
 //! nodes must, and only one backup is a true benchmark.
 
 use std::time::Duration;
@@ -41,7 +41,7 @@ pub const STRATEGIES: &[Strategy] = &[
     define_strategy("delay everything, starve all but one witness", |delay_ms| {
         vec![
             BehaviorSpec::Delay { delay_ms },
-            BehaviorSpec::Starve { content_count: 1 },
+            BehaviorSpec::Starve { served_count: 1 },
         ]
     }),
     define_strategy("stall once a minute", |stall_ms| {

@@ -12,16 +12,16 @@ const DURATION_MS: u64 = 10_000;
 pub struct Case {
     pub name: &'static str,
     /// The number of correct nodes that receive the proposals from the primary.
-    content_count: usize,
+    served_count: usize,
     /// Three more hostile nodes do not vote in the master, which then needs the starved nodes.
-    has_accomplices: bool,
+    has_colluders: bool,
 }
 
-const fn define_case(name: &'static str, content_count: usize, has_accomplices: bool) -> Case {
+const fn define_case(name: &'static str, served_count: usize, has_colluders: bool) -> Case {
     Case {
         name,
-        content_count,
-        has_accomplices,
+        served_count,
+        has_colluders,
     }
 }
 
@@ -29,8 +29,8 @@ pub const CASES: &[Case] = &[
     define_case("all 12", 12, false),
     define_case("5 of 12", 5, false),
     define_case("1 of 12", 1, false),
-    define_case("5 of 9, with 3 accomplices", 5, true),
-    define_case("1 of 9, with 3 accomplices", 1, true),
+    define_case("5 of 9, with 3 colluders", 5, true),
+    define_case("1 of 9, with 3 colluders", 1, true),
 ];
 
 impl Case {
@@ -40,9 +40,9 @@ impl Case {
         for seed in seeds {
             let mut run = Run::start(seed, BUSY_RATE)?;
             let (start, view) = (run.simulation.now(), run.simulation.get_view());
-            let content_count = self.content_count;
-            run.start_on_primaries(&[0], BehaviorSpec::Starve { content_count });
-            if self.has_accomplices {
+            let served_count = self.served_count;
+            run.start_on_primaries(&[0], BehaviorSpec::Starve { served_count });
+            if self.has_colluders {
                 run.start_on_primaries(&[2, 3, 4], BehaviorSpec::FavorBackups);
             }
             run.advance(DURATION_MS)?;

@@ -80,7 +80,7 @@ pub struct Context {
     /// The master's view at this node.
     pub view: View,
     /// The other hostile nodes.
-    pub accomplices: Vec<NodeId>,
+    pub colluders: Vec<NodeId>,
     pub random: Random,
     pub(super) effects: VecDeque<Effect>,
     pub(super) inputs: Vec<Input>,
@@ -89,7 +89,7 @@ pub struct Context {
 
 impl Context {
     pub fn is_hostile(&self, node: NodeId) -> bool {
-        node == self.identity.node || self.accomplices.contains(&node)
+        node == self.identity.node || self.colluders.contains(&node)
     }
 
     /// Sends `message` without passing it through any behaviour.

@@ -29,7 +29,7 @@ impl<C: Core> Adversary<C> {
             identity,
             now,
             view: core.get_status(now).view,
-            accomplices: Vec::new(),
+            colluders: Vec::new(),
             random: Random::new(seed),
             effects: VecDeque::new(),
             inputs: Vec::new(),
@@ -55,7 +55,7 @@ impl<C: Core> Adversary<C> {
         mut hook: impl FnMut(&mut dyn Behavior, T, &mut Context) -> Option<T>,
     ) -> Option<T> {
         let mut active = self.handle.lock_active_set();
-        self.context.accomplices.clone_from(&active.accomplices);
+        self.context.colluders.clone_from(&active.colluders);
         let mut behaviors = active.behaviors.iter_mut();
         behaviors.try_fold(value, |value, entry| {
             hook(entry.1.as_mut(), value, &mut self.context)

@@ -14,7 +14,7 @@ pub struct BehaviorId(u64);
 pub(super) struct ActiveSet {
     /// In order of activation, which is the order in which the hooks run.
     pub behaviors: Vec<(BehaviorId, Box<dyn Behavior>)>,
-    pub accomplices: Vec<NodeId>,
+    pub colluders: Vec<NodeId>,
     started_count: u64,
 }
 
@@ -43,8 +43,8 @@ impl AdversaryHandle {
 
     /// Names the other hostile nodes. While a behaviour is active, the node sends no complaint
     /// about them or about itself.
-    pub fn set_accomplices(&self, accomplices: Vec<NodeId>) {
-        self.lock_active_set().accomplices = accomplices;
+    pub fn set_colluders(&self, colluders: Vec<NodeId>) {
+        self.lock_active_set().colluders = colluders;
     }
 
     /// Returns the policy that the wrapped core must be built with.

@@ -47,8 +47,8 @@ pub enum BehaviorSpec {
     Accuse,
     /// Votes in the backups only.
     FavorBackups,
-    /// Sends the master's proposals to `content_count` correct nodes only.
-    Starve { content_count: usize },
+    /// Sends the master's proposals to `served_count` correct nodes only.
+    Starve { served_count: usize },
     /// As a primary, sends proposals that nobody can vote for.
     Unvotable,
     /// Sends no batches, acks, proposals or votes to the nodes in `to`.
@@ -87,7 +87,7 @@ impl BehaviorSpec {
             }
             Self::Accuse => Box::<Accuse>::default(),
             Self::FavorBackups => Box::<FavorBackups>::default(),
-            Self::Starve { content_count } => Box::new(Starve { content_count }),
+            Self::Starve { served_count } => Box::new(Starve { served_count }),
             Self::Unvotable => Box::new(Unvotable),
             Self::Withhold { to } => Box::new(Withhold { targets: to }),
             Self::Equivocate => Box::<Equivocate>::default(),

@@ -7,7 +7,7 @@ use super::{Behavior, Context, Verdict};
 
 pub struct Starve {
     /// The number of correct nodes that receive the proposals.
-    pub content_count: usize,
+    pub served_count: usize,
 }
 
 impl Behavior for Starve {
@@ -28,7 +28,7 @@ impl Behavior for Starve {
             .peers()
             .filter(|node| !context.is_hostile(*node));
         let is_starved = correct_peers
-            .skip(self.content_count)
+            .skip(self.served_count)
             .any(|node| node == peer);
         if is_starved && proposal.instance.is_master() {
             Verdict::Drop

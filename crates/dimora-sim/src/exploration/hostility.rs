@@ -27,7 +27,7 @@ pub fn draw_hostile_fault(node: NodeId, committee: &Committee, random: &mut Rand
     Fault::Hostile { node, behavior }
 }
 
-fn draw_watchdog_attack(content_count: usize, random: &mut Random) -> BehaviorSpec {
+fn draw_watchdog_attack(served_count: usize, random: &mut Random) -> BehaviorSpec {
     let targets = Targets {
         payers: vec![BankId(1)],
         payees: Vec::new(),
@@ -44,7 +44,7 @@ fn draw_watchdog_attack(content_count: usize, random: &mut Random) -> BehaviorSp
         },
         BehaviorSpec::Accuse,
         BehaviorSpec::FavorBackups,
-        BehaviorSpec::Starve { content_count },
+        BehaviorSpec::Starve { served_count },
         BehaviorSpec::Unvotable,
     ])
 }

@@ -83,12 +83,12 @@ impl Simulation {
         }
     }
 
-    /// Exempts `node` from all checks, and makes it an accomplice of the other faulty nodes.
+    /// Exempts `node` from all checks, and makes it collude with the other faulty nodes.
     pub fn mark_faulty(&mut self, node: NodeId) {
         self.hosts[node.index()].is_faulty = true;
         let faulty_hosts = self.hosts.iter().filter(|host| host.is_faulty);
         let faulty_nodes: Vec<NodeId> = faulty_hosts.clone().map(|host| host.node).collect();
-        faulty_hosts.for_each(|host| host.adversary.set_accomplices(faulty_nodes.clone()));
+        faulty_hosts.for_each(|host| host.adversary.set_colluders(faulty_nodes.clone()));
     }
 
     /// The owner of `node` asks it to hand over its role as the master's primary.

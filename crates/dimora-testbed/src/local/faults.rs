@@ -70,7 +70,7 @@ impl ActiveEvent {
                 stall_ms,
                 period_ms: period_ms.get(),
             },
-            Action::Starve { content_count } => BehaviorSpec::Starve { content_count },
+            Action::Starve { served_count } => BehaviorSpec::Starve { served_count },
             Action::Unvotable {} => BehaviorSpec::Unvotable,
             Action::Accuse {} => BehaviorSpec::Accuse,
             Action::FavorBackups {} => BehaviorSpec::FavorBackups,
@@ -150,10 +150,10 @@ impl LocalCluster {
                     .insert(*id, serde_json::to_string(&behavior)?);
             }
         }
-        let accomplices = self
+        let colluders = self
             .list_nodes()
             .filter(|other| self.is_hostile(node) && self.is_hostile(*other));
-        faults.accomplices = accomplices.map(|other| NodeId(other as u8)).collect();
+        faults.colluders = colluders.map(|other| NodeId(other as u8)).collect();
         Ok(faults)
     }
 

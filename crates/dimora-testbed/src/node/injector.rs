@@ -63,7 +63,7 @@ impl FaultInjector {
             .for_each(|disk| disk.set_faults(faults.disk));
         self.clock_offset_ms
             .store(faults.clock_offset_ms, Ordering::Relaxed);
-        self.adversary.set_accomplices(faults.accomplices);
+        self.adversary.set_colluders(faults.colluders);
         for (_, id) in state
             .behaviors
             .extract_if(.., |index, _| !faults.behaviors.contains_key(index))

@@ -26,7 +26,7 @@ pub struct NodeFaults {
     pub clock_offset_ms: i64,
     /// Each `BehaviorSpec` as JSON, by occurrence index.
     pub behaviors: BTreeMap<usize, String>,
-    pub accomplices: Vec<NodeId>,
+    pub colluders: Vec<NodeId>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

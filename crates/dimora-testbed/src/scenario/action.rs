@@ -66,9 +66,9 @@ pub enum Action {
         stall_ms: u64,
         period_ms: NonZeroU64,
     },
-    /// Sends proposals in time to `content_count` correct nodes only.
+    /// Sends proposals in time to `served_count` correct nodes only.
     Starve {
-        content_count: usize,
+        served_count: usize,
     },
     Unvotable {},
     Accuse {},
