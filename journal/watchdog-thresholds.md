@@ -78,3 +78,13 @@ We considered a rule against proposals that arrive only by relay, and did not bu
 5 correct nodes leaves at most 7 witnesses, and a replacement needs 9. A threshold of f+1 would let 4 hostile
 nodes and one bad link unseat a correct master. `docs/watchdog.md` has the harm, which is below what any primary
 can do unnoticed.
+
+## The margin over a pause of 1 s
+
+On real processes the pause uses about 0.8 s of the 1 s budget. With two clusters and several builds on the
+host (load average 30, p50 up by 80 ms), the third pause of `keep-pause-1s` used the rest, and the master
+was replaced.
+
+Counting time at 85% while the master makes no progress at all would double the slack. It was built and not
+kept: a master that stops while the backups are blinded was then found after more than 2.4 s, and that case
+has a limit of 2.5 s. The two requirements are 0.2 s apart, and a primary on a starved host falls between them.
