@@ -15,6 +15,7 @@ from .check_testbed import check_testbed_run
 from .checker import check_history, print_summary
 from .faults import FaultInjector
 from .history import History, Violation
+from .imports import Importer
 from .product import Gateway, Product
 from .workload import Workload
 
@@ -24,10 +25,17 @@ MAX_PRINTED_COUNT_PER_RULE = 3
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m audit")
     commands = parser.add_subparsers(dest="command", required=True)
-    local = commands.add_parser("local", help="start 13 nodes and inject faults")
+    local = commands.add_parser("local", help="start a cluster and inject faults")
     local.add_argument("--steps", nargs="+", default=[], help="default: all, shuffled")
+    local.add_argument("--node-count", type=int, default=13)
+    local.add_argument("--base-port", type=int, default=7400)
+    local.add_argument("--id-window-s", type=int, help="default: 7 days")
+    local.add_argument(
+        "--file-row-count", type=int, help="also import files of this many rows"
+    )
     attach = commands.add_parser("attach", help="use a running cluster")
     attach.add_argument("--duration-s", type=float, default=60)
+    attach.set_defaults(id_window_s=None, file_row_count=None)
     for command in (local, attach):
         command.add_argument("directory", type=Path, help="cluster.toml and banks/")
         command.add_argument("--binary", type=Path, default="target/release/dimora")
@@ -40,7 +48,10 @@ def parse_options() -> argparse.Namespace:
     testbed = commands.add_parser("testbed", help="check a testbed run's --history")
     testbed.add_argument("scenario", type=Path)
     testbed.add_argument("path", type=Path)
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.command == "local" and options.id_window_s and options.file_row_count:
+        parser.error("--file-row-count needs the default --id-window-s")
+    return options
 
 
 async def record_and_check(
@@ -50,9 +61,15 @@ async def record_and_check(
     ranks = range(options.first_bank, options.first_bank + options.bank_count)
     gateways = [Gateway(product, f"bank-{rank}") for rank in ranks]
     banks = [Bank(gateway, history) for gateway in gateways]
-    violations = []
+    history.id_window_s = options.id_window_s or history.id_window_s
+    violations: list[Violation] = []
     try:
         if is_local:
+            await product.create_cluster(
+                history.id_window_s,
+                *("--nodes", options.node_count, "--base-port", options.base_port),
+                *("--banks", ranks.stop + 1),
+            )
             await product.run_checked("local", "start", "--dir", product.directory)
         for gateway in gateways:
             await asyncio.to_thread(gateway.start)
@@ -63,9 +80,12 @@ async def record_and_check(
             if is_local
             else asyncio.sleep(options.duration_s)
         )
-        await Workload(banks, history, options.seed).run(
-            options.transfers_per_s, faults
-        )
+        workload = Workload(banks, history, options.seed, bool(options.id_window_s))
+        if options.file_row_count:
+            parties = (f"bank-{ranks.stop}", f"bank-{ranks.stop + 1}")
+            importer = Importer(product, *parties, options.file_row_count, options.seed)
+            faults = importer.import_files(faults, violations)
+        await workload.run(options.transfers_per_s, faults)
         receipts = [receipt for bank in banks for receipt in bank.receipts]
         violations += await check_documents(product, history, receipts, options.seed)
     except ExceptionGroup as errors:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from datetime import UTC, datetime
 
@@ -21,6 +22,7 @@ from .product import CONNECTION_ERRORS, Gateway
 RETRY_DELAY_S = 0.5
 PAGE_ENTRY_COUNT = 1000
 FEED_RECONNECT_INTERVAL_S = 7
+CREATION_OFFSETS_MS = itertools.cycle(range(1000))
 
 
 def encode_transfer(transfer: Transfer, is_linked: bool) -> Json:
@@ -36,6 +38,11 @@ def encode_transfer(transfer: Transfer, is_linked: bool) -> Json:
     if transfer.expires_at_ms:
         expiry = datetime.fromtimestamp(transfer.expires_at_ms // 1000, UTC)
         body["expires_at"] = expiry.isoformat()
+    if transfer.created_at_s:
+        # Identical bytes would be one request, whose receipt does not show a duplicate.
+        offset_s = next(CREATION_OFFSETS_MS) / 1000
+        creation = datetime.fromtimestamp(transfer.created_at_s + offset_s, UTC)
+        body["created_at"] = creation.isoformat()
     return body
 
 
@@ -58,6 +65,7 @@ class Bank:
             response.get("reason") or response.get("error"),
             response.get("height"),
             response.get("is_duplicate", False),
+            time.time() - transfer.created_at_s if transfer.created_at_s else 0,
         )
         self.history.calls.append(call)
         return call

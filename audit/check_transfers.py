@@ -114,6 +114,13 @@ def is_rejection_justified(
     return False
 
 
+def check_id_window(history: History) -> Iterator[Violation]:
+    """No clock on one host is behind ledger time, so a younger transfer is inside the window."""
+    for call in history.calls:
+        if call.reason == "created_too_long_ago" and call.age_s < history.id_window_s:
+            yield Violation("forgotten_id", str(call))
+
+
 def check_chain(members: list[KeyHistory]) -> Iterator[Violation]:
     heights = {item.entries[0].height if item.entries else None for item in members}
     reasons = {call.reason for item in members for call in item.list_answers()}

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from .check_accounts import Account, check_accounts
 from .check_timing import check_faults, check_real_time_order
-from .check_transfers import check_transfers, group_by_key
+from .check_transfers import check_id_window, check_transfers, group_by_key
 from .history import History, Violation
 
 
@@ -18,6 +18,7 @@ def check_history(history: History) -> Iterator[Violation]:
     yield from check_faults(history)
     yield from check_real_time_order(history, keys)
     yield from check_transfers(keys, accounts)
+    yield from check_id_window(history)
     yield from check_accounts(history, accounts)
 
 

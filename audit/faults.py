@@ -14,15 +14,17 @@ from pathlib import Path
 from .history import Fault, History, Json
 from .product import Gateway, Product
 
-NODE_COUNT = 13
-MAX_FAULTY = 4
-ALL_NODES = list(range(NODE_COUNT))
+PRUNING_TABLE = "\n[storage]\nprune = true\nlocal_log_mib = 0\nid_filter_mib = 0\n"
+"""Keeps no sealed segment, and reads the id index's filters from disk."""
 
 
 class FaultInjector:
     def __init__(
         self, product: Product, gateways: list[Gateway], history: History, seed: int
     ) -> None:
+        self.node_count = node_count = len(list(product.directory.glob("node-*")))
+        self.max_faulty = f = (node_count - 1) // 3
+        self.all_nodes = list(range(node_count))
         self.product = product
         self.gateways = gateways
         self.history = history
@@ -35,28 +37,31 @@ class FaultInjector:
             "kill_master": partial(self.interrupt_nodes, kill, 1, True),
             "pause_master": partial(self.interrupt_nodes, pause, 1, True),
             "terminate_master": partial(self.interrupt_nodes, term, 1, True),
-            "kill_four_with_master": partial(self.interrupt_nodes, kill, 4, True),
-            "pause_four_with_master": partial(self.interrupt_nodes, pause, 4, True),
-            "kill_four": partial(self.interrupt_nodes, kill, 4, False),
-            "kill_five": partial(self.interrupt_nodes, kill, 5, False),
-            "pause_five": partial(self.interrupt_nodes, pause, 5, False),
-            "kill_all": partial(self.interrupt_nodes, kill, NODE_COUNT, True),
+            "kill_f_with_master": partial(self.interrupt_nodes, kill, f, True),
+            "pause_f_with_master": partial(self.interrupt_nodes, pause, f, True),
+            "kill_f": partial(self.interrupt_nodes, kill, f, False),
+            "kill_f_plus_one": partial(self.interrupt_nodes, kill, f + 1, False),
+            "pause_f_plus_one": partial(self.interrupt_nodes, pause, f + 1, False),
+            "kill_all": partial(self.interrupt_nodes, kill, node_count, True),
             "wipe_disks": partial(self.damage_disks, shutil.rmtree, False),
             "flip_bits": partial(self.damage_disks, self.flip_bits, False),
             "kill_all_and_wipe": partial(self.damage_disks, shutil.rmtree, True),
             "kill_all_and_flip": partial(self.damage_disks, self.flip_bits, True),
-            "old_disks": partial(self.restore_old_disks, MAX_FAULTY),
+            "old_disks": partial(self.restore_old_disks, f),
             "wipe_in_turns": self.wipe_in_turns,
             "kill_during_recovery": self.kill_during_recovery,
             "restore_backup": self.restore_backup,
             "restore_snapshot": partial(self.restore_backup, "--snapshot"),
+            "join_from_snapshot_and_kill_all": self.join_and_kill_all,
             "kill_all_repeatedly": self.kill_all_repeatedly,
             "handover": self.hand_over,
             "kill_gateways": self.kill_gateways,
         }
         self.default_step_names = list(self.steps)
+        # A later step could wipe the nodes that do not prune.
+        self.steps["prune"] = self.enable_pruning
         # This exceeds the fault model and loses saved transfers, which the checker must report.
-        self.steps["roll_back_all"] = partial(self.restore_old_disks, NODE_COUNT)
+        self.steps["roll_back_all"] = partial(self.restore_old_disks, node_count)
 
     async def run_steps(self, step_names: list[str]) -> None:
         """Runs the named steps, or else the default steps in a random order."""
@@ -74,7 +79,7 @@ class FaultInjector:
 
     def select_nodes(self, count: int, has_master: bool) -> list[int]:
         master = self.status["master_primary"]
-        others = [node for node in ALL_NODES if node != master]
+        others = [node for node in self.all_nodes if node != master]
         return [master] * has_master + self.random.sample(others, count - has_master)
 
     async def send_signal(self, nodes: list[int], number: signal.Signals) -> None:
@@ -96,7 +101,7 @@ class FaultInjector:
         """Records that `nodes` are down. A master that is down gets P3's 20 s to be replaced."""
         start_s, view = time.monotonic(), self.status["view"]
         is_master_affected = self.status["master_primary"] in nodes
-        is_quorum_lost = len(nodes) > MAX_FAULTY
+        is_quorum_lost = len(nodes) > self.max_faulty
         await asyncio.sleep(duration_s)
         while True:
             _, status = await self.product.run_command("status", "--timeout", "500ms")
@@ -114,7 +119,7 @@ class FaultInjector:
     ) -> None:
         nodes = self.select_nodes(count, has_master)
         await self.send_signal(nodes, number)
-        await self.hold_fault(nodes, 11 if count > MAX_FAULTY else 5)
+        await self.hold_fault(nodes, 11 if count > self.max_faulty else 5)
         if number == signal.SIGSTOP:
             await self.send_signal(nodes, signal.SIGCONT)
         else:
@@ -134,17 +139,19 @@ class FaultInjector:
     async def damage_disks(
         self, damage: Callable[[Path], None], is_full_restart: bool
     ) -> None:
-        nodes = self.select_nodes(MAX_FAULTY, self.random.random() < 0.5)
-        await self.send_signal(ALL_NODES if is_full_restart else nodes, signal.SIGKILL)
+        nodes = self.select_nodes(self.max_faulty, self.random.random() < 0.5)
+        await self.send_signal(
+            self.all_nodes if is_full_restart else nodes, signal.SIGKILL
+        )
         for node in nodes:
             await asyncio.to_thread(damage, self.get_path(node, "data"))
         await self.start_nodes()
 
     async def wipe_in_turns(self) -> None:
         """Wipes every disk, f at a time, each group as soon as the previous one votes."""
-        nodes = self.select_nodes(NODE_COUNT, True)
-        for start in range(0, NODE_COUNT, MAX_FAULTY):
-            group = nodes[start : start + MAX_FAULTY]
+        nodes = self.select_nodes(self.node_count, True)
+        for start in range(0, self.node_count, self.max_faulty):
+            group = nodes[start : start + self.max_faulty]
             await self.send_signal(group, signal.SIGKILL)
             for node in group:
                 shutil.rmtree(self.get_path(node, "data"))
@@ -154,7 +161,7 @@ class FaultInjector:
     async def kill_during_recovery(self) -> None:
         # `local start` waits only 10 s for the nodes that recover.
         await self.damage_disks(shutil.rmtree, False)
-        await self.send_signal(ALL_NODES, signal.SIGKILL)
+        await self.send_signal(self.all_nodes, signal.SIGKILL)
         await self.start_nodes()
 
     async def restore_old_disks(self, node_count: int) -> None:
@@ -184,11 +191,25 @@ class FaultInjector:
         shutil.rmtree(backup)
         await self.start_nodes()
 
+    async def join_and_kill_all(self) -> None:
+        await self.restore_backup("--snapshot")
+        await self.send_signal(self.all_nodes, signal.SIGKILL)
+        await self.start_nodes()
+
+    async def enable_pruning(self) -> None:
+        """Prunes on the last f nodes, which leaves f+1 with the history during any f faults."""
+        nodes = self.all_nodes[-self.max_faulty :]
+        await self.send_signal(nodes, signal.SIGKILL)
+        for node in nodes:
+            with self.get_path(node, "node.toml").open("a") as file:
+                file.write(PRUNING_TABLE)
+        await self.start_nodes()
+
     async def kill_all_repeatedly(self) -> None:
         """Kills all nodes during a replacement, three times."""
         for _ in range(3):
             self.status = await self.product.run_checked("status")
-            master, *others = self.select_nodes(NODE_COUNT, True)
+            master, *others = self.select_nodes(self.node_count, True)
             await self.send_signal([master], signal.SIGKILL)
             await asyncio.sleep(self.random.uniform(0.1, 0.8))
             await self.send_signal(others, signal.SIGKILL)

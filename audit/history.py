@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 Json = dict[str, Any]
 Key = tuple[str, str]
 """A transfer's payer and id."""
+UNKNOWN_OUTCOMES = ("not_found", "created_too_long_ago")
 
 
 class Transfer(NamedTuple):
@@ -25,6 +26,8 @@ class Transfer(NamedTuple):
     expires_at_ms: int = 0
     chain_index: int = 0
     """Shared by the members of one linked chain, in order of first submission; 0 if unlinked."""
+    created_at_s: int = 0
+    """The Unix second in which every attempt was created; 0 lets the gateway stamp each attempt."""
 
     @property
     def key(self) -> Key:
@@ -42,10 +45,12 @@ class Call(NamedTuple):
     reason: str | None
     height: int | None
     is_duplicate: bool
+    age_s: float = 0
+    """From the transfer's `created_at_s` to the response."""
 
     @property
     def has_receipt(self) -> bool:
-        return self.status != "unknown" or self.reason == "not_found"
+        return self.status != "unknown" or self.reason in UNKNOWN_OUTCOMES
 
 
 class Read(NamedTuple):
@@ -94,6 +99,7 @@ class History:
     statements: dict[str, list[Entry]] = field(default_factory=dict)
     reread_statements: dict[str, list[Entry]] = field(default_factory=dict)
     feed_sequences: dict[str, list[int]] = field(default_factory=dict)
+    id_window_s: int = 7 * 24 * 60 * 60
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps(vars(self)))
@@ -110,6 +116,7 @@ class History:
             load_statements(fields["statements"]),
             load_statements(fields["reread_statements"]),
             fields["feed_sequences"],
+            fields["id_window_s"],
         )
 
 

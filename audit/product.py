@@ -2,6 +2,8 @@
 
 import asyncio
 import json
+import re
+import shutil
 import subprocess
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
@@ -44,6 +46,16 @@ class Product:
         if exit_code != 0:
             raise RuntimeError(f"dimora {arguments} exited with {exit_code}: {output}")
         return output
+
+    async def create_cluster(self, id_window_s: int, *options: object) -> None:
+        """Leaves a stopped cluster without data. `local start` has no option for the id window."""
+        await self.run_checked("local", "start", "--dir", self.directory, *options)
+        await self.run_checked("local", "stop", "--dir", self.directory)
+        for data_directory in self.directory.glob("node-*/data"):
+            shutil.rmtree(data_directory)
+        path = self.directory / "cluster.toml"
+        setting = f"id_window_s = {id_window_s}"
+        path.write_text(re.sub(r"id_window_s = \d+", setting, path.read_text()))
 
 
 class Gateway:

@@ -6,6 +6,7 @@ Run with `python3 -m unittest audit.test_checker`.
 import unittest
 from typing import Any
 
+from .check_imports import Import, check_imports
 from .check_testbed import Row, check_rows
 from .checker import check_history
 from .history import Call, Entry, Fault, History, Read, Transfer
@@ -100,6 +101,7 @@ class CheckerTest(unittest.TestCase):
             ("undetected_conflict", "calls", 7, {"status": "settled", "reason": None}),
             ("unanswered_transfer", "calls", 1, {"status": "unknown"}),
             ("stale_status", "calls", 8, {"status": "unknown", "reason": "not_found"}),
+            ("forgotten_id", "calls", 6, {"reason": "created_too_long_ago"}),
             ("unjustified_rejection", "calls", 1, {"height": 1}),
             ("wrong_resolution", "calls", 3, {"kind": "lookup"}),
             ("reordered_transfer", "calls", 2, {"start_s": 5.9}),
@@ -151,6 +153,22 @@ class CheckerTest(unittest.TestCase):
         entries = history.statements["a"]
         entries[3:] = entries[3]._replace(id="second"), entries[4]._replace(id="first")
         self.assert_violation(history, "no_single_order")
+
+    def test_altered_import_is_detected(self) -> None:
+        amounts = {"x": 60, "y": 50}
+        first = Import(3, {"x": "settled", "y": "unknown"})
+        second = Import(1, {"x": "settled", "y": "insufficient_funds"})
+        self.assertEqual(list(check_imports(amounts, [first, second], 60, 1)), [])
+        changed = Import(1, {"x": "insufficient_funds", "y": "insufficient_funds"})
+        for rule, imports, paid_amount, entry_count in (
+            ("changed_outcome", [first, changed, second], 60, 1),
+            ("wrong_exit_code", [first, second._replace(exit_code=0)], 60, 1),
+            ("unanswered_transfer", [first], 60, 1),
+            ("wrong_import_total", [first, second], 120, 2),
+        ):
+            with self.subTest(rule=rule):
+                violations = check_imports(amounts, imports, paid_amount, entry_count)
+                self.assertIn(rule, {violation.rule for violation in violations})
 
     def test_altered_testbed_row_is_detected(self) -> None:
         cases: list[tuple[str, int, dict[str, Any]]] = [

@@ -19,7 +19,15 @@ FEED_COUNT = 3
 
 
 class Workload:
-    def __init__(self, banks: list[Bank], history: History, seed: int) -> None:
+    def __init__(
+        self,
+        banks: list[Bank],
+        history: History,
+        seed: int,
+        has_fixed_creation_times: bool,
+    ) -> None:
+        """A run that outlasts the id window needs `has_fixed_creation_times`, or repeats pay again."""
+        self.has_fixed_creation_times = has_fixed_creation_times
         self.banks = {bank.name: bank for bank in banks}
         self.history = history
         self.random = random.Random(seed)
@@ -38,7 +46,9 @@ class Workload:
         amount = 1 + int(self.max_amount * self.random.random() ** 4)
         reference = f"{self.random.getrandbits(64):016x}"
         transfer = Transfer(payer, str(uuid.uuid4()), payee, amount, reference)
-        return transfer._replace(chain_index=chain_index)
+        # In the past, so that no attempt states a later time than the first execution's.
+        created_at_s = int(time.time()) - 2 if self.has_fixed_creation_times else 0
+        return transfer._replace(chain_index=chain_index, created_at_s=created_at_s)
 
     def create_request(self) -> list[Transfer]:
         payer, size = self.choose_bank(), self.random.choice(REQUEST_SIZES)
