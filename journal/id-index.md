@@ -1,5 +1,8 @@
 # The id index
 
+This is the first design. [id-log.md](id-log.md) replaced its entries and its merge policy, and
+account history still uses it.
+
 ## Problem
 
 Every transfer needs one lookup that almost always misses, and one insertion, under a random key,

@@ -19,7 +19,7 @@ Execution time per transfer with the hash included, from `cargo run --release -p
 
 One digest per bank looked like the finest and therefore fastest cache. It is no faster than no cache, because a digest is nearly as long as the account that it stands for. At the peak load the cache gains nothing at 2,400 banks either: 800 transfers touch most partitions. It pays on small blocks and with many banks. 16 and 64 cannot be told apart at 2,400 banks, and 16 stays because a partition also rehashes one digest per pending transfer of its banks.
 
-Members and commands have one digest of their own, which only administration clears. The id index is not covered: a hash of a set of 1.5 billion keys would cost more per transfer than execution does, and a wrong index shows in the outcome root as soon as it changes an answer.
+Members and commands have one digest of their own, which only administration clears. The id window was not covered at first, because a hash of a set of 1.5 billion keys would cost more per transfer than execution does. [id-log.md](id-log.md) found a cheap way.
 
 ## The rest of execution
 
