@@ -51,6 +51,8 @@ def parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     if options.command == "local" and options.id_window_s and options.file_row_count:
         parser.error("--file-row-count needs the default --id-window-s")
+    if options.command == "local" and (options.directory / "cluster.toml").exists():
+        parser.error(f"{options.directory} already holds a cluster")
     return options
 
 

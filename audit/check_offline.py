@@ -5,7 +5,7 @@ import copy
 import json
 import random
 import re
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from typing import Any
 
 from .history import History, Json, Violation, parse_amount
@@ -86,20 +86,30 @@ async def check_documents(
     return violations
 
 
+def compare_ledgers(reports: dict[str, Json], saved_height: int) -> Iterator[Violation]:
+    """Each ledger is valid, holds every saved block and agrees with the others."""
+    hashes: dict[tuple[int, str], str] = {}
+    for path, report in reports.items():
+        if not report["is_valid"] or report["last_height"] < saved_height:
+            yield Violation("invalid_ledger", f"{path}: {report}")
+            continue
+        # A log that does not start at block 1 is not executed, so it has no state hash.
+        is_executed = report["first_height"] == 1
+        for name in ("chain_hash", "state_hash") if is_executed else ("chain_hash",):
+            expected = hashes.setdefault((report["last_height"], name), report[name])
+            if report[name] != expected:
+                yield Violation("diverged_ledgers", f"{path}: {report}")
+
+
 async def check_ledgers(product: Product, history: History) -> list[Violation]:
-    """Each stopped node's ledger is valid, holds every saved block and agrees with the others."""
-    saved_height = max(read.height for read in history.reads)
+    """The nodes must be stopped."""
     paths = sorted(product.directory.glob("node-*/data"))
     commands = (product.run_command("verify", "ledger", path) for path in paths)
-    violations = []
-    hashes: dict[int, tuple[str, str]] = {}
-    for path, result in zip(paths, await asyncio.gather(*commands), strict=True):
-        exit_code, report = result
-        if exit_code != 0 or report["last_height"] < saved_height:
-            violations.append(Violation("invalid_ledger", f"{path}: {report}"))
-            continue
-        node_hashes = (report["chain_hash"], report["state_hash"])
-        if hashes.setdefault(report["last_height"], node_hashes) != node_hashes:
-            violations.append(Violation("diverged_ledgers", f"{path}: {report}"))
-    print(f"verified {len(paths)} ledgers, which end at heights {sorted(hashes)}")
-    return violations
+    results = zip(paths, await asyncio.gather(*commands), strict=True)
+    reports = {
+        str(path): {"is_valid": False, "error": output} if exit_code else output
+        for path, (exit_code, output) in results
+    }
+    heights = {report.get("last_height", 0) for report in reports.values()}
+    print(f"verified {len(paths)} ledgers, which end at heights {sorted(heights)}")
+    return list(compare_ledgers(reports, max(read.height for read in history.reads)))

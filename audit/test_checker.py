@@ -7,6 +7,7 @@ import unittest
 from typing import Any
 
 from .check_imports import Import, check_imports
+from .check_offline import compare_ledgers
 from .check_testbed import Row, check_rows
 from .checker import check_history
 from .history import Call, Entry, Fault, History, Read, Transfer
@@ -169,6 +170,24 @@ class CheckerTest(unittest.TestCase):
             with self.subTest(rule=rule):
                 violations = check_imports(amounts, imports, paid_amount, entry_count)
                 self.assertIn(rule, {violation.rule for violation in violations})
+
+    def test_altered_ledger_is_detected(self) -> None:
+        full = {"is_valid": True, "first_height": 1, "last_height": 9}
+        hashes = {"chain_hash": "c", "state_hash": "s"}
+        pruned = {"first_height": 5, "state_hash": None}
+        cases: list[tuple[list[str], dict[str, Any]]] = [
+            ([], pruned),
+            (["diverged_ledgers"], pruned | {"chain_hash": "other"}),
+            (["diverged_ledgers"], {"state_hash": "other"}),
+            (["diverged_ledgers"], {"state_hash": None}),
+            (["invalid_ledger"], {"last_height": 8}),
+            (["invalid_ledger"], {"is_valid": False}),
+        ]
+        for rules, changes in cases:
+            with self.subTest(changes=changes):
+                reports = {"a": full | hashes, "b": full | hashes | changes}
+                violations = compare_ledgers(reports, 9)
+                self.assertEqual([violation.rule for violation in violations], rules)
 
     def test_altered_testbed_row_is_detected(self) -> None:
         cases: list[tuple[str, int, dict[str, Any]]] = [

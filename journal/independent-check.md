@@ -78,13 +78,6 @@ fault. One bank waited 52 s, which the checker reports as 12,263 violations of i
 answer was right. The scenario runs in the table had a raised CPU priority and the same files. The testbed passed the
 starved run, since the scenario sets no limit on waits.
 
-## Not checked
-
-Administration, key replacement, several currencies, file imports, pruning and the end of the id
-window have only their authors' tests. P3 is checked for dead and paused primaries, and for hostile
-ones only by the longest wait. P4 is checked only in intervals of 5 s, which is no evidence about
-10 minutes. Signatures are checked by `dimora verify`, not by separate code.
-
 ## Second reading of the relaxed rule
 
 Another model read the change to `executed_twice`. Two overlapping calls can sign identical bytes and
@@ -96,3 +89,80 @@ check, and a real second payment would show as a second statement entry. The cha
 `python3 -m audit attach` ran for 140 s against 13 machines in four sites, on commit bbca290: power loss
 on all nodes three times, once during a partition and once during recovery, and a 7-to-6 partition.
 It checked 260,064 transfers and 277,356 statement entries, and found no violation.
+
+## The second check
+
+Another model, which had written none of the system or the checker, repeated the check after lane
+epochs, view renewal, the id log, block-only group commits, held resends, the per-bank window and
+standby connections were added. It read the id log's, the recovery's and the client's source to choose
+cases. The checker still shares no code with them.
+
+### What is promised, and what checks it
+
+| promise | checked by |
+|---|---|
+| P1, through kills, power loss and up to f lost, old or damaged disks | `lost_transfer`, `changed_statement`, `changed_outcome`, `invalid_ledger` |
+| P2: one order, current reads, complete statements and feeds | `no_single_order`, `stale_read`, `wrong_read`, `statement_gap`, `wrong_feed`, `diverged_ledgers` |
+| P3, with evidence that verifies | `missed_replacement`, `invalid_evidence`; for hostile primaries the longest wait |
+| P4 | `excess_replacements` and the testbed's count, over less than a minute |
+| P5 | `progress_without_quorum`, `no_refusal` |
+| exactly once, conservation, cover, chains, reservations | `doubled_transfer`, `undetected_conflict`, `not_conserved`, `overdraft`, `partial_chain`, `wrong_resolution` |
+| an id is kept for the whole window, and a later resend does not pay | **new:** `--id-window-s`, `forgotten_id` |
+| a repeated import pays nothing twice, also after pruning and a join from a snapshot | **new:** `--file-row-count`, `wrong_import_total`, `wrong_exit_code` |
+| exit codes, administration, key replacement, backups, the table of damage | about 130 commands, once, against the manuals |
+
+The first checker's load never left the id index's memtable: a run is written after 1.1 million
+records, and its largest run had 0.87 million transfers. Its ids never expired either. Those were the two
+gaps in which a double payment could hide, so both options were added.
+
+### Runs
+
+One 32-core host, with up to six small clusters side by side. Each scenario has 2,000 transfers/s on
+wide-area links, with replays and conflicting ids, and was judged by both checkers. Each row is one run.
+
+| commit | run | nodes | transfers | longest wait |
+|---|---|---|---|---|
+| 4869880 | `hostile-and-wiped` | 7 | 79,478 | 3.9 s |
+| 4869880 | `bulk-file-replacement` | 7 | 432,728 | 7.3 s, for a file during a full power loss |
+| 4869880 | `slow-disk-power-loss` | 4 | 72,507 | 6.2 s, over consecutive power losses |
+| 4869880 | `held-resends` | 7 | 73,940 | 1.2 s |
+| 4869880 | `old-disk-twice` | 4 | 104,664 | 4.0 s |
+| 60aaa89 | `old-master-renewal` | 7 | 87,974 | 3.5 s |
+| 60aaa89 | `local`, seed 8303, 4 faults | 7 | 61,806 | |
+| 1bb695a | `four-faults` | 13 | 152,322 | 3.5 s |
+| 876b635 | `wrong-clock-damaged-disk` | 7 | 78,987 | 3.4 s |
+| 876b635 | `wiped-in-partition` | 4 | 85,301 | 10.6 s, for banks without a quorum for 10 s |
+| 876b635 | `wiped-successor` | 7 | 51,267 | 1.1 s |
+| 876b635 | `two-of-four-wiped` | 4 | 52,225 | 9.1 s, in an outage of 7 s |
+| 876b635 | `local`, seed 8305, a window of 16 s; 490 resends came after it | 4 | 63,623 | |
+
+No run lost, doubled or reordered a transfer. By hand, 1.35 million imported ids were all found again
+after bit flips under running nodes in the id runs, the id log and a sealed segment, and after a deleted
+checkpoint.
+
+### Findings
+
+| # | found by | finding | response |
+|---|---|---|---|
+| 5 | a first `old-master-renewal` with two equivocators and an old disk | **With f+1 nodes recovering, the ledger stalls for good**, although every node runs and f+1 or more hold all data. An equivocator finds its own false statements at a restart, and counts as having lost data. The protocol intends the stall, but the operator's guide said that a backup protects against losing many nodes. With 2 of 4 nodes restored from one, the cluster stayed stalled until an original disk came back. | The README, the guarantees and the guide now say so, and `two-of-four-wiped` keeps the case. The scenario had f+1 faults by mistake, and now has f. No command to resume was built: it would have to discard votes that may have committed a block. |
+| 6 | `set-node-address` on the master's primary | The command took 3 s, and the replacement started the cooldown. | The manual now has the handover first. |
+
+Two alarms were the checker's own:
+
+- `executed_twice`, seed 8302. With a fixed `created_at`, two calls in sequence signed identical bytes, and
+  after a restart got the same receipt. That is fault 4 again, and the money moved once. The rule is
+  unchanged: each call now states another millisecond.
+- `diverged_ledgers`, seed 8304. `verify ledger` gives no state hash for a pruned log, and the rule compared
+  that null with the others' hash. It now compares only the chain hash of such a log, and has a test.
+
+A first `wiped-successor` also had a flood, which replaced the master before the case began, and a pause,
+which made f+1 faults. It passed, but did not test what it was meant to. Seed 8301 with files of 400,000
+rows was stopped at a time limit during the offline checks, and has no verdict.
+
+### Not checked
+
+P4 over 10 minutes, the per-bank window beyond bulk files, a far-future `created_at` under load, archives,
+and a forged snapshot have only their authors' tests. Administration, key replacement and several currencies
+were tried only on an idle cluster. Pruning and snapshots were checked with kills, not with power loss, which
+only the testbed can inject. The second check ran 7 of the 23 default steps, and nothing on separate machines.
+Signatures are checked by `dimora verify`, not by separate code.
