@@ -31,9 +31,18 @@ bytes alone, 64 per transfer, are 23 GB at the target. So this disk cannot meet 
 | 1,050,000 | tmpfs | | carried for 4 s, then falls to 700,000 |
 
 Each stall of the new version comes after 14 to 20 GB have been written, with the processors idle or
-waiting for the disk. **No run at 490,000/s or more passed.** tmpfs has no fsync, so those rows only
+waiting for the disk. tmpfs has no fsync, so those rows only
 locate the processors' limit. Every completed run settled every transfer once. On a machine that lost
 up to half of its processor time to other tenants, neither version carried 420,000/s.
+
+The host of the other measurements has a disk that allows a longer burst. Single runs of the new
+version there:
+
+| offered per second | result |
+|---|---|
+| 420,000 | passed: p50 82 ms, p99 136 ms, 12.5 node cores |
+| **560,000** | **passed: 557,311/s, p50 93 ms, p99 187 ms, 13.1 node cores, 284 MiB per node** |
+| 700,000 | one run kept p99 under 1 s in every second, and was stopped before its check; a second failed with 620,068/s and p99 6.9 s |
 
 A stall of one second is enough to lose the rest of a run: banks resend, and the duplicates take the
 capacity that the backlog needs.
@@ -48,8 +57,8 @@ capacity that the backlog needs.
 | the executor's thread was at 89% with 17% of the host idle | history on its own thread; the next block's lookups prepared on another | 69%, and no gain in the peak rate, which the disk and the resends bound |
 | a history entry took 7.5 bytes | omit a repeated block and consecutive indexes | not measured alone |
 
-Together they cut the host's processor time at 910,000/s offered from 372 to 308 s (4deead3 against
-the last four rows, one run each).
+The third and fourth rows together cut the host's processor time for 13 s at 910,000/s offered from
+372 to 308 s. That is one run each, and the second stalled for three seconds, so it overstates the gain.
 
 The reply no longer waits for history, merges or the start of a checkpoint. With one transfer per
 request and 400 per block, the executor's whole work on a block went from 491–543 µs to 358–381 µs,
@@ -57,7 +66,7 @@ and 0.1 µs per transfer moved to other threads.
 
 ## Failures
 
-- I also released the cache of old id pages. One lookup in about 100,000 then read the disk on the
+- I also released the cache of old id pages. One lookup in about 200,000 then read the disk on the
   executor's thread, 3 to 5 ms each, and every run stalled at 10 s, when all nodes merged their id
   runs together. The pages now stay cached and the merges are staggered (057c85b).
 - I blamed that stall on the scrub, which does not run until an hour after the start.
