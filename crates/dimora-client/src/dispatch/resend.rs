@@ -2,7 +2,8 @@
 //!
 //! At most [`RESEND_WINDOW`] requests have more than one holder, so a stalled cluster gets a
 //! constant number of resends from a client, whatever its load. They are samples: if one shows that
-//! the entry node is at fault, every other request moves with it (see `entry`).
+//! the entry node is at fault, every other request moves with it (see `entry`). New requests do not
+//! wait for that proof if the region has another node, since a needless change to it costs nothing.
 
 use std::time::Duration;
 
@@ -110,6 +111,14 @@ impl Dispatcher {
                 && now >= pending.submitted_at + self.first_resend_delay
             {
                 self.resent.push(sequence);
+                let entry_node = self.router.get_entry_node();
+                // A request that has just moved to the entry node says nothing about it.
+                let is_entry_overdue = pending.holders.iter().any(|holder| {
+                    holder.node == entry_node && now >= holder.sent_at + self.first_resend_delay
+                });
+                if is_entry_overdue && self.config.entry_node != Some(entry_node) {
+                    self.router.rotate_entry_node();
+                }
             }
             start = self.router.rng.random_range(oldest..=self.next_sequence);
         }

@@ -48,6 +48,7 @@ pub(super) struct Router {
     /// Every node once, best first.
     ranking: Vec<NodeId>,
     initial_ranking: Vec<NodeId>,
+    committee: Committee,
     nodes: Vec<NodeHealth>,
     pub weak_quorum: usize,
     /// The time at which the token bucket is full again.
@@ -61,6 +62,7 @@ impl Router {
     pub fn new(committee: &Committee, ranking: Vec<NodeId>, seed: u64) -> Self {
         Self {
             nodes: committee.nodes().map(|_| NodeHealth::new()).collect(),
+            committee: committee.clone(),
             initial_ranking: ranking.clone(),
             ranking,
             weak_quorum: committee.weak_quorum(),
@@ -190,6 +192,17 @@ impl Router {
     pub fn promote(&mut self, node: NodeId) {
         self.ranking.retain(|other| *other != node);
         self.ranking.insert(0, node);
+    }
+
+    /// Ranks the entry node behind the standby nodes of its region that directly follow it.
+    pub fn rotate_entry_node(&mut self) {
+        let entry_node = self.get_entry_node();
+        let standby_nodes = &mut self.ranking[..self.weak_quorum];
+        if let Some(index) = standby_nodes.iter().position(|node| *node == entry_node) {
+            let is_near = |node: &&NodeId| self.committee.is_same_region(**node, entry_node);
+            let near_count = standby_nodes[index..].iter().take_while(is_near).count();
+            standby_nodes[index..index + near_count].rotate_left(1);
+        }
     }
 
     pub fn demote(&mut self, node: NodeId, now: Duration) {

@@ -119,6 +119,31 @@ fn faulty_entry_nodes_delay_a_bank_at_most_1500_ms_and_are_left() {
 }
 
 #[test]
+fn new_requests_avoid_an_overdue_entry_node_unless_it_is_configured() {
+    let count_late_requests = |entry_node| {
+        let config = ClientConfig {
+            entry_node,
+            ..ClientConfig::default()
+        };
+        let mut model = create_model(config);
+        model.run(3000, 9);
+        model.run(500, 0);
+        model.results.clear();
+        // Nodes 0 and 4 share a region.
+        model.dispatcher.router.promote(NodeId(4));
+        model.modes[4] = Mode::Censoring;
+        model.run(2000, 2000);
+        model.run(1000, 0);
+        assert_eq!(model.count_receipts(), 2000);
+        let waits = model.results.iter().map(|(wait, _)| *wait);
+        waits.filter(|wait| *wait > LATENCY).count()
+    };
+    // At one request per millisecond, the first resend is at 300 ms and its receipt at 500 ms.
+    assert!(count_late_requests(None) <= 350);
+    assert!(count_late_requests(Some(NodeId(4))) >= 500);
+}
+
+#[test]
 fn entry_node_that_fails_just_before_each_resend_is_left() {
     let mut model = create_default_model();
     model.modes[0] = Mode::DisconnectingLate;
