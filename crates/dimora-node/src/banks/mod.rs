@@ -19,6 +19,7 @@ use dimora_storage::Reader;
 use dimora_transport::{Incoming, Refusal as HandshakeRefusal};
 use dimora_types::{PublicKey, SignedRequest};
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -33,7 +34,7 @@ use crate::hooks::ResponseFilter;
 use crate::monitor::limit::Limit;
 use crate::pipeline::VerificationQueue;
 
-const MAX_CLIENT_CONNECTION_COUNT: usize = 16_384;
+const MAX_CLIENT_CONNECTION_COUNT: u64 = 49_152;
 const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A request whose signature has not been checked yet.
@@ -72,6 +73,7 @@ impl BankService {
         let limits = &context.metrics.limits;
         let member_limits = MemberLimits::new(limits, config.bank_limits);
         let pending_bytes = config.consensus.lane_budget_bytes;
+        let connection_count = compute_connection_limit(getrlimit(Resource::Nofile).current);
         Arc::new(Self {
             context: context.clone(),
             verifier,
@@ -81,8 +83,8 @@ impl BankService {
             members: Mutex::default(),
             anonymous_member: Arc::new(Member::new_anonymous(limits, &member_limits)),
             member_limits,
-            connection_permits: Semaphore::new(MAX_CLIENT_CONNECTION_COUNT),
-            connection_limit: limits.create("client_connections", MAX_CLIENT_CONNECTION_COUNT),
+            connection_permits: Semaphore::new(connection_count),
+            connection_limit: limits.create("client_connections", connection_count),
             outbox_limit: limits.create("client_outbox_messages", outbox::MAX_MESSAGE_COUNT),
         })
     }
@@ -95,7 +97,7 @@ impl BankService {
     pub async fn serve_connection(self: Arc<Self>, incoming: Incoming) {
         let Ok(permit) = self.connection_permits.try_acquire() else {
             self.connection_limit.record_hit();
-            let limit = MAX_CLIENT_CONNECTION_COUNT as u32;
+            let limit = self.connection_limit.capacity() as u32;
             incoming
                 .refuse(HandshakeRefusal::TooManyConnections { limit })
                 .await;
@@ -121,7 +123,7 @@ impl BankService {
     fn update_connection_gauge(&self) {
         let available_count = self.connection_permits.available_permits();
         self.connection_limit
-            .set_usage(MAX_CLIENT_CONNECTION_COUNT - available_count);
+            .set_usage(self.connection_limit.capacity() - available_count);
     }
 
     /// Returns the member that owns `key` in the ledger's current state.
@@ -136,6 +138,11 @@ impl BankService {
             .or_insert_with(create)
             .clone()
     }
+}
+
+/// Leaves a quarter of the file descriptors to handshakes, peers and the storage.
+fn compute_connection_limit(open_file_limit: Option<u64>) -> usize {
+    (open_file_limit.unwrap_or(u64::MAX) / 4 * 3).min(MAX_CLIENT_CONNECTION_COUNT) as usize
 }
 
 async fn adjust_shares(context: Arc<Context>, pending: Arc<Mutex<PendingTable>>) {
