@@ -146,10 +146,7 @@ impl Executor {
 
     fn execute_once(&mut self, block: &Block) -> Result<ExecutedBlock> {
         let outcomes = self.state.execute_block(block)?;
-        let counts = block
-            .requests()
-            .map(|request| request.transfer_count().max(1) as u64);
-        self.transfers_since_checkpoint += counts.sum::<u64>();
+        self.transfers_since_checkpoint += block.transfer_count().max(outcomes.len()) as u64;
         Ok(ExecutedBlock::new(block, &self.state.ledger, outcomes))
     }
 

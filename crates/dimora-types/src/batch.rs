@@ -27,6 +27,11 @@ pub struct Batch {
     parent: Tip,
     timestamp: Timestamp,
     requests: Vec<Arc<SignedRequest>>,
+    /// The sums are kept because a pass over the requests costs a cache miss for each.
+    #[borsh(skip)]
+    payload_bytes: usize,
+    #[borsh(skip)]
+    transfer_count: usize,
     #[borsh(skip)]
     link: OnceLock<Link>,
 }
@@ -42,6 +47,8 @@ impl Batch {
             lane,
             parent,
             timestamp,
+            payload_bytes: requests.iter().map(|it| it.encoded_len()).sum(),
+            transfer_count: requests.iter().map(|it| it.transfer_count()).sum(),
             requests,
             link: OnceLock::new(),
         }
@@ -70,10 +77,11 @@ impl Batch {
 
     /// The encoded size of the requests.
     pub fn payload_bytes(&self) -> usize {
-        self.requests
-            .iter()
-            .map(|request| request.encoded_len())
-            .sum()
+        self.payload_bytes
+    }
+
+    pub fn transfer_count(&self) -> usize {
+        self.transfer_count
     }
 
     pub fn link(&self) -> Link {

@@ -52,6 +52,24 @@ impl Block {
         self.batches.iter().flat_map(|batch| batch.requests())
     }
 
+    /// Like [`Self::requests`], but loads each batch's bodies first, so that the cache misses overlap.
+    pub fn prefetch_requests(&self) -> impl Iterator<Item = &Arc<SignedRequest>> {
+        self.batches.iter().flat_map(|batch| {
+            let bodies = batch.requests().iter().map(|request| request.split_body());
+            let ends = bodies.flat_map(|(sender, operation)| [sender.first(), operation.last()]);
+            std::hint::black_box(ends.flatten().fold(0, |bits, byte| bits | byte));
+            batch.requests()
+        })
+    }
+
+    pub fn request_count(&self) -> usize {
+        self.batches.iter().map(|it| it.requests().len()).sum()
+    }
+
+    pub fn transfer_count(&self) -> usize {
+        self.batches.iter().map(|it| it.transfer_count()).sum()
+    }
+
     /// Returns the block's ledger time, given that of the previous block.
     pub fn compute_time(&self, previous_time: Timestamp) -> Timestamp {
         self.batches

@@ -43,12 +43,8 @@ impl Replica {
 
     pub(super) fn store_batch(&mut self, stored: StoredBatch) {
         let batch = &stored.batch;
-        let requests = batch.requests().iter();
-        let transfer_count = requests
-            .clone()
-            .map(|request| request.transfer_count() as u64)
-            .sum();
-        let banks = requests.flat_map(|request| request.banks());
+        let transfer_count = batch.transfer_count() as u64;
+        let banks = batch.requests().iter().flat_map(|request| request.banks());
         self.watchdog
             .record_batch(batch.lane(), batch.height(), transfer_count, banks);
         self.lanes[batch.lane().index()].insert(stored, &self.config);

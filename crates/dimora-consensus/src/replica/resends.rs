@@ -40,6 +40,8 @@ pub struct Resends {
     purged_at: Duration,
     /// The delivered blocks that await execution, and whether each is in `stages`.
     unexecuted_blocks: VecDeque<(Arc<Block>, bool)>,
+    /// The executed block that is still in the index. Removing a large one would delay its reply.
+    executed_block: Option<Arc<Block>>,
     /// The held requests with their deadlines, oldest first.
     held: VecDeque<(Arc<SignedRequest>, Duration)>,
     /// The resends, held or certified, that this node has not queued and that have no outcome yet.
@@ -65,7 +67,13 @@ impl Resends {
 
     /// A resend that arrives from now on needs an outcome of its own.
     pub fn record_execution(&mut self) {
-        if let Some((block, _)) = self.unexecuted_blocks.pop_front()
+        self.forget_executed_block();
+        self.executed_block = self.unexecuted_blocks.pop_front().map(|(block, _)| block);
+    }
+
+    /// Precedes every use of `stages` and `awaited`.
+    fn forget_executed_block(&mut self) {
+        if let Some(block) = self.executed_block.take()
             && !(self.stages.is_empty() && self.awaited.is_empty())
         {
             for request in block.requests() {
@@ -76,15 +84,18 @@ impl Resends {
 
     /// Returns true if this node was awaiting the request's outcome.
     pub fn forget_request(&mut self, request: &SignedRequest) -> bool {
+        self.forget_executed_block();
         self.stages.remove(&request.digest());
         self.awaited.remove(&request.digest())
     }
 
     pub fn await_request(&mut self, request: &SignedRequest) {
+        self.forget_executed_block();
         self.awaited.insert(request.digest());
     }
 
     pub fn find_request(&mut self, request: &SignedRequest, lanes: &[Lane]) -> Option<Stage> {
+        self.forget_executed_block();
         self.update_index(lanes);
         self.stages.get(&request.digest()).copied()
     }
@@ -107,6 +118,7 @@ impl Resends {
         lanes: &[Lane],
         uptime: Duration,
     ) -> Vec<Arc<SignedRequest>> {
+        self.forget_executed_block();
         let mut overdue = Vec::new();
         while let Some((request, _)) = self.held.pop_front_if(|(_, deadline)| *deadline <= uptime) {
             self.held_bytes -= request.encoded_len();

@@ -43,8 +43,8 @@ impl<'a, S: LedgerStore> Execution<'a, S> {
 
     pub fn execute_block(mut self, block: &Block) -> Result<Vec<Outcome>, S::Error> {
         self.expire_pending_transfers()?;
-        let mut outcomes = Vec::with_capacity(block.requests().count());
-        for (request_index, request) in (0..).zip(block.requests()) {
+        let mut outcomes = Vec::with_capacity(block.request_count());
+        for (request_index, request) in (0..).zip(block.prefetch_requests()) {
             outcomes.push(self.execute_request(request_index, request)?);
         }
         Ok(outcomes)

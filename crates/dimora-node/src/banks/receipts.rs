@@ -157,6 +157,8 @@ async fn send_receipts(
                     proofs,
                 });
             }
+            // The sessions share this thread, and a large block has thousands of them waiting.
+            tokio::task::coop::consume_budget().await;
         }
     }
 }

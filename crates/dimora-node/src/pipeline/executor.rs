@@ -47,10 +47,9 @@ pub fn spawn_executor(
             metrics
                 .executed_requests
                 .inc_by(executed.outcomes.len() as u64);
-            let transfer_count = block
-                .requests()
-                .map(|request| request.transfer_count() as u64);
-            metrics.executed_transfers.inc_by(transfer_count.sum());
+            metrics
+                .executed_transfers
+                .inc_by(block.transfer_count() as u64);
 
             // A new key is honoured before any receipt of this block reports the change.
             let directory = executor.ledger().directory();

@@ -41,8 +41,7 @@ impl Lookahead {
 
 impl IdIndex {
     pub fn announce_block(&mut self, block: &Arc<Block>) {
-        let counts = block.requests().map(|request| request.transfer_count());
-        if counts.sum::<usize>() < MIN_TRANSFER_COUNT {
+        if block.transfer_count() < MIN_TRANSFER_COUNT {
             return;
         }
         let (block, runs) = (block.clone(), self.run_set.runs().clone());

@@ -36,9 +36,9 @@ impl PreparedBlock {
         runs: &[Run],
         may_be_stored: impl Fn(&TransferKey) -> bool,
     ) -> Result<Self> {
-        let count = block.requests().map(|it| it.transfer_count()).sum();
-        let (mut lookups, mut request_offsets) = (Vec::with_capacity(count), Vec::new());
-        for request in block.requests() {
+        let mut lookups = Vec::with_capacity(block.transfer_count());
+        let mut request_offsets = Vec::with_capacity(block.request_count());
+        for request in block.prefetch_requests() {
             request_offsets.push(lookups.len());
             let Some(payer) = request.submitter().as_bank() else {
                 continue;

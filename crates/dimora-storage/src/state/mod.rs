@@ -106,11 +106,10 @@ impl State {
     /// After an error the state must be discarded.
     pub fn execute_block(&mut self, block: &Block) -> Result<Vec<Outcome>> {
         self.ids.prepare_block(block)?;
-        let counts = block.requests().map(|request| 2 * request.transfer_count());
         let mut access = StateAccess {
             ids: &mut self.ids,
             readable: &self.readable,
-            entries: Vec::with_capacity(counts.sum()),
+            entries: Vec::with_capacity(2 * block.transfer_count()),
         };
         let outcomes =
             self.ledger
