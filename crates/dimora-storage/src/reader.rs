@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::log::{LogReader, StoredBlock};
+use crate::record::RecordFile;
 use crate::state::{
     CHUNK_ENTRY_COUNT, ChunkEntry, EVIDENCE_NAMES, EntryContent, ReadableState, decode_chunk,
 };
@@ -100,6 +101,7 @@ impl Reader {
         }
         let mut resolver = TransferResolver {
             log: &self.log,
+            sparse_file: None,
             block: None,
             request_position: None,
             payer: None,
@@ -128,6 +130,7 @@ impl Reader {
 /// Reads the transfers that history entries point at. Neighbouring entries often share one request.
 struct TransferResolver<'a> {
     log: &'a LogReader,
+    sparse_file: Option<RecordFile>,
     block: Option<StoredBlock>,
     /// The height and the index of the request that holds `payer` and `transfers`.
     request_position: Option<(Height, u32)>,
@@ -187,7 +190,10 @@ impl TransferResolver<'_> {
         if self.request_position != Some(position) {
             let block = match &mut self.block {
                 Some(block) if block.record.proposal.height() == height => block,
-                slot => slot.insert(self.log.find_block(height)?),
+                slot => slot.insert(
+                    self.log
+                        .find_block_sparsely(height, &mut self.sparse_file)?,
+                ),
             };
             let request = block.read_request(source.request_index)?;
             (self.payer, self.transfers) =

@@ -164,6 +164,10 @@ impl RecordFile {
         self.file.release_cache();
     }
 
+    pub fn disable_read_ahead(&self) {
+        self.file.disable_read_ahead();
+    }
+
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.file
             .write_at(offset, bytes)

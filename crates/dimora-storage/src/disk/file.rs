@@ -141,4 +141,9 @@ impl DiskFile for File {
         // Advice that fails leaves the pages to the kernel's own eviction.
         let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
     }
+
+    #[cfg(target_os = "linux")]
+    fn disable_read_ahead(&self) {
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::Random);
+    }
 }

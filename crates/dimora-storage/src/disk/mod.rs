@@ -56,6 +56,9 @@ pub trait DiskFile: Send + Sync {
 
     /// Advises that the synced content will not be read soon. It changes no content.
     fn release_cache(&self) {}
+
+    /// Advises that the reads through this handle are sparse. Other handles are not affected.
+    fn disable_read_ahead(&self) {}
 }
 
 /// Capacity of a file system.

@@ -1,8 +1,8 @@
 //! The record of a batch. Numbers are varints.
 //!
 //! ```text
-//! batch   = flags | lane | timestamp | (parent height | parent digest)? | (signer | signature)?
-//!           | request...
+//! batch   = flags | request table? | lane | timestamp | (parent height | parent digest)?
+//!           | (signer | signature)? | request...
 //! request = offset of a sender record | operation length | operation | signature
 //! ```
 //!
@@ -19,12 +19,14 @@ use dimora_types::varint::{read_varint, write_varint};
 use dimora_types::{Batch, NodeId, Signature, SignedBatch, SignedRequest, Timestamp, Tip};
 use foldhash::HashMap;
 
+use super::request_table::{TableEntry, compute_table_bytes, read_request_bytes, skip_table};
 use crate::commit::CommitWriter;
 use crate::error::Result;
 use crate::record::{RECORD_HEADER_BYTES, RawBytes, RecordFile, RecordKind};
 
 const FLAG_PARENT: u8 = 1;
 const FLAG_SIGNATURE: u8 = 2;
+const FLAG_TABLE: u8 = 4;
 
 /// What compaction saves per batch.
 pub(crate) const OPTIONAL_BATCH_BYTES: u64 = 3 + 32 + 1 + 64;
@@ -72,7 +74,12 @@ impl BatchEncoder {
             },
             sender_offsets: senders.map(|it| self.ensure_sender(commits, it)).collect(),
         };
-        commits.add_record(RecordKind::Batch, &record)
+        let Some(table_bytes) = compute_table_bytes(batch) else {
+            return commits.add_record(RecordKind::Batch, &record);
+        };
+        let payload = record.encode_with_table(commits, table_bytes);
+        let payload = payload.expect("writing to a Vec cannot fail");
+        commits.add_record(RecordKind::Batch, &RawBytes(&payload))
     }
 
     fn ensure_sender(&mut self, commits: &mut CommitWriter, sender: &[u8]) -> u64 {
@@ -88,8 +95,35 @@ impl BatchEncoder {
 
 impl BorshSerialize for BatchRecord<'_> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.flags.serialize(writer)?;
+        self.write_header(writer)?;
+        (0..self.sender_offsets.len()).try_for_each(|index| self.write_request(index, writer))
+    }
+}
+
+impl BatchRecord<'_> {
+    /// Returns the payload for the next record of `commits`.
+    fn encode_with_table(&self, commits: &CommitWriter, table_bytes: usize) -> io::Result<Vec<u8>> {
+        let payload_offset =
+            commits.written_bytes() + (commits.buffered_bytes() + RECORD_HEADER_BYTES) as u64;
+        let mut payload = Vec::with_capacity(table_bytes + self.batch.payload_bytes() + 256);
+        payload.push(self.flags | FLAG_TABLE);
+        payload.resize(1 + table_bytes, 0);
+        self.write_header(&mut payload)?;
+        let mut table = borsh::to_vec(&(self.sender_offsets.len() as u16))?;
+        for index in 0..self.sender_offsets.len() {
+            let start = payload.len();
+            self.write_request(index, &mut payload)?;
+            TableEntry::new(&commits.file, payload_offset, &payload, start)
+                .serialize(&mut table)?;
+        }
+        payload[1..=table_bytes].copy_from_slice(&table);
+        Ok(payload)
+    }
+
+    fn write_header(&self, writer: &mut impl io::Write) -> io::Result<()> {
         let batch = self.batch;
-        (self.flags, batch.lane()).serialize(writer)?;
+        batch.lane().serialize(writer)?;
         write_varint(&batch.timestamp().0, writer)?;
         if self.flags & FLAG_PARENT != 0 {
             write_varint(&batch.parent().height, writer)?;
@@ -98,14 +132,16 @@ impl BorshSerialize for BatchRecord<'_> {
         if self.flags & FLAG_SIGNATURE != 0 {
             (batch.signer(), batch.signature()).serialize(writer)?;
         }
-        for (request, sender_offset) in batch.requests().iter().zip(&self.sender_offsets) {
-            let (_, operation) = request.split_body();
-            write_varint(sender_offset, writer)?;
-            write_varint(&(operation.len() as u64), writer)?;
-            writer.write_all(operation)?;
-            request.signature().serialize(writer)?;
-        }
         Ok(())
+    }
+
+    fn write_request(&self, index: usize, writer: &mut impl io::Write) -> io::Result<()> {
+        let request = &self.batch.requests()[index];
+        let (_, operation) = request.split_body();
+        write_varint(&self.sender_offsets[index], writer)?;
+        write_varint(&(operation.len() as u64), writer)?;
+        writer.write_all(operation)?;
+        request.signature().serialize(writer)
     }
 }
 
@@ -124,6 +160,8 @@ pub(crate) struct StoredBatch {
 pub(crate) struct BatchDecoder {
     file: RecordFile,
     senders: HashMap<u64, Vec<u8>>,
+    /// The batch that `read_request` last read whole.
+    cached_batch: Option<StoredBatch>,
 }
 
 /// The offset of the sender record, the operation and the signature.
@@ -139,7 +177,11 @@ fn parse_request<'a>(reader: &mut &'a [u8]) -> io::Result<RequestFields<'a>> {
 impl StoredBatch {
     fn parse(offset: u64, bytes: Vec<u8>) -> io::Result<Self> {
         let reader = &mut &bytes[RECORD_HEADER_BYTES..];
-        let (flags, lane) = <(u8, NodeId)>::deserialize(reader)?;
+        let flags = u8::deserialize(reader)?;
+        if flags & FLAG_TABLE != 0 {
+            skip_table(reader)?;
+        }
+        let lane = NodeId::deserialize(reader)?;
         let timestamp = Timestamp(read_varint(reader)?);
         let parent = match flags & FLAG_PARENT {
             0 => None,
@@ -171,6 +213,7 @@ impl BatchDecoder {
         Self {
             file,
             senders: HashMap::default(),
+            cached_batch: None,
         }
     }
 
@@ -187,7 +230,9 @@ impl BatchDecoder {
     ) -> Result<Arc<SignedBatch>> {
         let (mut reader, mut requests) = (&stored.bytes[stored.first_request_index..], Vec::new());
         while !reader.is_empty() {
-            requests.push(Arc::new(self.decode_next_request(stored, &mut reader)?));
+            requests.push(Arc::new(
+                self.decode_next_request(stored.offset, &mut reader)?,
+            ));
         }
         let parent = stored.parent.or(implied_parent);
         let parent = parent.ok_or_else(|| self.file.report_damage(stored.offset))?;
@@ -198,21 +243,30 @@ impl BatchDecoder {
         Ok(Arc::new(SignedBatch::from_parts(signer, batch, signature)))
     }
 
-    /// Decodes request `index`, without decoding or hashing the others.
-    pub fn decode_request(&mut self, stored: &StoredBatch, index: usize) -> Result<SignedRequest> {
+    /// Decodes request `index` of the batch at `offset`, without decoding or hashing the others.
+    pub fn read_request(&mut self, offset: u64, index: usize) -> Result<SignedRequest> {
+        let cached = self.cached_batch.take().filter(|it| it.offset == offset);
+        let payload_offset = offset.saturating_add(RECORD_HEADER_BYTES as u64);
+        if cached.is_none() && self.file.read_bytes(payload_offset, 1)?[0] & FLAG_TABLE != 0 {
+            let bytes = read_request_bytes(&self.file, payload_offset, index)?;
+            return self.decode_next_request(offset, &mut &bytes[..]);
+        }
+        let stored = cached.map_or_else(|| self.read_record(offset), Ok)?;
         let mut reader = &stored.bytes[stored.first_request_index..];
         (0..index)
             .try_for_each(|_| parse_request(&mut reader).map(drop))
-            .map_err(|_| self.file.report_damage(stored.offset))?;
-        self.decode_next_request(stored, &mut reader)
+            .map_err(|_| self.file.report_damage(offset))?;
+        let request = self.decode_next_request(offset, &mut reader);
+        self.cached_batch = Some(stored);
+        request
     }
 
     fn decode_next_request(
         &mut self,
-        stored: &StoredBatch,
+        batch_offset: u64,
         reader: &mut &[u8],
     ) -> Result<SignedRequest> {
-        let report_damage = || self.file.report_damage(stored.offset);
+        let report_damage = || self.file.report_damage(batch_offset);
         let (offset, operation, signature) = parse_request(reader).map_err(|_| report_damage())?;
         let sender = match self.senders.entry(offset) {
             Entry::Occupied(entry) => entry.into_mut(),

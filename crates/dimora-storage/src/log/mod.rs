@@ -8,6 +8,7 @@
 mod appender;
 mod batch_record;
 mod reader;
+mod request_table;
 mod segment;
 
 pub(crate) use appender::LogAppender;

@@ -181,6 +181,31 @@ impl LogReader {
     }
 
     pub fn find_block(&self, height: Height) -> Result<StoredBlock> {
+        let (file, offset) = self.locate_block(height)?;
+        StoredBlock::read(file, offset, height)
+    }
+
+    /// Like [`Self::find_block`], for a caller that reads a few requests from each of many blocks.
+    /// The kernel would take that for a scan and read the whole log, so it goes through a second
+    /// handle without read-ahead, which the caller keeps in `sparse_file`.
+    pub fn find_block_sparsely(
+        &self,
+        height: Height,
+        sparse_file: &mut Option<RecordFile>,
+    ) -> Result<StoredBlock> {
+        let (file, offset) = self.locate_block(height)?;
+        // A compaction or a repair replaces a file by one with other offsets and another salt.
+        let is_same_file = |other: &RecordFile| other.name == file.name && other.salt == file.salt;
+        if !sparse_file.as_ref().is_some_and(is_same_file) {
+            let opened = tolerate_damage(self.open_file(&file.name))?;
+            *sparse_file = (opened.map(|(_, opened)| opened))
+                .filter(is_same_file)
+                .inspect(RecordFile::disable_read_ahead);
+        }
+        StoredBlock::read(sparse_file.clone().unwrap_or(file), offset, height)
+    }
+
+    fn locate_block(&self, height: Height) -> Result<(RecordFile, Option<u64>)> {
         let first_height = self
             .state
             .lock()
@@ -189,8 +214,7 @@ impl LogReader {
             .next_back()
             .copied();
         let first_height = first_height.ok_or(StorageError::MissingBlock(height))?;
-        let (file, offset) = self.find_record(first_height, |table| table.blocks.get(&height))?;
-        StoredBlock::read(file, offset, height)
+        self.find_record(first_height, |table| table.blocks.get(&height))
     }
 
     /// Looks in the block's segment and the next. A certificate that came later still is not
@@ -261,10 +285,13 @@ impl LogReader {
 
     /// Returns a segment's file and the directory that holds it.
     pub fn open_segment_file(&self, first_height: Height) -> Result<(&DataDirectory, RecordFile)> {
-        let name = SEGMENT_NAMES.format_name(first_height);
-        match (self.directory.open_file(&name), &self.archive) {
+        self.open_file(&SEGMENT_NAMES.format_name(first_height))
+    }
+
+    fn open_file(&self, name: &str) -> Result<(&DataDirectory, RecordFile)> {
+        match (self.directory.open_file(name), &self.archive) {
             (Err(error), Some(archive)) if error.is_damage() => {
-                Ok((archive, archive.open_file(&name)?))
+                Ok((archive, archive.open_file(name)?))
             }
             (result, _) => Ok((&self.directory, result?)),
         }

@@ -9,7 +9,7 @@ use dimora_types::{
     Block, BlockCertificate, Height, NodeId, SignedBatch, SignedProposal, SignedRequest, Tip,
 };
 
-use super::batch_record::{BatchDecoder, StoredBatch};
+use super::batch_record::BatchDecoder;
 use crate::commit::{CommitScanner, Sequences};
 use crate::directory::NamePattern;
 use crate::error::{Result, StorageError};
@@ -80,8 +80,6 @@ impl LaneTips {
 pub(crate) struct StoredBlock {
     decoder: BatchDecoder,
     pub record: BlockRecord,
-    /// The batch that `read_request` read last.
-    cached_batch: Option<StoredBatch>,
 }
 
 impl StoredBlock {
@@ -94,7 +92,6 @@ impl StoredBlock {
         Ok(Self {
             decoder: BatchDecoder::new(file),
             record,
-            cached_batch: None,
         })
     }
 
@@ -114,11 +111,7 @@ impl StoredBlock {
                 index = remainder;
                 continue;
             }
-            let batch = match &mut self.cached_batch {
-                Some(cached) if cached.offset == reference.offset => cached,
-                slot => slot.insert(self.decoder.read_record(reference.offset)?),
-            };
-            return self.decoder.decode_request(batch, index as usize);
+            return self.decoder.read_request(reference.offset, index as usize);
         }
         Err(StorageError::MissingBlock(self.record.proposal.height()))
     }

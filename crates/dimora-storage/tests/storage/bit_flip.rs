@@ -1,8 +1,8 @@
 //! Damages every part of every file. Damage may cost time, never a right answer.
 
 use dimora_sim::SimulatedDisk;
-use dimora_storage::{Disk, Store, StoreOptions};
-use dimora_types::GroupCommit;
+use dimora_storage::{Disk, HistoryPage, Store, StoreOptions};
+use dimora_types::{BankId, Currency, GroupCommit, HistoryRange, SignedRequest};
 
 use crate::script::{Script, create_options, flip_bit, list_files, read_file};
 
@@ -152,4 +152,39 @@ fn id_runs_that_are_damaged_while_running_are_rebuilt() {
     }
     script.advance_store(&mut store, 40);
     script.check_reads(&store.reader);
+}
+
+#[test]
+fn a_flipped_bit_in_a_large_batch_spares_the_entries_of_its_other_requests() {
+    let script = Script::generate(3, 400, 3600);
+    let disk = script.write_disk();
+    let reader = script.open_store(&disk).unwrap().reader;
+    script.check_reads(&reader);
+    let expected = &script.model.entries[&(BankId(1), Currency::EUR)][0];
+    let range = HistoryRange {
+        bank: BankId(1),
+        currency: Currency::EUR,
+        first_sequence: expected.sequence,
+        entry_count: 1,
+    };
+    let name = list_files(&disk, ".log").remove(0);
+    let mut needed_bytes = 0;
+    for offset in (0..read_file(&disk, &name).len()).step_by(OFFSET_STEP) {
+        flip_bit(&disk, &name, offset);
+        match reader.read_history(&range).unwrap() {
+            HistoryPage::Unavailable => needed_bytes += OFFSET_STEP,
+            page => assert_eq!(page, HistoryPage::Entries(vec![expected.clone()])),
+        }
+        flip_bit(&disk, &name, offset);
+    }
+    let has_entry = |request: &&_| SignedRequest::transfer_ids(request).any(|id| id == expected.id);
+    let mut batches = script.get_step(1).block.batches.iter();
+    let (batch, request) = batches
+        .find_map(|it| Some((it, it.requests().iter().map(|it| &**it).find(has_entry)?)))
+        .unwrap();
+    assert!(batch.payload_bytes() > request.encoded_len() + 10_000);
+    assert!(
+        needed_bytes.abs_diff(request.encoded_len()) < 1000,
+        "{needed_bytes}"
+    );
 }

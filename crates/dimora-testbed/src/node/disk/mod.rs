@@ -208,6 +208,10 @@ impl DiskFile for FaultFile {
         self.file.release_cache();
     }
 
+    fn disable_read_ahead(&self) {
+        self.file.disable_read_ahead();
+    }
+
     fn get_size(&self) -> io::Result<u64> {
         self.file.get_size()
     }
