@@ -90,32 +90,37 @@ impl Dispatcher {
             }
         }
         let lane = receipt.lane();
-        let carried_at = match pending.holders.iter().find(|holder| holder.node == lane) {
-            Some(carrier) => carrier.sent_at,
-            // An earlier holder ordered the request and then failed.
-            None if pending.recipients.contains(lane) => return,
-            None => now,
+        let carrier = match pending.holders.iter().find(|holder| holder.node == lane) {
+            // An earlier call ordered the request, or the first holder passed it to another node.
+            None if !pending.recipients.contains(lane) => pending.holders.first(),
+            carrier => carrier,
+        };
+        // Otherwise an earlier holder ordered the request and then failed.
+        let Some(carrier) = carrier else {
+            return;
         };
         let allowance = self.config.resend_delay / 2;
+        // Under overload every lane is slow and their queues differ, and a move would have all of the
+        // node's requests ordered twice. Those of a censor grow older until they exceed any margin.
+        let excess = now.saturating_sub(carrier.sent_at + self.config.resend_delay);
+        let overtake_margin = allowance.max(2 * excess);
         for holder in &pending.holders {
-            if holder.sent_at + allowance <= carried_at && pending.holders.len() > 1 {
+            if holder.sent_at + overtake_margin <= carrier.sent_at {
                 // The carrier is the one node that is known to serve this bank.
-                if pending.recipients.contains(lane) {
-                    self.router.promote(lane);
-                }
+                self.router.promote(carrier.node);
                 self.demote(
                     holder.node,
                     "a request sent later to another node overtook it",
                     now,
                 );
-            } else if holder.node == lane && lane != sender {
+            } else if holder.node == carrier.node && carrier.node != sender {
                 // After a stall the blocks are large, and nodes finish them at different times.
                 let latency = now.saturating_sub(pending.submitted_at);
                 let (digest, deadline) =
                     (receipt.request_digest(), now + allowance.max(latency / 4));
                 self.monitor.missing_receipt.get_or_insert(MissingReceipt {
                     digest,
-                    carrier: lane,
+                    carrier: carrier.node,
                     sender,
                     deadline,
                 });
@@ -143,7 +148,8 @@ impl Dispatcher {
             && is_cluster_live
             && self.router.health_mut(node).record_late_failure(now) >= MAX_LATE_FAILURE_COUNT
         {
-            self.demote(
+            // Its other requests stay. Under overload refusals are late too, and those are admitted.
+            self.avoid_node(
                 node,
                 "it repeatedly held requests and then failed them",
                 now,
@@ -204,12 +210,16 @@ impl Dispatcher {
     /// Ranks `node` last, and moves the requests that it holds to the next node. Its connection stays
     /// open for a moment, since it may only be late with their receipts.
     pub(super) fn demote(&mut self, node: NodeId, reason: &str, now: Duration) {
+        self.avoid_node(node, reason, now);
+        self.release_requests(node, now);
+    }
+
+    fn avoid_node(&mut self, node: NodeId, reason: &str, now: Duration) {
         self.report_slow_node(node, reason.to_owned());
         self.router.demote(node, now);
         // The node that takes over may be far away, so the best of the others is probed soon.
         self.monitor.next_probe_at = Some(now + 2 * self.config.resend_delay);
         self.monitor.probe_count = 0;
-        self.release_requests(node);
     }
 
     fn report_slow_node(&mut self, node: NodeId, reason: String) {

@@ -26,7 +26,7 @@ impl Dispatcher {
         self.router.close(node);
         self.fail_queries(|query| query.node == node, &failure);
         self.cancel_probe(node);
-        self.release_requests(node);
+        self.release_requests(node, now);
         if let NodeFailure::Misbehaving(_) = failure {
             self.demote(node, &failure.to_string(), now);
         }
@@ -57,7 +57,7 @@ impl Dispatcher {
             return;
         };
         self.judge_failure(node, sequence..=sequence, now);
-        if !self.remove_holder(sequence, node) {
+        if !self.remove_holder(sequence, node, now) {
             return self.send_parked(now);
         }
         if cause.is_transient() {
@@ -82,7 +82,7 @@ impl Dispatcher {
             Some(refusal) => {
                 // A node without a quorum keeps what it has admitted, and answers once it can.
                 if !matches!(refusal, Refusal::NoQuorum { .. }) {
-                    self.release_requests(node);
+                    self.release_requests(node, now);
                 }
                 self.router
                     .record_failure(node, NodeFailure::Refused(refusal), now);

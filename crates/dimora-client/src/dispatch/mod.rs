@@ -58,6 +58,10 @@ struct Holder {
 struct PendingRequest {
     request: Arc<SignedRequest>,
     submitted_at: Duration,
+    /// `submitted_at` plus the time without a holder, for which no node is to blame.
+    held_since: Duration,
+    /// When the request last had no holder left.
+    parked_at: Duration,
     /// In the order of sending.
     holders: Vec<Holder>,
     /// Every node that the request was ever sent to.
@@ -172,6 +176,8 @@ impl Dispatcher {
         let pending = PendingRequest {
             request,
             submitted_at: now,
+            held_since: now,
+            parked_at: now,
             holders: Vec::new(),
             recipients: NodeSet::default(),
             refusers: NodeSet::default(),
@@ -205,6 +211,9 @@ impl Dispatcher {
         };
         let is_resend = pending.recipients.count() > 0;
         pending.recipients.insert(node);
+        if pending.holders.is_empty() {
+            pending.held_since += now.saturating_sub(pending.parked_at);
+        }
         pending.holders.push(Holder { node, sent_at: now });
         self.statistics.resend_count += u64::from(is_resend);
         let request = pending.request.clone();
@@ -214,7 +223,7 @@ impl Dispatcher {
     }
 
     /// Returns true if `node` was a holder of the request.
-    fn remove_holder(&mut self, sequence: u64, node: NodeId) -> bool {
+    fn remove_holder(&mut self, sequence: u64, node: NodeId, now: Duration) -> bool {
         let Some(pending) = self.pending.get_mut(&sequence) else {
             return false;
         };
@@ -228,16 +237,17 @@ impl Dispatcher {
         pending.holders.remove(index);
         self.router.release(node);
         if pending.holders.is_empty() {
+            pending.parked_at = now;
             self.parked.insert(sequence);
         }
         true
     }
 
     /// Stops waiting for `node` on every request that it holds.
-    fn release_requests(&mut self, node: NodeId) {
+    fn release_requests(&mut self, node: NodeId, now: Duration) {
         if self.router.health(node).outstanding_count > 0 {
             for sequence in self.pending.keys().copied().collect::<Vec<_>>() {
-                self.remove_holder(sequence, node);
+                self.remove_holder(sequence, node, now);
             }
         }
     }

@@ -108,7 +108,8 @@ impl Dispatcher {
                 .find(|(s, _)| !self.resent.contains(s));
             if let Some((&sequence, pending)) = candidate
                 && self.resent.len() < RESEND_WINDOW
-                && now >= pending.submitted_at + self.first_resend_delay
+                && !pending.holders.is_empty()
+                && now >= pending.held_since + self.first_resend_delay
             {
                 self.resent.push(sequence);
                 let entry_node = self.router.get_entry_node();
@@ -128,9 +129,9 @@ impl Dispatcher {
         while let Some(holder) = self.pending[&sequence].holders.first().copied()
             && now >= holder.sent_at + REPEAT_INTERVAL
         {
-            self.remove_holder(sequence, holder.node);
+            self.remove_holder(sequence, holder.node, now);
         }
-        let age = now.saturating_sub(self.pending[&sequence].submitted_at);
+        let age = now.saturating_sub(self.pending[&sequence].held_since);
         // Requests outside the window move only after the sample's receipt, one round trip later, so
         // the few banks that have some do not wait. A missing standby connection costs as much.
         let spread_delay = if self.pending.len() > RESEND_WINDOW {

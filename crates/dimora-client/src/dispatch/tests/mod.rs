@@ -284,6 +284,35 @@ fn overload_of_every_node_makes_the_client_back_off() {
 }
 
 #[test]
+fn request_that_waited_in_the_client_is_not_resent() {
+    let mut model = create_default_model();
+    model.run(3000, 9);
+    model.modes.fill(Mode::Refusing(Refusal::Overloaded));
+    model.run(2000, 3);
+    model.modes.fill(Mode::Correct);
+    model.submit_count = 0;
+    let parked_count = model.dispatcher.parked.len();
+    assert!(parked_count > 0);
+    model.run(3000, 0);
+    assert_eq!(
+        (model.count_receipts(), model.submit_count),
+        (12, parked_count)
+    );
+}
+
+#[test]
+fn unequal_queues_of_a_slow_cluster_cause_no_move() {
+    let mut model = create_default_model();
+    model.run(3000, 9);
+    model.modes.fill(Mode::Delaying(Duration::from_secs(2)));
+    model.modes[0] = Mode::Delaying(Duration::from_secs(3));
+    model.run(100, 1000);
+    model.run(5000, 0);
+    assert_eq!(model.count_receipts(), 1009);
+    assert_eq!(model.dispatcher.get_statistics().move_count, 0);
+}
+
+#[test]
 fn f_hostile_nodes_and_one_overloaded_node_cannot_exclude_a_bank() {
     let mut model = create_default_model();
     model.modes[..5].fill(Mode::Refusing(Refusal::Overloaded));
