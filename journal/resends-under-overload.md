@@ -49,3 +49,27 @@ are not, the fault is that one lane's, and a second copy is what the bank needs.
 
 Refusing resends first under congestion was rejected: a resend is also how a bank escapes a censoring
 entry node, and hostile nodes can cause congestion.
+
+## Twice the capacity
+
+At 270,000 single transfers/s the nodes ordered 140,000/s, and the banks got 82,000 receipts/s.
+`verify ledger` counted 6.05 million ordered transfers for 3.53 million settled. I guessed at the samples,
+since 2,400 banks with four samples of four copies each are 38,000 requests per round. Counters in the
+client showed 0.9 million copies of samples, and 8.2 million requests that were moved by a demotion.
+
+One run per row unless two are shown, cumulative. The generators ran 3 to 7 s late in all of them.
+
+| change | saved/s | duplicates among the ordered |
+|---|---|---|
+| none, host with 3% of its time stolen | 82,491 | 42% |
+| time in the client's own queue does not make a request overdue | 130,941 | 32% |
+| not kept: new samples at most every 500 ms | 135,863 | 30% |
+| the margin for "overtaken" grows with the carrier's latency | 136,323 | 32% |
+| late refusals change the entry node, but move no admitted request | 105,237; 129,043 | 29%; 25% |
+
+Before the first change, a request that left the queue after 500 ms went to five nodes at once. The pause
+between samples was dropped because a censor gains the same 500 ms. The margin was my second wrong guess:
+7.0 of the 8.3 million moves came from late refusals, which are late because the client reads them late.
+The last two changes cut duplicates, and their effect on the rate is within the noise.
+
+The fourth run also had a false replacement under `lag`, with all 32 processors saturated.
