@@ -114,8 +114,14 @@ impl BatchRecord<'_> {
         for index in 0..self.sender_offsets.len() {
             let start = payload.len();
             self.write_request(index, &mut payload)?;
-            TableEntry::new(&commits.file, payload_offset, &payload, start)
-                .serialize(&mut table)?;
+            TableEntry::new(
+                &commits.file,
+                payload_offset,
+                index,
+                start,
+                &payload[start..],
+            )
+            .serialize(&mut table)?;
         }
         payload[1..=table_bytes].copy_from_slice(&table);
         Ok(payload)

@@ -197,7 +197,7 @@ impl LogReader {
         // A compaction or a repair replaces a file by one with other offsets and another salt.
         let is_same_file = |other: &RecordFile| other.name == file.name && other.salt == file.salt;
         if !sparse_file.as_ref().is_some_and(is_same_file) {
-            let opened = tolerate_damage(self.open_file(&file.name))?;
+            let opened = self.open_file(&file.name).ok();
             *sparse_file = (opened.map(|(_, opened)| opened))
                 .filter(is_same_file)
                 .inspect(RecordFile::disable_read_ahead);

@@ -42,13 +42,24 @@ pub(super) fn skip_table(reader: &mut &[u8]) -> std::io::Result<()> {
     (0..u16::deserialize(reader)?).try_for_each(|_| TableEntry::deserialize(reader).map(drop))
 }
 
+/// Covers `index`, so that an entry is valid only in its own slot.
+fn compute_checksum(file: &RecordFile, offset: u64, index: usize, request: &[u8]) -> u32 {
+    file.compute_checksum(offset, request) ^ index as u32
+}
+
 impl TableEntry {
-    /// Describes `payload[start..]`, for a payload that will be written at `payload_offset`.
-    pub fn new(file: &RecordFile, payload_offset: u64, payload: &[u8], start: usize) -> Self {
+    /// Describes request `index`, which is at `start` in the payload at `payload_offset`.
+    pub fn new(
+        file: &RecordFile,
+        payload_offset: u64,
+        index: usize,
+        start: usize,
+        request: &[u8],
+    ) -> Self {
         Self {
             start: start as u32,
-            length: (payload.len() - start) as u32,
-            checksum: file.compute_checksum(payload_offset + start as u64, &payload[start..]),
+            length: request.len() as u32,
+            checksum: compute_checksum(file, payload_offset + start as u64, index, request),
         }
     }
 }
@@ -67,7 +78,7 @@ pub(super) fn read_request_bytes(
         file.decode_at(entry_offset, &file.read_bytes(entry_offset, ENTRY_BYTES)?)?;
     let offset = payload_offset.saturating_add(entry.start.into());
     let bytes = file.read_bytes(offset, entry.length as usize)?;
-    if file.compute_checksum(offset, &bytes) != entry.checksum {
+    if compute_checksum(file, offset, index, &bytes) != entry.checksum {
         return Err(file.report_damage(offset));
     }
     Ok(bytes)

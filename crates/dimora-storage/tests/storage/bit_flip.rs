@@ -188,3 +188,26 @@ fn a_flipped_bit_in_a_large_batch_spares_the_entries_of_its_other_requests() {
         "{needed_bytes}"
     );
 }
+
+#[test]
+fn a_misplaced_entry_of_a_request_table_is_damage() {
+    let script = Script::generate(3, 400, 3600);
+    let disk = script.write_disk();
+    let reader = script.open_store(&disk).unwrap().reader;
+    let name = list_files(&disk, ".log").remove(0);
+    let mut bytes = read_file(&disk, &name);
+    // The kind of a batch record, its three flags, and an entry count of 2.
+    let start = 4 + bytes.windows(4).position(|it| it == [3, 7, 2, 0]).unwrap();
+    bytes[start..start + 24].rotate_left(12);
+    disk.open_file(&name).unwrap().write_at(0, &bytes).unwrap();
+    let range = HistoryRange {
+        bank: BankId(1),
+        currency: Currency::EUR,
+        first_sequence: 1,
+        entry_count: 1,
+    };
+    assert_eq!(
+        reader.read_history(&range).unwrap(),
+        HistoryPage::Unavailable
+    );
+}
