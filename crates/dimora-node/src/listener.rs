@@ -18,6 +18,7 @@ use crate::connection_pool::ConnectionPool;
 use crate::context::Context;
 use crate::error::NodeError;
 use crate::peers::InboundLinks;
+use crate::process::get_open_file_limit;
 
 /// Every bank may reconnect at once after a restart.
 const MAX_HANDSHAKE_COUNT: usize = 4096;
@@ -78,11 +79,10 @@ impl BoundSocket {
 
 impl Listener {
     pub async fn run(self, socket: TcpListener) {
-        let limit = self
-            .context
-            .metrics
-            .limits
-            .create("handshakes", MAX_HANDSHAKE_COUNT);
+        let limit = self.context.metrics.limits.create(
+            "handshakes",
+            MAX_HANDSHAKE_COUNT.min(get_open_file_limit() / 5),
+        );
         let (listener, handshakes) = (Arc::new(self), ConnectionPool::new(limit));
         loop {
             let (stream, address) = accept_connection(&socket).await;

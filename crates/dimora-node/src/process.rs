@@ -41,6 +41,12 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     })
 }
 
+/// Clients may use three quarters of it and handshakes a fifth, so the storage never runs out.
+pub(crate) fn get_open_file_limit() -> usize {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.map_or(usize::MAX, |limit| limit as usize)
+}
+
 /// Raises the soft limit on open files, often 1,024, to the hard limit. Each bank needs a socket.
 pub fn raise_open_file_limit() {
     let mut limit = getrlimit(Resource::Nofile);

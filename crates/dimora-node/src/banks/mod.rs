@@ -19,7 +19,6 @@ use dimora_storage::Reader;
 use dimora_transport::{Incoming, Refusal as HandshakeRefusal};
 use dimora_types::{PublicKey, SignedRequest};
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -33,8 +32,9 @@ use crate::context::Context;
 use crate::hooks::ResponseFilter;
 use crate::monitor::limit::Limit;
 use crate::pipeline::VerificationQueue;
+use crate::process::get_open_file_limit;
 
-const MAX_CLIENT_CONNECTION_COUNT: u64 = 49_152;
+const MAX_CLIENT_CONNECTION_COUNT: usize = 49_152;
 const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A request whose signature has not been checked yet.
@@ -73,7 +73,7 @@ impl BankService {
         let limits = &context.metrics.limits;
         let member_limits = MemberLimits::new(limits, config.bank_limits);
         let pending_bytes = config.consensus.lane_budget_bytes;
-        let connection_count = compute_connection_limit(getrlimit(Resource::Nofile).current);
+        let connection_count = MAX_CLIENT_CONNECTION_COUNT.min(get_open_file_limit() / 4 * 3);
         Arc::new(Self {
             context: context.clone(),
             verifier,
@@ -138,11 +138,6 @@ impl BankService {
             .or_insert_with(create)
             .clone()
     }
-}
-
-/// Leaves a quarter of the file descriptors to handshakes, peers and the storage.
-fn compute_connection_limit(open_file_limit: Option<u64>) -> usize {
-    (open_file_limit.unwrap_or(u64::MAX) / 4 * 3).min(MAX_CLIENT_CONNECTION_COUNT) as usize
 }
 
 async fn adjust_shares(context: Arc<Context>, pending: Arc<Mutex<PendingTable>>) {
