@@ -1,42 +1,38 @@
 //! Moves away from an entry node that censors or delays the bank.
 //!
-//! A late receipt alone proves nothing, since the whole cluster may have stalled. Four things do:
+//! A late receipt alone proves nothing, since the whole cluster may have stalled. Five things do:
 //!
 //! - The receipt names the lane that carried the request. If that is the lane of a node that got
 //!   the request later, the earlier holders did not pass it on.
+//! - The oldest request stays unanswered after the receipt of one that was sent much later.
 //! - A holder ordered the request, but does not deliver the receipt that another node delivered.
 //! - A node repeatedly holds requests and then refuses them or closes the connection.
-//! - A read through another node is clearly faster than recent requests.
+//! - A read through another node is clearly faster than recent requests (see `probe`).
 
 use std::collections::VecDeque;
 use std::ops::RangeBounds;
-use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{ClientMessage, Digest, NodeId, Receipt, SignedRequest};
-use rand::RngExt;
+use dimora_types::{Digest, NodeId, Receipt};
 
-use super::health::ConnectionState;
-use super::{Dispatcher, Effect, PendingRequest};
+use super::probe::Probe;
+use super::{Dispatcher, Holder, PendingRequest};
 use crate::statistics::SlowNodeReport;
 
 const SAMPLE_COUNT: usize = 9;
-const MIN_SAMPLE_COUNT: usize = 3;
 /// The latency of a larger request is not comparable with that of a probe.
 const MAX_SAMPLED_REQUEST_BYTES: usize = 16 << 10;
-/// A probe must beat the median latency by this time, and by a fifth more unless the bank returns to
-/// a node that it ranked higher at first.
-const PROBE_MARGIN: Duration = Duration::from_millis(25);
 const MAX_LATE_FAILURE_COUNT: u32 = 3;
 const MAX_REPORT_COUNT: usize = 16;
 
 #[derive(Default)]
 pub(super) struct EntryMonitor {
-    latencies: VecDeque<Duration>,
+    pub(super) latencies: VecDeque<Duration>,
     missing_receipt: Option<MissingReceipt>,
-    probe: Option<Probe>,
-    next_probe_at: Option<Duration>,
-    probe_count: usize,
+    overtaking: Option<Overtaking>,
+    pub(super) probe: Option<Probe>,
+    pub(super) next_probe_at: Option<Duration>,
+    pub(super) probe_count: usize,
 }
 
 impl EntryMonitor {
@@ -55,12 +51,10 @@ struct MissingReceipt {
     deadline: Duration,
 }
 
-struct Probe {
-    node: NodeId,
-    /// When the probe started, and later when it was sent.
-    started_at: Duration,
-    request: Option<Arc<SignedRequest>>,
-    is_sent: bool,
+/// A receipt has shown that the requests sent before `sent_before` are due by `deadline`.
+struct Overtaking {
+    sent_before: Duration,
+    deadline: Duration,
 }
 
 impl Dispatcher {
@@ -90,42 +84,78 @@ impl Dispatcher {
             }
         }
         let lane = receipt.lane();
-        let carrier = match pending.holders.iter().find(|holder| holder.node == lane) {
-            // An earlier call ordered the request, or the first holder passed it to another node.
-            None if !pending.recipients.contains(lane) => pending.holders.first(),
-            carrier => carrier,
-        };
-        // Otherwise an earlier holder ordered the request and then failed.
-        let Some(carrier) = carrier else {
+        let allowance = self.config.resend_delay / 2;
+        let Some(carrier) = pending.holders.iter().find(|holder| holder.node == lane) else {
+            // A recipient's lane means that an earlier holder ordered the request and then failed.
+            if let [first, _, ..] = pending.holders[..]
+                && !pending.recipients.contains(lane)
+            {
+                self.avoid_node(first.node, "another node ordered its request late", now);
+                self.record_overtaking(first.sent_at, now);
+            }
             return;
         };
-        let allowance = self.config.resend_delay / 2;
-        // Under overload every lane is slow and their queues differ, and a move would have all of the
-        // node's requests ordered twice. Those of a censor grow older until they exceed any margin.
-        let excess = now.saturating_sub(carrier.sent_at + self.config.resend_delay);
-        let overtake_margin = allowance.max(2 * excess);
         for holder in &pending.holders {
-            if holder.sent_at + overtake_margin <= carrier.sent_at {
+            let lead = carrier.sent_at.saturating_sub(holder.sent_at);
+            if lead >= allowance {
                 // The carrier is the one node that is known to serve this bank.
-                self.router.promote(carrier.node);
-                self.demote(
+                self.router.promote(lane);
+                self.avoid_node(
                     holder.node,
                     "a request sent later to another node overtook it",
                     now,
                 );
-            } else if holder.node == carrier.node && carrier.node != sender {
-                // After a stall the blocks are large, and nodes finish them at different times.
-                let latency = now.saturating_sub(pending.submitted_at);
-                let (digest, deadline) =
-                    (receipt.request_digest(), now + allowance.max(latency / 4));
-                self.monitor.missing_receipt.get_or_insert(MissingReceipt {
-                    digest,
-                    carrier: carrier.node,
+                if lead >= self.estimate_queue_difference(carrier.sent_at, now) {
+                    self.release_requests(holder.node, now);
+                }
+            } else if holder.node == lane && lane != sender {
+                let missing = MissingReceipt {
+                    digest: receipt.request_digest(),
+                    carrier: lane,
                     sender,
-                    deadline,
-                });
+                    deadline: self.compute_receipt_deadline(pending.submitted_at, now),
+                };
+                self.monitor.missing_receipt.get_or_insert(missing);
             }
         }
+        self.record_overtaking(pending.holders[0].sent_at, now);
+    }
+
+    /// After a stall the blocks are large, and nodes finish them at different times.
+    fn compute_receipt_deadline(&self, sent_at: Duration, now: Duration) -> Duration {
+        now + (self.config.resend_delay / 2).max(now.saturating_sub(sent_at) / 4)
+    }
+
+    /// Returns by how much correct nodes' queues may differ if a request sent at `sent_at` is answered
+    /// now. Under overload, moving requests for less would have all of them ordered twice.
+    fn estimate_queue_difference(&self, sent_at: Duration, now: Duration) -> Duration {
+        2 * now.saturating_sub(sent_at + self.config.resend_delay)
+    }
+
+    /// Starts to time the older requests if the one sent at `sent_at` has overtaken any. This finds an
+    /// entry node that learns the samples from a colluder and orders only those.
+    fn record_overtaking(&mut self, sent_at: Duration, now: Duration) {
+        let margin = self
+            .estimate_queue_difference(sent_at, now)
+            .max(self.config.resend_delay);
+        let sent_before = sent_at.saturating_sub(margin);
+        if let Some(holder) = self.find_oldest_holder(sent_before) {
+            let deadline = self.compute_receipt_deadline(holder.sent_at, now);
+            self.monitor.overtaking.get_or_insert(Overtaking {
+                sent_before,
+                deadline,
+            });
+        }
+    }
+
+    /// Returns the first holder of the oldest request, if it got that before `sent_before`.
+    fn find_oldest_holder(&self, sent_before: Duration) -> Option<Holder> {
+        let (_, oldest) = self.pending.first_key_value()?;
+        oldest
+            .holders
+            .first()
+            .copied()
+            .filter(|holder| holder.sent_at < sent_before)
     }
 
     /// Judges a node that fails the first of `sequences` that it holds, without a receipt.
@@ -163,26 +193,7 @@ impl Dispatcher {
         self.monitor
             .missing_receipt
             .take_if(|missing| (missing.carrier, missing.digest) == (node, digest));
-        let is_answered = |probe: &mut Probe| {
-            let probe_digest = probe.request.as_ref().map(|request| request.digest());
-            probe.is_sent && probe.node == node && probe_digest == Some(digest)
-        };
-        if let Some(probe) = self.monitor.probe.take_if(is_answered) {
-            self.router.release(node);
-            let latency = now.saturating_sub(probe.started_at);
-            let entry_node = self.router.get_entry_node();
-            let median = self.monitor.get_median_latency().unwrap_or_default();
-            if latency + latency / 5 + PROBE_MARGIN < median {
-                let reason =
-                    format!("its latency is {median:.0?}, and node {node}'s {latency:.0?}");
-                self.report_slow_node(entry_node, reason);
-                self.router.promote(node);
-            } else if latency + PROBE_MARGIN < median && self.router.is_preferred(node, entry_node)
-            {
-                self.monitor.latencies.clear();
-                self.router.promote(node);
-            }
-        }
+        self.finish_probe(node, digest, now);
     }
 
     pub(super) fn monitor_entry_node(&mut self, now: Duration) {
@@ -198,13 +209,16 @@ impl Dispatcher {
                 now,
             );
         }
-        match &self.monitor.probe {
-            Some(probe) if now.saturating_sub(probe.started_at) >= self.config.timeout => {
-                self.cancel_probe(probe.node);
-            }
-            Some(_) => {}
-            None => self.start_probe(now),
+        if let Some(overtaking) = self.monitor.overtaking.take_if(|it| now >= it.deadline)
+            && let Some(holder) = self.find_oldest_holder(overtaking.sent_before)
+        {
+            self.demote(
+                holder.node,
+                "it holds a request that later ones have overtaken",
+                now,
+            );
         }
+        self.advance_probe(now);
     }
 
     /// Ranks `node` last, and moves the requests that it holds to the next node. Its connection stays
@@ -215,14 +229,16 @@ impl Dispatcher {
     }
 
     fn avoid_node(&mut self, node: NodeId, reason: &str, now: Duration) {
-        self.report_slow_node(node, reason.to_owned());
+        if self.router.ranking().last() != Some(&node) {
+            self.report_slow_node(node, reason.to_owned());
+        }
         self.router.demote(node, now);
         // The node that takes over may be far away, so the best of the others is probed soon.
         self.monitor.next_probe_at = Some(now + 2 * self.config.resend_delay);
         self.monitor.probe_count = 0;
     }
 
-    fn report_slow_node(&mut self, node: NodeId, reason: String) {
+    pub(super) fn report_slow_node(&mut self, node: NodeId, reason: String) {
         tracing::warn!(%node, reason, "moving away from an entry node");
         self.monitor.latencies.clear();
         self.statistics.move_count += 1;
@@ -232,78 +248,5 @@ impl Dispatcher {
         self.statistics
             .slow_nodes
             .push(SlowNodeReport { node, reason });
-    }
-
-    fn start_probe(&mut self, now: Duration) {
-        let Some(interval) = self.config.probe_interval else {
-            return;
-        };
-        if self
-            .monitor
-            .next_probe_at
-            .is_some_and(|time| now < time || self.monitor.latencies.len() < MIN_SAMPLE_COUNT)
-        {
-            return;
-        }
-        let next_probe_at = now + interval.mul_f64(self.router.rng.random_range(0.5..1.5));
-        let is_first_call = self.monitor.next_probe_at.replace(next_probe_at).is_none();
-        let is_active = now < self.last_receipt_at + interval;
-        if is_first_call || !is_active {
-            return;
-        }
-        let entry_node = self.router.get_entry_node();
-        let mut candidates = self.router.ranking().to_vec();
-        candidates.retain(|node| {
-            let health = self.router.health(*node);
-            *node != entry_node && health.has_capacity(now) && now >= health.demoted_until
-        });
-        if let Some(index) = self.monitor.probe_count.checked_rem(candidates.len()) {
-            let node = candidates[index];
-            self.monitor.probe_count += 1;
-            self.monitor.probe = Some(Probe {
-                node,
-                started_at: now,
-                request: None,
-                is_sent: false,
-            });
-            self.router.connect(node, now);
-            self.router.effects.push(Effect::SignProbe);
-        }
-    }
-
-    pub fn submit_probe(&mut self, request: Arc<SignedRequest>, now: Duration) {
-        if let Some(probe) = &mut self.monitor.probe {
-            probe.request.get_or_insert(request);
-            self.send_probe(now);
-        }
-    }
-
-    /// Sends the probe once it is signed and its connection is open, so that it times neither.
-    pub(super) fn send_probe(&mut self, now: Duration) {
-        if let Some(probe) = self.monitor.probe.as_mut().filter(|probe| !probe.is_sent)
-            && let Some(request) = probe.request.clone()
-            && self.router.health(probe.node).connection == ConnectionState::Open
-        {
-            (probe.started_at, probe.is_sent) = (now, true);
-            self.router.send(
-                probe.node,
-                ClientMessage::Submit {
-                    request,
-                    is_resend: false,
-                },
-                now,
-            );
-        }
-    }
-
-    pub(super) fn cancel_probe(&mut self, node: NodeId) {
-        if self
-            .monitor
-            .probe
-            .take_if(|probe| probe.node == node)
-            .is_some_and(|probe| probe.is_sent)
-        {
-            self.router.release(node);
-        }
     }
 }

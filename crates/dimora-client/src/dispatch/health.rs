@@ -41,7 +41,7 @@ pub(crate) struct NodeHealth {
     failure: Option<(NodeFailure, Duration)>,
     failure_count: u32,
     blocked_until: Duration,
-    late_failure_count: u32,
+    pub late_failure_count: u32,
     late_failure_at: Duration,
 }
 

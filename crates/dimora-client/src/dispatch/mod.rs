@@ -7,6 +7,7 @@
 mod entry;
 mod health;
 mod inputs;
+mod probe;
 mod queries;
 mod resend;
 mod router;

@@ -210,6 +210,7 @@ impl Router {
         self.ranking.push(node);
         let health = self.health_mut(node);
         (health.demoted_until, health.last_used_at) = (now + DEMOTION_DURATION, now);
+        health.late_failure_count = 0;
     }
 
     /// Returns the f+1 best nodes that have not failed recently.

@@ -144,6 +144,25 @@ fn new_requests_avoid_an_overdue_entry_node_unless_it_is_configured() {
 }
 
 #[test]
+fn entry_node_that_orders_only_the_samples_is_left() {
+    for (entry_node, limit_ms) in [(None, 1500), (Some(NodeId(0)), 2500)] {
+        let mut model = create_model(ClientConfig {
+            entry_node,
+            ..ClientConfig::default()
+        });
+        model.run(3000, 9);
+        model.dispatcher.router.promote(NodeId(4));
+        model.dispatcher.router.promote(NodeId(0));
+        model.modes[0] = Mode::OrderingSamples;
+        model.run(3000, 1500);
+        model.run(2000, 0);
+        assert_eq!(model.count_receipts(), 1509);
+        let wait = model.get_longest_wait();
+        assert!(wait <= Duration::from_millis(limit_ms), "{wait:?}");
+    }
+}
+
+#[test]
 fn entry_node_that_fails_just_before_each_resend_is_left() {
     let mut model = create_default_model();
     model.modes[0] = Mode::DisconnectingLate;
@@ -301,7 +320,7 @@ fn request_that_waited_in_the_client_is_not_resent() {
 }
 
 #[test]
-fn unequal_queues_of_a_slow_cluster_cause_no_move() {
+fn slow_cluster_changes_the_entry_node_without_moving_its_requests() {
     let mut model = create_default_model();
     model.run(3000, 9);
     model.modes.fill(Mode::Delaying(Duration::from_secs(2)));
@@ -309,7 +328,10 @@ fn unequal_queues_of_a_slow_cluster_cause_no_move() {
     model.run(100, 1000);
     model.run(5000, 0);
     assert_eq!(model.count_receipts(), 1009);
-    assert_eq!(model.dispatcher.get_statistics().move_count, 0);
+    let statistics = model.dispatcher.get_statistics();
+    assert_eq!(statistics.move_count, 1);
+    // Only samples are resent, and not the 1,000 requests.
+    assert!(statistics.resend_count < 100, "{statistics:?}");
 }
 
 #[test]

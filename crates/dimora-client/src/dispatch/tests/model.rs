@@ -28,6 +28,8 @@ pub enum Mode {
     Paused,
     /// Orders nothing, but delivers the receipts of what other nodes order.
     Censoring,
+    /// Orders a request only once another node has it, and just ahead of that node.
+    OrderingSamples,
     Delaying(Duration),
     WithholdingReceipts,
     /// Holds requests until just before the resend delay, and then closes the connection.
@@ -183,7 +185,11 @@ impl Model {
                     } else {
                         Duration::ZERO
                     };
-                    if mode != Mode::Censoring {
+                    if mode == Mode::OrderingSamples {
+                        self.executions
+                            .entry(*digest)
+                            .and_modify(|(_, lane)| *lane = node);
+                    } else if mode != Mode::Censoring {
                         let execution = (*received_at + delay + LATENCY, node);
                         let earliest = self.executions.entry(*digest).or_insert(execution);
                         *earliest = execution.min(*earliest);
