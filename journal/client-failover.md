@@ -96,3 +96,16 @@ The node that takes over is whichever holder ordered the sample first, and may b
 restart the p99 stayed at 300 ms instead of 240. A probe came only every 20 s, and had to win by a fifth
 plus 25 ms, which a 40 ms detour never does. A move now schedules a probe after 1 s, and 25 ms suffice to
 return to a node that the bank ranked higher at first.
+
+## An entry node that knows the samples
+
+Random samples are secret only until they are sent. A colluder among their f+1 recipients can tell the entry
+node, which then orders just those. It carries every sample itself and is never blamed, while the other
+requests drain at four per round trip. An independent reading found this; the tests had given all four
+hostile nodes one fixed behaviour.
+
+Any receipt now serves as evidence. If its request was sent 500 ms after the oldest one, and that is still
+unanswered after a further allowance, the oldest one's holder is left. In the model the longest wait is
+1.48 s, and 2.36 s if the hostile node is the configured `entry_node`. A single burst has no later request,
+so it is not covered. Using the time of the resend instead would cover it, but would move every bank's
+requests whenever the whole cluster is slow.

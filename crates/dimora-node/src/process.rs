@@ -41,7 +41,7 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     })
 }
 
-/// Clients may use three quarters of it and handshakes a fifth, so the storage never runs out.
+/// Clients may use three quarters of it and handshakes a fifth. The rest suffices from 4,096.
 pub(crate) fn get_open_file_limit() -> usize {
     let limit = getrlimit(Resource::Nofile).current;
     limit.map_or(usize::MAX, |limit| limit as usize)
