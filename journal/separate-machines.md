@@ -24,7 +24,8 @@ longest wait of 1,038 ms, so this run (set B) sampled every machine each second.
 the banks' machine, against 0.9 on average, while every node's `receipt_seconds` stayed within 300 ms
 and every commit within 32 ms. So the tail came from the banks' machine. The entry nodes' mean memory
 rose by 6 to 9 MiB from the second interval to the sixth; an hour cannot tell that from a slow leak.
-The peak was 275 MiB. `dimora verify ledger` accepted all 13 pruned logs, which it cannot replay.
+The peak was 275 MiB. `dimora verify ledger` accepted all 13 pruned logs, which it cannot replay. After the
+run with bursts it replayed and accepted 12 ledgers; the 13th was not checked.
 
 ## Rates
 
@@ -57,7 +58,7 @@ The peak was 275 MiB. `dimora verify ledger` accepted all 13 pruned logs, which 
 
 - Trials on 8-core machines had suggested 110,000/s and 600,000/s. Neither holds on 4 cores.
 - One nearly sustained run at 450,000/s suggested that 400,000/s was safe. It failed three times. Those
-  runs started with 34 to 50 million stored ids instead of 22 million, and in the first one node lost
+  runs started with 33 to 49 million stored ids instead of 21 million, and in the first one node lost
   1.2 cores to the hypervisor. The two causes were not separated.
 - Past the limit, single transfers are ordered more than once. Blocks carried 110,000 to 129,000
   transfers/s while banks got 49,000 to 81,000 receipts/s over the whole run. With `4ba4ba2` it was
@@ -107,7 +108,8 @@ but the cause is **not established**.
 
 The expected failure was the limit on client connections. It was never reached, because the load is
 skewed and a client closes idle connections. With all banks in one region the entry nodes peaked at
-14,460 to 14,825 of 15,000. At 40,000/s the generator was 32 s late (p50 18 s, p99 44 s), and all
+14,460 to 14,825 of 15,000. At 10,000/s the p99 was 386 ms from one region and 709 ms from four.
+At 40,000/s the generator was 32 s late (p50 18 s, p99 44 s), and all
 800,313 transfers settled. The closing reads take over three minutes.
 
 ## Faults, `4ba4ba2`
@@ -126,4 +128,5 @@ second run killed the primaries, paused every other node as it logged its vote, 
 power. It repeated that at the log line for the new view.
 
 After the two-minute 7-to-6 partition, the first receipt came in 1.3 s, but gaps and `no_quorum`
-answers went on for several seconds. The time to the first receipt alone hides that.
+answers went on until 7.2 and 9.4 s. After the one-way partition it was 2.7 and 9.7 s. The time to the
+first receipt alone hides that. The cause was not investigated.
