@@ -75,3 +75,21 @@ and must not be relayed. The earlier argument for the floor in the next view had
 answers. `docs/guarantees.md` states the case.
 
 After this fix, 109,008 fresh seeds passed. The general case did not occur in them.
+
+## Catching up hid a lost disk (seed 369541)
+
+After 100,008 seeds without a failure, one of the next 100,000 failed: a correct node signed two batches for
+one height. Its disk had been wiped, and all its peers had restarted and forgotten its statements. So only their
+acks of its lane showed the loss. It fetched blocks while its probe was still open, which refilled the lane,
+and lost power before its verdict was durable. At the next start its disk looked current.
+
+| option | verdict |
+|---|---|
+| fetch no block until the probe completes | a node may need blocks to learn its peers' new keys |
+| compare with the node's own last ack instead of its lane | that ack can lag its own batches, so an intact disk would count as lost |
+| count a disk without a statement as empty | covers a wiped disk, but not an old one |
+| **journal the lane's height before the first block** | one more checkpoint at each start |
+
+`restart_after_catching_up_does_not_hide_an_old_disk` fails without the change. Its first version passed
+without it, because small checkpoints let the peers remember the statements. Its second failed with it, because
+the chosen node had no batch in the lost second, so no peer could have shown the loss.

@@ -35,6 +35,11 @@ pub enum JournalRecord {
         lanes: Vec<Height>,
         instances: Vec<Option<Rank>>,
     },
+    /// The height of the node's own lane at a start whose probe is incomplete. Catching up refills
+    /// the lane, which would hide a loss from the next start.
+    UnconfirmedStart {
+        lane_height: Height,
+    },
 }
 
 impl JournalRecord {
@@ -65,7 +70,7 @@ impl JournalRecord {
             Self::Floors { lanes, instances } => {
                 (lanes.len(), instances.len()) == (node_count, instance_count)
             }
-            Self::Cooldown { .. } | Self::DataLost => true,
+            Self::Cooldown { .. } | Self::DataLost | Self::UnconfirmedStart { .. } => true,
         };
         if !fits_committee {
             let message = format!("a journal record does not fit a cluster of {node_count} nodes");

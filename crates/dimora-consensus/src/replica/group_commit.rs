@@ -77,6 +77,10 @@ impl Replica {
 
     /// Returns when the next group commit with messages is due.
     fn get_message_deadline(&self) -> Option<Duration> {
+        // A requested checkpoint precedes any further block, above all the first one after a start.
+        if self.commits.checkpoint_at.is_none() {
+            return Some(Duration::ZERO);
+        }
         let may_sign = self.may_sign_statements();
         let completed_at = self.commits.completed_at.unwrap_or_default();
         let master_earliest = completed_at + self.config.master_commit_interval;
@@ -181,6 +185,7 @@ impl Replica {
     fn build_checkpoint(&self) -> Vec<JournalRecord> {
         [self.build_recovery_record(), self.build_cooldown_record()]
             .into_iter()
+            .chain(self.build_start_record())
             .chain(
                 self.peers
                     .get_statements()

@@ -14,6 +14,7 @@ use dimora_types::{
 
 use super::{MessageResult, Replica};
 use crate::api::{Event, Recipient};
+use crate::journal::JournalRecord;
 use crate::lane::build_cut_certificate;
 use crate::tally::find_nth_highest;
 
@@ -188,10 +189,16 @@ impl Replica {
                 stored_sequence,
                 peer_sequence,
             });
-            self.commits.request_checkpoint();
         } else {
             self.resume_statements();
         }
+        self.commits.request_checkpoint();
+    }
+
+    pub(super) fn build_start_record(&self) -> Option<JournalRecord> {
+        let lane_height = self.recovery.stored_lane_height;
+        (!self.recovery.is_probe_complete)
+            .then_some(JournalRecord::UnconfirmedStart { lane_height })
     }
 
     /// Schedules a statement, which shows the peers that this node has started with this disk.

@@ -146,6 +146,9 @@ impl Replica {
                     self.watchdog
                         .restore_cooldown(remaining, is_pending, self.now.uptime);
                 }
+                JournalRecord::UnconfirmedStart { lane_height } => {
+                    self.recovery.stored_lane_height = lane_height;
+                }
                 JournalRecord::DataLost => self.recovery.has_lost_data = true,
                 JournalRecord::Floors { lanes, instances } => self.set_floors(lanes, instances),
             }

@@ -95,6 +95,31 @@ fn node_with_empty_or_old_disk_reports_it_and_rejoins() -> TestResult {
     Ok(())
 }
 
+/// The peers have forgotten the node's statements, so only their acks of its lane show the loss.
+#[test]
+fn restart_after_catching_up_does_not_hide_an_old_disk() -> TestResult {
+    let mut config = build_small_config(4, 4);
+    config.consensus.checkpoint_bytes = 16 << 20;
+    let (mut simulation, _) = start_cluster(config)?;
+    let (node, straggler) = (NodeId(1), NodeId(3));
+    simulation.copy_disk(node);
+    simulation.run_for(from_s(1))?;
+    simulation.damage_disk(node, DiskDamage::Rollback);
+    simulation.run_for(from_s(2))?;
+    for peer in [NodeId(0), NodeId(2), straggler] {
+        simulation.restart_node(peer, CrashKind::PowerLoss, from_ms(10));
+    }
+    simulation.run_for(from_s(2))?;
+    simulation.restart_node(straggler, CrashKind::PowerLoss, from_ms(800));
+    simulation.start_node(node);
+    simulation.run_for(from_ms(740))?;
+    assert!(!has_reported_loss(&simulation, node));
+    simulation.restart_node(node, CrashKind::PowerLoss, from_ms(100));
+    simulation.run_for(from_s(3))?;
+    assert!(has_reported_loss(&simulation, node));
+    check_bare_quorum(&mut simulation, node, from_s(15))
+}
+
 /// As in tigerbeetle#2681.
 #[test]
 fn one_flipped_bit_changes_no_answer() -> TestResult {
