@@ -1,5 +1,6 @@
 """Checks the reports of repeated file imports against each other and the payer's account."""
 
+from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -34,3 +35,22 @@ def check_imports(
     if actual != expected:
         detail = f"(amount, entry count) is {actual}, expected {expected}"
         yield Violation("wrong_import_total", detail)
+
+
+def check_debits(
+    amounts: dict[str, int], imports: list[Import], debits: list[tuple[str, int]]
+) -> Iterator[Violation]:
+    """`debits` holds the id and the amount of each entry in the payer's statement."""
+    expected = Counter(
+        {
+            (key, amounts[key])
+            for run in imports
+            for key, outcome in run.outcomes.items()
+            if outcome == "settled"
+        }
+    )
+    actual = Counter(debits)
+    for debit in expected - actual:
+        yield Violation("lost_transfer", f"no statement entry for {debit}")
+    for debit in actual - expected:
+        yield Violation("phantom_transfer", f"excess statement entry {debit}")

@@ -8,7 +8,7 @@ import csv
 import random
 from collections.abc import Coroutine
 
-from .check_imports import Import, check_imports
+from .check_imports import Import, check_debits, check_imports
 from .history import Violation, format_amount, parse_amount
 from .product import Product
 
@@ -86,6 +86,21 @@ class Importer:
         (account,) = await self.product.run_checked(*arguments)
         return parse_amount(account["balance"]), account["entry_count"]
 
+    async def read_debits(self, after_sequence: int) -> list[tuple[str, int]]:
+        """Returns the id and the amount of the payer's entries after `after_sequence`."""
+        path = self.product.directory / "audit-statement.csv"
+        process = await asyncio.create_subprocess_exec(
+            self.product.binary,
+            *("account", "statement", "--after", str(after_sequence)),
+            *("--format", "csv", "--output", path, *self.key_options),
+            *("--cluster", self.product.directory / "cluster.toml"),
+        )
+        if exit_code := await process.wait():
+            raise RuntimeError(f"account statement exited with {exit_code}")
+        with path.open(newline="") as file:
+            rows = csv.DictReader(file)
+            return [(row["id"], -parse_amount(row["amount"])) for row in rows]
+
     async def import_files(
         self, faults: Coroutine[None, None, None], violations: list[Violation]
     ) -> None:
@@ -105,5 +120,7 @@ class Importer:
         balance, entry_count = await self.read_account()
         changes = (opening_balance - balance, entry_count - opening_count)
         violations += check_imports(self.amounts, self.imports, *changes)
+        debits = await self.read_debits(opening_count)
+        violations += check_debits(self.amounts, self.imports, debits)
         exit_codes = [run.exit_code for run in self.imports]
         print(f"imported {len(old_ids)} ids, with exit codes {exit_codes}")

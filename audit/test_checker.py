@@ -6,7 +6,7 @@ Run with `python3 -m unittest audit.test_checker`.
 import unittest
 from typing import Any
 
-from .check_imports import Import, check_imports
+from .check_imports import Import, check_debits, check_imports
 from .check_offline import compare_ledgers
 from .check_testbed import Row, check_rows
 from .checker import check_history
@@ -170,6 +170,18 @@ class CheckerTest(unittest.TestCase):
             with self.subTest(rule=rule):
                 violations = check_imports(amounts, imports, paid_amount, entry_count)
                 self.assertIn(rule, {violation.rule for violation in violations})
+
+    def test_altered_import_statement_is_detected(self) -> None:
+        imports = [Import(0, {"x": "settled"})] * 2
+        for rules, debits in (
+            ([], [("x", 60)]),
+            (["lost_transfer"], []),
+            (["phantom_transfer"], [("x", 60)] * 2),
+            (["lost_transfer", "phantom_transfer"], [("y", 60)]),
+        ):
+            with self.subTest(debits=debits):
+                violations = check_debits({"x": 60}, imports, debits)
+                self.assertEqual([violation.rule for violation in violations], rules)
 
     def test_altered_ledger_is_detected(self) -> None:
         full = {"is_valid": True, "first_height": 1, "last_height": 9}
