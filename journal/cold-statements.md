@@ -29,3 +29,8 @@ I expected that to be enough. But a record's checksum covers a whole batch of up
 | **offset, length and checksum per request** | 12 bytes per request, only where that is under 1/64 of a batch of 16 KiB or more |
 
 Batches of single transfers get no table, so the reference load writes the same bytes as before.
+
+The table's cost on the main path did not show at 504,000 transfers/s: in three alternating runs the nodes
+used 320 to 337 s of processor time without it and 313 to 332 s with it. At 700,000/s offered, the four runs
+before it saved 617,000 to 695,000/s, and three runs an hour later with it 602,000 to 650,000/s. Those did not
+alternate, so a loss at the very limit is not excluded.

@@ -73,3 +73,8 @@ between samples was dropped because a censor gains the same 500 ms. The margin w
 The last two changes cut duplicates, and their effect on the rate is within the noise.
 
 The fourth run also had a false replacement under `lag`, with all 32 processors saturated.
+
+Three alternating runs on another host, 486ce4f against 4ba4ba2, saved 78,883, 96,174 and 92,290/s before, and
+112,368, 106,794 and 96,726/s after. One run before and two after had a false replacement. On separate machines
+about half of what is ordered at twice the capacity is still a duplicate. The next step would be to answer a
+resend from the outcomes of recent blocks, since a client that reads late resends what has been executed.
