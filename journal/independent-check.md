@@ -166,3 +166,28 @@ and a forged snapshot have only their authors' tests. Administration, key replac
 were tried only on an idle cluster. Pruning and snapshots were checked with kills, not with power loss, which
 only the testbed can inject. The second check ran 7 of the 23 default steps, and nothing on separate machines.
 Signatures are checked by `dimora verify`, not by separate code.
+
+## The third check
+
+A reader who wrote none of the code read the changes from f4e937f to 4ba4ba2, wrote three scenarios, restored the
+first `wiped-successor` as `flood-wipe-pause`, and added the check of an imported file against the statement.
+The author of the changes ran them. Nobody else has read the recovery fix in 8fe9917.
+
+| finding, by reading | response |
+|---|---|
+| An entry of a request table was valid in any slot, so a misdirected write could give one node a wrong statement entry. | The checksum covers the index. |
+| Two changes against duplicates let a censoring entry node go unreported. | The bank leaves the node, and only the moving of its requests depends on the margin. |
+| An entry node can learn the samples from a colluder. | [Fixed for steady load](client-failover.md#an-entry-node-that-knows-the-samples). A single burst and colluders that take turns remain. |
+| Each late refusal logged a warning; handshakes could use up a small limit on open files. | Both fixed. |
+
+All runs are on commit 8fe9917, once each, with a whole cluster on one 8-core machine.
+
+| run | verdict |
+|---|---|
+| `local --node-count 7 --seed 9107`, the default steps | no violation |
+| `local --node-count 4 --seed 9108 --file-row-count 50000`, three steps, 650,000 imported ids | no violation |
+| the 19 files of `scenarios/audit/`, under both checkers | no violation of a promise; 18 meet their limits |
+
+**`censoring-region` misses its limit**: a bank waited 1.77 s against 1.5 s, with all four nodes of its region
+hostile. Reads took 467 ms at the median on that machine, twice the usual, and leaving a node takes a resend
+delay and two such latencies. That cause is not confirmed, and the scenario is unchanged.
