@@ -48,3 +48,6 @@ moved was still old, and rotated the bank away from the correct node.
 The ranges overlap, and a later run of the chosen version had 646 ms with 3% of the host stolen. What
 remains is the resend delay times the share of traffic behind hostile nodes: 0.5 s of half the traffic is
 0.8% of a 30 s run. Only sending every request twice would remove it, at twice the signature checks.
+
+Three alternating runs on an idle host gave a p99 of 664, 461 and 467 ms before these changes (f4e937f), and
+333, 328 and 363 ms after them (8fe9917). With 6 to 7% of a host stolen, runs had 1,049 to 1,869 ms.
