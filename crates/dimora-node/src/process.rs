@@ -41,8 +41,9 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     })
 }
 
-/// Clients may use three quarters of it and handshakes a fifth. The rest suffices from 4,096.
-pub(crate) fn get_open_file_limit() -> usize {
+/// Returns the soft limit on open files. A node gives three quarters of it to clients and a fifth
+/// to handshakes. The rest suffices from 4,096.
+pub fn get_open_file_limit() -> usize {
     let limit = getrlimit(Resource::Nofile).current;
     limit.map_or(usize::MAX, |limit| limit as usize)
 }

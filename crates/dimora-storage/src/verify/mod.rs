@@ -182,10 +182,8 @@ pub fn verify_ledger(
 
 impl LedgerReport {
     fn add_block(&mut self, block: &Block, header: Option<BlockHeader>, is_certified: bool) {
-        for request in block.requests() {
-            self.request_count += 1;
-            self.transfer_count += request.transfer_count() as u64;
-        }
+        self.request_count += block.request_count() as u64;
+        self.transfer_count += block.transfer_count() as u64;
         self.chain_hash = block.proposal.digest();
         self.state_hash = header.map(|header| header.state_hash);
         if is_certified {

@@ -6,7 +6,7 @@ use std::thread::available_parallelism;
 
 use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use dimora_node::{get_open_file_limit, raise_open_file_limit};
 
 use super::arrivals::Shard;
 use super::generator::{GeneratorCommand, GeneratorReport, GeneratorSetup};
@@ -48,19 +48,6 @@ pub struct GeneratorPool {
     pub history: History,
     /// Each account before the load, by the bank's id minus 1.
     openings: Vec<AccountSnapshot>,
-}
-
-/// Raises the limit on open files as far as permitted, for this process and its children.
-fn raise_descriptor_limit() -> u64 {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    );
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// Each generator adds wake-ups, so there are only as many as the peak load needs.
@@ -112,7 +99,9 @@ impl GeneratorPool {
         deployment: &Deployment,
         placement: BankPlacement,
     ) -> Result<Self> {
-        let descriptor_count = raise_descriptor_limit()
+        // The children inherit the raised limit.
+        raise_open_file_limit();
+        let descriptor_count = (get_open_file_limit() as u64)
             .saturating_sub(RESERVED_DESCRIPTOR_COUNT)
             .max(1);
         let connection_count = u64::from(scenario.banks.count) * scenario.node_count() as u64;
