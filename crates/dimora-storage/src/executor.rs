@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use dimora_ledger::Ledger;
-use dimora_types::{Block, ClusterFile, Height, SignedProposal};
+use dimora_types::{Block, ClusterFile, Height, Outcome, SignedProposal};
 use parking_lot::Mutex;
 
 use crate::directory::DataDirectory;
@@ -146,7 +146,7 @@ impl Executor {
 
     fn execute_once(&mut self, block: &Block) -> Result<ExecutedBlock> {
         let outcomes = self.state.execute_block(block)?;
-        self.transfers_since_checkpoint += block.transfer_count().max(outcomes.len()) as u64;
+        self.transfers_since_checkpoint += count_operations(block, &outcomes);
         Ok(ExecutedBlock::new(block, &self.state.ledger, outcomes))
     }
 
@@ -206,6 +206,16 @@ impl Executor {
         self.state = state;
         Ok(())
     }
+}
+
+/// Counts each transfer and each resolution, and any other request as one.
+fn count_operations(block: &Block, outcomes: &[Outcome]) -> u64 {
+    let pairs = block.requests().zip(outcomes);
+    let counts = pairs.map(|(request, outcome)| match outcome {
+        Outcome::Transfers(results) => results.len(),
+        _ => request.transfer_count().max(1),
+    });
+    counts.sum::<usize>() as u64
 }
 
 impl Drop for Executor {

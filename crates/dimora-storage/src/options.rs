@@ -13,8 +13,8 @@ pub struct StoreOptions {
     pub uses_threads: bool,
     /// The size at which a segment is sealed. A restart reads one segment.
     pub segment_bytes: u64,
-    /// A checkpoint is due after this many transfers. Any other request counts as one. It bounds
-    /// the memtables and the replay after a crash.
+    /// A checkpoint is due after this many transfers or resolutions. Any other request counts as
+    /// one. It bounds the memtables and the replay after a crash.
     pub checkpoint_transfer_count: u64,
     /// A checkpoint is also due after this many blocks.
     pub checkpoint_block_count: u64,

@@ -1,8 +1,11 @@
 //! The executor and its indexes give the same answers as a ledger in memory.
 
+use std::sync::Arc;
+
+use dimora_ledger::testing::TestCluster;
 use dimora_sim::SimulatedDisk;
 use dimora_storage::{HistoryPage, StorageError, Store, StoreOptions};
-use dimora_types::{BankId, Currency, GroupCommit, HistoryRange, Outcome};
+use dimora_types::*;
 
 use crate::script::{Script, create_options, list_files, read_file};
 
@@ -30,6 +33,42 @@ fn results_match_the_model_across_merges_and_restarts() {
         script.check_reads(&open().unwrap().reader);
         let file_count = std::fs::read_dir(directory.path()).unwrap().count();
         assert!(file_count < 70, "200 checkpoints left {file_count} files");
+    }
+}
+
+#[test]
+fn every_operation_of_a_mixed_block_counts_toward_a_checkpoint() {
+    let (cluster, time) = (TestCluster::new(4, 2), Timestamp(1_800_000_000_000));
+    let transfer = Transfer::new(1.into(), BankId(2), Amount(1), Currency::EUR, time);
+    let resolution = Resolution {
+        key: TransferKey {
+            payer: BankId(2),
+            id: 1.into(),
+        },
+        decision: Decision::Accept,
+        created_at: time,
+    };
+    let read = Operation::Query {
+        nonce: [0; 16],
+        query: Query::Accounts,
+    };
+    // With 4 transfers, 4 other operations reach `checkpoint_transfer_count`.
+    for (mut operations, expected_count) in [
+        (vec![read.clone(); 3], 0),
+        (vec![read; 4], 1),
+        (vec![Operation::Resolve(vec![resolution; 4])], 1),
+    ] {
+        operations.push(Operation::Transfers(vec![transfer.clone(); 4]));
+        let sign = |operation| cluster.sign_request(Submitter::Bank(BankId(1)), operation);
+        let block = cluster.build_block(None, time, operations.iter().map(sign).collect());
+        let disk = SimulatedDisk::default();
+        let store = Store::open(Arc::new(disk.clone()), &cluster.file, create_options());
+        store.unwrap().executor.execute(&block).unwrap();
+        assert_eq!(
+            list_files(&disk, "checkpoint").len(),
+            expected_count,
+            "{operations:?}"
+        );
     }
 }
 
