@@ -183,11 +183,13 @@ impl Committee {
     }
 
     /// The 3f nodes that follow the master's primary in the succession form f groups of three, and
-    /// each backup rotates within its group, so the f+1 primaries are always distinct (I4).
+    /// each backup rotates within its group, so the f+1 primaries are always distinct (I4). Two
+    /// members of a group are adjacent in the succession, so that the group spans regions.
     pub fn get_primary(&self, instance: InstanceId, view: InstanceView) -> NodeId {
-        let offset = match instance.index() {
-            0 => 0,
-            backup => backup + self.max_faulty() * (view.rotation % 3) as usize,
+        let offset = match (instance.index(), (view.rotation % 3) as usize) {
+            (0, _) => 0,
+            (backup, 0) => backup,
+            (backup, member) => self.max_faulty() + 2 * (backup - 1) + member,
         };
         let master_index = (view.master.0 % self.node_count() as u64) as usize;
         self.succession[(master_index + offset) % self.node_count()]

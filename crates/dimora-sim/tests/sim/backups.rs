@@ -92,3 +92,22 @@ fn stalled_backup_pins_no_requests() -> TestResult {
     assert!(simulation.get_longest_wait() < from_s(1));
     Ok(())
 }
+
+#[test]
+fn every_backup_outlasts_the_loss_of_a_region() -> TestResult {
+    let config = build_small_config(4, 13);
+    let regions = config.topology.node_regions.clone();
+    let (mut simulation, _) = start_cluster(config)?;
+    let lost_region = regions[simulation.get_primary(BACKUP).index()];
+    for node in simulation.committee().nodes() {
+        if regions[node.index()] == lost_region {
+            simulation.crash_node(node, CrashKind::Kill);
+        }
+    }
+    simulation.run_for(from_s(4))?;
+    let status = simulation.get_status(NodeId(0)).expect("node 0 runs");
+    for instance in &status.watchdog.instances {
+        assert!(instance.lag_ms < 500, "{:?}", status.watchdog.instances);
+    }
+    Ok(())
+}
