@@ -28,8 +28,6 @@ pub struct Peer {
     pub statement: Option<Arc<SignedStatement>>,
     /// The newest announcement, and the uptime at which it arrived.
     progress: Option<(Arc<Progress>, Duration)>,
-    /// The fetches sent since the peer last supplied something useful. Fewer is asked first.
-    pub unanswered_fetch_count: u32,
     pub invalid_message_count: u64,
     fetch_budget: Budget,
     heartbeat_budget: Budget,

@@ -1,106 +1,119 @@
 //! Decides when to fetch something that peers claim to hold, and from whom.
 //!
-//! Each peer's claim has a timer of its own. Peers can influence who is most likely to answer, so a
-//! gap that persists is also fetched from the peer that has been due longest. A truthful peer is
-//! thus asked after at most f others, whatever they claim or serve.
+//! One fetch is outstanding at a time. What a late node lacks is usually on its way, and further
+//! copies would make the node later still.
+//!
+//! A source that is late moves to the end of the order, and nothing that it sends moves it back. A
+//! truthful peer is thus asked after at most f others, whatever they claim or serve.
 
 use std::time::Duration;
 
-use dimora_types::NodeId;
+use dimora_types::{Committee, NodeId};
 
 use crate::peers::{Peer, Peers};
 
-/// The least time between two fetches of one subject while no answer has helped.
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// After this long a source is late, and another is asked if this node has not advanced meanwhile.
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The interval at which one peer is asked for one claim doubles at most this often.
-const MAX_BACKOFF_EXPONENT: u32 = 4;
+/// After this long another source is asked even if this node keeps advancing.
+const FETCH_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug)]
-struct Claim<Position> {
-    position: Position,
-    due_at: Duration,
-    attempt_count: u32,
+struct Source<Position> {
+    node: NodeId,
+    /// The oldest claim that this node has not reached, and the uptime at which it was first seen.
+    claim: Option<(Position, Duration)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct PendingFetch<Position> {
+    source: NodeId,
+    target: Position,
+    sent_at: Duration,
+    /// This node's position, and the uptime at which it last changed.
+    last_advance: (Position, Duration),
 }
 
 #[derive(Clone, Debug)]
 pub struct RepairTimer<Position> {
     /// How long a peer must have been ahead before it is asked.
     delay: Duration,
-    claims: Vec<Option<Claim<Position>>>,
-    /// This node's position when it last fetched, and the uptime then.
-    last_fetch: Option<(Position, Duration)>,
+    /// In order of preference.
+    sources: Vec<Source<Position>>,
+    pending: Option<PendingFetch<Position>>,
 }
 
 impl<Position: Ord + Copy> RepairTimer<Position> {
-    pub fn new(node_count: usize, delay: Duration) -> Self {
+    /// Prefers the region of `own_node`. Each node starts with its successor, which spreads the work.
+    pub fn new(committee: &Committee, own_node: NodeId, delay: Duration) -> Self {
+        let peers = committee.nodes().filter(|node| *node != own_node);
+        let mut sources: Vec<_> = peers.map(|node| Source { node, claim: None }).collect();
+        sources.sort_by_key(|source| {
+            let is_remote = !committee.is_same_region(source.node, own_node);
+            (is_remote, source.node < own_node)
+        });
         Self {
             delay,
-            claims: vec![None; node_count],
-            last_fetch: None,
+            sources,
+            pending: None,
         }
     }
 
-    /// Returns the peers to ask now: some of the responsive ones that have stayed ahead of
-    /// `own_position`. `get_claim` gives a peer's position.
-    pub fn poll_sources(
+    /// Returns the peer to ask now: a responsive one that has stayed ahead of `own_position`.
+    /// `get_claim` gives a peer's position. The fetch is complete once this node has reached it.
+    pub fn poll_source(
         &mut self,
         own_position: Position,
         get_claim: impl Fn(&Peer) -> Option<Position>,
-        peers: &mut Peers,
+        peers: &Peers,
         uptime: Duration,
-    ) -> Vec<NodeId> {
-        let mut due_peers = Vec::new();
-        for (index, slot) in self.claims.iter_mut().enumerate() {
-            let node = NodeId(index as u8);
-            let claimed = peers[node]
-                .get_progress(uptime)
-                .and_then(|_| get_claim(&peers[node]));
-            let Some(position) = claimed.filter(|position| *position > own_position) else {
-                *slot = None;
+    ) -> Option<NodeId> {
+        self.update_pending_fetch(own_position, uptime);
+        let mut selected = None;
+        for Source { node, claim } in &mut self.sources {
+            let peer = &peers[*node];
+            let claimed = peer.get_progress(uptime).and_then(|_| get_claim(peer));
+            let Some(target) = claimed.filter(|position| *position > own_position) else {
+                *claim = None;
                 continue;
             };
-            slot.take_if(|claim| claim.position <= own_position);
-            let claim = slot.get_or_insert(Claim {
-                position,
-                due_at: uptime + self.delay,
-                attempt_count: 0,
-            });
-            if claim.due_at <= uptime {
-                due_peers.push(node);
+            claim.take_if(|(position, _)| *position <= own_position);
+            let (_, claimed_at) = *claim.get_or_insert((target, uptime));
+            if self.pending.is_none() && uptime >= claimed_at + self.delay {
+                selected = Some(*node);
+                self.pending = Some(PendingFetch {
+                    source: *node,
+                    target,
+                    sent_at: uptime,
+                    last_advance: (own_position, uptime),
+                });
             }
         }
-        let unanswered_since = self
-            .last_fetch
-            .filter(|(position, _)| *position == own_position)
-            .map(|(_, at)| at);
-        if due_peers.is_empty() || unanswered_since.is_some_and(|at| uptime < at + RETRY_INTERVAL) {
-            return Vec::new();
+        selected
+    }
+
+    /// Notes that the pending fetch asks for nothing beyond `position`.
+    pub fn limit_target(&mut self, position: Position) {
+        if let Some(fetch) = &mut self.pending {
+            fetch.target = fetch.target.min(position);
         }
-        let get_due_time = |node: &NodeId| self.claims[node.index()].map(|claim| claim.due_at);
-        due_peers.sort_by_key(get_due_time);
-        let preferred = (due_peers.iter().copied())
-            .min_by_key(|node| (peers[*node].unanswered_fetch_count, *node));
-        let longest_due = due_peers.into_iter().find(|node| Some(*node) != preferred);
-        let second = longest_due.filter(|node| {
-            unanswered_since.is_some()
-                || get_due_time(node).is_some_and(|due_at| uptime >= due_at + RETRY_INTERVAL)
-        });
-        let sources: Vec<_> = preferred.into_iter().chain(second).collect();
-        for node in &sources {
-            let fetch_count = &mut peers[*node].unanswered_fetch_count;
-            *fetch_count = fetch_count.saturating_add(1);
-            let claim = self.claims[node.index()]
-                .as_mut()
-                .expect("a due peer has a claim");
-            if unanswered_since.is_none() {
-                claim.attempt_count = 0;
-            }
-            claim.due_at = uptime + RETRY_INTERVAL * (1 << claim.attempt_count);
-            claim.attempt_count = (claim.attempt_count + 1).min(MAX_BACKOFF_EXPONENT);
+    }
+
+    fn update_pending_fetch(&mut self, own_position: Position, uptime: Duration) {
+        self.pending.take_if(|fetch| own_position >= fetch.target);
+        let Some(fetch) = &mut self.pending else {
+            return;
+        };
+        if own_position != fetch.last_advance.0 {
+            fetch.last_advance = (own_position, uptime);
         }
-        self.last_fetch = Some((own_position, uptime));
-        sources
+        if uptime >= fetch.sent_at + RETRY_INTERVAL {
+            self.sources
+                .sort_by_key(|source| source.node == fetch.source);
+        }
+        if uptime >= (fetch.last_advance.1 + RETRY_INTERVAL).min(fetch.sent_at + FETCH_TIMEOUT) {
+            self.pending = None;
+        }
     }
 }
 
@@ -129,26 +142,24 @@ mod tests {
         peer.record_progress(Arc::new(progress), uptime);
     }
 
-    /// Four peers withdraw and renew their claims in turn, which clears their back-off, and relay
-    /// other data, which clears their count of unanswered fetches. Each fetch from them yields
+    /// Four peers withdraw and renew their claims in turn. Each fetch from them yields
     /// `served_count` elements.
     fn measure_time_to_truthful_fetch(served_count: u64) -> Option<Duration> {
         let keys = (0..13).map(|seed| (SecretKey::from_seed([seed; 32]).public_key(), "region"));
         let committee = Committee::new(Digest::default(), &keys.collect::<Vec<_>>()).unwrap();
         let mut peers = Peers::new(&committee);
-        let mut timer = RepairTimer::new(13, 2 * TICK_INTERVAL);
-        let (mut own_height, mut sources) = (0, Vec::new());
+        let mut timer = RepairTimer::new(&committee, NodeId(12), 2 * TICK_INTERVAL);
+        let (mut own_height, mut source) = (0, None);
         (0..400).map(|tick| tick * TICK_INTERVAL).find(|&uptime| {
             record_claim(&mut peers[TRUTHFUL_PEER], 1000, uptime);
             for node in (0..4).map(NodeId) {
-                let claim = if sources.contains(&node) { 0 } else { 1000 };
+                let claim = if source == Some(node) { 0 } else { 1000 };
                 record_claim(&mut peers[node], claim, uptime);
-                peers[node].unanswered_fetch_count = 0;
             }
             let get_claim = |peer: &Peer| Some(peer.last_progress()?.block_height);
-            sources = timer.poll_sources(own_height, get_claim, &mut peers, uptime);
-            own_height += served_count * sources.len() as u64;
-            sources.contains(&TRUTHFUL_PEER)
+            source = timer.poll_source(own_height, get_claim, &peers, uptime);
+            own_height += served_count * u64::from(source.is_some());
+            source == Some(TRUTHFUL_PEER)
         })
     }
 

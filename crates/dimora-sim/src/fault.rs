@@ -18,6 +18,8 @@ pub enum Fault {
     SlowDisk { node: NodeId, delay: Duration },
     /// Receiving a message, verifying a batch and executing a block each take `delay` longer.
     SlowCpu { node: NodeId, delay: Duration },
+    /// The messages from all peers share one queue, which drains at `bytes_per_s`.
+    SlowDownlink { node: NodeId, bytes_per_s: f64 },
     /// The wall clock steps by `step_ms`, and steps back when the fault stops.
     ClockStep { node: NodeId, step_ms: i64 },
     /// Applies to each link from one of `sources` to one of `targets`.

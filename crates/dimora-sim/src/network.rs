@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use dimora_types::NodeId;
+use dimora_types::{NodeId, PeerMessage};
 
 use crate::random::Random;
 
@@ -51,6 +51,8 @@ pub struct LinkConditions {
     /// Drops everything silently.
     pub is_cut: bool,
     pub delay: Duration,
+    /// Added to `delay` on the bulk channel.
+    pub bulk_delay: Duration,
     /// Delays each message by up to this much, independently of the others.
     pub reordering: Duration,
     pub loss_probability: f64,
@@ -64,10 +66,30 @@ struct Link {
     last_arrivals: [Duration; 2],
 }
 
+#[derive(Clone, Default)]
+struct Downlink {
+    bytes_per_s: Option<f64>,
+    /// When the last queued message has passed.
+    idle_at: Duration,
+}
+
+impl Downlink {
+    /// Queues `message`, and returns when it has passed.
+    fn queue_message(&mut self, message: &PeerMessage, now: Duration) -> Duration {
+        self.idle_at = self.idle_at.max(now);
+        if let Some(bytes_per_s) = self.bytes_per_s {
+            let byte_count = borsh::object_length(message).unwrap_or(0);
+            self.idle_at += Duration::from_secs_f64(byte_count as f64 / bytes_per_s);
+        }
+        self.idle_at
+    }
+}
+
 pub struct Network {
     topology: Topology,
     /// Indexed by source, then by target.
     links: Vec<Vec<Link>>,
+    downlinks: Vec<Downlink>,
     random: Random,
 }
 
@@ -77,6 +99,7 @@ impl Network {
         Self {
             topology,
             links: vec![vec![Link::default(); node_count]; node_count],
+            downlinks: vec![Downlink::default(); node_count],
             random,
         }
     }
@@ -86,6 +109,13 @@ impl Network {
             .iter_mut()
             .flatten()
             .for_each(|link| link.conditions = Default::default());
+        for downlink in &mut self.downlinks {
+            downlink.bytes_per_s = None;
+        }
+    }
+
+    pub fn limit_downlink(&mut self, node: NodeId, bytes_per_s: f64) {
+        self.downlinks[node.index()].bytes_per_s = Some(bytes_per_s);
     }
 
     /// Adds `added` to the conditions that the link from `source` to `target` already has.
@@ -93,6 +123,7 @@ impl Network {
         let conditions = &mut self.links[source.index()][target.index()].conditions;
         conditions.is_cut |= added.is_cut;
         conditions.delay += added.delay;
+        conditions.bulk_delay += added.bulk_delay;
         conditions.reordering += added.reordering;
         conditions.loss_probability += added.loss_probability;
         conditions.duplication_probability += added.duplication_probability;
@@ -106,7 +137,7 @@ impl Network {
     pub fn draw_arrivals(
         &mut self,
         (source, target): (NodeId, NodeId),
-        is_bulk: bool,
+        message: &PeerMessage,
         now: Duration,
     ) -> [Option<Duration>; 2] {
         let link = &mut self.links[source.index()][target.index()];
@@ -118,9 +149,11 @@ impl Network {
             .topology
             .get_delay(self.topology.node_regions[source.index()], target)
             + conditions.delay
+            + conditions.bulk_delay * u32::from(message.is_bulk())
             + self.random.draw_up_to(self.topology.jitter / 2);
-        let last_arrival = &mut link.last_arrivals[usize::from(is_bulk)];
-        *last_arrival = (now + delay).max(*last_arrival);
+        let sent_at = self.downlinks[target.index()].queue_message(message, now);
+        let last_arrival = &mut link.last_arrivals[usize::from(message.is_bulk())];
+        *last_arrival = (sent_at + delay).max(*last_arrival);
         let arrival = match conditions.reordering {
             Duration::ZERO => *last_arrival,
             limit => *last_arrival + self.random.draw_up_to(limit),

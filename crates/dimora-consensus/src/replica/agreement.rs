@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Cut, InstanceId, NodeId, PeerMessage, Phase, Proposal, ProposalCertificate, Role,
-    SignedProposal, Tip,
+    Cut, InstanceId, PeerMessage, Phase, Proposal, ProposalCertificate, Role, SignedProposal, Tip,
 };
 
 use super::{MessageResult, Replica};
@@ -31,21 +30,13 @@ impl Proposer {
 }
 
 impl Replica {
-    pub(super) fn handle_proposal(
-        &mut self,
-        from: NodeId,
-        proposal: Arc<SignedProposal>,
-    ) -> MessageResult {
+    pub(super) fn handle_proposal(&mut self, proposal: Arc<SignedProposal>) -> MessageResult {
         if !proposal.is_authentic(&self.committee) {
             return Err("invalid proposal");
         }
-        let (id, is_relayed) = (proposal.instance, from != proposal.signer());
-        let instance = &mut self.instances[id.index()];
-        let progress = instance.get_progress();
-        let contradiction = instance.insert_proposal(proposal, self.config.proposal_window);
-        if is_relayed && instance.get_progress() != progress {
-            self.peers[from].unanswered_fetch_count = 0;
-        }
+        let id = proposal.instance;
+        let contradiction =
+            self.instances[id.index()].insert_proposal(proposal, self.config.proposal_window);
         if let Some([first, second]) = contradiction.filter(|_| id.is_master()) {
             self.report_misbehavior(first, second);
         }

@@ -34,9 +34,6 @@ impl Replica {
         if batch.payload_bytes() > MAX_BATCH_BYTES {
             return Err("batch over the size limit");
         }
-        if from != batch.lane() {
-            self.peers[from].unanswered_fetch_count = 0;
-        }
         self.store_batch(stored);
         Ok(())
     }

@@ -13,7 +13,7 @@ impl Replica {
         let result = match message {
             PeerMessage::Batch(batch) => self.handle_batch(from, batch),
             PeerMessage::Statement(statement) => self.handle_statement(from, statement),
-            PeerMessage::Proposal(proposal) => self.handle_proposal(from, proposal),
+            PeerMessage::Proposal(proposal) => self.handle_proposal(proposal),
             PeerMessage::Reply(reply) => self.handle_reply(from, reply),
             PeerMessage::Progress(progress) => self.handle_progress(from, progress),
             PeerMessage::CutCertificate(certificate) => self.handle_cut_certificate(&certificate),

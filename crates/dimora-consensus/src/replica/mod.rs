@@ -12,9 +12,9 @@ mod congestion;
 mod epochs;
 mod execution;
 mod floors;
+mod forwarding;
 mod group_commit;
 mod messages;
-
 mod progress;
 mod recovery;
 mod repair;
@@ -89,6 +89,7 @@ pub struct Replica {
     announcements: progress::Announcements,
     recovery: recovery::Recovery,
     repair: repair::Repair,
+    forwarding: forwarding::Forwarding,
     block_sync: block_sync::BlockSync,
     next_tick_at: Duration,
     /// Set when something was recorded that [`Replica::advance`] has not yet seen.
@@ -152,6 +153,7 @@ impl Replica {
         self.repeat_view_changes();
         self.sync_blocks();
         self.repair_gaps();
+        self.forward_certificates();
         self.monitor_primaries();
         self.needs_advance = true;
     }

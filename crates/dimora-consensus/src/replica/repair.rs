@@ -1,27 +1,24 @@
 //! Notices what this node lacks and fetches it, so that whatever one correct node holds reaches all
-//! within about a round trip (I2). Also forwards certificates to the master's primary (L2).
+//! within about a round trip (I2).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use dimora_types::{
-    Committee, Fetch, Height, InstanceProgress, InstanceView, NodeId, PeerMessage, Tip,
+    Committee, Fetch, Height, InstanceId, InstanceProgress, InstanceView, NodeId, PeerMessage, Tip,
 };
 
 use super::Replica;
 use crate::api::Recipient;
-use crate::lane::build_cut_certificate;
 use crate::peers::Peer;
-use crate::repair_timer::RepairTimer;
+use crate::repair_timer::{RETRY_INTERVAL, RepairTimer};
 
 /// How long something that a peer holds may be in transit before it is fetched.
 const TRANSIT_ALLOWANCE: Duration = Duration::from_millis(50);
 
-/// The same for certified heights that no proposal names yet, which only the watchdog needs.
-const CERTIFICATE_ALLOWANCE: Duration = Duration::from_millis(200);
-
-/// A certified batch is forwarded to the master's primary between one and two of these later.
-const FORWARD_INTERVAL: Duration = Duration::from_millis(50);
+/// The same for what only the watchdog needs: the backups, and certified heights that no proposal
+/// names yet.
+const WATCHDOG_ALLOWANCE: Duration = Duration::from_millis(200);
 
 /// The three ways in which a peer can be ahead in an instance.
 const INSTANCE_POSITIONS: [fn(&InstanceProgress) -> InstancePosition; 3] = [
@@ -38,23 +35,28 @@ pub struct Repair {
     certificates: Vec<RepairTimer<Height>>,
     instances: Vec<[RepairTimer<InstancePosition>; 3]>,
     ancestors: RepairTimer<Height>,
-    /// For each instance, the heights that its first unaccepted proposal lacked at the last tick.
-    unproven_heights: Vec<Option<Vec<Height>>>,
-    /// The certified heights at the last check for forwarding, and the uptime then.
-    forward_sample: (Vec<Height>, Duration),
+    /// For each instance, the heights that its first unaccepted proposal lacked at the last tick, and
+    /// the earliest uptime for the next fetch.
+    unproven_heights: Vec<(Option<Vec<Height>>, Duration)>,
 }
 
 impl Repair {
-    pub fn new(committee: &Committee) -> Self {
+    pub fn new(committee: &Committee, node: NodeId) -> Self {
         let count = committee.node_count();
-        let build_timers = |_| [(); 3].map(|()| RepairTimer::new(count, TRANSIT_ALLOWANCE));
+        let build_timers = |instance: InstanceId| {
+            let delay = if instance.is_master() {
+                TRANSIT_ALLOWANCE
+            } else {
+                WATCHDOG_ALLOWANCE
+            };
+            [(); 3].map(|()| RepairTimer::new(committee, node, delay))
+        };
         Self {
-            batches: vec![RepairTimer::new(count, TRANSIT_ALLOWANCE); count],
-            certificates: vec![RepairTimer::new(count, CERTIFICATE_ALLOWANCE); count],
+            batches: vec![RepairTimer::new(committee, node, TRANSIT_ALLOWANCE); count],
+            certificates: vec![RepairTimer::new(committee, node, WATCHDOG_ALLOWANCE); count],
             instances: committee.instances().map(build_timers).collect(),
-            ancestors: RepairTimer::new(count, Duration::ZERO),
-            unproven_heights: vec![None; committee.instance_count()],
-            forward_sample: (vec![0; count], Duration::ZERO),
+            ancestors: RepairTimer::new(committee, node, Duration::ZERO),
+            unproven_heights: vec![Default::default(); committee.instance_count()],
         }
     }
 }
@@ -64,7 +66,6 @@ impl Replica {
         self.fetch_instance_state();
         self.fetch_proposal_certificates();
         self.fetch_lane_certificates();
-        self.forward_certificates();
         if !self.block_sync.is_active() {
             self.fetch_batches();
             self.fetch_ancestors();
@@ -85,19 +86,19 @@ impl Replica {
             };
             let get_claim = |peer: &Peer| get_ack(peer).map(|tip| tip.height);
             let timer = &mut self.repair.batches[lane.index()];
-            for peer in
-                timer.poll_sources(above_height, get_claim, &mut self.peers, self.now.uptime)
+            if let Some(peer) =
+                timer.poll_source(above_height, get_claim, &self.peers, self.now.uptime)
+                && let Some(tip) = missing.or(get_ack(&self.peers[peer]))
             {
-                if let Some(tip) = missing.or(get_ack(&self.peers[peer])) {
-                    self.send_fetch(
-                        peer,
-                        Fetch::Batches {
-                            lane,
-                            tip,
-                            above_height,
-                        },
-                    );
-                }
+                timer.limit_target(tip.height);
+                self.send_fetch(
+                    peer,
+                    Fetch::Batches {
+                        lane,
+                        tip,
+                        above_height,
+                    },
+                );
             }
         }
     }
@@ -115,10 +116,10 @@ impl Replica {
                         &peer.last_progress()?.instances[instance.index()],
                     ))
                 };
-                sources.extend(timer.poll_sources(
+                sources.extend(timer.poll_source(
                     get_position(&progress),
                     get_claim,
-                    &mut self.peers,
+                    &self.peers,
                     self.now.uptime,
                 ));
             }
@@ -144,12 +145,13 @@ impl Replica {
                 });
                 heights.collect::<Vec<_>>()
             });
-            let previous =
-                std::mem::replace(&mut self.repair.unproven_heights[index], unproven.clone());
-            if let Some(above_heights) =
-                unproven.filter(|heights| previous.as_ref() == Some(heights))
+            let (previous, next_fetch_at) = &mut self.repair.unproven_heights[index];
+            let previous = std::mem::replace(previous, unproven.clone());
+            if self.now.uptime >= *next_fetch_at
+                && let Some(above_heights) =
+                    unproven.filter(|heights| previous.as_ref() == Some(heights))
             {
-                self.repair.unproven_heights[index] = None;
+                *next_fetch_at = self.now.uptime + RETRY_INTERVAL;
                 self.send_fetch(instance.primary(), Fetch::Certified { above_heights });
             }
         }
@@ -160,10 +162,10 @@ impl Replica {
         let mut sources = BTreeSet::new();
         for (index, timer) in self.repair.certificates.iter_mut().enumerate() {
             let get_claim = |peer: &Peer| Some(peer.last_progress()?.certified_heights[index]);
-            sources.extend(timer.poll_sources(
+            sources.extend(timer.poll_source(
                 heights[index],
                 get_claim,
-                &mut self.peers,
+                &self.peers,
                 self.now.uptime,
             ));
         }
@@ -183,49 +185,11 @@ impl Replica {
             self.delivery.height(),
         );
         let get_claim = |_: &Peer| missing.map(|tip| tip.height);
-        for peer in self.repair.ancestors.poll_sources(
-            above_height,
-            get_claim,
-            &mut self.peers,
-            self.now.uptime,
-        ) {
-            if let Some(tip) = missing {
-                self.send_fetch(peer, Fetch::Ancestors { tip, above_height });
-            }
-        }
-    }
-
-    /// L2: proves to the master's primary each batch that it has neither proposed nor claimed to
-    /// know. From then on the primary can propose it, so the watchdog's clock runs (W4).
-    fn forward_certificates(&mut self) {
-        let uptime = self.now.uptime;
-        if uptime < self.repair.forward_sample.1 + FORWARD_INTERVAL {
-            return;
-        }
-        let sample = (self.get_certified_heights(), uptime);
-        let (sampled_heights, _) = std::mem::replace(&mut self.repair.forward_sample, sample);
-        let primary = self.master().primary();
-        let Some(progress) = self.peers[primary].get_progress(uptime) else {
-            return;
-        };
-        let proposed = self.master().get_accepted().map(|proposal| &proposal.cut.0);
-        let above_heights: Vec<_> = (progress
-            .certified_heights
-            .iter()
-            .zip(sampled_heights)
-            .enumerate())
-        .map(|(index, (claimed, sampled))| {
-            let known_height = proposed.map_or(0, |cut| cut[index].height).max(*claimed);
-            if sampled > known_height {
-                known_height
-            } else {
-                Height::MAX
-            }
-        })
-        .collect();
-        let certificate = build_cut_certificate(&self.lanes, &above_heights);
-        if !certificate.lanes.is_empty() {
-            self.serve_messages(primary, [PeerMessage::CutCertificate(certificate)]);
+        let timer = &mut self.repair.ancestors;
+        if let Some(peer) = timer.poll_source(above_height, get_claim, &self.peers, self.now.uptime)
+            && let Some(tip) = missing
+        {
+            self.send_fetch(peer, Fetch::Ancestors { tip, above_height });
         }
     }
 }

@@ -6,8 +6,8 @@ use dimora_types::{Cut, DecodeError, Phase, RecoveredState, Role, Tip};
 use dimora_watchdog::Watchdog;
 
 use super::{
-    Replica, ReplicaOptions, admission, agreement, block_sync, group_commit, progress, recovery,
-    repair, resends, verification, view_change,
+    Replica, ReplicaOptions, admission, agreement, block_sync, forwarding, group_commit, progress,
+    recovery, repair, resends, verification, view_change,
 };
 use crate::api::Now;
 use crate::delivery::Delivery;
@@ -86,7 +86,8 @@ impl Replica {
             commits: group_commit::CommitState::new(own.map_or(0, |statement| statement.sequence)),
             announcements: progress::Announcements::default(),
             recovery: recovery::Recovery::new(nonce, recovered.is_damaged),
-            repair: repair::Repair::new(&committee),
+            repair: repair::Repair::new(&committee, node),
+            forwarding: forwarding::Forwarding::new(&committee, node),
             block_sync: block_sync::BlockSync::new(node_count),
             next_tick_at: now.uptime,
             needs_advance: true,

@@ -160,6 +160,9 @@ impl Simulation {
             Fault::Pause { node } => hosts[node.index()].conditions.is_paused = true,
             Fault::SlowDisk { node, delay } => hosts[node.index()].conditions.disk_delay += *delay,
             Fault::SlowCpu { node, delay } => hosts[node.index()].conditions.cpu_delay += *delay,
+            Fault::SlowDownlink { node, bytes_per_s } => {
+                self.network.limit_downlink(*node, *bytes_per_s);
+            }
             Fault::ClockStep { node, step_ms } => {
                 hosts[node.index()].conditions.clock_offset_ms += step_ms;
             }

@@ -71,9 +71,7 @@ impl Simulation {
             _ if is_hidden(source, to) || is_hidden(target, from) => return,
             _ => message,
         };
-        let arrivals = self
-            .network
-            .draw_arrivals((from, to), message.is_bulk(), self.now);
+        let arrivals = self.network.draw_arrivals((from, to), message, self.now);
         for arrival in arrivals.into_iter().flatten() {
             let task = Task::Input(Input::Message {
                 from,

@@ -11,6 +11,7 @@ mod lane_isolation;
 mod lost_certificates;
 mod regressions;
 mod rejoining;
+mod repair_traffic;
 mod seeds;
 mod support;
 mod view_changes;

@@ -118,11 +118,11 @@ impl Injector {
             ),
             Kind::UnreliableLinks => {
                 let conditions = LinkConditions {
-                    is_cut: false,
                     delay: Duration::from_millis(random.choose_value(&[0, 0, 100, 600, 3000])),
                     reordering: Duration::from_millis(random.choose_value(&[0, 50, 500, 5000])),
                     loss_probability: random.choose_value(&[0.0, 0.05, 0.3, 0.7]),
                     duplication_probability: random.choose_value(&[0.0, 0.1]),
+                    ..Default::default()
                 };
                 self.draw_link_fault(node, group, conditions)
             }

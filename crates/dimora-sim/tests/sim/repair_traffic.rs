@@ -1,0 +1,119 @@
+//! Repair must not overload a node that is merely late, or a short delay becomes a permanent one.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use dimora_consensus::Input;
+use dimora_sim::adversary::{Behavior, Context, Verdict};
+use dimora_sim::{Fault, LinkConditions, Load, Simulation, SimulationConfig, Violation};
+use dimora_types::{NodeId, PeerMessage, View};
+
+use crate::support::*;
+
+const PRIMARY: NodeId = NodeId(0);
+
+/// Returns 13 nodes with the production intervals, and with every bank's lane in use.
+fn start_busy_cluster() -> Result<Simulation, Violation> {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 13));
+    simulation.start_load(Load::new(1000.0));
+    simulation.run_for(from_ms(1500))?;
+    Ok(simulation)
+}
+
+/// The steady traffic takes 60% of the downlink.
+#[test]
+fn primary_with_a_slow_downlink_recovers_from_a_short_delay() -> TestResult {
+    let mut simulation = start_busy_cluster()?;
+    simulation.start_fault(Fault::SlowDownlink {
+        node: PRIMARY,
+        bytes_per_s: 8e6,
+    });
+    let delay = simulation.start_fault(Fault::Link {
+        sources: (1..8).map(NodeId).collect(),
+        targets: vec![PRIMARY],
+        conditions: LinkConditions {
+            delay: from_ms(300),
+            ..Default::default()
+        },
+    });
+    simulation.run_for(from_ms(500))?;
+    simulation.stop_fault(delay);
+    simulation.run_for(from_s(3))?;
+    assert_eq!(simulation.get_view(), View(0));
+    Ok(())
+}
+
+#[derive(Clone, Default)]
+struct CountBatches {
+    direct_count: Arc<AtomicUsize>,
+    relayed_count: Arc<AtomicUsize>,
+}
+
+impl Behavior for CountBatches {
+    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
+        if let Input::Message { from, message } = &input
+            && let PeerMessage::Batch(batch) = message
+        {
+            let count = if batch.lane() == *from {
+                &self.direct_count
+            } else {
+                &self.relayed_count
+            };
+            count.fetch_add(1, Ordering::Relaxed);
+        }
+        Some(input)
+    }
+}
+
+#[test]
+fn delayed_batches_are_fetched_less_than_twice() -> TestResult {
+    let (mut simulation, node) = (start_busy_cluster()?, NodeId(12));
+    let counts = CountBatches::default();
+    add_behavior(&simulation, node, counts.clone());
+    simulation.start_fault(Fault::Link {
+        sources: simulation.committee().nodes().collect(),
+        targets: vec![node],
+        conditions: LinkConditions {
+            bulk_delay: from_ms(500),
+            ..Default::default()
+        },
+    });
+    simulation.run_for(from_s(3))?;
+    let direct_count = counts.direct_count.load(Ordering::Relaxed);
+    let relayed_count = counts.relayed_count.load(Ordering::Relaxed);
+    assert!(
+        (1..2 * direct_count).contains(&relayed_count),
+        "{relayed_count} relayed and {direct_count} direct batches"
+    );
+    Ok(())
+}
+
+/// Sends the primary and three other nodes nothing but claims, so that they cannot form certificates.
+struct SendOnlyClaims;
+
+impl Behavior for SendOnlyClaims {
+    fn filter_send(&mut self, peer: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
+        let is_target = peer == PRIMARY || peer >= NodeId(10);
+        if is_target && !matches!(message, PeerMessage::Progress(_)) {
+            Verdict::Drop
+        } else {
+            Verdict::Pass
+        }
+    }
+}
+
+#[test]
+fn primary_that_depends_on_forwarded_certificates_stays_within_the_margin() -> TestResult {
+    let mut simulation = start_busy_cluster()?;
+    for node in (5..9).map(NodeId) {
+        simulation.mark_faulty(node);
+        add_behavior(&simulation, node, SendOnlyClaims);
+    }
+    for _ in 0..150 {
+        simulation.run_for(from_ms(20))?;
+        let status = simulation.get_status(NodeId(1)).expect("node 1 runs");
+        let lag_ms = status.watchdog.instances[0].lag_ms;
+        assert!(lag_ms <= 250, "the master lags by {lag_ms} ms");
+    }
+    Ok(())
+}
