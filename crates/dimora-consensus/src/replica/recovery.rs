@@ -126,6 +126,12 @@ impl Replica {
                 }
             }
         }
+        // The peer may have forgotten that statement by the next start.
+        if self.recovery.peer_sequence > self.commits.sequence
+            && !std::mem::replace(&mut self.recovery.has_lost_data, true)
+        {
+            self.commits.request_checkpoint();
+        }
         let statement = self.recovery.responses.entry(from).or_default();
         *statement = statement.take().or(response.own_statement.clone());
         Ok(())
@@ -180,8 +186,7 @@ impl Replica {
         let ack_heights =
             statements.map(|statement| statement.acks[self.node.index()].stored.height);
         let acked_height = find_nth_highest(ack_heights, self.committee.weak_quorum()).unwrap_or(0);
-        recovery.has_lost_data |=
-            peer_sequence > stored_sequence || acked_height > recovery.stored_lane_height;
+        recovery.has_lost_data |= acked_height > recovery.stored_lane_height;
         if recovery.has_lost_data {
             let is_damaged = recovery.is_damaged;
             self.outbox.report(Event::DiskOutdated {

@@ -107,6 +107,9 @@ impl Replica {
         replica.recovery.stored_lane_height =
             own_lane.tip().height.max(own_lane.own_ack().stored.height);
         replica.restore_records(records);
+        // The driver may pass in blocks before its first poll. They must not share a group commit
+        // with `UnconfirmedStart`, since a crash can leave a group commit in the log only.
+        replica.start_group_commit();
         Ok(replica)
     }
 

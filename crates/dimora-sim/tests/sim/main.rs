@@ -14,4 +14,5 @@ mod rejoining;
 mod repair_traffic;
 mod seeds;
 mod support;
+mod unconfirmed_start;
 mod view_changes;
