@@ -206,8 +206,11 @@ None had a violation.
 | `large-batches-corrupt-disk` | 7 | 374,240 | 0.6 s |
 
 In `censoring-region` one backup ordered nothing from the start of the attack to the end of the run, although
-no hostile behaviour in it withholds proposals. Its three primaries are all in the hostile region. The cause
-was not found. The master and the other three backups went on.
+no hostile behaviour in it withholds proposals. Its three primaries are all in the hostile region. The cause was
+found later: `accuse` sends invalid messages, each costs its link 20 ms of CPU budget, and so correct nodes all but
+stop reading those four. That is intended. A group inside one region was not: the groups stepped by f = 4 through an
+order that alternates four regions. Two members of each group are now adjacent in that order. Three adjacent ones
+were rejected, because the first primaries would then share a region in a cluster of three regions.
 
 The testbed has no entry node that orders only the samples. The runs do not show how many requests the nodes
 refused, or whether a flipped bit hit a request table.

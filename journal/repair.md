@@ -22,6 +22,48 @@ backups (announcement, allowance, two hostile sources, round trip), which is ove
 The first design had one timer per subject. A hostile peer that claims a huge height would keep that
 timer in back-off for ever and delay real repairs. Each peer's claim now has its own timer.
 
+## Repair as a cause of collapse
+
+31 nodes at 40,000/s collapsed in two of four runs without any fault. I had suspected the tunnel, the links' CPU
+budgets (a tenth of the share each at f = 10), and batches fetched from all peers. Per-second samples showed no hit
+of a control link's budget, and the primary's input going from 150 to 1,050 Mbit/s within 4 s.
+
+The simulator had never shown it, because it had no bandwidth. Counting one node's input by message type did, at
+1,000 requests/s of ten transfers, in MB/s. A statement has 1.2 KB at n = 13 and 2.7 KB at n = 31.
+
+| one node's condition | n | statements | repair before | after |
+|---|---|---|---|---|
+| the primary reads 150 ms late | 13 | 3.8 | 10.7 of lane certificates | 1.3 |
+| | 31 | 21 | 72.5 | 6.3 |
+| two thirds of a follower's links are 150 ms late | 13 | 3.8 | 4.5 of certificates | 0.8 |
+| | 31 | 21 | 40.6 | 5.1 |
+| its batches, 0.4 MB/s, are 500 ms late | 13 | 4.0 | 6.0 of batches | 0.4 |
+| | 31 | 22 | 7.7 | 0.5 |
+
+There were three loops, and each made a late node later.
+
+- **Every node forwarded**, every 50 ms, so the traffic grew with n cubed. The successor was hit next, which
+  explains a second replacement inside the cooldown.
+- **A fetch counted as answered once the node had advanced at all.** A late stream advances at every tick, so the
+  whole gap was fetched 40 times a second. A fetch now lasts until its target is reached, or 300 ms.
+- **All f+1 instances fetched two certificates after 50 ms.** The backups now wait 200 ms.
+
+Ties between sources also went to the lowest index, which is the first primary. Sources are now tried in an order
+that starts in the node's own region, and a late one goes to the end. That replaced the per-claim back-off and a
+count that peers could reset.
+
+For forwarding, the test was a delay of 300 ms for 0.5 s on a primary whose downlink is about half used. The price is
+the master's lag while f nodes send the primary and f-1 others only claims, of which the margin is 250 ms.
+
+| forwarding, with the new fetches | replaced at n = 13 | at n = 31 | greatest lag under that attack |
+|---|---|---|---|
+| every node, always | yes | yes | 50 ms |
+| 4 MB/s for all nodes together | yes | no | not measured |
+| **80 statements per second and node** | no | no | 175 ms |
+
+A fixed byte rate fails the small cluster, whose links are sized for less. Waiting for the primary's claim before
+forwarding again was only argued: it still lets all n nodes send at once.
+
 ## The recovery floor
 
 A node that has lost data waits until the cluster is two windows past the certificates of 2f+1 peers.
