@@ -68,7 +68,8 @@ impl NodeHealth {
     }
 
     pub fn has_capacity(&self, now: Duration) -> bool {
-        !self.is_blocked(now) && self.outstanding_count < self.window
+        !self.is_blocked(now)
+            && (self.outstanding_count < self.window || self.get_failure(now).is_none())
     }
 
     /// A node that is too busy to finish handshakes in time only gets busier if they are restarted,
@@ -121,12 +122,16 @@ impl NodeHealth {
     }
 
     /// After an overload the window grows by one per receipt, which doubles it per round trip.
-    /// Any other failure says nothing about capacity, so one receipt ends it.
     pub fn record_receipt(&mut self, now: Duration) {
         self.failure_count = 0;
-        if self.get_failure(now) == Some(&NodeFailure::Refused(Refusal::Overloaded)) {
-            self.window = self.window.saturating_add(1);
-        } else {
+        self.window = self.window.saturating_add(1);
+        self.record_progress(now);
+    }
+
+    /// Notes that the node has ordered a request or delivered a receipt, even a redundant one.
+    /// That ends any failure but an overload, since the others say nothing about capacity.
+    pub fn record_progress(&mut self, now: Duration) {
+        if self.get_failure(now) != Some(&NodeFailure::Refused(Refusal::Overloaded)) {
             self.clear_failure();
         }
     }

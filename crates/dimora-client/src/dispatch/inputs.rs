@@ -39,6 +39,9 @@ impl Dispatcher {
     pub fn handle_receipts(&mut self, node: NodeId, receipts: Vec<Receipt>, now: Duration) {
         self.router.health_mut(node).record_message(now);
         for receipt in receipts {
+            // The request may have expired. In an outage a node gets only the oldest one, which
+            // expires before any receipt can arrive.
+            self.router.health_mut(node).record_progress(now);
             self.monitor_receipt(node, &receipt, now);
             let sequence = self.sequences.get(&receipt.request_digest()).copied();
             if let Some(pending) = sequence.and_then(|sequence| self.remove_request(sequence)) {

@@ -48,7 +48,7 @@ impl Dispatcher {
     }
 
     fn expire_requests(&mut self, now: Duration) {
-        let is_quorum_lost = self.router.is_quorum_lost(now);
+        let is_quorum_lost = self.router.is_quorum_lost(self.last_receipt_at, now);
         while let Some((&sequence, oldest)) = self.pending.first_key_value() {
             let age = now.saturating_sub(oldest.submitted_at);
             let stall = age.min(now.saturating_sub(self.last_receipt_at));

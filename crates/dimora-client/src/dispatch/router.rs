@@ -286,13 +286,14 @@ impl Router {
         NodeFailures(failures.collect())
     }
 
-    /// Returns true if f+1 nodes are down, not ready or without a quorum.
-    pub fn is_quorum_lost(&self, now: Duration) -> bool {
-        let failures = self
-            .nodes
-            .iter()
-            .filter_map(|health| health.get_failure(now));
-        let overloaded = NodeFailure::Refused(Refusal::Overloaded);
-        failures.filter(|failure| **failure != overloaded).count() >= self.weak_quorum
+    /// Returns true if f+1 nodes are down, not ready or without a quorum. A refusal from before
+    /// `last_receipt_at` belongs to an outage that has ended.
+    pub fn is_quorum_lost(&self, last_receipt_at: Duration, now: Duration) -> bool {
+        let is_unavailable = |health: &&NodeHealth| match health.get_failure(now) {
+            None | Some(NodeFailure::Refused(Refusal::Overloaded)) => false,
+            Some(NodeFailure::Refused(_)) => health.failed_at() >= Some(last_receipt_at),
+            Some(_) => true,
+        };
+        self.nodes.iter().filter(is_unavailable).count() >= self.weak_quorum
     }
 }

@@ -7,9 +7,10 @@ use std::time::Duration;
 use dimora_types::{NodeId, Refusal};
 
 use self::model::{LATENCY, Mode, Model};
+use super::health::NodeHealth;
 use super::resend::RESEND_WINDOW;
 use crate::config::ClientConfig;
-use crate::error::ClientError;
+use crate::error::{ClientError, NodeFailure};
 
 const NO_QUORUM: Refusal = Refusal::NoQuorum {
     voting_node_count: 8,
@@ -261,6 +262,45 @@ fn outage_causes_no_storm_and_ends_within_5_s_of_a_quorum() {
         model.run(5000, 0);
         assert_eq!(model.count_receipts(), 3000, "{mode:?}");
     }
+}
+
+#[test]
+fn busy_bank_gets_no_refusal_2_s_after_an_outage() {
+    let mut model = create_default_model();
+    model.modes.fill(Mode::Refusing(NO_QUORUM));
+    model.run(30_000, 3000);
+    model.modes.fill(Mode::Correct);
+    model.run(2000, 200);
+    model.results.clear();
+    model.run(10_000, 1000);
+    assert_eq!(model.count_receipts(), model.results.len());
+    assert_eq!(model.get_longest_wait(), LATENCY);
+}
+
+#[test]
+fn stall_after_an_outage_is_not_reported_as_a_lost_quorum() {
+    let mut model = create_default_model();
+    model.modes.fill(Mode::Refusing(NO_QUORUM));
+    model.run(5000, 1);
+    model.modes.fill(Mode::Correct);
+    model.results.clear();
+    model.run(500, 1);
+    model.is_stalled = true;
+    // A paused node sends no pong, which would end its failure.
+    model.modes[1..].fill(Mode::Paused);
+    model.run(3200, 1);
+    model.is_stalled = false;
+    model.run(500, 0);
+    assert_eq!(model.count_receipts(), 2);
+}
+
+#[test]
+fn expired_failure_does_not_limit_a_node_to_one_request() {
+    let mut health = NodeHealth::new();
+    health.record_failure(NodeFailure::Refused(NO_QUORUM), 1.0, Duration::ZERO);
+    health.record_send(Duration::from_secs(1));
+    assert!(!health.has_capacity(Duration::from_secs(9)));
+    assert!(health.has_capacity(Duration::from_secs(10)));
 }
 
 #[test]
