@@ -16,6 +16,8 @@ fn get_refusal_ms(outage: &QuorumOutage) -> f64 {
     outage.refusal_ms.unwrap_or(length_ms)
 }
 
+/// Service has resumed once one bank has a receipt and none is told that there is no quorum.
+///
 /// Only the last of several outages in quick succession can be followed by a receipt, so the wait
 /// after an outage also ends at the start of the next.
 fn find_max_resume_ms(outages: &[QuorumOutage]) -> f64 {
@@ -30,7 +32,8 @@ fn find_max_resume_ms(outages: &[QuorumOutage]) -> f64 {
             .zip(next_starts_s)
             .filter_map(|(outage, next_start_s)| {
                 let gap_ms = (next_start_s - outage.until_s?) * 1000.0;
-                Some(outage.resume_ms.unwrap_or(f64::INFINITY).min(gap_ms))
+                let receipt_ms = outage.resume_ms.unwrap_or(f64::INFINITY).min(gap_ms);
+                Some(receipt_ms.max(outage.last_refusal_ms.unwrap_or(0.0)))
             }),
     )
 }
@@ -99,5 +102,31 @@ pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Vio
             let description = format!("{key} is {limit}, and the run had {actual}");
             violations.add(ViolationKind::UnmetExpectation, description);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fault_log::FaultLog;
+    use crate::history::History;
+    use crate::report::replacements::list_quorum_outages;
+
+    #[test]
+    fn refusal_after_the_first_receipt_delays_the_resumption() {
+        let history = History {
+            no_quorum_times_us: vec![4_000_000, 19_400_000, 39_000_000],
+            ..History::default()
+        };
+        let faults = FaultLog {
+            quorum_outages_us: vec![1_000_000..10_000_000, 30_000_000..40_000_000],
+            ..FaultLog::default()
+        };
+        let mut outages = list_quorum_outages(&history, &faults);
+        for outage in &mut outages {
+            outage.resume_ms = Some(1300.0);
+        }
+        assert_eq!(find_max_resume_ms(&outages), 9400.0);
+        assert_eq!(find_max_resume_ms(&outages[1..]), 1300.0);
     }
 }

@@ -106,6 +106,8 @@ pub struct QuorumOutage {
     pub refusal_ms: Option<f64>,
     /// From `until_s` until the first receipt for a request that was sent after `at_s`.
     pub resume_ms: Option<f64>,
+    /// From `until_s` until a bank was last told that there is no quorum, before the next outage.
+    pub last_refusal_ms: Option<f64>,
 }
 
 /// An event with its selectors resolved.

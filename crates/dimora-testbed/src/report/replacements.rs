@@ -60,6 +60,13 @@ pub(super) fn list_quorum_outages(history: &History, faults: &FaultLog) -> Vec<Q
             .map(|(_, it)| it.ended_us)
             .filter(|time_us| *time_us >= outage_us.end)
             .min();
+        let starts_us = faults.quorum_outages_us.iter().map(|it| it.start);
+        let next_start_us = starts_us.filter(|it| *it > outage_us.start).min();
+        let quorum_us = outage_us.end..next_start_us.unwrap_or(OPEN_END_US);
+        let late_refusals_us = history
+            .no_quorum_times_us
+            .iter()
+            .filter(|it| quorum_us.contains(it));
         QuorumOutage {
             at_s: convert_to_s(outage_us.start),
             until_s: (outage_us.end != OPEN_END_US).then(|| convert_to_s(outage_us.end)),
@@ -67,6 +74,9 @@ pub(super) fn list_quorum_outages(history: &History, faults: &FaultLog) -> Vec<Q
                 .min()
                 .map(|time_us| convert_to_ms(time_us - outage_us.start)),
             resume_ms: resume_us.map(|time_us| convert_to_ms(time_us - outage_us.end)),
+            last_refusal_ms: late_refusals_us
+                .max()
+                .map(|time_us| convert_to_ms(time_us - outage_us.end)),
         }
     };
     faults.quorum_outages_us.iter().map(build_outage).collect()

@@ -60,7 +60,12 @@ impl Display for QuorumOutage {
         write!(
             formatter,
             "from {at_s:.1} s to {until}, refusal after {refusal}, receipts after {resume}"
-        )
+        )?;
+        if self.last_refusal_ms.is_some() {
+            let last_refusal = format_optional_ms(self.last_refusal_ms);
+            write!(formatter, ", last refusal after {last_refusal}")?;
+        }
+        Ok(())
     }
 }
 
