@@ -1,10 +1,11 @@
 //! Moves away from an entry node that censors or delays the bank.
 //!
-//! A late receipt alone proves nothing, since the whole cluster may have stalled. Five things do:
+//! A late receipt alone proves nothing, since the whole cluster may have stalled. Six things do:
 //!
 //! - The receipt names the lane that carried the request. If that is the lane of a node that got
 //!   the request later, the earlier holders did not pass it on.
 //! - The oldest request stays unanswered after the receipt of one that was sent much later.
+//! - A sample is answered promptly, and an earlier request to the same node is not (see `moves`).
 //! - A holder ordered the request, but does not deliver the receipt that another node delivered.
 //! - A node repeatedly holds requests and then refuses them or closes the connection.
 //! - A read through another node is clearly faster than recent requests (see `probe`).
@@ -95,6 +96,12 @@ impl Dispatcher {
             }
             return;
         };
+        // The carrier may be about to get a backlog, before it has delivered a receipt itself.
+        self.router.health_mut(lane).record_progress(now);
+        let is_prompt = self.is_prompt(carrier.sent_at, now);
+        if is_prompt && carrier.sent_at >= pending.holders[0].sent_at + allowance {
+            self.release_rotated_requests(pending, *carrier, now);
+        }
         for holder in &pending.holders {
             let lead = carrier.sent_at.saturating_sub(holder.sent_at);
             if lead >= allowance {
@@ -105,7 +112,9 @@ impl Dispatcher {
                     "a request sent later to another node overtook it",
                     now,
                 );
-                if lead >= self.estimate_queue_difference(carrier.sent_at, now) {
+                if is_prompt {
+                    self.move_requests(holder.node, now);
+                } else if lead >= self.estimate_queue_difference(carrier.sent_at, now) {
                     self.release_requests(holder.node, now);
                 }
             } else if holder.node == lane && lane != sender {
@@ -122,7 +131,7 @@ impl Dispatcher {
     }
 
     /// After a stall the blocks are large, and nodes finish them at different times.
-    fn compute_receipt_deadline(&self, sent_at: Duration, now: Duration) -> Duration {
+    pub(super) fn compute_receipt_deadline(&self, sent_at: Duration, now: Duration) -> Duration {
         now + (self.config.resend_delay / 2).max(now.saturating_sub(sent_at) / 4)
     }
 
@@ -132,8 +141,7 @@ impl Dispatcher {
         2 * now.saturating_sub(sent_at + self.config.resend_delay)
     }
 
-    /// Starts to time the older requests if the one sent at `sent_at` has overtaken any. This finds an
-    /// entry node that learns the samples from a colluder and orders only those.
+    /// Starts to time the older requests if the one sent at `sent_at` has overtaken any.
     fn record_overtaking(&mut self, sent_at: Duration, now: Duration) {
         let margin = self
             .estimate_queue_difference(sent_at, now)
@@ -218,6 +226,7 @@ impl Dispatcher {
                 now,
             );
         }
+        self.run_order_checks(now);
         self.advance_probe(now);
     }
 
@@ -228,7 +237,7 @@ impl Dispatcher {
         self.release_requests(node, now);
     }
 
-    fn avoid_node(&mut self, node: NodeId, reason: &str, now: Duration) {
+    pub(super) fn avoid_node(&mut self, node: NodeId, reason: &str, now: Duration) {
         if self.router.ranking().last() != Some(&node) {
             self.report_slow_node(node, reason.to_owned());
         }

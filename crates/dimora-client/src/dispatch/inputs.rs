@@ -44,10 +44,14 @@ impl Dispatcher {
             self.router.health_mut(node).record_progress(now);
             self.monitor_receipt(node, &receipt, now);
             let sequence = self.sequences.get(&receipt.request_digest()).copied();
+            let sample = sequence.filter(|sequence| self.resent.contains(sequence));
             if let Some(pending) = sequence.and_then(|sequence| self.remove_request(sequence)) {
                 self.last_receipt_at = now;
                 self.router.health_mut(node).record_receipt(now);
                 self.judge_holders(&pending, node, &receipt, now);
+                if let Some(sequence) = sample {
+                    self.schedule_order_check(sequence, &pending, now);
+                }
                 self.complete(pending, Ok(receipt));
             }
         }
@@ -66,6 +70,14 @@ impl Dispatcher {
         if cause.is_transient() {
             self.router
                 .record_failure(node, NodeFailure::Refused(cause), now);
+            // After f+1 nodes the cluster is at fault, and the refusals' round trips must not add up
+            // to an overdue request.
+            if let Some(pending) = self.pending.get_mut(&sequence)
+                && pending.holders.is_empty()
+                && pending.recipients.count() >= self.router.weak_quorum
+            {
+                pending.held_since = now;
+            }
         } else if let Some(pending) = self.pending.get_mut(&sequence) {
             pending.refusers.insert(node);
             pending.refusals.push(cause);

@@ -7,6 +7,7 @@
 mod entry;
 mod health;
 mod inputs;
+mod moves;
 mod probe;
 mod queries;
 mod resend;
@@ -23,6 +24,7 @@ use dimora_types::{
 };
 
 use self::entry::EntryMonitor;
+use self::moves::OrderCheck;
 pub(crate) use self::queries::MAX_QUERY_COUNT;
 use self::queries::PendingQuery;
 use self::router::{NodeSet, Router};
@@ -59,8 +61,10 @@ struct Holder {
 struct PendingRequest {
     request: Arc<SignedRequest>,
     submitted_at: Duration,
-    /// `submitted_at` plus the time without a holder, for which no node is to blame.
+    /// When the resend delay started, plus the time without a holder, for which no node is to blame.
     held_since: Duration,
+    /// The number of nodes that were shown to hold the request.
+    move_count: usize,
     /// When the request last had no holder left.
     parked_at: Duration,
     /// In the order of sending.
@@ -84,6 +88,8 @@ pub(crate) struct Dispatcher {
     parked: BTreeSet<u64>,
     /// The overdue requests that are being resent.
     resent: Vec<u64>,
+    is_next_sample_newest: bool,
+    order_checks: Vec<OrderCheck>,
     queries: BTreeMap<u64, PendingQuery>,
     next_sequence: u64,
     /// The requests before this one have used up three quarters of their timeout.
@@ -112,6 +118,8 @@ impl Dispatcher {
             sequences: foldhash::HashMap::default(),
             parked: BTreeSet::new(),
             resent: Vec::new(),
+            is_next_sample_newest: false,
+            order_checks: Vec::new(),
             queries: BTreeMap::new(),
             next_sequence: 0,
             first_timely_sequence: 0,
@@ -178,6 +186,7 @@ impl Dispatcher {
             request,
             submitted_at: now,
             held_since: now,
+            move_count: 0,
             parked_at: now,
             holders: Vec::new(),
             recipients: NodeSet::default(),

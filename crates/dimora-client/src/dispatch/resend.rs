@@ -1,13 +1,11 @@
 //! The timer: timeouts, and resends of overdue requests.
 //!
-//! At most [`RESEND_WINDOW`] requests have more than one holder, so a stalled cluster gets a
+//! At most [`RESEND_WINDOW`] requests are resent at a time, so a stalled cluster gets a
 //! constant number of resends from a client, whatever its load. They are samples: if one shows that
 //! the entry node is at fault, every other request moves with it (see `entry`). New requests do not
 //! wait for that proof if the region has another node, since a needless change to it costs nothing.
 
 use std::time::Duration;
-
-use rand::RngExt;
 
 use super::Dispatcher;
 use super::router::SILENCE_TIMEOUT;
@@ -94,35 +92,42 @@ impl Dispatcher {
             .map_or(limit, |median| (median * 3 / 2).clamp(limit * 3 / 5, limit));
     }
 
-    /// Fills the window with the oldest request and with random ones. A hostile entry node that
-    /// could predict the choice would order just those requests in time.
+    /// Fills the window with the oldest and the newest overdue requests in turn. A node that orders
+    /// the newest must order all before it, so it gains nothing from knowing the samples.
     fn select_overdue_requests(&mut self, now: Duration) {
-        let Some((&oldest, _)) = self.pending.first_key_value() else {
-            return;
-        };
-        let mut start = oldest;
-        for _ in 0..2 * RESEND_WINDOW {
-            let candidate = self
-                .pending
-                .range(start..)
-                .find(|(s, _)| !self.resent.contains(s));
-            if let Some((&sequence, pending)) = candidate
-                && self.resent.len() < RESEND_WINDOW
-                && !pending.holders.is_empty()
-                && now >= pending.held_since + self.first_resend_delay
-            {
-                self.resent.push(sequence);
-                let entry_node = self.router.get_entry_node();
-                // A request that has just moved to the entry node says nothing about it.
-                let is_entry_overdue = pending.holders.iter().any(|holder| {
-                    holder.node == entry_node && now >= holder.sent_at + self.first_resend_delay
-                });
-                if is_entry_overdue && self.config.entry_node != Some(entry_node) {
-                    self.router.rotate_entry_node();
-                }
+        self.is_next_sample_newest &= !self.resent.is_empty();
+        while self.resent.len() < RESEND_WINDOW
+            && let Some(sequence) = self.find_next_sample(now)
+        {
+            self.resent.push(sequence);
+            self.is_next_sample_newest ^= true;
+            let entry_node = self.router.get_entry_node();
+            // A request that has just moved to the entry node says nothing about it.
+            let is_entry_overdue = self.pending[&sequence].holders.iter().any(|holder| {
+                holder.node == entry_node && now >= holder.sent_at + self.first_resend_delay
+            });
+            if is_entry_overdue && self.config.entry_node != Some(entry_node) {
+                self.router.rotate_entry_node();
             }
-            start = self.router.rng.random_range(oldest..=self.next_sequence);
         }
+    }
+
+    fn find_next_sample(&self, now: Duration) -> Option<u64> {
+        // This spares the scan of an outage's backlog.
+        if self.parked.len() == self.pending.len() {
+            return None;
+        }
+        let mut overdue = self.pending.iter().filter(|(sequence, pending)| {
+            !pending.holders.is_empty()
+                && now >= pending.held_since + self.first_resend_delay
+                && !self.resent.contains(sequence)
+        });
+        let sample = if self.is_next_sample_newest {
+            overdue.next_back()
+        } else {
+            overdue.next()
+        };
+        sample.map(|(sequence, _)| *sequence)
     }
 
     fn resend_request(&mut self, sequence: u64, now: Duration) {
@@ -137,7 +142,7 @@ impl Dispatcher {
         let spread_delay = if self.pending.len() > RESEND_WINDOW {
             Duration::ZERO
         } else if self.router.has_standby_connections(now) {
-            self.config.resend_delay
+            self.config.resend_delay * 3 / 5
         } else {
             self.config.resend_delay / 2
         };

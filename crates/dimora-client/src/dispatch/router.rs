@@ -189,6 +189,10 @@ impl Router {
             == Some(&node)
     }
 
+    pub fn is_same_region(&self, node: NodeId, other: NodeId) -> bool {
+        self.committee.is_same_region(node, other)
+    }
+
     pub fn promote(&mut self, node: NodeId) {
         self.ranking.retain(|other| *other != node);
         self.ranking.insert(0, node);

@@ -30,6 +30,8 @@ pub enum Mode {
     Censoring,
     /// Orders a request only once another node has it, and just ahead of that node.
     OrderingSamples,
+    /// Orders a request only if it arrives together with a correct node's copy, as a sample does.
+    TakingTurns,
     Delaying(Duration),
     WithholdingReceipts,
     /// Holds requests until just before the resend delay, and then closes the connection.
@@ -189,6 +191,12 @@ impl Model {
                         self.executions
                             .entry(*digest)
                             .and_modify(|(_, lane)| *lane = node);
+                    } else if mode == Mode::TakingTurns {
+                        if let Some((time, lane)) = self.executions.get_mut(digest)
+                            && *time == *received_at + LATENCY
+                        {
+                            *lane = node.min(*lane);
+                        }
                     } else if mode != Mode::Censoring {
                         let execution = (*received_at + delay + LATENCY, node);
                         let earliest = self.executions.entry(*digest).or_insert(execution);
