@@ -32,9 +32,12 @@ pub struct Lane {
     chain: Chain,
     acks: Tally,
     /// The highest certificate, which is below the root if a committed cut moved the root.
-    proof: Option<Proof>,
+    proof: Option<Arc<Proof>>,
     /// The last certificate of the previous epoch. An uncommitted proposal may still need it.
-    previous_epoch_proof: Option<Proof>,
+    previous_epoch_proof: Option<Arc<Proof>>,
+    /// The certificates of the uncommitted tips that this node has proposed, in ascending order. A
+    /// higher certificate proves such a tip only if this node holds the links between them.
+    proposed_proofs: VecDeque<Arc<Proof>>,
     own_ack: Ack,
     /// After a loss of data, a height that no forgotten ack or batch of this node exceeds.
     pub ack_floor: Height,
@@ -57,6 +60,7 @@ impl Lane {
             acks: Tally::new(node_count),
             proof: None,
             previous_epoch_proof: None,
+            proposed_proofs: VecDeque::new(),
             own_ack,
             ack_floor: 0,
             committed_height: delivered.height,
@@ -144,6 +148,8 @@ impl Lane {
     /// Notes that a committed master proposal names `tip`.
     pub fn mark_committed(&mut self, tip: Tip) {
         self.committed_height = self.committed_height.max(tip.height);
+        self.proposed_proofs
+            .retain(|proof| proof.tip.height > tip.height);
         self.mark_certified(tip);
     }
 

@@ -12,6 +12,9 @@ use super::Lane;
 /// The most ancestors that one proof names. The other links are for the descendants of its tip.
 const MAX_ANCESTOR_COUNT: usize = MAX_LINK_COUNT / 3;
 
+/// The most superseded certificates of a lane in one answer. They cover a round trip of proposals.
+const MAX_UNLINKED_PROOF_COUNT: usize = 16;
+
 #[derive(Debug)]
 pub struct Proof {
     pub tip: Tip,
@@ -40,10 +43,47 @@ impl Lane {
     /// Keeps `proof`, which must be higher than the last one.
     pub(super) fn record_proof(&mut self, proof: Proof) {
         let origin_height = get_epoch_origin(proof.tip.height).height;
-        let previous = self.proof.replace(proof);
+        let previous = self.proof.replace(Arc::new(proof));
         if let Some(previous) = previous.filter(|previous| previous.tip.height < origin_height) {
             self.previous_epoch_proof = Some(previous);
         }
+    }
+
+    /// Keeps the current certificate until the master has committed its tip.
+    pub fn retain_proposed_proof(&mut self) {
+        let last_proof = self.proposed_proofs.back();
+        let height = last_proof.map_or(self.committed_height, |proof| proof.tip.height);
+        let proof = self.proof.iter().filter(|proof| proof.tip.height > height);
+        self.proposed_proofs.extend(proof.cloned());
+    }
+
+    /// Proves the proposed tips above `height` that [`build_cut_certificate`] does not identify.
+    pub fn build_unlinked_certificates(
+        &self,
+        height: Height,
+    ) -> impl Iterator<Item = Arc<CutCertificate>> {
+        let linked_heights: Vec<_> = (self.list_proofs(height))
+            .map(|proof| {
+                let link_count = self.collect_ancestor_links(proof.tip, height).len();
+                proof.tip.height - link_count as Height..=proof.tip.height
+            })
+            .collect();
+        let is_unlinked = move |proof: &&Arc<Proof>| {
+            let mut ranges = linked_heights.iter();
+            proof.tip.height > height && !ranges.any(|range| range.contains(&proof.tip.height))
+        };
+        let proofs = self.proposed_proofs.iter().filter(is_unlinked);
+        proofs.take(MAX_UNLINKED_PROOF_COUNT).map(|proof| {
+            Arc::new(CutCertificate {
+                statements: proof.statements.clone(),
+                lanes: vec![LaneProof {
+                    lane: self.id,
+                    tip: proof.tip,
+                    statement_indices: (0..proof.statements.len() as u16).collect(),
+                    links: proof.links.clone(),
+                }],
+            })
+        })
     }
 
     /// Returns the certificates above `height` that a peer may need, in ascending order.
@@ -56,6 +96,7 @@ impl Lane {
             .filter(move |_| !is_epoch_delivered);
         previous
             .chain(&self.proof)
+            .map(Arc::as_ref)
             .filter(move |proof| proof.tip.height > height)
     }
 

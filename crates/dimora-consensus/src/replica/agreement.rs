@@ -10,6 +10,7 @@ use dimora_types::{
 use super::{MessageResult, Replica};
 use crate::api::{CutContext, CutPolicy, Recipient};
 use crate::instance::Instance;
+use crate::lane::Lane;
 
 pub struct Proposer {
     policy: Option<Box<dyn CutPolicy>>,
@@ -141,6 +142,7 @@ impl Replica {
             }
             self.proposer.ready_at[id.index()] = self.now.uptime + self.config.proposal_interval;
             if let Some(proposal) = self.build_proposal(id) {
+                self.lanes.iter_mut().for_each(Lane::retain_proposed_proof);
                 let proposal = self.sign(proposal);
                 let instance = &mut self.instances[id.index()];
                 instance.insert_own_proposal(proposal.clone(), self.config.proposal_window);

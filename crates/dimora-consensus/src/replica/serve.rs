@@ -39,10 +39,13 @@ impl Replica {
                     .collect()
             }
             Fetch::Certified { above_heights } => {
-                vec![PeerMessage::CutCertificate(build_cut_certificate(
-                    &self.lanes,
-                    &above_heights,
-                ))]
+                let unlinked = (self.lanes.iter().zip(&above_heights))
+                    .flat_map(|(lane, height)| lane.build_unlinked_certificates(*height));
+                // The budget may admit only the first message, so the oldest tips come first.
+                unlinked
+                    .chain([build_cut_certificate(&self.lanes, &above_heights)])
+                    .map(PeerMessage::CutCertificate)
+                    .collect()
             }
             Fetch::Instance { instance, progress } => {
                 let instance = self

@@ -15,4 +15,5 @@ mod repair_traffic;
 mod seeds;
 mod support;
 mod unconfirmed_start;
+mod unlinked_certificates;
 mod view_changes;
