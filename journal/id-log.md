@@ -28,7 +28,27 @@ bytes. A merge moves 10 bytes per id, so all old runs can be merged into one.
 A copy carries no index. The node checks the pages against the checkpoint's digests and indexes
 them under a new secret. The same path repairs a damaged run without the old blocks.
 
-What remains: a transfer that is dated far ahead keeps its generation, as it kept its run before.
+## Records that are dated far ahead
+
+One such record kept its generation, so a bank could stop all expiry with one transfer per generation.
+The record itself must stay ([exactly-once.md](exactly-once.md), case 3).
+
+| option | verdict |
+|---|---|
+| cap the retention | The request pays again when its creation time comes. |
+| refuse the request before it is ordered | The same: a hostile entry node keeps it, and the bank can no longer get it recorded. |
+| let each node delete the expired pages | The state hash chains whole pages, so a snapshot without them cannot be checked. |
+| a second page sequence for such records | It needs no copying, but the index orders a key's versions by page number. |
+| **copy the retained records forward, a few pages per block** | Chosen. It changes no outcome, so the model test is unchanged. |
+
+A block reads at most 16 pages, and no further page after 32 lookups. A full generation takes 4,096
+blocks, or 65,536 if every record is retained. These are computed; the time on a cold disk was not
+measured. A generation is read only if a record outlasts it by more than a day, which no two-phase
+transfer does.
+
+Compaction changes the state hash from its first page on. A ledger without such a record keeps its hashes
+and its snapshot format. An older one that has kept a generation beyond its window does not replay. A first
+version kept the old rule under a version of the cluster file, and was dropped because no format is released.
 
 ## Gains, one at a time
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_ledger::testing::TestCluster;
-use dimora_ledger::{Ledger, LedgerStore, Posting, RecordLocation, TransferSource};
+use dimora_ledger::{Ledger, LedgerStore, PageRecords, Posting, RecordLocation, TransferSource};
 use dimora_types::*;
 
 const BLOCK_COUNT: u32 = 100;
@@ -30,6 +30,10 @@ impl LedgerStore for EmptyStore {
 
     fn put_record(&mut self, key: TransferKey, record: TransferRecord, _: RecordLocation<'_>) {
         black_box((key, record));
+    }
+
+    fn read_id_page(&mut self, _: u64) -> Result<PageRecords, Infallible> {
+        Ok(Vec::new())
     }
 
     fn append_posting(&mut self, posting: &Posting<'_>) {

@@ -14,9 +14,11 @@ mod snapshot;
 mod store;
 pub mod testing;
 
-pub use id_log::{Generation, ID_PAGE_BYTES, IdLog, RecordLocation, decode_id_page, hash_id_page};
+pub use id_log::{
+    Generation, ID_PAGE_BYTES, IdLog, PageRecords, RecordLocation, decode_id_page, hash_id_page,
+};
 pub use ledger::{ExecuteError, InvariantError, Ledger};
 pub use limits::*;
-pub use memory_store::MemoryStore;
+pub use memory_store::{MemoryPages, MemoryStore};
 pub use snapshot::{SNAPSHOT_VERSION, SnapshotError};
 pub use store::{LedgerStore, Posting, PostingSide, TransferSource};

@@ -8,7 +8,7 @@ use dimora_types::{
     View,
 };
 
-use crate::id_log::RecordLocation;
+use crate::id_log::{PageRecords, RecordLocation, decode_id_page};
 use crate::store::{LedgerStore, Posting, TransferSource};
 
 #[derive(Clone, Debug, Default)]
@@ -16,6 +16,23 @@ pub struct MemoryStore {
     pub records: BTreeMap<TransferKey, TransferRecord>,
     pub entries: BTreeMap<(BankId, Currency), Vec<AccountEntry>>,
     pub evidence: BTreeMap<View, Evidence>,
+    pages: MemoryPages,
+}
+
+/// The pages of the id log, by number.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryPages(BTreeMap<u64, Vec<u8>>);
+
+impl MemoryPages {
+    pub fn append_record(&mut self, location: RecordLocation<'_>) {
+        let page = self.0.entry(location.page_number).or_default();
+        page.extend_from_slice(location.bytes);
+    }
+
+    /// Panics if no record was appended to `page_number`.
+    pub fn read_page(&self, page_number: u64) -> PageRecords {
+        decode_id_page(&self.0[&page_number]).expect("the id log has encoded the page")
+    }
 }
 
 impl MemoryStore {
@@ -36,8 +53,18 @@ impl LedgerStore for MemoryStore {
         Ok(self.records.get(key).copied())
     }
 
-    fn put_record(&mut self, key: TransferKey, record: TransferRecord, _: RecordLocation<'_>) {
+    fn put_record(
+        &mut self,
+        key: TransferKey,
+        record: TransferRecord,
+        location: RecordLocation<'_>,
+    ) {
+        self.pages.append_record(location);
         self.records.insert(key, record);
+    }
+
+    fn read_id_page(&mut self, page_number: u64) -> Result<PageRecords, Infallible> {
+        Ok(self.pages.read_page(page_number))
     }
 
     fn append_posting(&mut self, posting: &Posting<'_>) {

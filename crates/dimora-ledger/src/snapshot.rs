@@ -1,17 +1,19 @@
 //! The ledger's state as bytes.
 //!
 //! Format: version (u32), cluster id, height, ledger time, the registry, the id log's state, then
-//! one book per bank.
+//! one book per bank. Once the id log has been compacted, the next page to compact (u64) follows.
 //!
 //! Equal states give equal bytes. The state hash is not stored but recomputed, so comparing it with
 //! a certified block header authenticates a snapshot from an untrusted peer.
 
 use std::io;
+use std::num::NonZeroU64;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{ClusterFile, Digest, encode};
 
 use crate::books::{BookContent, Books};
+use crate::id_log::IdLog;
 use crate::ledger::{InvariantError, Ledger};
 use crate::registry::Registry;
 
@@ -46,6 +48,9 @@ impl Ledger {
             book.serialize(&mut bytes)
                 .expect("writing to a Vec cannot fail");
         }
+        if self.id_log.next_compacted_page > 0 {
+            bytes.extend(self.id_log.next_compacted_page.to_le_bytes());
+        }
         bytes
     }
 
@@ -59,11 +64,14 @@ impl Ledger {
         if actual != expected {
             return Err(SnapshotError::WrongCluster { actual, expected });
         }
-        let (height, time, registry, id_log): (_, _, Registry, _) =
+        let (height, time, registry, mut id_log): (_, _, Registry, IdLog) =
             BorshDeserialize::deserialize(reader)?;
         let mut books = Books::default();
         for _ in registry.directory.banks() {
             books.add_bank(BookContent::deserialize(reader)?);
+        }
+        if !reader.is_empty() {
+            id_log.next_compacted_page = NonZeroU64::deserialize(reader)?.get();
         }
         if !bytes.is_empty() {
             return Err(SnapshotError::TrailingBytes(bytes.len()));

@@ -5,7 +5,7 @@ use dimora_types::{
     Reference, Timestamp, TransferId, TransferKey, TransferRecord, View,
 };
 
-use crate::id_log::RecordLocation;
+use crate::id_log::{PageRecords, RecordLocation};
 
 /// Everything that is written here can be rebuilt by executing the blocks again.
 pub trait LedgerStore {
@@ -30,6 +30,10 @@ pub trait LedgerStore {
         record: TransferRecord,
         location: RecordLocation<'_>,
     );
+
+    /// Returns the records that were put in a page, oldest first. The id log listed the page when
+    /// this block began, or has closed it since.
+    fn read_id_page(&mut self, page_number: u64) -> Result<PageRecords, Self::Error>;
 
     /// Called in execution order.
     fn append_posting(&mut self, posting: &Posting<'_>);

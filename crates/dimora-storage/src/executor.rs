@@ -145,8 +145,11 @@ impl Executor {
     }
 
     fn execute_once(&mut self, block: &Block) -> Result<ExecutedBlock> {
+        let previous_count = self.state.ids.active_record_count();
         let outcomes = self.state.execute_block(block)?;
-        self.transfers_since_checkpoint += count_operations(block, &outcomes);
+        // Expiries and the compaction of the id log write records without a request.
+        let record_count = self.state.ids.active_record_count() - previous_count;
+        self.transfers_since_checkpoint += count_operations(block, &outcomes).max(record_count);
         Ok(ExecutedBlock::new(block, &self.state.ledger, outcomes))
     }
 

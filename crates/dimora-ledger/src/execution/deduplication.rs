@@ -11,7 +11,7 @@ use dimora_types::{
 };
 
 use super::Execution;
-use crate::limits::MAX_CLOCK_SKEW;
+use crate::limits::{MAX_CLOCK_SKEW, MAX_COMPACTED_PAGE_COUNT, MAX_COMPACTION_LOOKUP_COUNT};
 use crate::store::{LedgerStore, TransferSource};
 
 pub(super) enum Lookup {
@@ -85,6 +85,28 @@ impl<S: LedgerStore> Execution<'_, S> {
         };
         self.put_record(key, record);
         self.build_result(status)
+    }
+
+    /// Moves retained records out of the overdue generations. It changes no lookup's result.
+    pub(super) fn compact_id_log(&mut self) -> Result<(), S::Error> {
+        let (time, id_window) = (self.ledger.time, self.ledger.cluster.id_window());
+        let (mut page_count, mut lookup_count) = (0, 0);
+        while page_count < MAX_COMPACTED_PAGE_COUNT
+            && lookup_count < MAX_COMPACTION_LOOKUP_COUNT
+            && let Some(page_number) = self.ledger.id_log.take_overdue_page(time, id_window)
+        {
+            let mut records = self.store.read_id_page(page_number)?;
+            records.retain(|(_, record)| record.retain_until >= time);
+            page_count += 1;
+            lookup_count += records.len();
+            for (key, record) in records {
+                // A copy of a superseded record would hide the key's outcome.
+                if self.store.get_record(&key, None)? == Some(record) {
+                    self.put_record(key, record);
+                }
+            }
+        }
+        Ok(())
     }
 
     fn put_record(&mut self, key: TransferKey, record: TransferRecord) {

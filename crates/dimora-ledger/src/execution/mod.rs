@@ -1,4 +1,4 @@
-//! The execution of one block: expiries first, then each request in order.
+//! The execution of one block: compaction and expiries first, then each request in order.
 //!
 //! A hostile lane can order any self-consistently signed request, at any time and many times. So
 //! each request is authenticated here, and each operation is safe to replay.
@@ -42,6 +42,7 @@ impl<'a, S: LedgerStore> Execution<'a, S> {
     }
 
     pub fn execute_block(mut self, block: &Block) -> Result<Vec<Outcome>, S::Error> {
+        self.compact_id_log()?;
         self.expire_pending_transfers()?;
         let mut outcomes = Vec::with_capacity(block.request_count());
         for (request_index, request) in (0..).zip(block.prefetch_requests()) {

@@ -4,6 +4,7 @@
 //! pages that expires as a whole. Both are part of the state hash. So a certified block header
 //! authenticates the whole id window: no record can be altered, added or left out.
 
+mod compaction;
 mod page;
 
 use std::io;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{Digest, Hasher, Timestamp, TransferKey, TransferRecord, hash_value};
 use page::OpenPage;
-pub use page::{ID_PAGE_BYTES, decode_id_page};
+pub use page::{ID_PAGE_BYTES, PageRecords, decode_id_page};
 
 /// 256 MiB, or about 9 million records.
 const MAX_GENERATION_PAGE_COUNT: u64 = 1 << 16;
@@ -51,6 +52,8 @@ pub struct IdLog {
     closed_digest: Option<Digest>,
     current: Generation,
     open_page: OpenPage,
+    /// The page after the last one that compaction has read. A snapshot stores it separately.
+    pub(crate) next_compacted_page: u64,
 }
 
 pub fn hash_id_page(previous_digest: &Digest, page: &[u8]) -> Digest {
@@ -67,6 +70,7 @@ impl IdLog {
             closed_digest: None,
             current: Generation::default(),
             open_page: OpenPage::new(),
+            next_compacted_page: 0,
         }
     }
 
@@ -144,7 +148,10 @@ impl IdLog {
             .closed_digest
             .get_or_insert_with(|| hash_value("dimora/id-generations/1", &self.closed));
         let content = (closed_digest, &self.current, self.open_page());
-        hash_value("dimora/id-log/1", &content)
+        match self.next_compacted_page {
+            0 => hash_value("dimora/id-log/1", &content),
+            page_number => hash_value("dimora/id-log/2", &(content, page_number)),
+        }
     }
 }
 

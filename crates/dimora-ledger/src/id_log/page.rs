@@ -29,6 +29,8 @@ const FLAG_STATUS: u8 = 16;
 /// Tells a record from the padding.
 const FLAG_RECORD: u8 = 128;
 
+pub type PageRecords = Vec<(TransferKey, TransferRecord)>;
+
 /// The fields that the next record may omit.
 #[derive(Clone, Copy, Debug)]
 struct Baseline {
@@ -123,7 +125,7 @@ impl OpenPage {
 }
 
 /// Returns the records of a page, oldest first. The padding may be absent.
-pub fn decode_id_page(mut bytes: &[u8]) -> io::Result<Vec<(TransferKey, TransferRecord)>> {
+pub fn decode_id_page(mut bytes: &[u8]) -> io::Result<PageRecords> {
     let (mut records, mut baseline) = (Vec::with_capacity(bytes.len() / 27), FIRST_BASELINE);
     while let Some(&flags @ FLAG_RECORD..) = bytes.split_off_first() {
         let reader = &mut bytes;

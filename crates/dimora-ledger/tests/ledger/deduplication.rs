@@ -164,23 +164,30 @@ fn a_submission_from_the_future_cannot_be_replayed_after_its_correction_has_sett
     assert_eq!(fixture.get_balances(), [990, 1010, 1000, 1000]);
 }
 
-/// A generation expires as a whole, which `docs/guarantees.md` lists as a cost.
 #[test]
-fn a_submission_from_the_future_retains_its_generation_and_no_other() {
+fn a_submission_from_the_future_retains_only_its_own_record() {
     let mut fixture = Fixture::new();
+    let transfers: Vec<_> = (1..=8000)
+        .map(|id| fixture.build_transfer(id, 2, 0))
+        .collect();
+    let corrected = fixture.build_transfer(0, 2, 10);
     let future = Transfer {
-        created_at: Timestamp(u64::MAX),
-        ..fixture.build_transfer(1, 2, 10)
+        created_at: START_TIME.saturating_add(ID_WINDOW * 1000),
+        ..corrected
     };
     fixture.send_transfer(1, &future);
-    for id in 2..=4 {
-        fixture.send_transfer(1, &fixture.build_transfer(id, 2, 10));
-        fixture.advance_time(ID_WINDOW * 2);
+    fixture.send_transfers(1, &transfers);
+    assert_eq!(fixture.send_transfer(1, &corrected).status, Settled);
+    for _ in 0..20 {
+        fixture.advance_time(ID_WINDOW / 2);
+        fixture.execute_block(Vec::new());
     }
-    fixture.execute_block(Vec::new());
     let generations = fixture.ledger.id_log().list_generations();
-    let first_page_numbers: Vec<_> = generations.map(|it| it.pages.start).collect();
-    assert_eq!(first_page_numbers, [0]);
+    let page_count = generations.flat_map(|it| it.pages.clone()).count();
+    assert!(page_count <= 1, "{page_count} pages remain");
+    fixture.time = future.created_at;
+    assert!(fixture.send_transfer(1, &future).is_duplicate);
+    assert_eq!(fixture.get_balances(), [990, 1010, 1000, 1000]);
 }
 
 #[test]

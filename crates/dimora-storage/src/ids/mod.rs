@@ -21,7 +21,7 @@ mod rebuild;
 use std::sync::Arc;
 
 pub(crate) use checkpoint::{FlushedIds, IdCheckpoint, IdFlush};
-use dimora_ledger::{RecordLocation, TransferSource};
+use dimora_ledger::{PageRecords, RecordLocation, TransferSource};
 use dimora_types::{TransferId, TransferKey, TransferRecord};
 pub(crate) use entry::encode_id_key;
 use entry::{IdEntry, IdHash};
@@ -157,6 +157,15 @@ impl IdIndex {
             let merge = move |job: &MergeJob| merge::merge_runs(job, tier, &retained_pages);
             Some((indexes, merge))
         })
+    }
+
+    pub fn read_page(&mut self, page_number: u64) -> Result<PageRecords> {
+        self.pages.read_page(page_number).cloned()
+    }
+
+    /// The number of records that were put since the last memtable was frozen.
+    pub fn active_record_count(&self) -> u64 {
+        self.active.record_count
     }
 
     pub fn page_files(&self) -> &[PageFile] {

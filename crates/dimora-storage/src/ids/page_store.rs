@@ -3,14 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use dimora_ledger::{Generation, ID_PAGE_BYTES, IdLog, RecordLocation, decode_id_page};
-use dimora_types::{TransferKey, TransferRecord};
+use dimora_ledger::{
+    Generation, ID_PAGE_BYTES, IdLog, PageRecords, RecordLocation, decode_id_page,
+};
 
 use super::page_file::{PAGE_FILE_NAMES, PageFile};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
-
-pub(super) type PageRecords = Vec<(TransferKey, TransferRecord)>;
 
 /// Consecutive pages, of which the last may be incomplete.
 #[derive(Default)]

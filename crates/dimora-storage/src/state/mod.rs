@@ -11,7 +11,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub(crate) use checkpoint::{CHECKPOINT_NAME, Checkpoint, CheckpointJob, FlushedRuns};
-use dimora_ledger::{ExecuteError, Ledger, LedgerStore, Posting, RecordLocation, TransferSource};
+use dimora_ledger::{
+    ExecuteError, Ledger, LedgerStore, PageRecords, Posting, RecordLocation, TransferSource,
+};
 use dimora_types::{
     Block, ClusterFile, Evidence, Height, Outcome, SignedProposal, TransferKey, TransferRecord,
     View,
@@ -234,6 +236,10 @@ impl LedgerStore for StateAccess<'_> {
     #[inline]
     fn put_record(&mut self, key: TransferKey, _: TransferRecord, location: RecordLocation<'_>) {
         self.ids.put_record(&key, location);
+    }
+
+    fn read_id_page(&mut self, page_number: u64) -> Result<PageRecords> {
+        self.ids.read_page(page_number)
     }
 
     #[inline]

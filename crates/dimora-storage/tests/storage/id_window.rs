@@ -99,6 +99,20 @@ fn lost_id_runs_are_rebuilt_without_the_old_blocks() {
 /// adds 200 new ones. So keys have many versions, and old generations expire during merges.
 #[test]
 fn rewritten_and_expiring_records_match_the_model() {
+    check_expiring_records(|_, time| time);
+}
+
+/// Each generation holds submissions from the future, some of which a later block corrects.
+#[test]
+fn submissions_from_the_future_do_not_stop_the_expiry_of_page_files() {
+    check_expiring_records(|index, time| match index {
+        50..250 if index % 7 == 0 => Timestamp(u64::MAX),
+        _ => time,
+    });
+}
+
+/// `get_creation_time` maps a transfer's index in its block, and the block's time, to `created_at`.
+fn check_expiring_records(get_creation_time: fn(usize, Timestamp) -> Timestamp) {
     let cluster = TestCluster::from_spec(ClusterSpec {
         id_window_s: 40,
         ..TestCluster::build_spec(4, 2)
@@ -120,9 +134,10 @@ fn rewritten_and_expiring_records_match_the_model() {
             let new_numbers = height * 200..(height + 1) * 200;
             let old_numbers = (1..height).map(|earlier| earlier * 200 + height);
             let numbers = (0..50).chain(new_numbers).chain(old_numbers);
-            let transfers = numbers.map(|number| {
+            let transfers = numbers.enumerate().map(|(index, number)| {
                 let id = u128::from(number.reverse_bits()).into();
-                Transfer::new(id, BankId(2), Amount(1), Currency::EUR, time)
+                let created_at = get_creation_time(index, time);
+                Transfer::new(id, BankId(2), Amount(1), Currency::EUR, created_at)
             });
             let operation = Operation::Transfers(transfers.collect());
             let requests = vec![cluster.sign_request(Submitter::Bank(BankId(1)), &operation)];
@@ -135,6 +150,7 @@ fn rewritten_and_expiring_records_match_the_model() {
             let expected = ledger.execute_block(&mut model, &block).unwrap();
             let executed = store.executor.execute(&block).unwrap();
             assert_eq!(executed.outcomes[0].outcome, expected[0], "block {height}");
+            assert_eq!(executed.header.state_hash, ledger.state_hash());
             if height % 47 == 0 {
                 drop(store);
                 store = open();

@@ -9,7 +9,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use dimora_ledger::{Ledger, LedgerStore, Posting, RecordLocation, TransferSource};
+use dimora_ledger::{
+    Ledger, LedgerStore, MemoryPages, PageRecords, Posting, RecordLocation, TransferSource,
+};
 use dimora_storage::{FileDisk, Reader, Store, StoreOptions};
 use dimora_types::{Block, Digest, Direction, Evidence, Height, TransferKey, TransferRecord, View};
 use rayon::prelude::*;
@@ -26,6 +28,7 @@ const READ_AHEAD_COUNT: usize = 64;
 #[derive(Default)]
 struct ReplayStore {
     records: foldhash::HashMap<TransferKey, TransferRecord>,
+    pages: MemoryPages,
     accounts: Vec<Account>,
     evidence: Vec<Evidence>,
 }
@@ -41,8 +44,18 @@ impl LedgerStore for ReplayStore {
         Ok(self.records.get(key).copied())
     }
 
-    fn put_record(&mut self, key: TransferKey, record: TransferRecord, _: RecordLocation<'_>) {
+    fn put_record(
+        &mut self,
+        key: TransferKey,
+        record: TransferRecord,
+        location: RecordLocation<'_>,
+    ) {
+        self.pages.append_record(location);
         self.records.insert(key, record);
+    }
+
+    fn read_id_page(&mut self, page_number: u64) -> Result<PageRecords, Infallible> {
+        Ok(self.pages.read_page(page_number))
     }
 
     fn append_posting(&mut self, posting: &Posting<'_>) {
