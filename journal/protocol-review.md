@@ -130,3 +130,44 @@ The versions of rustls, ed25519-zebra and curve25519-dalek, and the code that ca
 | siphasher 1.0.6 | a bank cannot choose colliding ids | the key is 128 random bits, and a new index gets a new one |
 | sha2 0.11.3 | `compress256` with our own padding is SHA-256 | it is the raw compression function, and a test compares both paths at every length up to 189 |
 | fsync and rename | a checkpoint's files are durable before its name | each is synced, renamed, and its directory synced. Appended pages use `fdatasync`, which covers the size. |
+
+## A third reading: certificates, the start's probe and receipts
+
+A model that wrote none of the code read the consensus crate, the certificate and receipt types, the
+ledger, storage's recovery and id index, and the receipt path of the node and the client, at `4caecc0`.
+It found no way to lose, double or reorder a transfer with at most f faults. It did not read the watchdog.
+
+### Faults that are fixed
+
+Each test failed before its fix.
+
+| # | execution | consequence | fix | test |
+|---|---|---|---|---|
+| 14 | A hostile owner has 5 correct nodes ack batches 1 and 2, and one of them with the other 4 ack batch 3, and keeps the certificates. The primary gets that of 1 and proposes it. It then gets that of 3, without links, and the epoch ends, so nobody fetches the batches between. | A lane kept only its highest certificate, so the primary could not prove its proposal, and did not renew its view. With 4 hostile nodes of 13 and no other fault, **two correct masters were replaced 4.2 s apart** (P4). The longest wait was 3.7 s. | A primary keeps the certificate of each tip that it has proposed. 8 seeds had two replacements each, and now have none. | `unlinked_certificates` |
+| 15 | A peer shows a node its lost statement. All nodes lose power while the node waits for the last answers. | The loss was not yet journaled, and the peers forgot the statement, so the node took its old disk for current. | The loss is journaled when it is shown. | `unconfirmed_start::loss_that…` |
+| 16 | A block arrives before the core's first poll, and so shares a group commit with `UnconfirmedStart`. | The log is written first, so a crash could keep the block without the record. The test shows the shared commit, not the crash. | The constructor starts the first group commit. | `unconfirmed_start::no_fetched_block…` |
+| 17 | A block mixes reads with batches, or holds many resolutions in one request. | The checkpoint counter took the greater of transfers and requests, so the replay after a crash was longer than configured. | It counts every operation. | `execution::every_operation…` |
+
+Finding 11 is closed ([id-log.md](id-log.md)).
+
+The first scripts for 14 replaced nobody. The attack worked once the acks of batch 3 were timed to arrive
+together, within the 50 ms after which nodes forward certificates to the primary. Fetching the ended epoch's
+batches was rejected on paper: hostile peers can delay each fetch by f retries, which counts as lag.
+
+### Findings that stay
+
+| # | finding | evidence |
+|---|---|---|
+| 18 | Hostile peers that serve each range of blocks just within its timeout of 400 ms are never avoided. | One simulator run per case, with a script that is not in the repository. A node that had been down for 20 s caught up within 2 s, and in 14 to 18 s with 4 such peers. Larger blocks shorten the ranges, so it may then not catch up while the cluster advances; that was not run. |
+| 19 | A restart measures the node's own lane from its last block and its last ack. Own batches of an epoch whose origin is not yet delivered, and above that ack, are not counted. | From the code only. An intact disk would be taken for an old one, which costs a recovery. |
+
+### Libraries
+
+`Cargo.lock`, the transport and the signature checks had not changed since the second reading. The indexes use no library.
+
+| library | assumption | finding |
+|---|---|---|
+| rustls 0.23.49 | a server without ALPN names accepts a client that offers one | it refuses only if its own list is not empty |
+| rustls 0.23.49 | `verify_tls13_signature_with_raw_key` proves the presented key | it refuses schemes outside TLS 1.3, and verifies under the key that it is given |
+| tokio-rustls | a written frame is sent | only after a flush, which `FrameWriter::flush` ends with |
+| the disk | a torn append leaves the earlier bytes of its sector intact | Assumed by the simulated disk's model, and not tested on a device. Otherwise a power loss can damage a synced commit. |
