@@ -52,7 +52,6 @@ fn measure_censored_wait_ms(mut model: Model, request_count: u64) -> u128 {
 fn censoring_region_delays_a_bank_at_most_1250_ms() {
     let waits_ms =
         [1, 15, 60, 1500].map(|count| measure_censored_wait_ms(create_regional_model(), count));
-    println!("W region {waits_ms:?}"); //TRACE
     assert!(waits_ms.iter().all(|it| *it <= 1250), "{waits_ms:?}");
 }
 
@@ -62,7 +61,6 @@ fn censoring_region_gains_no_time_from_a_recent_outage() {
     model.modes.fill(Mode::Refusing(NO_QUORUM));
     model.run(2000, 1);
     let wait_ms = measure_censored_wait_ms(model, 300);
-    println!("W outage {wait_ms:?}"); //TRACE
     assert!(wait_ms <= 1250, "{wait_ms}");
 }
 
@@ -73,7 +71,6 @@ fn colluding_entry_nodes_cannot_hold_a_burst() {
         warm_up_client(&mut model);
         model.modes[..hostile_count].fill(Mode::OrderingSamples);
         let wait_ms = measure_longest_wait_ms(&mut model, 10, 1000);
-        println!("W burst {wait_ms:?} {}", model.submit_count); //TRACE
         assert!(wait_ms <= limit_ms, "{hostile_count} nodes: {wait_ms}");
         assert!(model.submit_count <= 5200, "{}", model.submit_count);
     }
@@ -86,7 +83,6 @@ fn entry_nodes_that_take_turns_delay_a_bank_at_most_1600_ms() {
         warm_up_client(&mut model);
         model.modes[..4].fill(Mode::TakingTurns);
         let wait_ms = measure_longest_wait_ms(&mut model, duration_ms, 1000);
-        println!("W turns {wait_ms:?} {}", model.submit_count); //TRACE
         assert!(wait_ms <= 1600, "load for {duration_ms} ms: {wait_ms}");
     }
 }
