@@ -4,6 +4,7 @@
 //! Every submission completes exactly once, with a verified receipt or an error. A pending request
 //! either has a holder, which is a node that it was sent to, or is in `parked`.
 
+mod backoff;
 mod entry;
 mod health;
 mod inputs;
@@ -23,6 +24,7 @@ use dimora_types::{
     Answer, ClientMessage, Committee, Digest, NodeId, Receipt, Refusal, SignedRequest,
 };
 
+use self::backoff::ResendBackoff;
 use self::entry::EntryMonitor;
 use self::moves::OrderCheck;
 pub(crate) use self::queries::MAX_QUERY_COUNT;
@@ -96,6 +98,7 @@ pub(crate) struct Dispatcher {
     first_timely_sequence: u64,
     /// The age at which a request is first resent, which follows the recent latency.
     first_resend_delay: Duration,
+    backoff: Option<ResendBackoff>,
     last_receipt_at: Duration,
     last_tick_at: Duration,
     statistics: ClientStatistics,
@@ -111,6 +114,7 @@ impl Dispatcher {
     ) -> Self {
         Self {
             first_resend_delay: config.resend_delay,
+            backoff: None,
             config,
             router: Router::new(committee, ranking, seed),
             monitor: EntryMonitor::default(),
