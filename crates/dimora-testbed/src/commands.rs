@@ -2,13 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tempfile::TempDir;
 
-use crate::deployment::Deployment;
+use crate::deployment::{BankOffset, Deployment};
 use crate::local::LocalCluster;
 use crate::progress::{Progress, RunObserver};
 use crate::remote::RemoteCluster;
@@ -37,6 +38,9 @@ pub struct RunArguments {
     /// With --attach: the index of the region that this machine is in
     #[arg(long, requires = "attach")]
     region: Option<usize>,
+    /// With --attach: the id of the scenario's first bank, so that several machines can play banks
+    #[arg(long, value_name = "ID", requires = "attach")]
+    first_bank: Option<NonZeroU32>,
     /// Multiplies every rate in the scenario, such as by 0.05 on a small machine
     #[arg(long, default_value_t = 1.0)]
     load_factor: f64,
@@ -132,6 +136,7 @@ pub fn run_file(arguments: &RunArguments) -> Result<bool> {
             &scenario,
             directory,
             arguments.region,
+            BankOffset(arguments.first_bank.map_or(0, |id| id.get() - 1)),
         )?),
         (None, Some(directory)) => Box::new(LocalCluster::start(&scenario, directory)?),
         (None, None) => {

@@ -10,6 +10,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{
     Amount, BankId, BankSpec, ClusterFile, ClusterSpec, Currency, Money, NodeSpec, OperatorSet,
     PublicKey, SecretKey,
@@ -19,8 +20,24 @@ use crate::scenario::Scenario;
 
 const CLUSTER_FILE_NAME: &str = "cluster.toml";
 
+/// The number of the ledger's banks that precede those of the scenario. Everything but the
+/// requests themselves names a bank by its rank in the scenario.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct BankOffset(pub u32);
+
+impl BankOffset {
+    pub fn convert_to_id(self, rank: BankId) -> BankId {
+        BankId(rank.0 + self.0)
+    }
+
+    pub fn convert_to_rank(self, id: BankId) -> BankId {
+        BankId(id.0.saturating_sub(self.0))
+    }
+}
+
 #[derive(Clone)]
 pub struct Deployment {
+    pub bank_offset: BankOffset,
     pub directory: PathBuf,
     pub cluster: ClusterFile,
 }
@@ -114,6 +131,7 @@ impl Deployment {
             .id_window_s
             .map_or(spec.id_window_s, Into::into);
         let deployment = Self {
+            bank_offset: BankOffset::default(),
             directory,
             cluster: ClusterFile::new(spec)?,
         };
@@ -156,11 +174,12 @@ impl Deployment {
         create_file(&self.get_node_path(index, "node.toml"), &config.to_string())
     }
 
-    pub fn open(directory: &Path) -> Result<Self> {
+    pub fn open(directory: &Path, bank_offset: BankOffset) -> Result<Self> {
         let path = directory.join(CLUSTER_FILE_NAME);
         let cluster = ClusterFile::from_toml(&read_text(&path)?);
         let cluster = cluster.with_context(|| format!("invalid {}", path.display()))?;
         Ok(Self {
+            bank_offset,
             directory: directory.to_owned(),
             cluster,
         })
@@ -170,8 +189,8 @@ impl Deployment {
         self.directory.join(format!("node-{index}/{name}"))
     }
 
-    pub fn read_bank_key(&self, bank: BankId) -> Result<SecretKey> {
-        let path = get_bank_key_path(&self.directory, bank);
+    pub fn read_bank_key(&self, rank: BankId) -> Result<SecretKey> {
+        let path = get_bank_key_path(&self.directory, self.bank_offset.convert_to_id(rank));
         SecretKey::from_text(&read_text(&path)?)
             .with_context(|| format!("invalid {}", path.display()))
     }

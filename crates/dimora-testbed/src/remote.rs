@@ -15,7 +15,7 @@ use tokio::runtime::Runtime;
 use crate::audit::query_ledger;
 use crate::checker::Violations;
 use crate::clock::RunClock;
-use crate::deployment::Deployment;
+use crate::deployment::{BankOffset, Deployment};
 use crate::fault_log::FaultLog;
 use crate::history::AccountSnapshot;
 use crate::load::BankPlacement;
@@ -42,7 +42,12 @@ pub struct RemoteCluster {
 impl RemoteCluster {
     /// `directory` holds the cluster file and the banks' keys. All banks prefer the nodes of
     /// `region`, which should be where this machine is.
-    pub fn attach(scenario: &Scenario, directory: &Path, region: Option<usize>) -> Result<Self> {
+    pub fn attach(
+        scenario: &Scenario,
+        directory: &Path,
+        region: Option<usize>,
+        bank_offset: BankOffset,
+    ) -> Result<Self> {
         for event in &scenario.events {
             let is_bank_event =
                 matches!(event.action, Action::Traffic(_) | Action::BankFault { .. });
@@ -52,16 +57,15 @@ impl RemoteCluster {
                 event.kind
             );
         }
-        let deployment = Deployment::open(directory)?;
+        let deployment = Deployment::open(directory, bank_offset)?;
         let spec = deployment.cluster.spec();
+        let last_bank = bank_offset.0 as usize + scenario.banks.count as usize;
         ensure!(
-            (spec.nodes.len(), spec.banks.len())
-                == (scenario.node_count(), scenario.banks.count as usize),
-            "the cluster has {} nodes and {} banks, and the scenario has {} and {}",
+            spec.nodes.len() == scenario.node_count() && spec.banks.len() >= last_bank,
+            "the cluster has {} nodes and {} banks, and the scenario needs {} and {last_bank}",
             spec.nodes.len(),
             spec.banks.len(),
-            scenario.node_count(),
-            scenario.banks.count
+            scenario.node_count()
         );
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)

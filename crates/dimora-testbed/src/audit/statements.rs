@@ -59,6 +59,9 @@ pub fn read_statements(
         while let Some(page) = pages.try_next().await? {
             entries.extend(page.entries.iter().map(Entry::from));
         }
+        for entry in &mut entries {
+            entry.counterparty = deployment.bank_offset.convert_to_rank(entry.counterparty);
+        }
         Ok(Account { opening, entries })
     })
 }

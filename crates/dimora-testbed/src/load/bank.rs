@@ -19,6 +19,7 @@ use uuid::Uuid;
 
 use super::arrivals::Arrival;
 use super::recorder::{Calls, Recorder};
+use crate::deployment::BankOffset;
 use crate::history::{Exchange, Purpose, ReadCall, TransferCall};
 use crate::scenario::{Action, BankFaultMode, Banks, IdOrder, Interval, Scenario};
 
@@ -54,6 +55,7 @@ struct Bank {
 /// The banks of one generator.
 pub struct BankSet {
     settings: Banks,
+    offset: BankOffset,
     faults: Vec<BankFault>,
     /// All banks, by id minus 1, since any may be the payee of a two-phase transfer.
     banks: Vec<Bank>,
@@ -61,7 +63,12 @@ pub struct BankSet {
 }
 
 impl BankSet {
-    pub fn new(scenario: &Scenario, clients: Vec<Client>, recorder: Arc<Recorder>) -> Arc<Self> {
+    pub fn new(
+        scenario: &Scenario,
+        offset: BankOffset,
+        clients: Vec<Client>,
+        recorder: Arc<Recorder>,
+    ) -> Arc<Self> {
         let settings = scenario.banks.clone();
         let faults = scenario
             .list_occurrences()
@@ -85,6 +92,7 @@ impl BankSet {
         });
         Arc::new(Self {
             settings,
+            offset,
             faults,
             banks: banks.collect(),
             recorder,
@@ -265,13 +273,17 @@ impl BankSet {
         transfers: &[Transfer],
         purpose: Purpose,
     ) -> Result<Arc<SignedRequest>> {
-        let operation = Operation::Transfers(transfers.to_vec());
+        let mut transfers = transfers.to_vec();
+        for transfer in &mut transfers {
+            transfer.payee = self.offset.convert_to_id(transfer.payee);
+        }
+        let operation = Operation::Transfers(transfers);
         let mut request = self.get_bank(payer).client.sign(&operation)?;
         if purpose == Purpose::BadSignature {
             let Signature(mut signature) = request.signature();
             signature[32] ^= 1;
-            let unsigned =
-                UnsignedRequest::new(Submitter::Bank(payer), request.public_key(), &operation)?;
+            let submitter = Submitter::Bank(self.offset.convert_to_id(payer));
+            let unsigned = UnsignedRequest::new(submitter, request.public_key(), &operation)?;
             request = Arc::new(unsigned.with_signature(Signature(signature)));
         }
         Ok(request)
@@ -304,7 +316,7 @@ impl BankSet {
         };
         let scheduled_us = self.recorder.clock.get_elapsed_us();
         let key = TransferKey {
-            payer,
+            payer: self.offset.convert_to_id(payer),
             id: transfer.id,
         };
         let resolution = Resolution {

@@ -23,7 +23,7 @@ use super::recorder::Recorder;
 use super::schedule::start_schedule;
 use crate::child::{read_message, write_message};
 use crate::clock::RunClock;
-use crate::deployment::Deployment;
+use crate::deployment::{BankOffset, Deployment};
 use crate::history::{AccountSnapshot, History};
 use crate::network::{EventLoop, Reachability};
 use crate::scenario::Scenario;
@@ -38,6 +38,7 @@ pub struct GeneratorSetup {
     pub scenario_text: String,
     pub load_factor: f64,
     pub directory: String,
+    pub bank_offset: BankOffset,
     pub shard: Shard,
     pub placement: BankPlacement,
 }
@@ -94,7 +95,7 @@ pub fn run_generator() -> Result<()> {
         bail!("expected Start")
     };
     let recorder = Recorder::new(clock);
-    let bank_set = BankSet::new(&scenario, clients, recorder.clone());
+    let bank_set = BankSet::new(&scenario, setup.bank_offset, clients, recorder.clone());
     let arrivals = Arrivals::new(&scenario, setup.shard);
     start_schedule(arrivals, clock, &bank_set, runtime);
     let is_stopped = AtomicBool::new(false);
@@ -136,7 +137,7 @@ fn create_clients(
     setup: &GeneratorSetup,
     connectors: &[Arc<RegionConnector>],
 ) -> Result<Vec<Client>> {
-    let deployment = Deployment::open(&PathBuf::from(&setup.directory))?;
+    let deployment = Deployment::open(&PathBuf::from(&setup.directory), setup.bank_offset)?;
     let context = ClusterContext::new(deployment.cluster.clone());
     let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
     let create_client = |bank: BankId| {

@@ -126,6 +126,7 @@ impl GeneratorPool {
                     .to_str()
                     .context("--dir is not valid UTF-8")?
                     .to_owned(),
+                bank_offset: deployment.bank_offset,
                 shard: Shard {
                     index,
                     count,
