@@ -1,7 +1,8 @@
 //! Catch-up: fetches ranges of blocks from the disks of several peers at once.
 //!
 //! Every block is checked against a certificate or a committed child before it is used, so a hostile
-//! peer can only be slow. A range that times out goes to another peer, and the slow one is avoided.
+//! peer can only be slow. A range that times out goes to another peer. Each peer is charged with the
+//! time for which the node waits for it, so f peers get about a third of that time, however they answer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -31,7 +32,8 @@ pub struct BlockSync {
     ranges: VecDeque<(Height, NodeId)>,
     /// The height of the last block when the timeout began, and the uptime then.
     waiting_since: (Height, Duration),
-    timeout_counts: Vec<usize>,
+    /// For how long the node has waited for each peer since it was last up to date.
+    wait_totals: Vec<Duration>,
     /// The timeouts since the node last advanced.
     stall_count: Height,
 }
@@ -42,7 +44,7 @@ impl BlockSync {
             is_far_behind: false,
             ranges: VecDeque::new(),
             waiting_since: (0, Duration::ZERO),
-            timeout_counts: vec![0; node_count],
+            wait_totals: vec![Duration::ZERO; node_count],
             stall_count: 0,
         }
     }
@@ -62,8 +64,14 @@ impl Replica {
             .collect();
         let target =
             find_nth_highest(claims.iter().copied(), self.committee.weak_quorum()).unwrap_or(0);
-        let is_waiting = claims.iter().any(|claim| *claim > height) && !self.is_execution_busy();
+        let is_behind = claims.iter().any(|claim| *claim > height);
+        let is_waiting = is_behind && !self.is_execution_busy();
         let sync = &mut self.block_sync;
+        if !is_behind {
+            sync.wait_totals.fill(Duration::ZERO);
+        } else if is_waiting && let Some((_, peer)) = sync.ranges.front() {
+            sync.wait_totals[peer.index()] += self.config.tick_interval;
+        }
         sync.is_far_behind =
             target.max(self.delivery.committed_height()) > height + self.config.proposal_window;
         let has_advanced = match sync.ranges.front() {
@@ -95,9 +103,6 @@ impl Replica {
     }
 
     fn retry_oldest_range(&mut self) {
-        if let Some((_, slow_peer)) = self.block_sync.ranges.front() {
-            self.block_sync.timeout_counts[slow_peer.index()] += 1;
-        }
         // The range ends as high as it can, because a block without a certificate needs its child.
         let first_height = self.delivery.height() + 1;
         let last_height = first_height + Height::from(MAX_BLOCK_FETCH_COUNT) - 1;
@@ -106,7 +111,7 @@ impl Replica {
         };
         match self.block_sync.ranges.front_mut() {
             Some(range) => range.1 = peer,
-            None => self.block_sync.timeout_counts[peer.index()] += 1,
+            None => self.block_sync.wait_totals[peer.index()] += RANGE_TIMEOUT,
         }
     }
 
@@ -162,7 +167,7 @@ impl Replica {
                     .iter()
                     .filter(|(_, source)| source == node)
                     .count();
-                2 * sync.timeout_counts[node.index()] + range_count
+                2 * sync.wait_totals[node.index()] + RANGE_TIMEOUT * range_count as u32
             })?;
         let count = (last_height - first_height + 1) as u16;
         self.send_fetch(

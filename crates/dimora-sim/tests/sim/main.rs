@@ -1,6 +1,7 @@
 //! Scripted scenarios and fixed seeds, on the simulator.
 
 mod backups;
+mod catch_up;
 mod complaints;
 mod disk_faults;
 mod hostile_nodes;
