@@ -68,11 +68,6 @@ From the model in `dispatch/tests`: virtual time, 13 nodes, 200 ms to a receipt,
   recovered from. A connection to a node that will be retried now stays open (at most 12 handshakes
   for the whole outage), and the connect timeout grows so that slow handshakes are not restarted.
 
-## What remains
-
-- A hostile node that orders the sample, is promoted and then censors costs the moved requests
-  another round of resends. Each round demotes a hostile node, but the total can exceed 1.5 s.
-
 ## Standby connections
 
 At first a bank opened its other f connections when a request was late, to spare the nodes five times the
@@ -109,3 +104,78 @@ unanswered after a further allowance, the oldest one's holder is left. In the mo
 1.48 s, and 2.36 s if the hostile node is the configured `entry_node`. A single burst has no later request,
 so it is not covered. Using the time of the resend instead would cover it, but would move every bank's
 requests whenever the whole cluster is slow.
+
+### Bursts, and nodes that take turns
+
+A burst does hold evidence: a lane keeps the order of arrival. If a sample is answered promptly, every request
+that its first holder got earlier is due. Random samples would then drain a burst in a logarithmic number of
+rounds. Sampling the *newest* overdue request takes one, so the samples are now the oldest and the newest in
+turn, and need no secrecy.
+
+A hostile node can also order a sample, be promoted and hold the moved requests. A request that two nodes
+were shown to hold now goes to the rest of f+1 at once. Sending it to f+1 after the first would save a round,
+but one censor could then have a bank's backlog ordered four times. Both rules need a receipt within 500 ms
+of a resend, so a stall still costs 16 resends per bank.
+
+| model, 1,000 requests | before | after |
+|---|---|---|
+| a burst, and one node orders only samples | 808 time out | 0.95 s |
+| a burst, and four such nodes | not run | 1.90 s |
+| a burst, and four nodes take turns | 2.50 s | 1.40 s |
+| 3 s of load, and four nodes take turns | not run | 1.59 s |
+
+## A hostile region
+
+`audit/censoring-region` had taken 1.77 s on 8 cores. I logged every send and receipt of a run that took
+1.42 s. Replays and conflicting ids were not the cause. One round costs 1.2 s there: 440 ms until the resend,
+370 ms for the sample through another region, and 390 ms for the moved requests. The trace showed what adds
+to it.
+
+| cause | fix |
+|---|---|
+| New requests rotated to a second hostile node, and needed a round of their own. | They move with the first proof, if that node also got the sample and lost to a farther one. |
+| That round started late: requests that had just moved were still overdue, and took all four slots. | A move restarts the resend delay. |
+| A `no_quorum` refusal at start-up limited a node to one request until it delivered a receipt first. Resends skipped the standby nodes. | The limit ends with the failure, or when the node's lane carries a request. |
+| A quiet bank waits at a second hostile node before it asks f+1 (1.30 s in the model). | 300 ms instead of 500 |
+
+The four were built together, so their separate gains are not known. In the model, a bank with 500 requests/s
+went from 1.53 to 1.18 s. Longest waits in the testbed:
+
+| run | before | after |
+|---|---|---|
+| 8 cores | 1,417 ms | 1,133 ms; 1,312 ms in a run whose p50 was 377 ms instead of 310 |
+| 8 cores, seed 1 | not run | 1,153 ms |
+| 8 cores, seed 2 | 1,195 ms | 1,083 ms |
+| 32 cores | not run | 917 ms |
+| `keep-censoring-entry` | 752 ms | 767 ms |
+| `replace-stall` | 1,481 ms | 1,528 ms |
+| `replace-four-silent`, over its limit both times | 5,245 ms | 5,249 ms |
+| `hostile-flood`, over its limit on p99 both times | 2,231 ms, p99 1,055 | 1,810 ms, p99 665 |
+
+## Refusals after an outage
+
+On separate machines, gateways answered `no_quorum` until 9.4 s after a partition had healed. The nodes' logs
+ruled out their reconnect timers: those that logged a quorum did so within 0.6 s of each other. The audit's
+load against a testbed cluster reproduced it, at 9.4 s after the first node had a quorum.
+
+It was a livelock. A node that has refused gets one request at a time, and it got the oldest, which was 50 ms
+from failing with `no_quorum`. The ledger executed it, but the client ignored the receipt of a request that
+was no longer pending. That repeated until the failures expired after 10 s. It needs a steady stream of *new*
+requests. The testbed's banks resubmit the same bytes, and the model's outage test had the early failure
+turned off. Any receipt now ends its sender's failure, and the last refusal came after 0.74 s. A shorter
+lifetime for failures would only have shortened the livelock.
+
+The testbed now reports `last_refusal_ms`, and counts it against `max_resume_ms`. It was 4.3 s for `five-down`
+before that fix and 3.9 s after it, and 3.5 s after a partition of 23 s.
+
+**A copy of `five-down-for-minutes` misses the limit.** It builds the same backlog in 24 s, at five times the
+rate. Its first receipt takes 3 s, because the master is among the dead, and the generators run 1 to 2 s late.
+A trace showed two wrong verdicts: a timeout between receipts was reported as `no_quorum`, and so was a request
+that five nodes held. Four dead nodes and one more failure, such as a handshake timeout, sufficed.
+
+| client | last refusal |
+|---|---|
+| the fix above | 5.7 s |
+| not kept: a ping to each refusing node per back-off, which nearly doubles the answers in an outage | 5.9 s; 11.5 s with the trace on |
+| the pings, and rules against both wrong verdicts; 9% of the host's time was stolen | 13.4 s |
+| kept: only failures since the last receipt count, and f+1 holders override them | tested in the model only |

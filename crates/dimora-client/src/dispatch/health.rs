@@ -96,6 +96,13 @@ impl NodeHealth {
         )
     }
 
+    /// Returns true if the node holds requests, and has not failed since it got the last one.
+    pub fn has_admitted_requests(&self) -> bool {
+        self.connection == ConnectionState::Open
+            && self.outstanding_count > 0
+            && self.failed_at() < Some(self.last_used_at)
+    }
+
     pub fn record_send(&mut self, now: Duration) {
         if self.outstanding_count == 0 && !self.is_ping_outstanding {
             self.silent_since = now;

@@ -290,14 +290,19 @@ impl Router {
         NodeFailures(failures.collect())
     }
 
-    /// Returns true if f+1 nodes are down, not ready or without a quorum. A refusal from before
-    /// `last_receipt_at` belongs to an outage that has ended.
+    /// Returns true if f+1 nodes have been found down, not ready or without a quorum since
+    /// `last_receipt_at`, unless f+1 nodes hold requests. One of those is correct, and would have
+    /// refused them. The first receipts after an outage can take seconds.
     pub fn is_quorum_lost(&self, last_receipt_at: Duration, now: Duration) -> bool {
-        let is_unavailable = |health: &&NodeHealth| match health.get_failure(now) {
-            None | Some(NodeFailure::Refused(Refusal::Overloaded)) => false,
-            Some(NodeFailure::Refused(_)) => health.failed_at() >= Some(last_receipt_at),
-            Some(_) => true,
-        };
-        self.nodes.iter().filter(is_unavailable).count() >= self.weak_quorum
+        let overloaded = NodeFailure::Refused(Refusal::Overloaded);
+        let failed_nodes = self.nodes.iter().filter(|health| {
+            health.get_failure(now).is_some_and(|it| *it != overloaded)
+                && health.failed_at() >= Some(last_receipt_at)
+        });
+        let holders = self
+            .nodes
+            .iter()
+            .filter(|health| health.has_admitted_requests());
+        failed_nodes.count() >= self.weak_quorum && holders.count() < self.weak_quorum
     }
 }

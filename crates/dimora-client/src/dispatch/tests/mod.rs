@@ -3,16 +3,16 @@
 mod backoff;
 mod collusion;
 mod model;
+mod outages;
 
 use std::time::Duration;
 
 use dimora_types::{NodeId, Refusal};
 
 use self::model::{LATENCY, Mode, Model};
-use super::health::NodeHealth;
 use super::resend::RESEND_WINDOW;
 use crate::config::ClientConfig;
-use crate::error::{ClientError, NodeFailure};
+use crate::error::ClientError;
 
 const NO_QUORUM: Refusal = Refusal::NoQuorum {
     voting_node_count: 8,
@@ -219,107 +219,6 @@ fn client_skips_dead_nodes_and_returns_when_they_recover() {
     model.run(500, 0);
     assert_eq!(model.count_receipts(), 200);
     assert_eq!(model.dispatcher.get_statistics().entry_node, NodeId(0));
-}
-
-#[test]
-fn lost_quorum_is_reported_within_5_s() {
-    for mode in [Mode::Down, Mode::Paused] {
-        let mut model = create_default_model();
-        model.modes.fill(Mode::Refusing(NO_QUORUM));
-        model.modes[..5].fill(mode);
-        model.run(5000, 1);
-        let [(_, Err(error @ ClientError::NoQuorum { .. }))] = &model.results[..] else {
-            panic!("expected one NoQuorum error, got {:?}", model.results);
-        };
-        assert!(
-            error.to_string().contains("reaches 8 voting nodes"),
-            "{error}"
-        );
-    }
-}
-
-#[test]
-fn outage_causes_no_storm_and_ends_within_5_s_of_a_quorum() {
-    for mode in [
-        Mode::Down,
-        Mode::Refusing(NO_QUORUM),
-        Mode::Refusing(Refusal::NotReady),
-    ] {
-        let mut model = create_persistent_model();
-        model.modes.fill(mode.clone());
-        model.run(5000, 500);
-        model.submit_count = 0;
-        model.run(25_000, 2500);
-        assert!(
-            model.connect_count <= 13 + 2 * 30,
-            "{mode:?}: {}",
-            model.connect_count
-        );
-        assert!(
-            model.submit_count < 13 * 25,
-            "{mode:?}: {}",
-            model.submit_count
-        );
-        model.modes[4..].fill(Mode::Correct);
-        model.run(5000, 0);
-        assert_eq!(model.count_receipts(), 3000, "{mode:?}");
-    }
-}
-
-#[test]
-fn busy_bank_gets_no_refusal_2_s_after_an_outage() {
-    let mut model = create_default_model();
-    model.modes.fill(Mode::Refusing(NO_QUORUM));
-    model.run(30_000, 3000);
-    model.modes.fill(Mode::Correct);
-    model.run(2000, 200);
-    model.results.clear();
-    model.run(10_000, 1000);
-    assert_eq!(model.count_receipts(), model.results.len());
-    assert_eq!(model.get_longest_wait(), LATENCY);
-}
-
-#[test]
-fn stall_after_an_outage_is_not_reported_as_a_lost_quorum() {
-    let mut model = create_default_model();
-    model.modes.fill(Mode::Refusing(NO_QUORUM));
-    model.run(5000, 1);
-    model.modes.fill(Mode::Correct);
-    model.results.clear();
-    model.run(500, 1);
-    model.is_stalled = true;
-    // A paused node sends no pong, which would end its failure.
-    model.modes[1..].fill(Mode::Paused);
-    model.run(3200, 1);
-    model.is_stalled = false;
-    model.run(500, 0);
-    assert_eq!(model.count_receipts(), 2);
-}
-
-#[test]
-fn expired_failure_does_not_limit_a_node_to_one_request() {
-    let mut health = NodeHealth::new();
-    health.record_failure(NodeFailure::Refused(NO_QUORUM), 1.0, Duration::ZERO);
-    health.record_send(Duration::from_secs(1));
-    assert!(!health.has_capacity(Duration::from_secs(9)));
-    assert!(health.has_capacity(Duration::from_secs(10)));
-}
-
-#[test]
-fn long_outage_reuses_its_connections() {
-    for request_count in [12, 60, 6000] {
-        let mut model = create_default_model();
-        model.modes.fill(Mode::Refusing(NO_QUORUM));
-        model.run(60_000, request_count);
-        assert!(
-            model.connect_count <= 12,
-            "{request_count} requests: {}",
-            model.connect_count
-        );
-        model.modes.fill(Mode::Correct);
-        model.run(20_000, 20);
-        assert!(model.count_connections() <= 5);
-    }
 }
 
 #[test]

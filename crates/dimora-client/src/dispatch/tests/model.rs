@@ -210,6 +210,10 @@ impl Model {
                     dispatcher.handle_receipts(node, vec![build_receipt(*digest, *lane)], now);
                     false
                 }
+                (_, Mode::Refusing(refusal @ (Refusal::NoQuorum { .. } | Refusal::NotReady))) => {
+                    dispatcher.handle_pong(node, Some(refusal.clone()), now);
+                    false
+                }
                 _ => {
                     dispatcher.handle_pong(node, None, now);
                     false
