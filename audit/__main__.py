@@ -14,7 +14,7 @@ from .check_offline import check_documents, check_ledgers
 from .check_testbed import check_testbed_run
 from .checker import check_history, print_summary
 from .faults import FaultInjector
-from .history import History, Violation
+from .history import Fault, History, Violation
 from .imports import Importer
 from .product import Gateway, Product
 from .workload import Workload
@@ -41,10 +41,26 @@ def parse_options() -> argparse.Namespace:
         command.add_argument("--binary", type=Path, default="target/release/dimora")
         command.add_argument("--seed", type=int, default=0)
         command.add_argument("--transfers-per-s", type=float, default=2500)
+        command.add_argument(
+            "--postdated-ratio",
+            type=float,
+            default=0,
+            help="ids with a far-future created_at, per request",
+        )
         command.add_argument("--first-bank", type=int, default=1)
         command.add_argument("--bank-count", type=int, default=8)
         command.add_argument("--history", type=Path, help="write the history here")
-    commands.add_parser("check", help="check a history").add_argument("path", type=Path)
+    check = commands.add_parser("check", help="check a history")
+    check.add_argument("path", type=Path)
+    check.add_argument(
+        "--outage",
+        nargs=2,
+        type=float,
+        action="append",
+        default=[],
+        metavar=("START_S", "END_S"),
+        help="an interval without a quorum, on the recorder's monotonic clock",
+    )
     testbed = commands.add_parser("testbed", help="check a testbed run's --history")
     testbed.add_argument("scenario", type=Path)
     testbed.add_argument("path", type=Path)
@@ -82,7 +98,13 @@ async def record_and_check(
             if is_local
             else asyncio.sleep(options.duration_s)
         )
-        workload = Workload(banks, history, options.seed, bool(options.id_window_s))
+        workload = Workload(
+            banks,
+            history,
+            options.seed,
+            bool(options.id_window_s),
+            options.postdated_ratio,
+        )
         if options.file_row_count:
             parties = (f"bank-{ranks.stop}", f"bank-{ranks.stop + 1}")
             importer = Importer(product, *parties, options.file_row_count, options.seed)
@@ -113,7 +135,11 @@ def main() -> int:
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     if options.command == "check":
-        violations = list(check_history(History.load(options.path)))
+        history = History.load(options.path)
+        for start_s, end_s in options.outage:
+            history.faults.append(Fault("outage", start_s, end_s, False, True, 0, 0))
+        print_summary(history)
+        violations = list(check_history(history))
     elif options.command == "testbed":
         violations = check_testbed_run(options.scenario, options.path)
     else:

@@ -54,8 +54,14 @@ class Bank:
         self.receipts: list[Json] = []
 
     def record_call(
-        self, transfer: Transfer, kind: str, start_s: float, response: Json
+        self,
+        transfer: Transfer,
+        kind: str,
+        start_s: float,
+        response: Json,
+        created_at_s: int = 0,
     ) -> Call:
+        created_at_s = created_at_s or transfer.created_at_s
         call = Call(
             transfer,
             kind,
@@ -65,7 +71,7 @@ class Bank:
             response.get("reason") or response.get("error"),
             response.get("height"),
             response.get("is_duplicate", False),
-            time.time() - transfer.created_at_s if transfer.created_at_s else 0,
+            time.time() - created_at_s if created_at_s else 0,
         )
         self.history.calls.append(call)
         return call
@@ -95,6 +101,17 @@ class Bank:
                 self.receipts.append(response["receipt"])
             if all(call.has_receipt for call in calls):
                 return calls
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    async def submit_with_offset(self, transfer: Transfer, offset_s: int) -> Call:
+        """Sends `transfer` until it has a receipt, with `created_at` `offset_s` ahead of the clock."""
+        while True:
+            start_s, created_at_s = time.monotonic(), int(time.time()) + offset_s
+            body = encode_transfer(transfer._replace(created_at_s=created_at_s), False)
+            response = await self.gateway.send_request("/v1/transfers", body)
+            call = self.record_call(transfer, "submit", start_s, response, created_at_s)
+            if call.has_receipt:
+                return call
             await asyncio.sleep(RETRY_DELAY_S)
 
     async def submit_with_cli(self, transfer: Transfer) -> None:

@@ -5,10 +5,14 @@ import itertools
 from collections.abc import Iterable, Iterator
 
 from .check_transfers import KeyHistory
-from .history import History, Key, Violation
+from .history import Fault, History, Key, Violation
 
 REPLACEMENT_LIMIT_S = 20
 FALSE_REPLACEMENT_INTERVAL_S = 600
+REFUSAL_LIMIT_S = 5
+"""For the first `no_quorum` after an outage starts, and for the last one after it ends."""
+OBSERVATION_S = 15
+"""No other outage may start for this long after one ends."""
 
 
 class SavedHeights:
@@ -41,10 +45,37 @@ def check_real_time_order(
                 yield Violation("reordered_transfer", str(item))
 
 
+def group_refusal_times(history: History, outage: Fault) -> dict[str, list[float]]:
+    """Returns, by payer, the times of the `no_quorum` answers to submissions around `outage`.
+
+    Every payer with a submission in the first second of the outage has an entry.
+    """
+    times: dict[str, list[float]] = {}
+    for call in (call for call in history.calls if call.kind == "submit"):
+        if outage.start_s < call.start_s < outage.start_s + 1:
+            times.setdefault(call.transfer.payer, [])
+        is_observed = outage.start_s < call.end_s < outage.end_s + OBSERVATION_S
+        if call.reason == "no_quorum" and is_observed:
+            times.setdefault(call.transfer.payer, []).append(call.end_s)
+    return times
+
+
+def check_refusals(history: History, outage: Fault) -> Iterator[Violation]:
+    times_by_payer = group_refusal_times(history, outage)
+    if not times_by_payer:
+        yield Violation("no_refusal", str(outage))
+    for payer, times in times_by_payer.items():
+        if not times or min(times) >= outage.end_s:
+            yield Violation("no_refusal", f"{outage}, {payer}")
+        elif min(times) > outage.start_s + REFUSAL_LIMIT_S:
+            yield Violation("late_refusal", f"{outage}, {payer} at {min(times)} s")
+        if times and max(times) > outage.end_s + REFUSAL_LIMIT_S:
+            yield Violation("stale_refusal", f"{outage}, {payer} at {max(times)} s")
+
+
 def check_faults(history: History) -> Iterator[Violation]:
     receipts = [(it.start_s, it.end_s) for it in history.calls if it.has_receipt]
     receipts += [(read.start_s, read.end_s) for read in history.reads]
-    refusal_times = [call.end_s for call in history.calls if call.reason == "no_quorum"]
     false_replacement_times = []
     for fault in history.faults:
         has_progress = any(
@@ -54,8 +85,7 @@ def check_faults(history: History) -> Iterator[Violation]:
         if fault.is_quorum_lost:
             if has_progress:
                 yield Violation("progress_without_quorum", str(fault))
-            if not any(fault.start_s < it < fault.end_s for it in refusal_times):
-                yield Violation("no_refusal", str(fault))
+            yield from check_refusals(history, fault)
         elif fault.is_master_affected:
             is_late = fault.end_s - fault.start_s > REPLACEMENT_LIMIT_S
             if is_late or fault.last_view == fault.first_view:

@@ -119,6 +119,10 @@ def check_id_window(history: History) -> Iterator[Violation]:
     for call in history.calls:
         if call.reason == "created_too_long_ago" and call.age_s < history.id_window_s:
             yield Violation("forgotten_id", str(call))
+        if call.reason == "created_in_future" and not call.is_postdated:
+            yield Violation("unjustified_rejection", str(call))
+        if call.is_postdated and call.status != "unknown" and not call.is_duplicate:
+            yield Violation("executed_postdated", str(call))
 
 
 def check_chain(members: list[KeyHistory]) -> Iterator[Violation]:

@@ -1,12 +1,13 @@
 """Runs every check on a history, and summarizes it."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 
 from .check_accounts import Account, check_accounts
-from .check_timing import check_faults, check_real_time_order
+from .check_timing import check_faults, check_real_time_order, group_refusal_times
 from .check_transfers import check_id_window, check_transfers, group_by_key
-from .history import History, Violation
+from .history import Fault, History, Violation
 
 
 def check_history(history: History) -> Iterator[Violation]:
@@ -20,6 +21,22 @@ def check_history(history: History) -> Iterator[Violation]:
     yield from check_transfers(keys, accounts)
     yield from check_id_window(history)
     yield from check_accounts(history, accounts)
+
+
+def print_outage(history: History, outage: Fault) -> None:
+    groups = group_refusal_times(history, outage).values()
+    first_s = max((min(times, default=math.inf) for times in groups), default=math.inf)
+    last_s = max((max(times) for times in groups if times), default=math.nan)
+    receipt_times = (
+        call.end_s
+        for call in history.calls
+        if call.has_receipt and call.start_s > outage.start_s
+    )
+    print(
+        f"  every bank refused after {first_s - outage.start_s:.2f} s; from the end, "
+        f"first receipt {min(receipt_times, default=math.nan) - outage.end_s:.2f} s, "
+        f"last refusal {last_s - outage.end_s:.2f} s"
+    )
 
 
 def print_summary(history: History) -> None:
@@ -44,3 +61,5 @@ def print_summary(history: History) -> None:
             f"{fault.name}: view {fault.first_view} to {fault.last_view}, "
             f"longest call {max(waits, default=0):.2f} s"
         )
+        if fault.is_quorum_lost:
+            print_outage(history, fault)

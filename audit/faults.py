@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
+from .check_timing import OBSERVATION_S
 from .history import Fault, History, Json
 from .product import Gateway, Product
 
@@ -124,6 +125,8 @@ class FaultInjector:
             await self.send_signal(nodes, signal.SIGCONT)
         else:
             await self.start_nodes()
+        if count > self.max_faulty:
+            await asyncio.sleep(OBSERVATION_S)
 
     def flip_bits(self, directory: Path) -> None:
         """Flips one bit in a non-zero byte of each of up to four files."""

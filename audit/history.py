@@ -13,7 +13,8 @@ from typing import Any, NamedTuple
 Json = dict[str, Any]
 Key = tuple[str, str]
 """A transfer's payer and id."""
-UNKNOWN_OUTCOMES = ("not_found", "created_too_long_ago")
+UNKNOWN_OUTCOMES = ("not_found", "created_too_long_ago", "created_in_future")
+MAX_CLOCK_SKEW_S = 300
 
 
 class Transfer(NamedTuple):
@@ -46,7 +47,11 @@ class Call(NamedTuple):
     height: int | None
     is_duplicate: bool
     age_s: float = 0
-    """From the transfer's `created_at_s` to the response."""
+    """From the creation time that this attempt stated to the response."""
+
+    @property
+    def is_postdated(self) -> bool:
+        return self.age_s < -MAX_CLOCK_SKEW_S
 
     @property
     def has_receipt(self) -> bool:

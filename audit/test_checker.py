@@ -104,6 +104,8 @@ class CheckerTest(unittest.TestCase):
             ("stale_status", "calls", 8, {"status": "unknown", "reason": "not_found"}),
             ("forgotten_id", "calls", 6, {"reason": "created_too_long_ago"}),
             ("unjustified_rejection", "calls", 1, {"height": 1}),
+            ("unjustified_rejection", "calls", 6, {"reason": "created_in_future"}),
+            ("executed_postdated", "calls", 0, {"age_s": -301}),
             ("wrong_resolution", "calls", 3, {"kind": "lookup"}),
             ("reordered_transfer", "calls", 2, {"start_s": 5.9}),
             ("stale_read", "reads", 0, {"height": 6}),
@@ -142,6 +144,23 @@ class CheckerTest(unittest.TestCase):
                 tables = vars(history) | {"statement": history.statements["a"]}
                 tables[table][index] = tables[table][index]._replace(**changes)
                 self.assert_violation(history, rule)
+
+    def test_refusal_outside_its_limits_is_detected(self) -> None:
+        for rules, times in (
+            ([], [14.9, 34.9]),
+            (["late_refusal"], [15.1]),
+            (["stale_refusal"], [13, 35.1]),
+            (["no_refusal"], [31]),
+        ):
+            with self.subTest(times=times):
+                history = build_history()
+                history.faults.append(Fault("outage", 10, 30, False, True, 1, 1))
+                history.calls += [
+                    Call(PAID, "submit", 10, end_s, "unknown", "no_quorum", None, False)
+                    for end_s in times
+                ]
+                violations = check_history(history)
+                self.assertEqual([violation.rule for violation in violations], rules)
 
     def test_partial_chain_is_detected(self) -> None:
         history = build_history()

@@ -16,6 +16,7 @@ DRAIN_TIMEOUT_S = 90
 REQUEST_SIZES = (1, 1, 1, 1, 1, 1, 2, 5, 12, 55)
 MEAN_REQUEST_SIZE = sum(REQUEST_SIZES) / len(REQUEST_SIZES)
 FEED_COUNT = 3
+POSTDATING_OFFSETS_S = tuple(days * 24 * 60 * 60 for days in (2, 9, 400, 40_000))
 
 
 class Workload:
@@ -25,9 +26,12 @@ class Workload:
         history: History,
         seed: int,
         has_fixed_creation_times: bool,
+        postdated_ratio: float,
     ) -> None:
         """A run that outlasts the id window needs `has_fixed_creation_times`, or repeats pay again."""
         self.has_fixed_creation_times = has_fixed_creation_times
+        self.postdated_ratio = postdated_ratio
+        self.postdated_transfers: list[Transfer] = []
         self.banks = {bank.name: bank for bank in banks}
         self.history = history
         self.random = random.Random(seed)
@@ -102,6 +106,28 @@ class Workload:
             transfers = self.random.sample(transfers, size)
         await self.banks[transfers[0].payer].submit_transfers(transfers, False)
 
+    async def run_postdated_payment(self) -> None:
+        """Sends one id with a far-future and a current `created_at`, in either order."""
+        transfer = self.create_transfer(self.choose_bank())
+        offsets_s = [self.random.choice(POSTDATING_OFFSETS_S), 0]
+        self.random.shuffle(offsets_s)
+        payer = self.banks[transfer.payer]
+        if offsets_s[0]:
+            await payer.submit_with_offset(transfer, offsets_s[0])
+        else:
+            await payer.submit_transfers([transfer], False)
+        call = await payer.submit_with_offset(transfer, offsets_s[1])
+        # An outage between the two submissions can outlast the id window.
+        if call.status != "unknown":
+            self.postdated_transfers.append(transfer)
+            await self.repeat_postdated_payment()
+
+    async def repeat_postdated_payment(self) -> None:
+        """Resends an id with a current `created_at`, which pays again if the id was forgotten."""
+        transfer = self.random.choice(self.postdated_transfers)
+        await self.banks[transfer.payer].look_up(transfer)
+        await self.banks[transfer.payer].submit_with_offset(transfer, 0)
+
     async def run_cli_payment(self) -> None:
         transfer = self.create_transfer(self.choose_bank())
         await self.banks[transfer.payer].submit_with_cli(transfer)
@@ -124,6 +150,9 @@ class Workload:
                     self.spawn_task(self.run_payment())
                     if self.answered_requests and self.random.random() < 0.1:
                         self.spawn_task(self.repeat_request())
+                    ratio = self.postdated_ratio
+                    if ratio and self.random.random() < ratio:
+                        self.spawn_task(self.run_postdated_payment())
             if next_cli_s < now_s:
                 next_cli_s = now_s + 1
                 self.spawn_task(self.run_cli_payment())

@@ -214,3 +214,85 @@ were rejected, because the first primaries would then share a region in a cluste
 
 The testbed has no entry node that orders only the samples. The runs do not show how many requests the nodes
 refused, or whether a flipped bit hit a request table.
+
+## The fourth check
+
+A model that wrote none of the system read the changes from 4caecc0 to a11612d, and ran all of the following on a11612d.
+No run lost, doubled or reordered a transfer. It found two regressions that cost time, and one older weakness.
+
+### What is promised, and what checks it
+
+The second check's table still applies. These promises had no independent check:
+
+| promise | checked by |
+|---|---|
+| every bank is told of a lost quorum within 5 s, and none later than 5 s after its return | `late_refusal`, `stale_refusal`; `no_refusal` is now per bank |
+| P5 on separate machines | `check HISTORY --outage START_S END_S` |
+| a far-future `created_at` never executes, and keeps its id through compaction | `--postdated-ratio`, `executed_postdated`. The id is resent with the current time, so a forgotten one pays twice |
+| a crash during the probe does not hide a lost disk | `power-loss-during-probe`, and a replaced machine |
+| P3 with a region lost | `region-lost-then-censor` |
+| a node fetches what is withheld from it | `repair-in-minimal-quorum` |
+| a bank leaves hostile entry nodes within 1.5 s | `stall-then-censor` |
+
+### One host
+
+8-core virtual machines, one run each. The two runs with short windows shared one. Both checkers judged the scenarios.
+
+| run | nodes | transfers | result |
+|---|---|---|---|
+| `local`, seed 11401, all 23 faults, before the new rules | 13 | 888,099 | no violation |
+| `local`, seed 11402, 16 steps, `--id-window-s 16 --postdated-ratio 0.1` | 4 | 494,940 | no violation; 3,080 `created_in_future`; over 2,100 pages of the id log dropped |
+| `local`, seed 11403, all 23 faults, `--id-window-s 24 --postdated-ratio 0.02` | 7 | 544,637 | no violation; 670 `created_in_future`; about 4,300 pages dropped |
+| `local`, seed 11404, a paused master and four outages | 13 | 269,522 | no violation; told within 3.2 s, last refusal after 2.8 s |
+| `five-silent` | 13 | 132,245 | passed; told within 2.8 s, last refusal after 1.1 s |
+| `power-loss-during-probe` | 7 | 87,962 | passed; longest wait 2.7 s |
+| `colluding-entries-power-loss` | 13 | 65,441 | passed; longest wait 8.5 s, over an outage of 5 s |
+| `region-lost-then-censor` | 13 | 78,898 | passed; replaced after 1.4 s |
+| `repair-in-minimal-quorum` | 13 | 112,473 | **failed**: 9.4 s against a limit of 5 s |
+| `stall-then-censor` | 7 | 4,585 | **failed**: 2.12 s against a limit of 1.5 s |
+
+A first `region-lost-then-censor` passed too, but it cut off the censored bank's own region, so nothing was held until
+the healing. The file now cuts off another region.
+
+### Separate machines
+
+13 virtual machines with 2 cores in four sites. `attach` ran with seed 11421 for 365 s (468,265 transfers) and with seed
+11422 for 350 s (566,450), and found no violation. All 13 disks verified, with equal chain and state hashes.
+
+"Told" is for the last of the 8 banks, from the end of the injection, which took 0.3 s for a partition and up to 1 s
+otherwise. The other columns count from the start of the command that ended the fault.
+
+| fault | told | first receipt | last refusal |
+|---|---|---|---|
+| a 7-to-6 partition for two minutes | 3.0 s | 1.2 s | 1.9 s; it was 9.4 s |
+| a one-way 7-to-6 partition for 30 s | 3.2 s | 1.2 s | 2.1 s; it was 9.7 s |
+| five nodes paused for 15 s | 3.1 s | 0.7 s | 1.0 s |
+| five nodes, the banks' four nearest among them, cut off for 30 s | 3.2 s | 1.2 s | 1.7 s |
+| five nodes cut off for two minutes | 3.1 s | 0.9 s | 1.4 s |
+| power loss on all | 2.3 s | 2.0 s | 2.8 s |
+| power loss on all; nine restart, without the master and its three successors | 2.4 s | 4.7 s | 4.7 s |
+| power loss on the master, and 0.7 s later on all | 2.1 s | 2.3 s | 2.5 s |
+| power loss on all during the probe of a new machine with an empty disk | 2.5 s | 2.5 s | 3.3 s |
+
+The new machine had fetched 9,984 blocks by then. It still reported the loss at its next start, voted 14 s later, and
+then served in a quorum of nine with a longest call of 0.8 s.
+
+### Findings
+
+| # | finding | evidence |
+|---|---|---|
+| 7 | **One hostile peer can attract every fetch** since 00fecb2. It claims the next element only and serves it within 100 ms, so each fetch is complete and it stays first in the order. Only block catch-up bounds the victim's lag. | `repair_timer.rs`, unchanged, against stubs with 11 truthful peers: 4caecc0 asks one after 125 ms, and a11612d none in 60 s. Not shown on a cluster, since the testbed has no such behaviour. |
+| 8 | **A hostile primary can start the client's resend back-off** of 058f6b4, with one stall that is too short for a replacement. Hostile entry nodes then hold a bank for longer than the promised 1.5 s. | `stall-then-censor`, three alternating runs: 1.31 to 1.32 s on 4caecc0, and 2.11 to 2.13 s on a11612d. Without the stall it is 0.90 s. |
+| 9 | With f faulty nodes, three correct ones behind slow links and a bulk file, banks wait over 5 s. In the first run only 8 nodes voted at the end, and receipts stopped until the paused nodes resumed. The cause is not known. | `repair-in-minimal-quorum`: 9.4 and 6.4 s on a11612d, and 10.5 s on 4caecc0. Three variants with no bulk file and one pause gave 2.1 to 3.3 s, and 2.0 to 2.6 s on 4caecc0. |
+
+The adapted test in `repair_timer.rs` keeps its limit and its hostile peers. They always claim a distant position, so it
+misses finding 7, as the old test would have. No other test was weakened.
+
+Calls of up to 4.7 s under a paused master looked like another effect of the back-off. That guess was wrong as far as the
+testbed shows: a second pause, in the cooldown, costs 3.9 s on both commits.
+
+### Not checked
+
+Compaction ran with kills, damaged disks and snapshots, but not with power loss or pruning. The testbed has no peer that serves
+blocks slowly, no owner that supersedes a proposed certificate and no entry node that orders only the samples, so those
+fixes were only read.
