@@ -48,7 +48,6 @@ impl Dispatcher {
             if let Some(pending) = sequence.and_then(|sequence| self.remove_request(sequence)) {
                 self.last_receipt_at = now;
                 self.router.health_mut(node).record_receipt(now);
-                self.update_backoff(&pending, receipt.lane(), now);
                 self.judge_holders(&pending, node, &receipt, now);
                 if let Some(sequence) = sample {
                     self.schedule_order_check(sequence, &pending, now);

@@ -4,7 +4,6 @@
 //! Every submission completes exactly once, with a verified receipt or an error. A pending request
 //! either has a holder, which is a node that it was sent to, or is in `parked`.
 
-mod backoff;
 mod entry;
 mod health;
 mod inputs;
@@ -24,7 +23,6 @@ use dimora_types::{
     Answer, ClientMessage, Committee, Digest, NodeId, Receipt, Refusal, SignedRequest,
 };
 
-use self::backoff::ResendBackoff;
 use self::entry::EntryMonitor;
 use self::moves::OrderCheck;
 pub(crate) use self::queries::MAX_QUERY_COUNT;
@@ -98,7 +96,6 @@ pub(crate) struct Dispatcher {
     first_timely_sequence: u64,
     /// The age at which a request is first resent, which follows the recent latency.
     first_resend_delay: Duration,
-    backoff: Option<ResendBackoff>,
     last_receipt_at: Duration,
     last_tick_at: Duration,
     statistics: ClientStatistics,
@@ -114,7 +111,6 @@ impl Dispatcher {
     ) -> Self {
         Self {
             first_resend_delay: config.resend_delay,
-            backoff: None,
             config,
             router: Router::new(committee, ranking, seed),
             monitor: EntryMonitor::default(),

@@ -40,8 +40,7 @@ impl Dispatcher {
         let duration = self.config.resend_delay * (self.router.weak_quorum as u32 + 1);
         let has_recent_receipt =
             !self.last_receipt_at.is_zero() && now < self.last_receipt_at + duration;
-        let is_waiting = !self.resent.is_empty() || !self.parked.is_empty();
-        if has_recent_receipt && !is_waiting && self.get_backoff_delay(now).is_zero() {
+        if has_recent_receipt && self.resent.is_empty() && self.parked.is_empty() {
             self.router.connect_standby_node(now);
         }
     }
@@ -90,8 +89,7 @@ impl Dispatcher {
         let limit = self.config.resend_delay;
         self.first_resend_delay = (self.monitor.get_median_latency())
             .filter(|_| self.router.has_standby_connections(now))
-            .map_or(limit, |median| (median * 3 / 2).clamp(limit * 3 / 5, limit))
-            .max(self.get_backoff_delay(now));
+            .map_or(limit, |median| (median * 3 / 2).clamp(limit * 3 / 5, limit));
     }
 
     /// Fills the window with the oldest and the newest overdue requests in turn. A node that orders

@@ -1,6 +1,5 @@
 //! The dispatcher against a model of the cluster. All times are virtual.
 
-mod backoff;
 mod collusion;
 mod model;
 mod outages;
