@@ -3,8 +3,8 @@
 //! One fetch is outstanding at a time. What a late node lacks is usually on its way, and further
 //! copies would make the node later still.
 //!
-//! A source that is late moves to the end of the order, and nothing that it sends moves it back. A
-//! truthful peer is thus asked after at most f others, whatever they claim or serve.
+//! A source moves to the end of the order if it is late, or if its answer leaves another claim overdue.
+//! Nothing that it sends moves it back, so a truthful peer is asked after at most f others.
 
 use std::time::Duration;
 
@@ -18,11 +18,16 @@ pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long another source is asked even if this node keeps advancing.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(300);
 
+/// Once f+1 sources have timed out, a correct one is slow, so each further timeout doubles the next.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+
 #[derive(Clone, Copy, Debug)]
 struct Source<Position> {
     node: NodeId,
     /// The oldest claim that this node has not reached, and the uptime at which it was first seen.
     claim: Option<(Position, Duration)>,
+    /// Whether a fetch from it has timed out since the last complete fetch.
+    has_timed_out: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -41,13 +46,21 @@ pub struct RepairTimer<Position> {
     /// In order of preference.
     sources: Vec<Source<Position>>,
     pending: Option<PendingFetch<Position>>,
+    weak_quorum: usize,
+    backoff_exponent: u32,
 }
 
 impl<Position: Ord + Copy> RepairTimer<Position> {
     /// Prefers the region of `own_node`. Each node starts with its successor, which spreads the work.
     pub fn new(committee: &Committee, own_node: NodeId, delay: Duration) -> Self {
         let peers = committee.nodes().filter(|node| *node != own_node);
-        let mut sources: Vec<_> = peers.map(|node| Source { node, claim: None }).collect();
+        let mut sources: Vec<_> = peers
+            .map(|node| Source {
+                node,
+                claim: None,
+                has_timed_out: false,
+            })
+            .collect();
         sources.sort_by_key(|source| {
             let is_remote = !committee.is_same_region(source.node, own_node);
             (is_remote, source.node < own_node)
@@ -56,6 +69,8 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
             delay,
             sources,
             pending: None,
+            weak_quorum: committee.weak_quorum(),
+            backoff_exponent: 0,
         }
     }
 
@@ -70,7 +85,7 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
     ) -> Option<NodeId> {
         self.update_pending_fetch(own_position, uptime);
         let mut selected = None;
-        for Source { node, claim } in &mut self.sources {
+        for Source { node, claim, .. } in &mut self.sources {
             let peer = &peers[*node];
             let claimed = peer.get_progress(uptime).and_then(|_| get_claim(peer));
             let Some(target) = claimed.filter(|position| *position > own_position) else {
@@ -100,19 +115,47 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
     }
 
     fn update_pending_fetch(&mut self, own_position: Position, uptime: Duration) {
-        self.pending.take_if(|fetch| own_position >= fetch.target);
-        let Some(fetch) = &mut self.pending else {
+        let Some(mut fetch) = self.pending.take() else {
             return;
         };
         if own_position != fetch.last_advance.0 {
             fetch.last_advance = (own_position, uptime);
         }
-        if uptime >= fetch.sent_at + RETRY_INTERVAL {
+        let factor = 1 << self.backoff_exponent;
+        let deadline = (fetch.last_advance.1 + factor * RETRY_INTERVAL)
+            .min(fetch.sent_at + factor * FETCH_TIMEOUT);
+        let mut is_late = uptime >= fetch.sent_at + RETRY_INTERVAL;
+        if own_position >= fetch.target {
+            is_late = self.has_overdue_claim(own_position, uptime);
+            self.backoff_exponent = 0;
+            for source in &mut self.sources {
+                source.has_timed_out = false;
+            }
+        } else if uptime >= deadline {
+            self.record_timeout(fetch.source);
+        } else {
+            self.pending = Some(fetch);
+        }
+        if is_late {
             self.sources
                 .sort_by_key(|source| source.node == fetch.source);
         }
-        if uptime >= (fetch.last_advance.1 + RETRY_INTERVAL).min(fetch.sent_at + FETCH_TIMEOUT) {
-            self.pending = None;
+    }
+
+    fn has_overdue_claim(&self, own_position: Position, uptime: Duration) -> bool {
+        let mut claims = self.sources.iter().filter_map(|source| source.claim);
+        claims.any(|(position, claimed_at)| {
+            position > own_position && uptime >= claimed_at + self.delay + RETRY_INTERVAL
+        })
+    }
+
+    fn record_timeout(&mut self, node: NodeId) {
+        for source in &mut self.sources {
+            source.has_timed_out |= source.node == node;
+        }
+        let timed_out = self.sources.iter().filter(|source| source.has_timed_out);
+        if timed_out.count() >= self.weak_quorum {
+            self.backoff_exponent = MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1);
         }
     }
 }
@@ -143,8 +186,8 @@ mod tests {
     }
 
     /// Four peers withdraw and renew their claims in turn. Each fetch from them yields
-    /// `served_count` elements.
-    fn measure_time_to_truthful_fetch(served_count: u64) -> Option<Duration> {
+    /// `served_count` elements. After the first fetch they claim only `claimed_count` more.
+    fn measure_time_to_truthful_fetch(claimed_count: u64, served_count: u64) -> Option<Duration> {
         let keys = (0..13).map(|seed| (SecretKey::from_seed([seed; 32]).public_key(), "region"));
         let committee = Committee::new(Digest::default(), &keys.collect::<Vec<_>>()).unwrap();
         let mut peers = Peers::new(&committee);
@@ -153,7 +196,11 @@ mod tests {
         (0..400).map(|tick| tick * TICK_INTERVAL).find(|&uptime| {
             record_claim(&mut peers[TRUTHFUL_PEER], 1000, uptime);
             for node in (0..4).map(NodeId) {
-                let claim = if source == Some(node) { 0 } else { 1000 };
+                let claim = match own_height {
+                    _ if source == Some(node) && served_count < claimed_count => 0,
+                    0 => 1000,
+                    _ => (own_height + claimed_count).min(1000),
+                };
                 record_claim(&mut peers[node], claim, uptime);
             }
             let get_claim = |peer: &Peer| Some(peer.last_progress()?.block_height);
@@ -165,11 +212,11 @@ mod tests {
 
     #[test]
     fn hostile_peers_cannot_attract_every_fetch() {
-        for served_count in [0, 1] {
-            let time = measure_time_to_truthful_fetch(served_count);
+        for (claimed_count, served_count) in [(1000, 0), (1000, 1), (1, 1)] {
+            let time = measure_time_to_truthful_fetch(claimed_count, served_count);
             assert!(
                 time.is_some_and(|time| time <= 6 * RETRY_INTERVAL),
-                "served_count {served_count}: {time:?}"
+                "claimed_count {claimed_count}, served_count {served_count}: {time:?}"
             );
         }
     }

@@ -128,12 +128,13 @@ impl Drop for Fixture {
 }
 
 /// Returns the first of `count` free ports, at most 64, that no other test of this process gets.
-/// They are below the ephemeral range, so no outgoing connection takes one while a node is down.
+/// They are below the ephemeral range, which starts at 16,384 on some hosts, so no outgoing
+/// connection takes one while a node is down.
 pub fn allocate_ports(count: u16) -> u16 {
     static NEXT_BLOCK: AtomicU32 = AtomicU32::new(0);
     loop {
-        let block = (std::process::id() * 31 + NEXT_BLOCK.fetch_add(1, Ordering::Relaxed)) % 256;
-        let base = 15_000 + 64 * block as u16;
+        let block = (std::process::id() * 31 + NEXT_BLOCK.fetch_add(1, Ordering::Relaxed)) % 96;
+        let base = 10_240 + 64 * block as u16;
         if (base..base + count).all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()) {
             return base;
         }
