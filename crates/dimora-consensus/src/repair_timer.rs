@@ -18,16 +18,11 @@ pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long another source is asked even if this node keeps advancing.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(300);
 
-/// Once f+1 sources have timed out, a correct one is slow, so each further timeout doubles the next.
-const MAX_BACKOFF_EXPONENT: u32 = 3;
-
 #[derive(Clone, Copy, Debug)]
 struct Source<Position> {
     node: NodeId,
     /// The oldest claim that this node has not reached, and the uptime at which it was first seen.
     claim: Option<(Position, Duration)>,
-    /// Whether a fetch from it has timed out since the last complete fetch.
-    has_timed_out: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,21 +41,13 @@ pub struct RepairTimer<Position> {
     /// In order of preference.
     sources: Vec<Source<Position>>,
     pending: Option<PendingFetch<Position>>,
-    weak_quorum: usize,
-    backoff_exponent: u32,
 }
 
 impl<Position: Ord + Copy> RepairTimer<Position> {
     /// Prefers the region of `own_node`. Each node starts with its successor, which spreads the work.
     pub fn new(committee: &Committee, own_node: NodeId, delay: Duration) -> Self {
         let peers = committee.nodes().filter(|node| *node != own_node);
-        let mut sources: Vec<_> = peers
-            .map(|node| Source {
-                node,
-                claim: None,
-                has_timed_out: false,
-            })
-            .collect();
+        let mut sources: Vec<_> = peers.map(|node| Source { node, claim: None }).collect();
         sources.sort_by_key(|source| {
             let is_remote = !committee.is_same_region(source.node, own_node);
             (is_remote, source.node < own_node)
@@ -69,8 +56,6 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
             delay,
             sources,
             pending: None,
-            weak_quorum: committee.weak_quorum(),
-            backoff_exponent: 0,
         }
     }
 
@@ -85,7 +70,7 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
     ) -> Option<NodeId> {
         self.update_pending_fetch(own_position, uptime);
         let mut selected = None;
-        for Source { node, claim, .. } in &mut self.sources {
+        for Source { node, claim } in &mut self.sources {
             let peer = &peers[*node];
             let claimed = peer.get_progress(uptime).and_then(|_| get_claim(peer));
             let Some(target) = claimed.filter(|position| *position > own_position) else {
@@ -121,19 +106,11 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
         if own_position != fetch.last_advance.0 {
             fetch.last_advance = (own_position, uptime);
         }
-        let factor = 1 << self.backoff_exponent;
-        let deadline = (fetch.last_advance.1 + factor * RETRY_INTERVAL)
-            .min(fetch.sent_at + factor * FETCH_TIMEOUT);
+        let deadline = (fetch.last_advance.1 + RETRY_INTERVAL).min(fetch.sent_at + FETCH_TIMEOUT);
         let mut is_late = uptime >= fetch.sent_at + RETRY_INTERVAL;
         if own_position >= fetch.target {
             is_late = self.has_overdue_claim(own_position, uptime);
-            self.backoff_exponent = 0;
-            for source in &mut self.sources {
-                source.has_timed_out = false;
-            }
-        } else if uptime >= deadline {
-            self.record_timeout(fetch.source);
-        } else {
+        } else if uptime < deadline {
             self.pending = Some(fetch);
         }
         if is_late {
@@ -147,16 +124,6 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
         claims.any(|(position, claimed_at)| {
             position > own_position && uptime >= claimed_at + self.delay + RETRY_INTERVAL
         })
-    }
-
-    fn record_timeout(&mut self, node: NodeId) {
-        for source in &mut self.sources {
-            source.has_timed_out |= source.node == node;
-        }
-        let timed_out = self.sources.iter().filter(|source| source.has_timed_out);
-        if timed_out.count() >= self.weak_quorum {
-            self.backoff_exponent = MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1);
-        }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Every block is checked against a certificate or a committed child before it is used, so a hostile
 //! peer can only be slow. A range that times out goes to another peer. Each peer is charged with the
-//! time for which the node waits for it, so f peers get about a third of that time, however they answer.
+//! time for which the node waits for it, so f peers get at most about a third of that time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,6 +23,9 @@ const TARGET_RANGE_BYTES: usize = 2 << 20;
 
 /// How long the oldest range, or without one the next block, may take.
 const RANGE_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// Added to the wait for a source that has timed out.
+const TIMEOUT_PENALTY: Duration = Duration::from_millis(1600);
 
 #[derive(Debug)]
 pub struct BlockSync {
@@ -103,6 +106,9 @@ impl Replica {
     }
 
     fn retry_oldest_range(&mut self) {
+        if let Some((_, slow_peer)) = self.block_sync.ranges.front() {
+            self.block_sync.wait_totals[slow_peer.index()] += TIMEOUT_PENALTY;
+        }
         // The range ends as high as it can, because a block without a certificate needs its child.
         let first_height = self.delivery.height() + 1;
         let last_height = first_height + Height::from(MAX_BLOCK_FETCH_COUNT) - 1;
