@@ -64,6 +64,33 @@ the master's lag while f nodes send the primary and f-1 others only claims, of w
 A fixed byte rate fails the small cluster, whose links are sized for less. Waiting for the primary's claim before
 forwarding again was only argued: it still lets all n nodes send at once.
 
+### A regression that the independent check found
+
+A hostile source could claim only the next element and serve it on time, so every fetch was complete and it stayed
+first. A source now also goes to the end if another claim is overdue when its answer arrives. False claims can
+thereby make the order round-robin, which keeps the bound of f others.
+
+## Catching up from slow sources
+
+Peers that served each range of blocks just within the 400 ms timeout were never avoided. Each peer is now charged
+with the time for which it is the oldest outstanding source. After 30 s of downtime among two such peers of six, a node
+had 1,824 of 2,615 blocks after 4 s, and now has all.
+
+**Not solved: `audit/repair-in-minimal-quorum.toml`.** Two nodes are hostile and two paused, so the ledger needs three
+whose links carry about 1 MB/s each. A bulk file puts those 64 blocks behind. A trace showed 7 to 9 MB/s of relayed
+batches for 1 to 2 MB/s of live ones. A range of 32 large blocks cannot arrive from one peer in 400 ms, each retry
+starts it again, and it includes batches that the node holds. The limit is 5 s. Each run had 8 cores.
+
+| variant | runs | longest wait |
+|---|---|---|
+| a11612d | 6 | 8.1 to 9.6 s; 2.4 s in one run on 32 cores |
+| fetches back off after f+1 timeouts, which was my first guess | 11 | 3.7 to 11.0 s |
+| and a source that keeps sending gets 1.6 s, and a timeout costs it 1.6 s | 8 | 4.3 to 8.9 s |
+| and ranges start at 192 blocks behind instead of 64 | 4 | 2.5 to 8.3 s |
+
+None is a fix, so only the cost of a timeout stayed: the trace showed silent peers being asked again and again. The
+next step is a range request that names the heights which the node already holds in each lane.
+
 ## The recovery floor
 
 A node that has lost data waits until the cluster is two windows past the certificates of 2f+1 peers.

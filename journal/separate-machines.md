@@ -101,8 +101,36 @@ TCP segments/s, and every node except the two replaced primaries dropped 18,000 
 
 The fourth run, of 30 s on a fresh ledger, collapsed after 26 s, with drops at `control_queue_bytes`
 towards the new primary. Both collapses began under primary 0, which is also an entry node, and the
-two sustained runs had their primary in another site. A saturated tunnel at the primary would fit,
-but the cause is **not established**.
+two sustained runs had their primary in another site. The cause was [repair traffic](repair.md#repair-as-a-cause-of-collapse).
+
+### A second collapse behind the first
+
+Later runs paused the primary once, to provoke it. `4caecc0` collapsed in its fourth second, before the pause. With the
+repair fixed, the nodes' input stayed near 150 Mbit/s, and a pause of 0.7 s still ended in a collapse. Blocks carried
+60,000 transfers/s while banks got 12,000 receipts/s. Each bank sends its four samples to f+1 = 11 nodes, and the one
+machine that played all banks went from 54% to 83% busy and retransmitted over 10,000 segments/s.
+
+One run per row, with the fixed nodes unless stated. "Back-off" delays a bank's resends after a sample has shown that
+f+1 nodes were slow. "Staged" sends a sample to 5 nodes, and to 11 a second later.
+
+| banks' machines | pause | client | result |
+|---|---|---|---|
+| 1 | 0.7 s | unchanged; back-off to 2 s; to 5 s; staged; staged with back-off to 2 s | collapsed, all five |
+| | | staged with back-off to 3 s | recovered; longest wait 1.9 s |
+| | | no resends, as a control | recovered; 1.3 s |
+| | 2.5 s | staged with back-off to 3 s; the same with never more than 5 nodes | collapsed, both |
+| 4 | 0.7 s | back-off to 2 s | recovered; 2.3 s, and one replacement |
+| | 2.5 s | unchanged | recovered; 4.7 s |
+| | | back-off to 2 s | recovered; 3.2 s, but one machine started late |
+| | | staged with back-off to 2 s | recovered; 3.0 s |
+| | | back-off to 2 s, **nodes of `4caecc0`** | waits of 1 to 4 s until the end |
+
+I tuned the client for nine runs before I questioned the test. The second collapse belongs to the one machine, whose
+load real banks spread over 2,400. So the testbed got `--first-bank`.
+
+The back-off was committed (058f6b4) and removed again. The independent check showed that one stall by a hostile
+primary starts it, after which hostile entry nodes held a bank for 2.1 s instead of 1.3 s. It did not help
+`overload-single` either: 99,000/s. Staging was not kept, because ten hostile entry nodes would gain a second.
 
 ## 24,000 banks
 
@@ -129,4 +157,4 @@ power. It repeated that at the log line for the new view.
 
 After the two-minute 7-to-6 partition, the first receipt came in 1.3 s, but gaps and `no_quorum`
 answers went on until 7.2 and 9.4 s. After the one-way partition it was 2.7 and 9.7 s. The time to the
-first receipt alone hides that. The cause was not investigated.
+first receipt alone hides that. The cause was a livelock in the client ([client-failover.md](client-failover.md)).
