@@ -15,6 +15,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(1500);
 const MAX_TIMEOUT_FACTOR: u32 = 3;
 /// The age after which a failure no longer describes the node.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(10);
+/// The age after which a refusal no longer shows an outage. In one, it recurs after each back-off.
+const REFUSAL_LIFETIME: Duration = Duration::from_millis(2500);
 
 /// Late failures count separately if they are this far apart.
 const LATE_FAILURE_SPACING: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(60);
@@ -85,6 +87,15 @@ impl NodeHealth {
     pub fn get_failure(&self, now: Duration) -> Option<&NodeFailure> {
         let (failure, time) = self.failure.as_ref()?;
         (now < *time + FAILURE_LIFETIME).then_some(failure)
+    }
+
+    /// Returns true if the node is down, not ready or without a quorum.
+    pub fn is_unavailable(&self, now: Duration) -> bool {
+        match &self.failure {
+            Some((NodeFailure::Refused(Refusal::Overloaded), _)) => false,
+            Some((NodeFailure::Refused(_), time)) => now < *time + REFUSAL_LIFETIME,
+            _ => self.get_failure(now).is_some(),
+        }
     }
 
     /// Returns true if the node's last refusal may describe the whole cluster.

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use dimora_types::{ClientMessage, Committee, NodeId, Refusal};
+use dimora_types::{ClientMessage, Committee, NodeId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -294,10 +294,8 @@ impl Router {
     /// `last_receipt_at`, unless f+1 nodes hold requests. One of those is correct, and would have
     /// refused them. The first receipts after an outage can take seconds.
     pub fn is_quorum_lost(&self, last_receipt_at: Duration, now: Duration) -> bool {
-        let overloaded = NodeFailure::Refused(Refusal::Overloaded);
         let failed_nodes = self.nodes.iter().filter(|health| {
-            health.get_failure(now).is_some_and(|it| *it != overloaded)
-                && health.failed_at() >= Some(last_receipt_at)
+            health.is_unavailable(now) && health.failed_at() >= Some(last_receipt_at)
         });
         let holders = self
             .nodes

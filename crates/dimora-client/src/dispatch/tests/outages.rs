@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dimora_types::Refusal;
+use dimora_types::{NodeId, Refusal};
 
 use super::model::{LATENCY, Mode};
 use super::{NO_QUORUM, create_default_model, create_persistent_model};
@@ -151,4 +151,19 @@ fn long_outage_reuses_its_connections() {
         model.run(20_000, 20);
         assert!(model.count_connections() <= 5);
     }
+}
+
+#[test]
+fn old_refusals_do_not_show_a_lost_quorum() {
+    let (mut model, at) = (create_default_model(), Duration::from_secs);
+    let router = &mut model.dispatcher.router;
+    for node in (0..13).map(NodeId) {
+        router.record_failure(node, NodeFailure::Refused(NO_QUORUM), at(10));
+    }
+    assert!(router.is_quorum_lost(at(1), at(12)));
+    // The backlog of the outage overloads the nodes that the client asks.
+    for node in (0..6).map(NodeId) {
+        router.record_failure(node, NodeFailure::Refused(Refusal::Overloaded), at(13));
+    }
+    assert!(!router.is_quorum_lost(at(1), at(13)));
 }
