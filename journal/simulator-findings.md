@@ -93,3 +93,12 @@ and lost power before its verdict was durable. At the next start its disk looked
 `restart_after_catching_up_does_not_hide_an_old_disk` fails without the change. Its first version passed
 without it, because small checkpoints let the peers remember the statements. Its second failed with it, because
 the chosen node had no batch in the lost second, so no peer could have shown the loss.
+
+## The campaigns on `a11612d` and `e1c38cf`
+
+Seeds 600000 to 699999 passed on the first, and two of 700000 to 799999 failed on the second. Neither fault was new.
+
+| seed | cause | fix |
+|---|---|---|
+| 778251 | Two clocks were ahead at a start, so the node's sequence numbers jumped 2.6 s. It lost its disk and recovered within that time, and its restarted peers had forgotten its last statements. It reused a number, with no conflicting vote. | A start also skips 16,384 numbers beyond the highest one known. |
+| 793769 | Seed 3091925 again, but the primary was killed before anybody had heard its resignation. Its vote survived and the resignation did not. | The proof is journaled. Resigning again whenever a primary finds its own vote was rejected: a replacement for lag could then leave the evidence of a handover. |

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{
-    Committee, DecodeError, Height, InstanceId, NewView, ProposalCertificate, Rank, Signed,
-    SignedProposal, SignedStatement, ViewCertificate, decode,
+    Committee, DecodeError, Evidence, Height, InstanceId, NewView, ProposalCertificate, Rank,
+    Signed, SignedProposal, SignedStatement, ViewCertificate, decode,
 };
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -40,6 +40,8 @@ pub enum JournalRecord {
     UnconfirmedStart {
         lane_height: Height,
     },
+    /// The resignation or proof of misbehaviour that the node repeats until the view ends.
+    Proof(Arc<Evidence>),
 }
 
 impl JournalRecord {
@@ -70,7 +72,10 @@ impl JournalRecord {
             Self::Floors { lanes, instances } => {
                 (lanes.len(), instances.len()) == (node_count, instance_count)
             }
-            Self::Cooldown { .. } | Self::DataLost | Self::UnconfirmedStart { .. } => true,
+            Self::Cooldown { .. }
+            | Self::DataLost
+            | Self::UnconfirmedStart { .. }
+            | Self::Proof(_) => true,
         };
         if !fits_committee {
             let message = format!("a journal record does not fit a cluster of {node_count} nodes");

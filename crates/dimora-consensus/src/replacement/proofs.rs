@@ -11,6 +11,7 @@ use dimora_types::{
 use dimora_watchdog::verify_evidence;
 
 use crate::api::{Event, Recipient};
+use crate::journal::JournalRecord;
 use crate::replica::{MessageResult, Replica};
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
@@ -47,6 +48,16 @@ impl Replica {
         Ok(())
     }
 
+    pub(crate) fn set_proof(&mut self, evidence: Arc<Evidence>) {
+        self.replacement.proof = Some((evidence, self.now.uptime));
+    }
+
+    pub(crate) fn build_proof_record(&self) -> Option<JournalRecord> {
+        let (evidence, _) = self.replacement.proof.as_ref()?;
+        let is_current = evidence.view == self.master().view().master;
+        is_current.then(|| JournalRecord::Proof(evidence.clone()))
+    }
+
     /// Repeats the proof until the view ends. If it were lost, this node's vote would stand alone.
     pub(super) fn send_proof(&mut self) {
         let (view, uptime) = (self.master().view().master, self.now.uptime);
@@ -76,7 +87,11 @@ impl Replica {
             rule: Some(verdict.rule),
         });
         if !matches!(evidence.proof, Proof::Complaints(_)) {
-            self.replacement.proof = Some((Arc::new(evidence.clone()), self.now.uptime));
+            self.set_proof(Arc::new(evidence.clone()));
+            let record = self.build_proof_record();
+            self.instances[InstanceId::MASTER.index()]
+                .journal
+                .extend(record);
             self.send_proof();
         }
         let (submitter, operation) = (

@@ -186,6 +186,7 @@ impl Replica {
         [self.build_recovery_record(), self.build_cooldown_record()]
             .into_iter()
             .chain(self.build_start_record())
+            .chain(self.build_proof_record())
             .chain(
                 self.peers
                     .get_statements()

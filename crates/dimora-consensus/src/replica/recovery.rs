@@ -26,6 +26,10 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(750);
 /// Sequence numbers follow the cluster's clock at this rate. No node signs statements that fast.
 const SEQUENCES_PER_MS: u64 = 1 << 10;
 
+/// More statements than a node signs between two checkpoints of a peer. A restarted peer has forgotten
+/// those, and the clock does not pass them if it was ahead at an earlier start.
+const FORGOTTEN_SEQUENCE_COUNT: u64 = 1 << 14;
+
 #[derive(Debug, Default)]
 pub struct Recovery {
     nonce: u128,
@@ -213,7 +217,8 @@ impl Replica {
         let known_sequence = self
             .commits
             .sequence
-            .max(self.recovery.current_key_sequence);
+            .max(self.recovery.current_key_sequence)
+            .saturating_add(FORGOTTEN_SEQUENCE_COUNT);
         let clock_sequence = self.peers.attested_clock.0.saturating_mul(SEQUENCES_PER_MS);
         self.commits.sequence = known_sequence.max(clock_sequence.min(u64::MAX / 2));
         self.commits.has_new_votes = true;

@@ -153,6 +153,7 @@ impl Replica {
                 JournalRecord::UnconfirmedStart { lane_height } => {
                     self.recovery.stored_lane_height = lane_height;
                 }
+                JournalRecord::Proof(evidence) => self.set_proof(evidence),
                 JournalRecord::DataLost => self.recovery.has_lost_data = true,
                 JournalRecord::Floors { lanes, instances } => self.set_floors(lanes, instances),
             }
