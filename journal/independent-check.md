@@ -296,3 +296,48 @@ testbed shows: a second pause, in the cooldown, costs 3.9 s on both commits.
 Compaction ran with kills, damaged disks and snapshots, but not with power loss or pruning. The testbed has no peer that serves
 blocks slowly, no owner that supersedes a proposed certificate and no entry node that orders only the samples, so those
 fixes were only read.
+
+## The fifth check
+
+Another model that wrote none of the system read the changes from a11612d to e1c38cf, and ran the following on e1c38cf
+with 13 nodes, once each. No run had a violation.
+
+| run | machines | transfers | result |
+|---|---|---|---|
+| `local --seed 12501`, all 23 faults | one with 8 cores | 1,016,985 | told within 3.1 s, first receipt within 1.9 s, last refusal after 2.8 s |
+| `attach --seed 12521 --duration-s 365`, then `check --outage` | 13 with 2 cores, in four sites | 719,793 | see below; all 13 disks verified, with equal chain and state hashes |
+
+The columns are measured as in the fourth check.
+
+| fault | told | first receipt | last refusal |
+|---|---|---|---|
+| a silent 7-to-6 partition for 60 s | 3.2 s | 1.0 s | 1.6 s |
+| power loss on all | 2.5 s | 1.5 s | 2.0 s |
+| power loss on all during a replacement | 2.6 s | 1.9 s | 2.5 s |
+| power loss on all, with four cut off and a recovered node among the other nine | 2.6 s | 3.3 s | 4.0 s |
+
+For the third row the master was paused, and 3.5 s later each other node, within 70 ms of its vote. Three had entered the
+new view. "Told" counts from those pauses, and the longest call took 6.4 s. A paused master alone was replaced after 1.4 s,
+with no refusal and a longest call of 2.2 s. The recovered node had restarted on an emptied disk. It voted 14 s later, and
+served in the quorum of nine with a longest call of 0.8 s.
+
+### Findings
+
+**Finding 7 is closed.** Against the same stubs a truthful peer is asked after 200 ms. In 20,000 trials with four hostile
+peers and random claims and delays it took at most 1.25 s. The changed test keeps its limit and the inputs of both old cases,
+and its new case, replayed on the stubs, fails on a11612d. Finding 8's back-off is removed, along with only its own tests;
+`stall-then-censor` was not run again here. Finding 9 is [open](repair.md#catching-up-from-slow-sources).
+
+**Finding 10: that fix lets silent peers slow every repair.** A false claim is always overdue, so a truthful source moves
+behind the silent ones after each answer. Their timeouts now recur in every pass through the order. The documented bound of f
+timeouts per fetch holds. These times are from `repair_timer.rs` against stubs with four silent peers, not from a cluster:
+
+| case | truthful peers | a11612d | e1c38cf |
+|---|---|---|---|
+| a gap that takes 40 fetches | 8 | 1.4 s | 3.0 s |
+| the same | 1 | 1.4 s | 17.0 s |
+| the greatest lag behind a growing claim, each fetch served in full | 8 | 125 ms | 125 ms |
+| the same | 1 | 125 ms | 425 ms |
+
+The penalty for a block source that times out was only read: no run had a hostile node.
+These runs do not cover 9ec8c1a, which came later and changes when a client reports `no_quorum`.
