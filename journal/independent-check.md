@@ -341,3 +341,10 @@ timeouts per fetch holds. These times are from `repair_timer.rs` against stubs w
 
 The penalty for a block source that times out was only read: no run had a hostile node.
 These runs do not cover 9ec8c1a, which came later and changes when a client reports `no_quorum`.
+
+### After the last two fixes
+
+The author of 9ec8c1a and ba61520 ran the same checker on ba61520, so no second reader has seen the second of them.
+`local` with seed 11601 and all 23 faults found no violation. Neither did `attach` with seed 11602 on 13 machines, in
+181,232 transfers through two power losses on all, a 7-to-6 partition and an emptied disk. A first attempt at that had no
+verdict: the copied `node.toml` had not been synced, so the power loss emptied it and no node restarted.

@@ -68,7 +68,9 @@ forwarding again was only argued: it still lets all n nodes send at once.
 
 A hostile source could claim only the next element and serve it on time, so every fetch was complete and it stayed
 first. A source now also goes to the end if another claim is overdue when its answer arrives. False claims can
-thereby make the order round-robin, which keeps the bound of f others.
+thereby make the order round-robin, which keeps the bound of f others. The next check measured that price on stubs:
+40 fetches beside four silent peers take 3.0 s instead of 1.4 s, and 17 s with a single truthful peer. It stays, because
+ignoring the claims of a peer that has timed out would reopen the hole once every truthful one has.
 
 ## Catching up from slow sources
 
