@@ -19,3 +19,20 @@ in 1.5 s but did not drain its backlog, which `resends-under-overload.md` explai
 
 Full-load runs on a host that others were using failed again and again for no fault of the code, and
 hid the faults that were real. The host's steal time should have been the first thing read in each run.
+
+## Later versions
+
+Each pair alternated three times on one host. Different pairs had different hosts, and do not compare.
+
+| pair | `reference` p50 / p99, ms | `loopback` p99, ms | saved of 135,000/s single | saved/s at 100 per request |
+|---|---|---|---|---|
+| 8f42152 | 227–235 / 249–341 | 67–71 | 57,000–83,000 | 302,000–356,000 of 602,000 |
+| 59deec1 | 210–212 / 228–231 | 56–57 | 126,000–135,000 | 416,000–559,000 |
+| 4caecc0 | 215–244 / 246–509 | 61–420 | 105,000–135,000 | 301,000–415,000 of 504,000 |
+| a11612d | 212–218 / 243–284 | 68–444 | 73,000–128,000 | 320,000–500,000 |
+| 4caecc0 | 213–222 / 233–250 | | | |
+| ba61520 | 212–216 / 233–237 | | | |
+
+The second host lost 9 to 13% of its time in one round of each commit. 4caecc0 replaced a correct master in two of
+its six saturated runs, and a11612d in none. On the third host the gateway added a p99 of 5.5 to 6.6 ms before and 5.2
+to 6.5 ms after. An earlier commit had 3.2 to 3.4 ms on another host; whether the host explains that was not tested.
