@@ -99,6 +99,10 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
         }
     }
 
+    pub fn cancel_fetch(&mut self) {
+        self.pending = None;
+    }
+
     fn update_pending_fetch(&mut self, own_position: Position, uptime: Duration) {
         let Some(mut fetch) = self.pending.take() else {
             return;

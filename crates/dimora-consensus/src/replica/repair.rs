@@ -32,6 +32,8 @@ type InstancePosition = (InstanceView, Option<Height>);
 #[derive(Debug)]
 pub struct Repair {
     batches: Vec<RepairTimer<Height>>,
+    /// For each lane, whether its last fetch was for a batch that was not known to be certified.
+    is_fetch_speculative: Vec<bool>,
     certificates: Vec<RepairTimer<Height>>,
     instances: Vec<[RepairTimer<InstancePosition>; 3]>,
     ancestors: RepairTimer<Height>,
@@ -53,6 +55,7 @@ impl Repair {
         };
         Self {
             batches: vec![RepairTimer::new(committee, node, TRANSIT_ALLOWANCE); count],
+            is_fetch_speculative: vec![false; count],
             certificates: vec![RepairTimer::new(committee, node, WATCHDOG_ALLOWANCE); count],
             instances: committee.instances().map(build_timers).collect(),
             ancestors: RepairTimer::new(committee, node, Duration::ZERO),
@@ -86,10 +89,16 @@ impl Replica {
             };
             let get_claim = |peer: &Peer| get_ack(peer).map(|tip| tip.height);
             let timer = &mut self.repair.batches[lane.index()];
+            let is_speculative = &mut self.repair.is_fetch_speculative[lane.index()];
+            // A fetch on a fork never completes, and must not delay a batch that a block needs.
+            if missing.is_some() && std::mem::take(is_speculative) {
+                timer.cancel_fetch();
+            }
             if let Some(peer) =
                 timer.poll_source(above_height, get_claim, &self.peers, self.now.uptime)
                 && let Some(tip) = missing.or(get_ack(&self.peers[peer]))
             {
+                *is_speculative = missing.is_none();
                 timer.limit_target(tip.height);
                 self.send_fetch(
                     peer,
