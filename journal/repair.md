@@ -72,6 +72,13 @@ thereby make the order round-robin, which keeps the bound of f others. The next 
 40 fetches beside four silent peers take 3.0 s instead of 1.4 s, and 17 s with a single truthful peer. It stays, because
 ignoring the claims of a peer that has timed out would reopen the hole once every truthful one has.
 
+### A regression under forks
+
+With one outstanding fetch, a fetch on a forked branch blocked the one for the certified batch. Three alternating
+runs of `hostile-equivocate` had a p99 of 410 to 507 ms on 4caecc0, and 508 to 545 ms on ba61520, against a limit
+of 500 ms. A certified batch now preempts such a fetch: 454 to 490 ms, alternating with 504 to 534 ms. That is
+still about 35 ms above the old median.
+
 ## Catching up from slow sources
 
 Peers that served each range of blocks just within the 400 ms timeout were never avoided. Each peer is now charged
