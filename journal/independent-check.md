@@ -348,3 +348,6 @@ The author of 9ec8c1a and ba61520 ran the same checker on ba61520, so no second 
 `local` with seed 11601 and all 23 faults found no violation. Neither did `attach` with seed 11602 on 13 machines, in
 181,232 transfers through two power losses on all, a 7-to-6 partition and an emptied disk. A first attempt at that had no
 verdict: the copied `node.toml` had not been synced, so the power loss emptied it and no node restarted.
+
+efbd40c followed, again without a second reader. On it, `local` with seed 11701 and four faults had no violation in
+254,742 transfers, and 15,000 simulator seeds passed.
