@@ -37,12 +37,9 @@ impl Dispatcher {
             }
         }
         self.release_requests(node, now);
+        let weak_quorum = self.router.weak_quorum;
         for sequence in repeatedly_held {
-            while self.pending[&sequence].recipients.count() < self.router.weak_quorum
-                && self.add_holder(sequence, now)
-            {
-                self.parked.remove(&sequence);
-            }
+            self.add_holders_while(sequence, now, |it| it.recipients.count() < weak_quorum);
         }
     }
 

@@ -7,8 +7,8 @@
 
 use std::time::Duration;
 
-use super::Dispatcher;
 use super::router::SILENCE_TIMEOUT;
+use super::{Dispatcher, PendingRequest};
 use crate::error::{ClientError, NodeFailure};
 
 pub(super) const RESEND_WINDOW: usize = 4;
@@ -148,8 +148,17 @@ impl Dispatcher {
         };
         let is_late = age >= self.first_resend_delay + spread_delay;
         let holder_count = if is_late { self.router.weak_quorum } else { 2 };
-        while self.pending[&sequence].holders.len() < holder_count && self.add_holder(sequence, now)
-        {
+        self.add_holders_while(sequence, now, |it| it.holders.len() < holder_count);
+    }
+
+    /// Sends a request to further nodes while `needs_holder` is true and a node can take it.
+    pub(super) fn add_holders_while(
+        &mut self,
+        sequence: u64,
+        now: Duration,
+        needs_holder: impl Fn(&PendingRequest) -> bool,
+    ) {
+        while needs_holder(&self.pending[&sequence]) && self.add_holder(sequence, now) {
             self.parked.remove(&sequence);
         }
     }
