@@ -125,6 +125,9 @@ f+1 nodes were slow. "Staged" sends a sample to 5 nodes, and to 11 a second late
 | | | staged with back-off to 2 s | recovered; 3.0 s |
 | | | back-off to 2 s, **nodes of `4caecc0`** | waits of 1 to 4 s until the end |
 
+Two of those runs left no report, because their closing reads timed out, so their collapse is inferred: the back-off to
+2 s alone, and the first with a pause of 2.5 s.
+
 I tuned the client for nine runs before I questioned the test. The second collapse belongs to the one machine, whose
 load real banks spread over 2,400. So the testbed got `--first-bank`.
 
