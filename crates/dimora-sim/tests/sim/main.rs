@@ -4,6 +4,7 @@ mod backups;
 mod catch_up;
 mod complaints;
 mod disk_faults;
+mod fetch_preemption;
 mod hostile_nodes;
 mod hostile_requests;
 mod key_change;

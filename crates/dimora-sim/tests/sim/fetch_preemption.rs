@@ -1,0 +1,111 @@
+//! A fetch on a fork never completes, so the fetch of a certified batch must not wait for its timeout.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use dimora_consensus::Input;
+use dimora_sim::adversary::{Behavior, Context, Verdict};
+use dimora_sim::{Simulation, SimulationConfig};
+use dimora_types::{Batch, Fetch, Height, NodeId, PeerMessage};
+
+use crate::support::*;
+
+const OWNER: NodeId = NodeId(2);
+const VICTIM: NodeId = NodeId(3);
+
+/// The timeout of a fetch that yields nothing.
+const RETRY_INTERVAL: Duration = from_ms(100);
+
+/// Sends the victim a fork of one batch. Only the victim gets the certificate of the other branch.
+#[derive(Default)]
+struct ForkLane {
+    has_forked: bool,
+}
+
+impl Behavior for ForkLane {
+    fn filter_send(
+        &mut self,
+        peer: NodeId,
+        message: &PeerMessage,
+        context: &mut Context,
+    ) -> Verdict {
+        match message {
+            PeerMessage::Batch(_) if peer != VICTIM => Verdict::Pass,
+            PeerMessage::Batch(batch) if !self.has_forked => {
+                self.has_forked = true;
+                let fork = Batch::new(OWNER, batch.parent(), batch.timestamp(), Vec::new());
+                Verdict::Replace(PeerMessage::Batch(context.identity.sign(fork)))
+            }
+            PeerMessage::CutCertificate(_) if peer == VICTIM => Verdict::Pass,
+            PeerMessage::Progress(_) => Verdict::Pass,
+            _ => Verdict::Drop,
+        }
+    }
+}
+
+/// Delays the owner's certificate until this node's next fetch for the owner's lane.
+#[derive(Default)]
+struct DelayCertificateUntilFetch {
+    certificate: Option<Input>,
+    /// The uptime and the `above_height` of that fetch and of each later one.
+    fetches: Arc<Mutex<Vec<(Duration, Height)>>>,
+}
+
+impl Behavior for DelayCertificateUntilFetch {
+    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
+        if let Input::Message {
+            from: OWNER,
+            message: PeerMessage::CutCertificate(_),
+        } = input
+            && self.fetches.lock().unwrap().is_empty()
+        {
+            self.certificate = Some(input);
+            return None;
+        }
+        Some(input)
+    }
+
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
+        if let PeerMessage::Fetch(Fetch::Batches {
+            lane: OWNER,
+            above_height,
+            ..
+        }) = message
+        {
+            let mut fetches = self.fetches.lock().unwrap();
+            if self.certificate.is_some() || !fetches.is_empty() {
+                fetches.push((context.now.uptime, *above_height));
+            }
+            if let Some(certificate) = self.certificate.take() {
+                context.inject_input(certificate);
+            }
+        }
+        Verdict::Pass
+    }
+}
+
+#[test]
+fn certified_batch_preempts_a_fetch_on_a_fork() -> TestResult {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
+    simulation.check_progress(from_s(5))?;
+    simulation.mark_faulty(OWNER);
+    add_behavior(&simulation, OWNER, ForkLane::default());
+    let behavior = DelayCertificateUntilFetch::default();
+    let fetches = behavior.fetches.clone();
+    add_behavior(&simulation, VICTIM, behavior);
+    // The second batch puts the peers' acks above the victim's fork.
+    for _ in 0..2 {
+        simulation.submit_probe(OWNER);
+        simulation.run_for(from_ms(50))?;
+    }
+    assert!(simulation.run_until(from_s(1), |_| fetches.lock().unwrap().len() >= 2)?);
+    let (speculative_at, fork_height) = fetches.lock().unwrap()[0];
+    let (certified_at, above_height) = fetches.lock().unwrap()[1];
+    assert_eq!(above_height, fork_height - 1);
+    let delay = certified_at - speculative_at;
+    assert!(
+        delay < RETRY_INTERVAL,
+        "the fetch of the certified batch waited {delay:?}"
+    );
+    simulation.check_progress(from_s(5))
+}
