@@ -159,7 +159,7 @@ batches was rejected on paper: hostile peers can delay each fetch by f retries, 
 | # | finding | evidence |
 |---|---|---|
 | 18 | Hostile peers that serve each range of blocks just within its timeout of 400 ms are never avoided. | One simulator run per case, with a script that is not in the repository. A node that had been down for 20 s caught up within 2 s, and in 14 to 18 s with 4 such peers. Larger blocks shorten the ranges, so it may then not catch up while the cluster advances; that was not run. Fixed since: see [repair.md](repair.md). |
-| 19 | A restart measures the node's own lane from its last block and its last ack. Own batches of an epoch whose origin is not yet delivered, and above that ack, are not counted. | From the code only. An intact disk would be taken for an old one, which costs a recovery. |
+| 19 | A restart measures the node's own lane from its last block and its last ack. Own batches of an epoch whose origin is not yet delivered, and above that ack, are not counted. | An intact disk was taken for an old one, which cost a recovery. It takes an owner whose ack is held back by more than a lane budget of unexecuted batches. Fixed since: every own batch on the disk counts. `restart_before_the_origin_is_delivered_reports_no_loss` fails without the change. |
 
 ### Libraries
 

@@ -100,12 +100,16 @@ impl Replica {
             now,
             peers,
         };
+        let own_lane = &replica.lanes[node.index()];
+        let mut lane_height = own_lane.tip().height.max(own_lane.own_ack().stored.height);
         for batch in recovered.pending_batches {
+            // The lane's chain does not reach the batches of an epoch whose origin is undelivered.
+            if batch.lane() == node {
+                lane_height = lane_height.max(batch.height());
+            }
             replica.store_batch(StoredBatch::new(batch, true, Verification::NotStarted));
         }
-        let own_lane = &replica.lanes[node.index()];
-        replica.recovery.stored_lane_height =
-            own_lane.tip().height.max(own_lane.own_ack().stored.height);
+        replica.recovery.stored_lane_height = lane_height;
         replica.restore_records(records);
         // The driver may pass in blocks before its first poll. They must not share a group commit
         // with `UnconfirmedStart`, since a crash can leave a group commit in the log only.

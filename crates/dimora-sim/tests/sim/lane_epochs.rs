@@ -3,9 +3,9 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use dimora_consensus::{CutContext, Input};
+use dimora_consensus::{CutContext, Event, Input};
 use dimora_sim::adversary::{Behavior, BehaviorSpec, Context, Verdict};
-use dimora_sim::{DiskDamage, Fault, Simulation, Violation};
+use dimora_sim::{CrashKind, DiskDamage, Fault, Simulation, Violation};
 use dimora_types::{
     Ack, BankId, Digest, Height, NodeId, Operation, PeerMessage, Query, SignedBatch, SignedRequest,
     View, get_epoch_origin, get_next_epoch_origin,
@@ -227,4 +227,45 @@ fn owners_that_keep_changing_epochs_do_not_unseat_the_master() -> TestResult {
     );
     assert_eq!(simulation.get_view(), View(0));
     simulation.audit_stores()
+}
+
+/// Hides the results of execution from the core.
+struct StallExecution;
+
+impl Behavior for StallExecution {
+    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
+        (!matches!(input, Input::Executed(_))).then_some(input)
+    }
+}
+
+/// The execution backlog keeps the owner from acking its new batches and from delivering the origin.
+#[test]
+fn restart_before_the_origin_is_delivered_reports_no_loss() -> TestResult {
+    let mut config = build_small_config(5, 4);
+    config.consensus.lane_budget_bytes = 4 << 10;
+    let mut simulation = Simulation::new(config);
+    simulation.check_progress(from_s(5))?;
+    for _ in 0..3 {
+        for _ in 0..20 {
+            simulation.submit_probe(OWNER);
+        }
+        simulation.run_for(from_ms(400))?;
+    }
+    simulation.damage_disk(OWNER, DiskDamage::Wipe);
+    let handle = simulation.get_adversary(OWNER).clone();
+    let behavior = handle.start_custom(Box::new(StallExecution));
+    simulation.start_node(OWNER);
+    assert!(simulation.run_until(from_s(20), |s| count_epoch_changes(s, OWNER) == 1)?);
+    simulation.submit_probe(OWNER);
+    simulation.run_for(from_ms(400))?;
+    let last_block = simulation.history().blocks().last().expect("blocks exist");
+    assert!(!last_block.proposal.cut.0[OWNER.index()].is_epoch_origin());
+
+    simulation.restart_node(OWNER, CrashKind::Kill, from_ms(10));
+    handle.stop(behavior);
+    simulation.run_for(from_s(2))?;
+    let events = simulation.record().events.iter();
+    let losses = events.filter(|(_, _, event)| matches!(event, Event::DiskOutdated { .. }));
+    assert_eq!(losses.count(), 1, "only the wipe is a loss of data");
+    check_bare_quorum(&mut simulation, OWNER, from_s(20))
 }
