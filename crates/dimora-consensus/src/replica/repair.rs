@@ -100,6 +100,8 @@ impl Replica {
             {
                 *is_speculative = missing.is_none();
                 timer.limit_target(tip.height);
+                // An answer descends from `tip` and may end early, so the next one must start lower.
+                let tip = self.lanes[lane.index()].store.find_chain_end(tip);
                 self.send_fetch(
                     peer,
                     Fetch::Batches {

@@ -1,5 +1,6 @@
-//! A fetch on a fork never completes, so the fetch of a certified batch must not wait for its timeout.
+//! A fetch on a fork never completes, so it must neither delay other fetches nor repeat its data.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{Simulation, SimulationConfig};
 use dimora_types::{Batch, Fetch, Height, NodeId, PeerMessage};
 
+use crate::repair_traffic::CountBatches;
 use crate::support::*;
 
 const OWNER: NodeId = NodeId(2);
@@ -41,6 +43,17 @@ impl Behavior for ForkLane {
             _ => Verdict::Drop,
         }
     }
+}
+
+fn fork_lane(simulation: &mut Simulation) -> TestResult {
+    simulation.mark_faulty(OWNER);
+    add_behavior(simulation, OWNER, ForkLane::default());
+    // The second batch puts the peers' acks above the victim's fork.
+    for _ in 0..2 {
+        simulation.submit_probe(OWNER);
+        simulation.run_for(from_ms(50))?;
+    }
+    Ok(())
 }
 
 /// Delays the owner's certificate until this node's next fetch for the owner's lane.
@@ -88,16 +101,10 @@ impl Behavior for DelayCertificateUntilFetch {
 fn certified_batch_preempts_a_fetch_on_a_fork() -> TestResult {
     let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
     simulation.check_progress(from_s(5))?;
-    simulation.mark_faulty(OWNER);
-    add_behavior(&simulation, OWNER, ForkLane::default());
     let behavior = DelayCertificateUntilFetch::default();
     let fetches = behavior.fetches.clone();
     add_behavior(&simulation, VICTIM, behavior);
-    // The second batch puts the peers' acks above the victim's fork.
-    for _ in 0..2 {
-        simulation.submit_probe(OWNER);
-        simulation.run_for(from_ms(50))?;
-    }
+    fork_lane(&mut simulation)?;
     assert!(simulation.run_until(from_s(1), |_| fetches.lock().unwrap().len() >= 2)?);
     let (speculative_at, fork_height) = fetches.lock().unwrap()[0];
     let (certified_at, above_height) = fetches.lock().unwrap()[1];
@@ -108,4 +115,18 @@ fn certified_batch_preempts_a_fetch_on_a_fork() -> TestResult {
         "the fetch of the certified batch waited {delay:?}"
     );
     simulation.check_progress(from_s(5))
+}
+
+#[test]
+fn stored_batch_of_another_branch_is_not_fetched_again() -> TestResult {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
+    simulation.check_progress(from_s(5))?;
+    let filter = DropInputs(|message| matches!(message, PeerMessage::CutCertificate(_)));
+    add_behavior(&simulation, VICTIM, filter);
+    let counts = CountBatches::default();
+    add_behavior(&simulation, VICTIM, counts.clone());
+    fork_lane(&mut simulation)?;
+    simulation.run_for(from_s(3))?;
+    assert_eq!(counts.relayed_count.load(Ordering::Relaxed), 1);
+    Ok(())
 }

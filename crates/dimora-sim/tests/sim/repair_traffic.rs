@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, Context, Verdict};
-use dimora_sim::{Fault, LinkConditions, Load, Simulation, SimulationConfig, Violation};
+use dimora_sim::{CrashKind, Fault, LinkConditions, Load, Simulation, SimulationConfig, Violation};
 use dimora_types::{NodeId, PeerMessage, View};
 
 use crate::support::*;
@@ -44,9 +44,9 @@ fn primary_with_a_slow_downlink_recovers_from_a_short_delay() -> TestResult {
 }
 
 #[derive(Clone, Default)]
-struct CountBatches {
+pub struct CountBatches {
     direct_count: Arc<AtomicUsize>,
-    relayed_count: Arc<AtomicUsize>,
+    pub relayed_count: Arc<AtomicUsize>,
 }
 
 impl Behavior for CountBatches {
@@ -116,4 +116,30 @@ fn primary_that_depends_on_forwarded_certificates_stays_within_the_margin() -> T
         assert!(lag_ms <= 250, "the master lags by {lag_ms} ms");
     }
     Ok(())
+}
+
+/// One answer holds at most 8 MB, from the highest batch down. Nothing is certified without node 1.
+#[test]
+fn uncertified_gap_larger_than_one_answer_is_repaired() -> TestResult {
+    const OWNER: NodeId = NodeId(2);
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
+    simulation.check_progress(from_s(5))?;
+    simulation.crash_node(NodeId(3), CrashKind::Kill);
+    let handle = simulation.get_adversary(NodeId(1)).clone();
+    let filter =
+        DropInputs(|message| matches!(message, PeerMessage::Batch(batch) if batch.lane() == OWNER));
+    let behavior = handle.start_custom(Box::new(filter));
+    let load = simulation.start_load(Load {
+        payers: Some(OWNER.0.into()..=OWNER.0.into()),
+        size: 8000..=8000,
+        ..Load::new(200.0)
+    });
+    assert!(simulation.run_until(from_ms(500), |simulation| {
+        let status = simulation.get_status(OWNER).expect("the owner runs");
+        status.nodes[OWNER.index()].lane_bytes > 9_000_000
+    })?);
+    simulation.stop_load(load);
+    simulation.run_for(from_ms(200))?;
+    handle.stop(behavior);
+    simulation.check_progress(from_s(30))
 }
