@@ -20,6 +20,7 @@ impl Replica {
         // A node that is far behind needs its byte budget for the blocks that it is fetching.
         let is_useful = !self.block_sync.is_far_behind || lane.is_certified(batch.tip());
         if !is_useful || !lane.is_admissible(&stored, &self.config) {
+            self.charge_discarded_batch(from, &stored);
             return Ok(());
         }
         if batch.signer() != batch.lane() {
@@ -29,6 +30,7 @@ impl Replica {
         // for an invalid signature, since it has not had to check it either.
         let is_vouched_for = from == batch.lane() || lane.is_certified(batch.tip());
         if !is_vouched_for && !batch.verify(&self.committee) {
+            self.charge_discarded_batch(from, &stored);
             return Ok(());
         }
         if batch.payload_bytes() > MAX_BATCH_BYTES {

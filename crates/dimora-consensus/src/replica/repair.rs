@@ -1,7 +1,7 @@
 //! Notices what this node lacks and fetches it, so that whatever one correct node holds reaches all
 //! within about a round trip (I2).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dimora_types::{
@@ -10,6 +10,8 @@ use dimora_types::{
 
 use super::Replica;
 use crate::api::Recipient;
+use crate::budget::Budget;
+use crate::lane::StoredBatch;
 use crate::peers::Peer;
 use crate::repair_timer::{RETRY_INTERVAL, RepairTimer};
 
@@ -19,6 +21,10 @@ const TRANSIT_ALLOWANCE: Duration = Duration::from_millis(50);
 /// The same for what only the watchdog needs: the backups, and certified heights that no proposal
 /// names yet.
 const WATCHDOG_ALLOWANCE: Duration = Duration::from_millis(200);
+
+/// The rate at which one lane's unusable batches are fetched from one relay. A hostile owner can leave
+/// correct peers with uncertified batches that this node discards every time (L3).
+const DISCARDED_BYTES_PER_S: f64 = 128e3;
 
 /// The three ways in which a peer can be ahead in an instance.
 const INSTANCE_POSITIONS: [fn(&InstanceProgress) -> InstancePosition; 3] = [
@@ -34,6 +40,8 @@ pub struct Repair {
     batches: Vec<RepairTimer<Height>>,
     /// For each lane, whether its last fetch was for a batch that was not known to be certified.
     is_fetch_speculative: Vec<bool>,
+    /// For each lane and relay, the cost of the batches that this node has discarded.
+    discard_budgets: BTreeMap<(NodeId, NodeId), Budget>,
     certificates: Vec<RepairTimer<Height>>,
     instances: Vec<[RepairTimer<InstancePosition>; 3]>,
     ancestors: RepairTimer<Height>,
@@ -56,6 +64,7 @@ impl Repair {
         Self {
             batches: vec![RepairTimer::new(committee, node, TRANSIT_ALLOWANCE); count],
             is_fetch_speculative: vec![false; count],
+            discard_budgets: BTreeMap::new(),
             certificates: vec![RepairTimer::new(committee, node, WATCHDOG_ALLOWANCE); count],
             instances: committee.instances().map(build_timers).collect(),
             ancestors: RepairTimer::new(committee, node, Duration::ZERO),
@@ -80,12 +89,26 @@ impl Replica {
             .send_now(Recipient::Node(peer), PeerMessage::Fetch(fetch));
     }
 
+    /// Charges a batch that this node has not stored, unless it is a duplicate or came from its owner.
+    pub(super) fn charge_discarded_batch(&mut self, from: NodeId, discarded: &StoredBatch) {
+        let (lane, tip) = (discarded.batch.lane(), discarded.batch.tip());
+        let store = &self.lanes[lane.index()].store;
+        if from != lane && tip.height > store.delivered().height && store.find(tip).is_none() {
+            let cost_s = discarded.size_bytes() as f64 / DISCARDED_BYTES_PER_S;
+            let budget = self.repair.discard_budgets.entry((lane, from)).or_default();
+            budget.charge_cost(Duration::from_secs_f64(cost_s), self.now.uptime);
+        }
+    }
+
     fn fetch_batches(&mut self) {
         for lane in self.committee.nodes() {
             let committed_tips = self.delivery.list_committed_tips(lane);
             let (above_height, missing) = self.lanes[lane.index()].find_gap(committed_tips);
             let get_ack = |peer: &Peer| -> Option<Tip> {
-                Some(peer.statement.as_ref()?.acks[lane.index()].stored)
+                let statement = peer.statement.as_ref()?;
+                let budget = self.repair.discard_budgets.get(&(lane, statement.signer()));
+                let has_room = budget.is_none_or(|it| it.has_room(RETRY_INTERVAL, self.now.uptime));
+                (missing.is_some() || has_room).then(|| statement.acks[lane.index()].stored)
             };
             let get_claim = |peer: &Peer| get_ack(peer).map(|tip| tip.height);
             let timer = &mut self.repair.batches[lane.index()];

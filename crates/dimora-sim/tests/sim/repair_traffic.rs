@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{CrashKind, Fault, LinkConditions, Load, Simulation, SimulationConfig, Violation};
-use dimora_types::{NodeId, PeerMessage, View};
+use dimora_types::{Batch, NodeId, PeerMessage, Signature, Signed, View};
 
 use crate::support::*;
 
@@ -118,6 +118,14 @@ fn primary_that_depends_on_forwarded_certificates_stays_within_the_margin() -> T
     Ok(())
 }
 
+fn build_bulk_load(entry_node: NodeId) -> Load {
+    Load {
+        payers: Some(entry_node.0.into()..=entry_node.0.into()),
+        size: 8000..=8000,
+        ..Load::new(200.0)
+    }
+}
+
 /// One answer holds at most 8 MB, from the highest batch down. Nothing is certified without node 1.
 #[test]
 fn uncertified_gap_larger_than_one_answer_is_repaired() -> TestResult {
@@ -129,11 +137,7 @@ fn uncertified_gap_larger_than_one_answer_is_repaired() -> TestResult {
     let filter =
         DropInputs(|message| matches!(message, PeerMessage::Batch(batch) if batch.lane() == OWNER));
     let behavior = handle.start_custom(Box::new(filter));
-    let load = simulation.start_load(Load {
-        payers: Some(OWNER.0.into()..=OWNER.0.into()),
-        size: 8000..=8000,
-        ..Load::new(200.0)
-    });
+    let load = simulation.start_load(build_bulk_load(OWNER));
     assert!(simulation.run_until(from_ms(500), |simulation| {
         let status = simulation.get_status(OWNER).expect("the owner runs");
         status.nodes[OWNER.index()].lane_bytes > 9_000_000
@@ -142,4 +146,42 @@ fn uncertified_gap_larger_than_one_answer_is_repaired() -> TestResult {
     simulation.run_for(from_ms(200))?;
     handle.stop(behavior);
     simulation.check_progress(from_s(30))
+}
+
+/// Withholds its acks, and sends its batches to all but one node with a signature that no relay can use.
+struct SendUnsignedBatches {
+    excluded_node: NodeId,
+}
+
+impl Behavior for SendUnsignedBatches {
+    fn filter_send(&mut self, peer: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
+        match message {
+            PeerMessage::Batch(batch) if peer != self.excluded_node => {
+                let (lane, requests) = (batch.lane(), batch.requests().to_vec());
+                let content = Batch::new(lane, batch.parent(), batch.timestamp(), requests);
+                let unsigned = Signed::from_parts(lane, content, Signature([0; 64]));
+                Verdict::Replace(PeerMessage::Batch(Arc::new(unsigned)))
+            }
+            PeerMessage::Progress(_) => Verdict::Pass,
+            _ => Verdict::Drop,
+        }
+    }
+}
+
+#[test]
+fn unusable_batches_are_not_fetched_repeatedly() -> TestResult {
+    let (owner, excluded_node) = (NodeId(2), NodeId(3));
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
+    simulation.check_progress(from_s(5))?;
+    simulation.mark_faulty(owner);
+    add_behavior(&simulation, owner, SendUnsignedBatches { excluded_node });
+    let load = simulation.start_load(build_bulk_load(owner));
+    simulation.run_for(from_ms(100))?;
+    simulation.stop_load(load);
+    simulation.run_for(from_s(3))?;
+    let counts = CountBatches::default();
+    add_behavior(&simulation, excluded_node, counts.clone());
+    simulation.run_for(from_s(5))?;
+    assert_eq!(counts.relayed_count.load(Ordering::Relaxed), 0);
+    simulation.check_progress(from_s(5))
 }
