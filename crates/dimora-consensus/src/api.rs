@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Block, BlockCertificate, BlockHeader, Committee, Cut, Finding, GroupCommit, Height, InstanceId,
-    InstanceView, NodeId, PeerMessage, ReplicaStatus, Role, Rule, SignedBatch, SignedRequest,
-    Timestamp, View,
+    BatchFilter, Block, BlockCertificate, BlockHeader, Committee, Cut, Finding, GroupCommit,
+    Height, InstanceId, InstanceView, NodeId, PeerMessage, ReplicaStatus, Role, Rule, SignedBatch,
+    SignedRequest, Timestamp, View,
 };
 
 /// The driver's clocks.
@@ -93,11 +93,13 @@ pub enum Effect {
     /// come out of order, and are skipped when replies were lost.
     Certified(Arc<BlockCertificate>),
     /// Read those of the blocks that are on disk, and send [`build_block_messages`] of each to
-    /// `peer`, **highest block first**. The driver may drop this to limit its rate.
+    /// `peer`, **highest block first**, and then [`PeerMessage::EndOfAnswer`]. The driver may drop
+    /// this to limit its rate.
     ServeBlocks {
         peer: NodeId,
         first_height: Height,
         count: u16,
+        filter: BatchFilter,
     },
     Event(Event),
     /// A local invariant is broken. The core emits nothing more, and the node must stop.
@@ -108,8 +110,10 @@ pub enum Effect {
 pub fn build_block_messages(
     block: &Block,
     certificate: Option<Arc<BlockCertificate>>,
+    filter: &BatchFilter,
 ) -> impl Iterator<Item = PeerMessage> {
-    let batches = block.batches.iter().rev().cloned().map(PeerMessage::Batch);
+    let needed = block.batches.iter().filter(|batch| filter.contains(batch));
+    let batches = needed.rev().cloned().map(PeerMessage::Batch);
     [PeerMessage::Block {
         proposal: block.proposal.clone(),
         certificate,

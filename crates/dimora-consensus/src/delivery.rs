@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use dimora_types::{Block, GroupCommit, Height, NodeId, SignedProposal, Tip};
+use dimora_types::{BatchFilter, Block, GroupCommit, Height, NodeId, SignedProposal, Tip};
 
 use crate::api::HaltReason;
 use crate::instance::ProposalStore;
@@ -51,6 +51,11 @@ impl Delivery {
             .map_or(self.tip.height, |(height, _)| *height)
     }
 
+    /// Returns true if the peers may still hold the next block in memory.
+    pub fn is_next_block_recent(&self) -> bool {
+        self.committed_height() < self.tip.height + RECENT_BLOCK_COUNT as Height
+    }
+
     pub fn mean_block_bytes(&self) -> usize {
         self.recent_bytes / self.recent.len().max(1)
     }
@@ -80,6 +85,17 @@ impl Delivery {
             let mut pairs = lanes.iter().zip(&proposal.cut.0);
             pairs.all(|(lane, tip)| lane.store.find_complete_height() >= tip.height)
         })
+    }
+
+    /// Selects, in each lane, the lowest to the highest batch that the blocks up to `height` may lack.
+    pub fn build_batch_filter(&self, height: Height, lanes: &[Lane]) -> BatchFilter {
+        let ranges = lanes.iter().enumerate().map(|(index, lane)| {
+            let end = self.committed.get(&height).map_or(Height::MAX, |proposal| {
+                lane.store.find_chain_end(proposal.cut.0[index]).height + 1
+            });
+            lane.store.find_complete_height() + 1..end
+        });
+        BatchFilter(ranges.collect())
     }
 
     /// Returns true if a committed proposal names `tip` as its parent.

@@ -9,6 +9,7 @@ mod budget;
 mod chain;
 mod config;
 mod delivery;
+mod flow_control;
 mod instance;
 mod journal;
 mod lane;

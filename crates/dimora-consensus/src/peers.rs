@@ -8,6 +8,7 @@ use dimora_types::{Committee, NodeId, Progress, Role, SignedStatement, Timestamp
 
 use crate::api::Now;
 use crate::budget::Budget;
+use crate::flow_control::FlowControl;
 use crate::tally::find_nth_highest;
 
 /// A peer is responsive for this long after it has announced its progress.
@@ -16,6 +17,10 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The rate and the burst at which one peer's fetches are answered from memory.
 const FETCH_BYTES_PER_S: f64 = 16e6;
 const FETCH_BURST_BYTES: f64 = 8e6;
+
+/// The least mean time between two ends of answers to one peer, and the burst. A correct peer asks less often.
+const END_OF_ANSWER_INTERVAL: Duration = Duration::from_millis(2);
+const END_OF_ANSWER_BURST: Duration = Duration::from_millis(200);
 
 /// A peer gets frequent empty batches for this long, and then for one part in `HEARTBEAT_DIVISOR`
 /// of the time. A recovery needs about 15 s of them.
@@ -29,7 +34,9 @@ pub struct Peer {
     /// The newest announcement, and the uptime at which it arrived.
     progress: Option<(Arc<Progress>, Duration)>,
     pub invalid_message_count: u64,
+    pub flow_control: FlowControl,
     fetch_budget: Budget,
+    end_of_answer_budget: Budget,
     heartbeat_budget: Budget,
 }
 
@@ -67,6 +74,16 @@ impl Peer {
     pub fn has_fetch_budget(&self, uptime: Duration) -> bool {
         let burst = Duration::from_secs_f64(FETCH_BURST_BYTES / FETCH_BYTES_PER_S);
         self.fetch_budget.has_room(burst, uptime)
+    }
+
+    /// Returns true, and charges the budget, if the peer may be sent the end of an answer.
+    pub fn grant_end_of_answer(&mut self, uptime: Duration) -> bool {
+        let budget = &mut self.end_of_answer_budget;
+        let has_room = budget.has_room(END_OF_ANSWER_BURST, uptime);
+        if has_room {
+            budget.charge_cost(END_OF_ANSWER_INTERVAL, uptime);
+        }
+        has_room
     }
 
     pub fn charge_fetch_budget(&mut self, byte_count: usize, uptime: Duration) {

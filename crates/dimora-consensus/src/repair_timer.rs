@@ -38,6 +38,7 @@ struct PendingFetch<Position> {
 pub struct RepairTimer<Position> {
     /// How long a peer must have been ahead before it is asked.
     delay: Duration,
+    is_bulk: bool,
     /// In order of preference.
     sources: Vec<Source<Position>>,
     pending: Option<PendingFetch<Position>>,
@@ -54,8 +55,17 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
         });
         Self {
             delay,
+            is_bulk: false,
             sources,
             pending: None,
+        }
+    }
+
+    /// Makes the timer pass over the peers whose last answer is on its way. They keep their rank.
+    pub fn with_flow_control(self) -> Self {
+        Self {
+            is_bulk: true,
+            ..self
         }
     }
 
@@ -79,7 +89,10 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
             };
             claim.take_if(|(position, _)| *position <= own_position);
             let (_, claimed_at) = *claim.get_or_insert((target, uptime));
-            if self.pending.is_none() && uptime >= claimed_at + self.delay {
+            if self.pending.is_none()
+                && uptime >= claimed_at + self.delay
+                && !(self.is_bulk && peer.flow_control.is_awaiting_chain(uptime))
+            {
                 selected = Some(*node);
                 self.pending = Some(PendingFetch {
                     source: *node,

@@ -138,6 +138,7 @@ pub fn build_peer_messages() -> Vec<PeerMessage> {
         PeerMessage::Fetch(Fetch::Blocks {
             first_height: 1,
             count: 8,
+            filter: BatchFilter::default(),
         }),
     ]);
     messages.extend(

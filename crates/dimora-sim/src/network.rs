@@ -53,6 +53,8 @@ pub struct LinkConditions {
     pub delay: Duration,
     /// Added to `delay` on the bulk channel.
     pub bulk_delay: Duration,
+    /// The time for which each byte occupies the bulk channel.
+    pub bulk_time_per_byte: Duration,
     /// Delays each message by up to this much, independently of the others.
     pub reordering: Duration,
     pub loss_probability: f64,
@@ -124,6 +126,7 @@ impl Network {
         conditions.is_cut |= added.is_cut;
         conditions.delay += added.delay;
         conditions.bulk_delay += added.bulk_delay;
+        conditions.bulk_time_per_byte += added.bulk_time_per_byte;
         conditions.reordering += added.reordering;
         conditions.loss_probability += added.loss_probability;
         conditions.duplication_probability += added.duplication_probability;
@@ -154,6 +157,10 @@ impl Network {
         let sent_at = self.downlinks[target.index()].queue_message(message, now);
         let last_arrival = &mut link.last_arrivals[usize::from(message.is_bulk())];
         *last_arrival = (sent_at + delay).max(*last_arrival);
+        if message.is_bulk() && !conditions.bulk_time_per_byte.is_zero() {
+            *last_arrival +=
+                conditions.bulk_time_per_byte * borsh::object_length(message).unwrap_or(0) as u32;
+        }
         let arrival = match conditions.reordering {
             Duration::ZERO => *last_arrival,
             limit => *last_arrival + self.random.draw_up_to(limit),

@@ -3,6 +3,7 @@
 //! The transport authenticates the sender, and may drop, delay or reorder any message. Nodes
 //! announce their [`Progress`] periodically and fetch what they lack, so nothing is retransmitted.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -61,12 +62,17 @@ pub enum PeerMessage {
         nonce: u128,
     },
     ProbeResponse(Arc<ProbeResponse>),
+    /// Travels behind the answer to a bulk fetch, and so shows that the link has drained.
+    EndOfAnswer(BulkFetch),
 }
 
 impl PeerMessage {
     /// Returns true for data that must not delay votes, and so needs a connection of its own.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Batch(_) | Self::Block { .. })
+        matches!(
+            self,
+            Self::Batch(_) | Self::Block { .. } | Self::EndOfAnswer(_)
+        )
     }
 }
 
@@ -143,7 +149,33 @@ pub enum Fetch {
     /// The master proposal at `tip` and its ancestors above `above_height`, from memory.
     Ancestors { tip: Tip, above_height: Height },
     /// Blocks with their batches, from disk.
-    Blocks { first_height: Height, count: u16 },
+    Blocks {
+        first_height: Height,
+        count: u16,
+        filter: BatchFilter,
+    },
+}
+
+/// Identifies a fetch that is answered with bulk messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum BulkFetch {
+    /// [`Fetch::Batches`] or [`Fetch::Ancestors`].
+    Chain,
+    Blocks {
+        first_height: Height,
+    },
+}
+
+/// The heights of the batches that a node needs, by lane. A lane without an entry is needed whole.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct BatchFilter(
+    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")] pub Vec<Range<Height>>,
+);
+
+impl BatchFilter {
+    pub fn contains(&self, batch: &SignedBatch) -> bool {
+        (self.0.get(batch.lane().index())).is_none_or(|heights| heights.contains(&batch.height()))
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use dimora_types::{Fetch, Height, NodeId};
+use dimora_types::{BatchFilter, BulkFetch, Fetch, Height, NodeId};
 
 use super::Replica;
 use super::serve::MAX_BLOCK_FETCH_COUNT;
@@ -112,9 +112,15 @@ impl Replica {
         // The range ends as high as it can, because a block without a certificate needs its child.
         let first_height = self.delivery.height() + 1;
         let last_height = first_height + Height::from(MAX_BLOCK_FETCH_COUNT) - 1;
-        let Some(peer) = self.request_blocks(first_height, last_height, first_height) else {
+        let is_idle = |peer: NodeId| {
+            !self.peers[peer]
+                .flow_control
+                .is_awaiting_blocks(self.now.uptime)
+        };
+        let Some(peer) = self.select_block_source(first_height, is_idle) else {
             return;
         };
+        self.request_range(peer, first_height, last_height);
         match self.block_sync.ranges.front_mut() {
             Some(range) => range.1 = peer,
             None => self.block_sync.wait_totals[peer.index()] += RANGE_TIMEOUT,
@@ -131,9 +137,16 @@ impl Replica {
             Some(tip) if tip.height < height + KEPT_PROPOSAL_COUNT => tip.height,
             _ => height + count + distance,
         };
-        if self.block_sync.stall_count > 1 && last_height > height + count {
-            let first_height = last_height - count + 1;
-            self.request_blocks(first_height, last_height, first_height);
+        if self.block_sync.stall_count > 1
+            && last_height > height + count
+            && let Some(peer) = self.select_block_source(last_height - count + 1, |_| true)
+        {
+            let fetch = Fetch::Blocks {
+                first_height: last_height - count + 1,
+                count: MAX_BLOCK_FETCH_COUNT,
+                filter: BatchFilter(vec![0..0; self.lanes.len()]),
+            };
+            self.send_fetch(peer, fetch);
         }
     }
 
@@ -149,24 +162,25 @@ impl Replica {
             if last_height <= requested_height || self.delivery.has_data(last_height, &self.lanes) {
                 return;
             }
-            let Some(peer) = self.request_blocks(requested_height + 1, last_height, last_height)
-            else {
+            let Some(peer) = self.select_block_source(last_height, |_| true) else {
                 return;
             };
+            self.request_range(peer, requested_height + 1, last_height);
             self.block_sync.ranges.push_back((last_height, peer));
         }
     }
 
-    /// Asks the most promising peer that claims `required_height`, and returns it.
-    fn request_blocks(
-        &mut self,
-        first_height: Height,
-        last_height: Height,
+    /// Returns the most promising eligible peer that claims `required_height`.
+    fn select_block_source(
+        &self,
         required_height: Height,
+        is_eligible: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         let sync = &self.block_sync;
         let (peer, _) = (self.peers.get_responsive(self.now.uptime))
-            .filter(|(_, progress)| progress.block_height >= required_height)
+            .filter(|(node, progress)| {
+                progress.block_height >= required_height && is_eligible(*node)
+            })
             .min_by_key(|(node, _)| {
                 let range_count = sync
                     .ranges
@@ -175,14 +189,17 @@ impl Replica {
                     .count();
                 2 * sync.wait_totals[node.index()] + RANGE_TIMEOUT * range_count as u32
             })?;
-        let count = (last_height - first_height + 1) as u16;
-        self.send_fetch(
-            peer,
-            Fetch::Blocks {
-                first_height,
-                count,
-            },
-        );
         Some(peer)
+    }
+
+    fn request_range(&mut self, peer: NodeId, first_height: Height, last_height: Height) {
+        let fetch = Fetch::Blocks {
+            first_height,
+            count: (last_height - first_height + 1) as u16,
+            filter: self.delivery.build_batch_filter(last_height, &self.lanes),
+        };
+        self.send_fetch(peer, fetch);
+        (self.peers[peer].flow_control)
+            .record_fetch(BulkFetch::Blocks { first_height }, self.now.uptime);
     }
 }

@@ -40,6 +40,10 @@ impl Replica {
                 certificate,
             } => self.handle_block(&proposal, certificate),
             PeerMessage::Fetch(fetch) => self.handle_fetch(from, fetch),
+            PeerMessage::EndOfAnswer(fetch) => {
+                self.peers[from].flow_control.record_answer(fetch);
+                Ok(())
+            }
             PeerMessage::Probe { nonce } => self.handle_probe(from, nonce),
             PeerMessage::ProbeResponse(response) => self.handle_probe_response(from, &response),
         };

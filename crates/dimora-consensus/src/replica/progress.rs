@@ -10,6 +10,7 @@ use dimora_types::{
 
 use super::{MessageResult, Replica};
 use crate::api::{Event, Now, Recipient};
+use crate::flow_control::FlowControl;
 use crate::instance::Instance;
 
 /// The last statement is sent again after this long, in case it was lost.
@@ -32,6 +33,7 @@ impl Replica {
     pub(super) fn handle_link(&mut self, peer: NodeId, is_connected: bool) {
         if peer != self.node && peer.index() < self.committee.node_count() {
             self.peers[peer].is_connected = is_connected;
+            self.peers[peer].flow_control = FlowControl::default();
         }
     }
 

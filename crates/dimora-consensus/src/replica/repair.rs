@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dimora_types::{
-    Committee, Fetch, Height, InstanceId, InstanceProgress, InstanceView, NodeId, PeerMessage, Tip,
+    BulkFetch, Committee, Fetch, Height, InstanceId, InstanceProgress, InstanceView, NodeId,
+    PeerMessage, Tip,
 };
 
 use super::Replica;
@@ -38,6 +39,8 @@ type InstancePosition = (InstanceView, Option<Height>);
 #[derive(Debug)]
 pub struct Repair {
     batches: Vec<RepairTimer<Height>>,
+    /// The lane that has fetched least recently has the first choice among the idle peers.
+    lane_order: Vec<NodeId>,
     /// For each lane, whether its last fetch was for a batch that was not known to be certified.
     is_fetch_speculative: Vec<bool>,
     /// For each lane and relay, the cost of the batches that this node has discarded.
@@ -62,12 +65,16 @@ impl Repair {
             [(); 3].map(|()| RepairTimer::new(committee, node, delay))
         };
         Self {
-            batches: vec![RepairTimer::new(committee, node, TRANSIT_ALLOWANCE); count],
+            batches: vec![
+                RepairTimer::new(committee, node, TRANSIT_ALLOWANCE).with_flow_control();
+                count
+            ],
+            lane_order: committee.nodes().collect(),
             is_fetch_speculative: vec![false; count],
             discard_budgets: BTreeMap::new(),
             certificates: vec![RepairTimer::new(committee, node, WATCHDOG_ALLOWANCE); count],
             instances: committee.instances().map(build_timers).collect(),
-            ancestors: RepairTimer::new(committee, node, Duration::ZERO),
+            ancestors: RepairTimer::new(committee, node, Duration::ZERO).with_flow_control(),
             unproven_heights: vec![Default::default(); committee.instance_count()],
         }
     }
@@ -78,15 +85,20 @@ impl Replica {
         self.fetch_instance_state();
         self.fetch_proposal_certificates();
         self.fetch_lane_certificates();
-        if !self.block_sync.is_active() {
-            self.fetch_batches();
+        if !self.block_sync.is_active() || self.delivery.is_next_block_recent() {
             self.fetch_ancestors();
+            self.fetch_batches();
         }
     }
 
     pub(super) fn send_fetch(&mut self, peer: NodeId, fetch: Fetch) {
         self.outbox
             .send_now(Recipient::Node(peer), PeerMessage::Fetch(fetch));
+    }
+
+    fn send_chain_fetch(&mut self, peer: NodeId, fetch: Fetch) {
+        (self.peers[peer].flow_control).record_fetch(BulkFetch::Chain, self.now.uptime);
+        self.send_fetch(peer, fetch);
     }
 
     /// Charges a batch that this node has not stored, unless it is a duplicate or came from its owner.
@@ -101,7 +113,7 @@ impl Replica {
     }
 
     fn fetch_batches(&mut self) {
-        for lane in self.committee.nodes() {
+        for lane in self.repair.lane_order.clone() {
             let committed_tips = self.delivery.list_committed_tips(lane);
             let (above_height, missing) = self.lanes[lane.index()].find_gap(committed_tips);
             let get_ack = |peer: &Peer| -> Option<Tip> {
@@ -125,7 +137,8 @@ impl Replica {
                 timer.limit_target(tip.height);
                 // An answer descends from `tip` and may end early, so the next one must start lower.
                 let tip = self.lanes[lane.index()].store.find_chain_end(tip);
-                self.send_fetch(
+                self.repair.lane_order.sort_by_key(|other| *other == lane);
+                self.send_chain_fetch(
                     peer,
                     Fetch::Batches {
                         lane,
@@ -223,7 +236,7 @@ impl Replica {
         if let Some(peer) = timer.poll_source(above_height, get_claim, &self.peers, self.now.uptime)
             && let Some(tip) = missing
         {
-            self.send_fetch(peer, Fetch::Ancestors { tip, above_height });
+            self.send_chain_fetch(peer, Fetch::Ancestors { tip, above_height });
         }
     }
 }

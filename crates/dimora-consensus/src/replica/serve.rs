@@ -1,6 +1,8 @@
 //! Answers the peers' fetches from memory, within a byte budget for each peer.
 
-use dimora_types::{Fetch, Height, InstanceProgress, NodeId, PeerMessage, Tip, get_rank};
+use dimora_types::{
+    BulkFetch, Fetch, Height, InstanceProgress, NodeId, PeerMessage, Tip, get_rank,
+};
 
 use super::{MessageResult, Replica};
 use crate::api::{Effect, Recipient};
@@ -18,7 +20,13 @@ pub const MAX_BLOCK_FETCH_COUNT: u16 = 32;
 
 impl Replica {
     pub(super) fn handle_fetch(&mut self, from: NodeId, fetch: Fetch) -> MessageResult {
+        let bulk_fetch = match fetch {
+            Fetch::Batches { .. } | Fetch::Ancestors { .. } => Some(BulkFetch::Chain),
+            Fetch::Blocks { first_height, .. } => Some(BulkFetch::Blocks { first_height }),
+            Fetch::Certified { .. } | Fetch::Instance { .. } => None,
+        };
         if !self.peers[from].has_fetch_budget(self.now.uptime) {
+            self.end_answer(from, bulk_fetch);
             return Ok(());
         }
         let messages = match fetch {
@@ -58,6 +66,7 @@ impl Replica {
             Fetch::Blocks {
                 first_height,
                 count,
+                filter,
             } => {
                 if count > MAX_BLOCK_FETCH_COUNT {
                     return Err("fetch for too many blocks");
@@ -71,13 +80,27 @@ impl Replica {
                         peer: from,
                         first_height,
                         count,
+                        filter,
                     });
+                    return Ok(());
                 }
                 Vec::new()
             }
         };
         self.serve_messages(from, messages);
+        self.end_answer(from, bulk_fetch);
         Ok(())
+    }
+
+    /// A refused fetch is ended too, since the peer would otherwise wait for a timeout.
+    fn end_answer(&mut self, peer: NodeId, fetch: Option<BulkFetch>) {
+        if let Some(fetch) = fetch
+            && !self.is_disk_stalled()
+            && self.peers[peer].grant_end_of_answer(self.now.uptime)
+        {
+            self.outbox
+                .send_after_commit(Recipient::Node(peer), PeerMessage::EndOfAnswer(fetch));
+        }
     }
 
     /// Sends as many of `messages` as the peer's budget allows. They may hold this node's newest

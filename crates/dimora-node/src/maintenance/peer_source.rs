@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use dimora_consensus::{Envelope, MAX_BLOCK_FETCH_COUNT, Recipient};
 use dimora_storage::RepairSource;
 use dimora_types::{
-    BlockCertificate, Digest, Fetch, Height, NodeId, PeerMessage, SignedBatch, SignedProposal,
+    BatchFilter, BlockCertificate, Digest, Fetch, Height, NodeId, PeerMessage, SignedBatch,
+    SignedProposal,
 };
 use parking_lot::{Condvar, Mutex};
 use tokio_util::sync::CancellationToken;
@@ -124,6 +125,7 @@ impl<'a> PeerSource<'a> {
         let message = PeerMessage::Fetch(Fetch::Blocks {
             first_height,
             count: count as u16,
+            filter: BatchFilter::default(),
         });
         self.outbound.send(&Envelope {
             recipient: Recipient::Node(self.peer),

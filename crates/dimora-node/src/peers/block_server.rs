@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use dimora_consensus::build_block_messages;
 use dimora_storage::{Reader, StorageError};
 use dimora_transport::Channel;
-use dimora_types::{Height, NodeId, encode};
+use dimora_types::{BatchFilter, BulkFetch, Height, NodeId, PeerMessage, encode};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::sleep;
@@ -35,7 +35,12 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct BlockServer {
     /// One per node. This node's own entry is closed.
-    queues: Vec<(mpsc::Sender<Range<Height>>, Limit)>,
+    queues: Vec<(mpsc::Sender<RangeRequest>, Limit)>,
+}
+
+struct RangeRequest {
+    heights: Range<Height>,
+    filter: BatchFilter,
 }
 
 struct BlockSource {
@@ -83,10 +88,16 @@ impl BlockServer {
         }
     }
 
-    pub fn request_blocks(&self, peer: NodeId, first_height: Height, count: u16) {
+    pub fn request_blocks(
+        &self,
+        peer: NodeId,
+        first_height: Height,
+        count: u16,
+        filter: BatchFilter,
+    ) {
         let heights = first_height..first_height.saturating_add(count.into());
         if let Some((queue, limit)) = self.queues.get(peer.index())
-            && queue.try_send(heights).is_err()
+            && queue.try_send(RangeRequest { heights, filter }).is_err()
         {
             limit.record_hit();
         }
@@ -97,36 +108,39 @@ impl BlockSource {
     async fn serve_peer(
         self: Arc<Self>,
         link: Arc<OutboundLink>,
-        mut ranges: mpsc::Receiver<Range<Height>>,
+        mut ranges: mpsc::Receiver<RangeRequest>,
         limit: Limit,
     ) {
-        while let Some(heights) = ranges.recv().await {
+        while let Some(request) = ranges.recv().await {
             limit.set_usage(ranges.len());
-            if let Err(error) = self.serve_range(&link, heights).await {
+            let first_height = request.heights.start;
+            if let Err(error) = self.serve_range(&link, request).await {
                 tracing::warn!(%error, "cannot read blocks for a peer");
             }
+            let end = PeerMessage::EndOfAnswer(BulkFetch::Blocks { first_height });
+            link.queue.push(Arc::new(encode(&end)));
         }
     }
 
     async fn serve_range(
         self: &Arc<Self>,
         link: &OutboundLink,
-        mut heights: Range<Height>,
+        mut request: RangeRequest,
     ) -> Result<(), StorageError> {
-        while !heights.is_empty() {
+        while !request.heights.is_empty() {
             let mut next_turn_at = self.next_turn_at.lock().await;
             if *next_turn_at > Instant::now() {
                 tokio::time::sleep_until((*next_turn_at).into()).await;
             }
             let (source, start) = (self.clone(), Instant::now());
-            let read = tokio::task::spawn_blocking(move || source.read_turn(heights));
+            let read = tokio::task::spawn_blocking(move || source.read_turn(request));
             let Ok(turn) = read.await else { return Ok(()) };
             let turn = turn?;
             let duration = Duration::from_secs_f64(turn.cost_bytes as f64 / self.bytes_per_s);
             *next_turn_at = start + duration;
             drop(next_turn_at);
 
-            heights = turn.remaining_heights;
+            request = turn.remainder;
             for frame in turn.frames {
                 if !wait_for_queue_space(link).await {
                     return Ok(());
@@ -142,20 +156,21 @@ impl BlockSource {
     }
 
     /// Reads from the highest block down, so that each block vouches for the next one sent.
-    fn read_turn(&self, heights: Range<Height>) -> Result<Turn, StorageError> {
+    fn read_turn(&self, request: RangeRequest) -> Result<Turn, StorageError> {
         let mut turn = Turn {
             frames: Vec::new(),
             cost_bytes: 0,
-            remaining_heights: heights,
+            remainder: request,
         };
         while turn.cost_bytes < TURN_COST_BYTES
-            && let Some(height) = turn.remaining_heights.next_back()
+            && let Some(height) = turn.remainder.heights.next_back()
         {
             turn.cost_bytes += BLOCK_OVERHEAD_BYTES;
             let Some(block) = self.reader.read_block(height)? else {
                 continue;
             };
-            for message in build_block_messages(&block, self.reader.read_certificate(height)?) {
+            let certificate = self.reader.read_certificate(height)?;
+            for message in build_block_messages(&block, certificate, &turn.remainder.filter) {
                 let frame = encode(&message);
                 turn.cost_bytes += frame.len();
                 turn.frames.push(Arc::new(frame));
@@ -168,7 +183,7 @@ impl BlockSource {
 struct Turn {
     frames: Vec<Frame>,
     cost_bytes: usize,
-    remaining_heights: Range<Height>,
+    remainder: RangeRequest,
 }
 
 /// Leaves three quarters of the send queue to live batches. Returns false on a timeout.

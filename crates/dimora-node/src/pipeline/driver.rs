@@ -136,8 +136,10 @@ impl Driver {
                     peer,
                     first_height,
                     count,
+                    filter,
                 } => {
-                    self.block_server.request_blocks(peer, first_height, count);
+                    self.block_server
+                        .request_blocks(peer, first_height, count, filter);
                 }
                 Effect::Event(event) => {
                     has_status_changed |= matches!(

@@ -1,7 +1,7 @@
 //! The HTTP endpoints.
 
 use dimora_transport::Channel;
-use dimora_types::{Fetch, PeerMessage, Refusal};
+use dimora_types::{BatchFilter, Fetch, PeerMessage, Refusal};
 use dimora_watchdog::EvidenceFile;
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -110,6 +110,7 @@ async fn flooding_peer_is_throttled_by_its_cpu_budget() {
     let message = PeerMessage::Fetch(Fetch::Blocks {
         first_height: 1,
         count: 8,
+        filter: BatchFilter::default(),
     });
     tokio::spawn(async move {
         while link.writer.flush().await.is_ok() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dimora_transport::{Channel, Refusal, TransportError};
-use dimora_types::{Fetch, PeerMessage};
+use dimora_types::{BatchFilter, Fetch, PeerMessage};
 use tokio::time::timeout;
 
 use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, get_node_key};
@@ -59,6 +59,7 @@ async fn bare_quorum_settles_while_a_peer_floods_it() {
             let message = PeerMessage::Fetch(Fetch::Blocks {
                 first_height: 1,
                 count: 8,
+                filter: BatchFilter::default(),
             });
             tokio::spawn(async move {
                 while link.writer.flush().await.is_ok() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dimora_consensus::{Input, Recipient};
-use dimora_types::{Fetch, InstanceId, NodeId, PeerMessage};
+use dimora_types::{BatchFilter, Fetch, InstanceId, NodeId, PeerMessage};
 
 use super::mutation::mutate_message;
 use super::{Behavior, Context, Verdict};
@@ -47,6 +47,7 @@ impl Flood {
             0 => Some(PeerMessage::Fetch(Fetch::Blocks {
                 first_height: 1,
                 count: u16::MAX,
+                filter: BatchFilter::default(),
             })),
             1 => Some(PeerMessage::Fetch(Fetch::Instance {
                 instance: InstanceId::MASTER,

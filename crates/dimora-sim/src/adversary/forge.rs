@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use dimora_consensus::{Effect, Recipient, build_block_messages};
 use dimora_types::{
-    Batch, Block, BlockCertificate, BlockHeader, Height, NodeId, PeerMessage, ProbeResponse,
-    Progress, Proposal, Reply, ReplySignature, hash_value,
+    Batch, BatchFilter, Block, BlockCertificate, BlockHeader, Height, NodeId, PeerMessage,
+    ProbeResponse, Progress, Proposal, Reply, ReplySignature, hash_value,
 };
 
 use super::{Behavior, Context, Verdict};
@@ -90,7 +90,7 @@ impl Forge {
                     context,
                 )
             });
-        for message in build_block_messages(&block, certificate) {
+        for message in build_block_messages(&block, certificate, &BatchFilter::default()) {
             context.send_message(Recipient::Node(peer), message);
         }
     }
@@ -160,6 +160,7 @@ impl Behavior for Forge {
                 peer,
                 first_height,
                 count,
+                ..
             } => {
                 for offset in (0..count.min(MAX_FORGED_BLOCK_COUNT)).rev() {
                     let height = first_height.saturating_add(offset.into());

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::{Core, Effect, Envelope, Input, Recipient, build_block_messages};
-use dimora_types::{Block, GroupCommit, Height, NodeId, SignedBatch};
+use dimora_types::{
+    BatchFilter, Block, BulkFetch, GroupCommit, Height, NodeId, PeerMessage, SignedBatch,
+};
 
 use super::host::{Process, Task};
 use super::{Simulation, Step};
@@ -152,8 +154,9 @@ impl Simulation {
                 peer,
                 first_height,
                 count,
+                filter,
             } => {
-                self.serve_blocks(host, peer, first_height, count)?;
+                self.serve_blocks(host, peer, first_height, count, &filter)?;
             }
             Effect::Event(event) if is_correct => self.record_event(node, event)?,
             Effect::Event(_) => {}
@@ -230,7 +233,9 @@ impl Simulation {
         peer: NodeId,
         first: Height,
         count: u16,
+        filter: &BatchFilter,
     ) -> CheckResult {
+        let recipient = Recipient::Node(peer);
         let end = first.saturating_add(count.min(MAX_SERVED_BLOCK_COUNT).into());
         for height in (first..end.min(self.hosts[host].durable_height + 1)).rev() {
             let reader = &self.get_process(host).reader;
@@ -242,16 +247,13 @@ impl Simulation {
                         return self.handle_storage_error(host, &error);
                     }
                 };
-            for message in build_block_messages(&block, certificate) {
-                self.send_envelope(
-                    host,
-                    Envelope {
-                        recipient: Recipient::Node(peer),
-                        message,
-                    },
-                )?;
+            for message in build_block_messages(&block, certificate, filter) {
+                self.send_envelope(host, Envelope { recipient, message })?;
             }
         }
-        Ok(())
+        let message = PeerMessage::EndOfAnswer(BulkFetch::Blocks {
+            first_height: first,
+        });
+        self.send_envelope(host, Envelope { recipient, message })
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, Context, Verdict};
@@ -85,6 +86,64 @@ fn delayed_batches_are_fetched_less_than_twice() -> TestResult {
         (1..2 * direct_count).contains(&relayed_count),
         "{relayed_count} relayed and {direct_count} direct batches"
     );
+    Ok(())
+}
+
+/// Each link carries 250 KB/s. The bulk file alone occupies it for about a second.
+#[test]
+fn node_with_slow_links_recovers_from_a_bulk_file() -> TestResult {
+    let (mut simulation, node) = (Simulation::new(SimulationConfig::new(1, 7)), NodeId(6));
+    simulation.start_load(Load::new(500.0));
+    simulation.start_fault(Fault::Link {
+        sources: simulation.committee().nodes().collect(),
+        targets: vec![node],
+        conditions: LinkConditions {
+            delay: from_ms(150),
+            bulk_time_per_byte: Duration::from_micros(4),
+            ..Default::default()
+        },
+    });
+    simulation.run_for(from_s(2))?;
+    let bulk_file = simulation.start_load(Load {
+        size: 1000..=1000,
+        ..Load::new(60.0)
+    });
+    simulation.run_for(from_ms(500))?;
+    simulation.stop_load(bulk_file);
+    simulation.run_for(from_s(10))?;
+    let distance = get_block_height(&simulation, PRIMARY) - get_block_height(&simulation, node);
+    // The delay alone accounts for 15 blocks.
+    assert!(distance <= 30, "{distance} blocks behind");
+    Ok(())
+}
+
+/// Drops the batches of the primary's lane, whoever sends them.
+struct DropPrimaryBatches;
+
+impl Behavior for DropPrimaryBatches {
+    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
+        match &input {
+            Input::Message {
+                message: PeerMessage::Batch(batch),
+                ..
+            } if batch.lane() == PRIMARY => None,
+            _ => Some(input),
+        }
+    }
+}
+
+#[test]
+fn ranges_of_blocks_omit_the_batches_that_a_node_holds() -> TestResult {
+    let (mut simulation, node) = (Simulation::new(SimulationConfig::new(1, 4)), NodeId(3));
+    simulation.start_load(Load::new(500.0));
+    simulation.run_for(from_s(1))?;
+    let counts = CountBatches::default();
+    add_behavior(&simulation, node, DropPrimaryBatches);
+    add_behavior(&simulation, node, counts.clone());
+    simulation.run_for(from_s(3))?;
+    let distance = get_block_height(&simulation, PRIMARY) - get_block_height(&simulation, node);
+    assert!(distance > 200, "only {distance} blocks behind");
+    assert_eq!(counts.relayed_count.load(Ordering::Relaxed), 0);
     Ok(())
 }
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use dimora_consensus::{Effect, Input, build_block_messages};
 use dimora_sim::adversary::{Behavior, Context};
 use dimora_sim::{CrashKind, DiskDamage, Simulation};
-use dimora_types::{Block, BlockCertificate, NodeId};
+use dimora_types::{BatchFilter, Block, BlockCertificate, NodeId};
 
 use crate::support::*;
 
@@ -63,7 +63,9 @@ impl Behavior for OfferFirstBlock {
     fn handle_tick(&mut self, context: &mut Context) {
         let Some(block) = &self.block else { return };
         let from = NodeId(0);
-        for message in build_block_messages(block, self.certificate.clone()) {
+        for message in
+            build_block_messages(block, self.certificate.clone(), &BatchFilter::default())
+        {
             context.inject_input(Input::Message { from, message });
         }
     }
