@@ -89,7 +89,7 @@ fn delayed_batches_are_fetched_less_than_twice() -> TestResult {
     Ok(())
 }
 
-/// Each link carries 250 KB/s. The bulk file alone occupies it for about a second.
+/// Each link carries 125 KB/s of bulk data, so the 30,000 transfers take seconds to arrive.
 #[test]
 fn node_with_slow_links_recovers_from_a_bulk_file() -> TestResult {
     let (mut simulation, node) = (Simulation::new(SimulationConfig::new(1, 7)), NodeId(6));
@@ -99,7 +99,7 @@ fn node_with_slow_links_recovers_from_a_bulk_file() -> TestResult {
         targets: vec![node],
         conditions: LinkConditions {
             delay: from_ms(150),
-            bulk_time_per_byte: Duration::from_micros(4),
+            bulk_time_per_byte: Duration::from_micros(8),
             ..Default::default()
         },
     });
