@@ -89,8 +89,12 @@ impl Replica {
             sync.waiting_since = (height, uptime);
         } else if uptime >= sync.waiting_since.1 + RANGE_TIMEOUT {
             sync.waiting_since = (height, uptime);
-            self.retry_oldest_range();
+            if let Some((_, slow_peer)) = sync.ranges.front() {
+                sync.wait_totals[slow_peer.index()] += TIMEOUT_PENALTY;
+            }
+            // The search comes first, because the retry may occupy the only idle peer.
             self.search_certificate();
+            self.retry_oldest_range();
         }
         if target > height + START_DISTANCE.min(self.config.proposal_window) {
             self.request_ranges(target);
@@ -106,24 +110,29 @@ impl Replica {
     }
 
     fn retry_oldest_range(&mut self) {
-        if let Some((_, slow_peer)) = self.block_sync.ranges.front() {
-            self.block_sync.wait_totals[slow_peer.index()] += TIMEOUT_PENALTY;
-        }
         // The range ends as high as it can, because a block without a certificate needs its child.
         let first_height = self.delivery.height() + 1;
         let last_height = first_height + Height::from(MAX_BLOCK_FETCH_COUNT) - 1;
-        let is_idle = |peer: NodeId| {
-            !self.peers[peer]
-                .flow_control
-                .is_awaiting_blocks(self.now.uptime)
-        };
-        let Some(peer) = self.select_block_source(first_height, is_idle) else {
+        let Some(peer) = self.select_idle_source(first_height) else {
             return;
         };
+        self.charge_skipped_peers(peer);
         self.request_range(peer, first_height, last_height);
         match self.block_sync.ranges.front_mut() {
             Some(range) => range.1 = peer,
             None => self.block_sync.wait_totals[peer.index()] += RANGE_TIMEOUT,
+        }
+    }
+
+    /// A peer that never ends an answer is skipped by most retries. Unless its wait total follows that of
+    /// `selected_peer`, it would attract all later ranges.
+    fn charge_skipped_peers(&mut self, selected_peer: NodeId) {
+        let wait_totals = &mut self.block_sync.wait_totals;
+        let limit = wait_totals[selected_peer.index()];
+        for ((_, peer), total) in self.peers.iter().zip(wait_totals) {
+            if peer.flow_control.is_awaiting_blocks(self.now.uptime) {
+                *total += limit.saturating_sub(*total).min(TIMEOUT_PENALTY);
+            }
         }
     }
 
@@ -139,7 +148,7 @@ impl Replica {
         };
         if self.block_sync.stall_count > 1
             && last_height > height + count
-            && let Some(peer) = self.select_block_source(last_height - count + 1, |_| true)
+            && let Some(peer) = self.select_idle_source(last_height - count + 1)
         {
             let fetch = Fetch::Blocks {
                 first_height: last_height - count + 1,
@@ -168,6 +177,13 @@ impl Replica {
             self.request_range(peer, requested_height + 1, last_height);
             self.block_sync.ranges.push_back((last_height, peer));
         }
+    }
+
+    /// Skips the peers whose last range is on its way.
+    fn select_idle_source(&self, required_height: Height) -> Option<NodeId> {
+        self.select_block_source(required_height, |peer| {
+            !(self.peers[peer].flow_control).is_awaiting_blocks(self.now.uptime)
+        })
     }
 
     /// Returns the most promising eligible peer that claims `required_height`.

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, Context};
-use dimora_sim::{CrashKind, DiskDamage, Fault, Simulation};
+use dimora_sim::{CrashKind, DiskDamage, Fault, Simulation, Violation};
 use dimora_types::{NodeId, PeerMessage, Role, View};
 
 use crate::support::*;
@@ -74,8 +74,8 @@ fn recovery_ends_although_one_peer_has_voted_for_the_next_view() -> TestResult {
     check_bare_quorum(&mut simulation, NODE, from_s(15))
 }
 
-#[test]
-fn catch_up_passes_blocks_whose_certificates_no_peer_has() -> TestResult {
+/// Returns a cluster in which `NODE` is down, and has missed blocks that have no certificate.
+fn build_gap_without_certificates() -> Result<Simulation, Violation> {
     let (mut simulation, _) = start_cluster(build_small_config(5, 4))?;
     simulation.crash_node(NODE, CrashKind::Kill);
     let adversaries = [0, 1, 3].map(|index| simulation.get_adversary(NodeId(index)).clone());
@@ -91,6 +91,23 @@ fn catch_up_passes_blocks_whose_certificates_no_peer_has() -> TestResult {
         .for_each(|(handle, behavior)| handle.stop(behavior));
     // Far more blocks follow than a node keeps proposals of.
     assert!(simulation.run_until(from_s(200), |s| s.history().height() > 3000)?);
+    Ok(simulation)
+}
+
+#[test]
+fn catch_up_passes_blocks_whose_certificates_no_peer_has() -> TestResult {
+    let mut simulation = build_gap_without_certificates()?;
+    simulation.start_node(NODE);
+    simulation.check_progress(from_s(30))
+}
+
+/// Flow control exempts such a peer from most retries, so it has the lowest wait total.
+#[test]
+fn peer_that_ends_no_answer_does_not_attract_every_certificate_search() -> TestResult {
+    let (mut simulation, hostile_node) = (build_gap_without_certificates()?, NodeId(3));
+    simulation.mark_faulty(hostile_node);
+    let filter = DropInputs(|message| matches!(message, PeerMessage::Fetch(_)));
+    add_behavior(&simulation, hostile_node, filter);
     simulation.start_node(NODE);
     simulation.check_progress(from_s(30))
 }
