@@ -10,6 +10,10 @@ use dimora_types::{BulkFetch, Height};
 /// After this long the fetch or the end of its answer counts as lost.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A peer is reserved for a timer that has skipped it this many times more than the others have.
+/// Otherwise hostile lanes could occupy the correct peers whenever a correct lane selects a source.
+const SKIP_COUNT_MARGIN: u64 = 8;
+
 /// The two kinds of fetch are independent, so that neither can starve the other.
 #[derive(Debug, Default)]
 pub struct FlowControl {
@@ -17,6 +21,8 @@ pub struct FlowControl {
     blocks_deadline: Duration,
     /// The first height of the last range requested. Ranges are answered in order.
     last_range_height: Height,
+    /// The most times that one timer has skipped the peer for another source, as of this tick.
+    pub max_skip_count: u64,
 }
 
 impl FlowControl {
@@ -40,8 +46,9 @@ impl FlowControl {
         }
     }
 
-    pub fn is_awaiting_chain(&self, uptime: Duration) -> bool {
-        uptime < self.chain_deadline
+    /// Returns true if a timer that has skipped the peer `skip_count` times may ask it now.
+    pub fn permits_chain_fetch(&self, skip_count: u64, uptime: Duration) -> bool {
+        uptime >= self.chain_deadline && skip_count + SKIP_COUNT_MARGIN > self.max_skip_count
     }
 
     pub fn is_awaiting_blocks(&self, uptime: Duration) -> bool {

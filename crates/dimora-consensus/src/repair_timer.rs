@@ -23,6 +23,8 @@ struct Source<Position> {
     node: NodeId,
     /// The oldest claim that this node has not reached, and the uptime at which it was first seen.
     claim: Option<(Position, Duration)>,
+    /// The fetches that flow control has diverted from this source since that claim or its last fetch.
+    skip_count: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +50,13 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
     /// Prefers the region of `own_node`. Each node starts with its successor, which spreads the work.
     pub fn new(committee: &Committee, own_node: NodeId, delay: Duration) -> Self {
         let peers = committee.nodes().filter(|node| *node != own_node);
-        let mut sources: Vec<_> = peers.map(|node| Source { node, claim: None }).collect();
+        let mut sources: Vec<_> = peers
+            .map(|node| Source {
+                node,
+                claim: None,
+                skip_count: 0,
+            })
+            .collect();
         sources.sort_by_key(|source| {
             let is_remote = !committee.is_same_region(source.node, own_node);
             (is_remote, source.node < own_node)
@@ -80,19 +88,30 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
     ) -> Option<NodeId> {
         self.update_pending_fetch(own_position, uptime);
         let mut selected = None;
-        for Source { node, claim } in &mut self.sources {
+        let mut skipped_counts = Vec::new();
+        for Source {
+            node,
+            claim,
+            skip_count,
+        } in &mut self.sources
+        {
             let peer = &peers[*node];
             let claimed = peer.get_progress(uptime).and_then(|_| get_claim(peer));
             let Some(target) = claimed.filter(|position| *position > own_position) else {
-                *claim = None;
+                (*claim, *skip_count) = (None, 0);
                 continue;
             };
-            claim.take_if(|(position, _)| *position <= own_position);
+            if claim.is_some_and(|(position, _)| position <= own_position) {
+                (*claim, *skip_count) = (None, 0);
+            }
             let (_, claimed_at) = *claim.get_or_insert((target, uptime));
-            if self.pending.is_none()
-                && uptime >= claimed_at + self.delay
-                && !(self.is_bulk && peer.flow_control.is_awaiting_chain(uptime))
-            {
+            if self.pending.is_none() && uptime >= claimed_at + self.delay {
+                if self.is_bulk && !peer.flow_control.permits_chain_fetch(*skip_count, uptime) {
+                    skipped_counts.push(skip_count);
+                    continue;
+                }
+                skipped_counts.drain(..).for_each(|count| *count += 1);
+                *skip_count = 0;
                 selected = Some(*node);
                 self.pending = Some(PendingFetch {
                     source: *node,
@@ -103,6 +122,10 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
             }
         }
         selected
+    }
+
+    pub fn list_skip_counts(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        (self.sources.iter()).map(|source| (source.node, source.skip_count))
     }
 
     /// Notes that the pending fetch asks for nothing beyond `position`.

@@ -86,8 +86,20 @@ impl Replica {
         self.fetch_proposal_certificates();
         self.fetch_lane_certificates();
         if !self.block_sync.is_active() || self.delivery.is_next_block_recent() {
+            self.update_skip_counts();
             self.fetch_ancestors();
             self.fetch_batches();
+        }
+    }
+
+    fn update_skip_counts(&mut self) {
+        for peer in self.committee.nodes() {
+            self.peers[peer].flow_control.max_skip_count = 0;
+        }
+        let timers = self.repair.batches.iter().chain([&self.repair.ancestors]);
+        for (peer, skip_count) in timers.flat_map(RepairTimer::list_skip_counts) {
+            let max_skip_count = &mut self.peers[peer].flow_control.max_skip_count;
+            *max_skip_count = skip_count.max(*max_skip_count);
         }
     }
 

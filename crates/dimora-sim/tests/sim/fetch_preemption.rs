@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, Context, Verdict};
-use dimora_sim::{Simulation, SimulationConfig};
+use dimora_sim::{Fault, LinkConditions, Simulation, SimulationConfig, Violation};
 use dimora_types::{Batch, Fetch, Height, NodeId, PeerMessage};
 
 use crate::repair_traffic::CountBatches;
@@ -128,5 +128,78 @@ fn stored_batch_of_another_branch_is_not_fetched_again() -> TestResult {
     fork_lane(&mut simulation)?;
     simulation.run_for(from_s(3))?;
     assert_eq!(counts.relayed_count.load(Ordering::Relaxed), 1);
+    Ok(())
+}
+
+/// Forks its lane at the victim, and shows only the victim its acks of the other lanes. It ends each
+/// answer at once, without a batch.
+#[derive(Default)]
+struct SendEmptyAnswers(ForkLane);
+
+impl Behavior for SendEmptyAnswers {
+    fn filter_send(
+        &mut self,
+        peer: NodeId,
+        message: &PeerMessage,
+        context: &mut Context,
+    ) -> Verdict {
+        match message {
+            PeerMessage::Statement(statement) if peer == VICTIM => {
+                let mut content = statement.content().clone();
+                content.acks[OWNER.index()] = Default::default();
+                Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
+            }
+            PeerMessage::EndOfAnswer(_) => Verdict::Pass,
+            PeerMessage::CutCertificate(_) => Verdict::Drop,
+            _ => self.0.filter_send(peer, message, context),
+        }
+    }
+}
+
+/// Returns the latency, up to 20 s, of a request whose batch the victim must fetch from a correct peer.
+fn measure_repair_latency(delay: Duration) -> Result<Duration, Violation> {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
+    simulation.check_progress(from_s(5))?;
+    simulation.mark_faulty(OWNER);
+    add_behavior(&simulation, OWNER, SendEmptyAnswers::default());
+    simulation.start_fault(Fault::Link {
+        sources: vec![NodeId(0), NodeId(1)],
+        targets: vec![VICTIM],
+        conditions: LinkConditions {
+            bulk_delay: delay,
+            ..Default::default()
+        },
+    });
+    for _ in 0..2 {
+        simulation.submit_probe(OWNER);
+        simulation.run_for(from_ms(500))?;
+    }
+    let handle = simulation.get_adversary(VICTIM).clone();
+    let behavior = handle.start_custom(Box::new(DropInputs(
+        |message| matches!(message, PeerMessage::Batch(batch) if batch.lane() == NodeId(1)),
+    )));
+    let request = simulation.submit_probe(NodeId(1));
+    let mut latency = delay + from_ms(100);
+    simulation.run_for(latency)?;
+    handle.stop(behavior);
+    while simulation.is_pending(&request) && latency < from_s(20) {
+        simulation.run_for(RETRY_INTERVAL)?;
+        latency += RETRY_INTERVAL;
+    }
+    Ok(latency)
+}
+
+/// The fetches on the fork keep both correct peers busy, while the hostile peer is always idle.
+#[test]
+fn fetches_on_a_fork_do_not_starve_a_correct_lane() -> TestResult {
+    // At these delays the answers stay out of phase with the retries of the correct lane.
+    let delays = [155, 180, 330, 335, 340].into_iter().map(from_ms);
+    let latencies: Vec<_> = delays
+        .map(measure_repair_latency)
+        .collect::<Result<_, _>>()?;
+    assert!(
+        latencies.iter().all(|latency| *latency < from_s(5)),
+        "latencies by delay: {latencies:?}"
+    );
     Ok(())
 }
