@@ -1,6 +1,7 @@
 //! End-to-end tests of the `dimora-testbed` binary, on four real node processes at a low load.
 //! They check outcomes and exit codes, never speed.
 
+mod attach;
 mod faults;
 mod usage;
 
