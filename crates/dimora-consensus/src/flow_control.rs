@@ -10,6 +10,9 @@ use dimora_types::{BulkFetch, Height};
 /// After this long the fetch or the end of its answer counts as lost.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A peer whose last answer came within this time may get the fetches of several lanes at once.
+const FAST_ANSWER_TIME: Duration = Duration::from_millis(75);
+
 /// A peer is reserved for a timer that has skipped it this many times more than the others have.
 /// Otherwise hostile lanes could occupy the correct peers whenever a correct lane selects a source.
 const SKIP_COUNT_MARGIN: u64 = 8;
@@ -17,7 +20,10 @@ const SKIP_COUNT_MARGIN: u64 = 8;
 /// The two kinds of fetch are independent, so that neither can starve the other.
 #[derive(Debug, Default)]
 pub struct FlowControl {
-    chain_deadline: Duration,
+    /// The number of unanswered chain fetches, which were all sent at `chain_sent_at`.
+    chain_fetch_count: usize,
+    chain_sent_at: Duration,
+    is_fast: bool,
     blocks_deadline: Duration,
     /// The first height of the last range requested. Ranges are answered in order.
     last_range_height: Height,
@@ -28,7 +34,13 @@ pub struct FlowControl {
 impl FlowControl {
     pub fn record_fetch(&mut self, fetch: BulkFetch, uptime: Duration) {
         match fetch {
-            BulkFetch::Chain => self.chain_deadline = uptime + ANSWER_TIMEOUT,
+            BulkFetch::Chain => {
+                if uptime != self.chain_sent_at {
+                    self.is_fast &= self.chain_fetch_count == 0;
+                    (self.chain_fetch_count, self.chain_sent_at) = (0, uptime);
+                }
+                self.chain_fetch_count += 1;
+            }
             BulkFetch::Blocks { first_height } => {
                 self.blocks_deadline = uptime + ANSWER_TIMEOUT;
                 self.last_range_height = first_height;
@@ -36,9 +48,12 @@ impl FlowControl {
         }
     }
 
-    pub fn record_answer(&mut self, fetch: BulkFetch) {
+    pub fn record_answer(&mut self, fetch: BulkFetch, uptime: Duration) {
         match fetch {
-            BulkFetch::Chain => self.chain_deadline = Duration::ZERO,
+            BulkFetch::Chain => {
+                self.chain_fetch_count = self.chain_fetch_count.saturating_sub(1);
+                self.is_fast = uptime < self.chain_sent_at + FAST_ANSWER_TIME;
+            }
             BulkFetch::Blocks { first_height } if first_height == self.last_range_height => {
                 self.blocks_deadline = Duration::ZERO;
             }
@@ -48,10 +63,31 @@ impl FlowControl {
 
     /// Returns true if a timer that has skipped the peer `skip_count` times may ask it now.
     pub fn permits_chain_fetch(&self, skip_count: u64, uptime: Duration) -> bool {
-        uptime >= self.chain_deadline && skip_count + SKIP_COUNT_MARGIN > self.max_skip_count
+        let has_room = self.chain_fetch_count == 0
+            || uptime >= self.chain_sent_at + ANSWER_TIMEOUT
+            || (self.is_fast && uptime == self.chain_sent_at);
+        has_room && skip_count + SKIP_COUNT_MARGIN > self.max_skip_count
     }
 
     pub fn is_awaiting_blocks(&self, uptime: Duration) -> bool {
         uptime < self.blocks_deadline
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_fast_peer_gets_several_fetches_and_only_at_once() {
+        for (answer_ms, is_fast) in [(5, true), (200, false)] {
+            let (mut flow_control, uptime) = (FlowControl::default(), Duration::from_secs(1));
+            flow_control.record_fetch(BulkFetch::Chain, Duration::ZERO);
+            flow_control.record_answer(BulkFetch::Chain, Duration::from_millis(answer_ms));
+            flow_control.record_fetch(BulkFetch::Chain, uptime);
+            assert_eq!(flow_control.permits_chain_fetch(0, uptime), is_fast);
+            assert!(!flow_control.permits_chain_fetch(0, uptime + Duration::from_millis(25)));
+            assert!(flow_control.permits_chain_fetch(0, uptime + ANSWER_TIMEOUT));
+        }
     }
 }

@@ -41,7 +41,9 @@ impl Replica {
             } => self.handle_block(&proposal, certificate),
             PeerMessage::Fetch(fetch) => self.handle_fetch(from, fetch),
             PeerMessage::EndOfAnswer(fetch) => {
-                self.peers[from].flow_control.record_answer(fetch);
+                self.peers[from]
+                    .flow_control
+                    .record_answer(fetch, self.now.uptime);
                 Ok(())
             }
             PeerMessage::Probe { nonce } => self.handle_probe(from, nonce),
