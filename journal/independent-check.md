@@ -326,7 +326,7 @@ served in the quorum of nine with a longest call of 0.8 s.
 **Finding 7 is closed.** Against the same stubs a truthful peer is asked after 200 ms. In 20,000 trials with four hostile
 peers and random claims and delays it took at most 1.25 s. The changed test keeps its limit and the inputs of both old cases,
 and its new case, replayed on the stubs, fails on a11612d. Finding 8's back-off is removed, along with only its own tests;
-`stall-then-censor` was not run again here. Finding 9 is [open](repair.md#catching-up-from-slow-sources).
+`stall-then-censor` was not run again here. Finding 9 led to [flow control](repair.md#flow-control).
 
 **Finding 10: that fix lets silent peers slow every repair.** A false claim is always overdue, so a truthful source moves
 behind the silent ones after each answer. Their timeouts now recur in every pass through the order. The documented bound of f

@@ -85,7 +85,9 @@ Peers that served each range of blocks just within the 400 ms timeout were never
 with the time for which it is the oldest outstanding source. After 30 s of downtime among two such peers of six, a node
 had 1,824 of 2,615 blocks after 4 s, and now has all.
 
-**Not solved: `audit/repair-in-minimal-quorum.toml`.** Two nodes are hostile and two paused, so the ledger needs three
+## Flow control
+
+In `audit/repair-in-minimal-quorum.toml` two nodes are hostile and two paused, so the ledger needs three
 whose links carry about 1 MB/s each. A bulk file puts those 64 blocks behind. A trace showed 7 to 9 MB/s of relayed
 batches for 1 to 2 MB/s of live ones. A range of 32 large blocks cannot arrive from one peer in 400 ms, each retry
 starts it again, and it includes batches that the node holds. The limit is 5 s. Each run had 8 cores.
@@ -97,8 +99,54 @@ starts it again, and it includes batches that the node holds. The limit is 5 s. 
 | and a source that keeps sending gets 1.6 s, and a timeout costs it 1.6 s | 8 | 4.3 to 8.9 s |
 | and ranges start at 192 blocks behind instead of 64 | 4 | 2.5 to 8.3 s |
 
-None is a fix, so only the cost of a timeout stayed: the trace showed silent peers being asked again and again. The
-next step is a range request that names the heights which the node already holds in each lane.
+None is a fix, so only the cost of a timeout stayed: the trace showed silent peers being asked again and again.
+
+**Wrong guess: the held batches were the cause.** A range request that names the missing heights of each lane (the
+filter) changed nothing by itself. A trace of received bytes by kind then showed a congestion collapse. In each half
+second a node got 2 to 7 MB of batches that it already had, and usually under 0.5 MB of useful relayed ones. It went on
+asking every 100 ms, whatever was still queued for it, and the answers delayed the peers' own batches. That lasted
+until the links were restored, 20 s after the bulk file.
+
+So an answer now ends with a marker, and the asking node counts what is in transit. A check of the server's send queue
+would not do, because the socket buffers hold megabytes. Each run had 8 cores, with two or three others beside it.
+
+| variant | runs | longest wait |
+|---|---|---|
+| d41e554 | 3 | 8.2 to 8.8 s |
+| the filter alone | 3 | 6.9 to 8.9 s |
+| no fetch to a peer whose answer is 100 ms late | 6 | 3.4 to 5.2 s |
+| the same with the filter | 9 | 2.6 to 6.2 s |
+| the same without it, answers cut at 128 KB | 3 | 2.5 to 6.8 s |
+| and at most two fetches per peer | 3 | 2.5 to 3.2 s |
+| only a window of two fetches per peer | 4 | 2.7 to 6.6 s |
+| the same, answers cut at 256 KB | 4 | 2.2 to 5.2 s |
+| only a window of one | 12 | 2.7 to 5.8 s |
+| a window of one, and the filter | 4 | 3.8 to 4.2 s |
+| the same, and ranges start at 160 blocks | 4 | 2.3 to 3.7 s |
+| a window of one, the filter, and fetches from memory up to 192 blocks behind | 4 | 2.6 to 3.5 s |
+| f5a33b8: that, with separate windows for memory and disk | 9 | 2.9 to 5.1 s |
+
+The filter earned its place in a second trace. With a window of one, a node stood still for 4.5 s for want of 22 small
+batches, while each retried range brought large ones that it held. Cutting answers was dropped because it would cap
+a lane's repair at a few MB/s. A shared window would let fetches from memory, which are empty after a restart, starve
+those from disk.
+
+In the simulator, a node behind links of 125 KB/s was 713 blocks behind 10 s after a bulk file, and now is 16. My first
+version of that test had links twice as fast, and passed on the old code.
+
+### What flow control broke
+
+Skipping a busy peer favours a hostile one, which can always look idle, or never. An independent reader found both
+cases within minutes, and confirmed them with 4 simulated nodes.
+
+| fault | effect | fix |
+|---|---|---|
+| A peer that ends no answer is skipped by retries, so it is charged least and gets every search for a certificate. | a node stayed at block 18 for 300 s | searches go to idle peers, and a skipped peer is charged too |
+| Fetches on a hostile fork keep the correct peers busy, so a correct lane always asks the hostile peer. | no receipt in 20 s at 3 of 49 link delays; 0.84 s without flow control | a peer is reserved for a lane that has skipped it 8 times more than the others: 1.64 s |
+
+It also sent three of four withheld lanes to distant peers. In three alternating runs of `hostile-withhold`, p99 went
+from 394, 398 and 460 ms to 430, 432 and 437 ms. A peer whose last answer took under 75 ms may now get the fetches of
+several lanes in one tick.
 
 ## The recovery floor
 
