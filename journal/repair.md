@@ -144,6 +144,11 @@ cases within minutes, and confirmed them with 4 simulated nodes.
 | A peer that ends no answer is skipped by retries, so it is charged least and gets every search for a certificate. | a node stayed at block 18 for 300 s | searches go to idle peers, and a skipped peer is charged too |
 | Fetches on a hostile fork keep the correct peers busy, so a correct lane always asks the hostile peer. | no receipt in 20 s at 3 of 49 link delays; 0.84 s without flow control | a peer is reserved for a lane that has skipped it 8 times more than the others: 1.64 s |
 
+**That second fix was wrong too.** The next reader saw that a skip counted only if another source was chosen. A lane
+that no hostile peer claimed never counted one, and the forked lanes reserved every correct peer for good. A
+reservation now goes by how long a lane has waited. My test first guessed a bound of 1 s and two answers, and failed with
+2.4 s at 500 ms per answer. Each forked lane can be ahead once, so the bound is 1 s and five answers.
+
 It also sent three of four withheld lanes to distant peers. In three alternating runs of `hostile-withhold`, p99 went
 from 394, 398 and 460 ms to 430, 432 and 437 ms. A peer whose last answer took under 75 ms may now get the fetches of
 several lanes in one tick.

@@ -13,9 +13,9 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A peer whose last answer came within this time may get the fetches of several lanes at once.
 const FAST_ANSWER_TIME: Duration = Duration::from_millis(75);
 
-/// A peer is reserved for a timer that has skipped it this many times more than the others have.
+/// A peer is reserved for a timer that has waited for it this much longer than the others have.
 /// Otherwise hostile lanes could occupy the correct peers whenever a correct lane selects a source.
-const SKIP_COUNT_MARGIN: u64 = 8;
+const RESERVATION_DELAY: Duration = Duration::from_millis(800);
 
 /// The two kinds of fetch are independent, so that neither can starve the other.
 #[derive(Debug, Default)]
@@ -27,8 +27,8 @@ pub struct FlowControl {
     blocks_deadline: Duration,
     /// The first height of the last range requested. Ranges are answered in order.
     last_range_height: Height,
-    /// The most times that one timer has skipped the peer for another source, as of this tick.
-    pub max_skip_count: u64,
+    /// The uptime since which the longest-waiting timer has had to skip the peer, as of this tick.
+    pub first_skipped_at: Duration,
 }
 
 impl FlowControl {
@@ -61,12 +61,12 @@ impl FlowControl {
         }
     }
 
-    /// Returns true if a timer that has skipped the peer `skip_count` times may ask it now.
-    pub fn permits_chain_fetch(&self, skip_count: u64, uptime: Duration) -> bool {
+    /// Returns true if a timer that has waited for the peer since `skipped_at` may ask it now.
+    pub fn permits_chain_fetch(&self, skipped_at: Duration, uptime: Duration) -> bool {
         let has_room = self.chain_fetch_count == 0
             || uptime >= self.chain_sent_at + ANSWER_TIMEOUT
             || (self.is_fast && uptime == self.chain_sent_at);
-        has_room && skip_count + SKIP_COUNT_MARGIN > self.max_skip_count
+        has_room && skipped_at < self.first_skipped_at + RESERVATION_DELAY
     }
 
     pub fn is_awaiting_blocks(&self, uptime: Duration) -> bool {
@@ -85,9 +85,15 @@ mod tests {
             flow_control.record_fetch(BulkFetch::Chain, Duration::ZERO);
             flow_control.record_answer(BulkFetch::Chain, Duration::from_millis(answer_ms));
             flow_control.record_fetch(BulkFetch::Chain, uptime);
-            assert_eq!(flow_control.permits_chain_fetch(0, uptime), is_fast);
-            assert!(!flow_control.permits_chain_fetch(0, uptime + Duration::from_millis(25)));
-            assert!(flow_control.permits_chain_fetch(0, uptime + ANSWER_TIMEOUT));
+            assert_eq!(
+                flow_control.permits_chain_fetch(Duration::ZERO, uptime),
+                is_fast
+            );
+            assert!(
+                !flow_control
+                    .permits_chain_fetch(Duration::ZERO, uptime + Duration::from_millis(25))
+            );
+            assert!(flow_control.permits_chain_fetch(Duration::ZERO, uptime + ANSWER_TIMEOUT));
         }
     }
 }

@@ -120,6 +120,10 @@ impl Peers {
             .map(|(index, peer)| (NodeId(index as u8), peer))
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Peer> {
+        self.peers.iter_mut()
+    }
+
     pub fn get_statements(&self) -> impl Iterator<Item = &Arc<SignedStatement>> {
         self.peers.iter().filter_map(|peer| peer.statement.as_ref())
     }

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use dimora_types::{Committee, NodeId};
+use dimora_types::{Committee, Height, NodeId};
 
 use crate::peers::{Peer, Peers};
 
@@ -23,8 +23,8 @@ struct Source<Position> {
     node: NodeId,
     /// The oldest claim that this node has not reached, and the uptime at which it was first seen.
     claim: Option<(Position, Duration)>,
-    /// The fetches that flow control has diverted from this source since that claim or its last fetch.
-    skip_count: u64,
+    /// When flow control first refused this source, since that claim or its last fetch.
+    skipped_at: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -54,7 +54,7 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
             .map(|node| Source {
                 node,
                 claim: None,
-                skip_count: 0,
+                skipped_at: None,
             })
             .collect();
         sources.sort_by_key(|source| {
@@ -88,30 +88,28 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
     ) -> Option<NodeId> {
         self.update_pending_fetch(own_position, uptime);
         let mut selected = None;
-        let mut skipped_counts = Vec::new();
         for Source {
             node,
             claim,
-            skip_count,
+            skipped_at,
         } in &mut self.sources
         {
             let peer = &peers[*node];
             let claimed = peer.get_progress(uptime).and_then(|_| get_claim(peer));
             let Some(target) = claimed.filter(|position| *position > own_position) else {
-                (*claim, *skip_count) = (None, 0);
+                (*claim, *skipped_at) = (None, None);
                 continue;
             };
             if claim.is_some_and(|(position, _)| position <= own_position) {
-                (*claim, *skip_count) = (None, 0);
+                (*claim, *skipped_at) = (None, None);
             }
             let (_, claimed_at) = *claim.get_or_insert((target, uptime));
             if self.pending.is_none() && uptime >= claimed_at + self.delay {
-                if self.is_bulk && !peer.flow_control.permits_chain_fetch(*skip_count, uptime) {
-                    skipped_counts.push(skip_count);
+                let since = skipped_at.take().unwrap_or(uptime);
+                if self.is_bulk && !peer.flow_control.permits_chain_fetch(since, uptime) {
+                    *skipped_at = Some(since);
                     continue;
                 }
-                skipped_counts.drain(..).for_each(|count| *count += 1);
-                *skip_count = 0;
                 selected = Some(*node);
                 self.pending = Some(PendingFetch {
                     source: *node,
@@ -122,10 +120,6 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
             }
         }
         selected
-    }
-
-    pub fn list_skip_counts(&self) -> impl Iterator<Item = (NodeId, u64)> {
-        (self.sources.iter()).map(|source| (source.node, source.skip_count))
     }
 
     /// Notes that the pending fetch asks for nothing beyond `position`.
@@ -167,16 +161,36 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
     }
 }
 
+/// Tells each peer's flow control how long `timers` have waited for it. Call it before polling them.
+pub fn update_reservations<'a>(
+    timers: impl Iterator<Item = &'a RepairTimer<Height>>,
+    peers: &mut Peers,
+    uptime: Duration,
+) {
+    for peer in peers.iter_mut() {
+        peer.flow_control.first_skipped_at = uptime;
+    }
+    for source in timers.flat_map(|timer| &timer.sources) {
+        let first = &mut peers[source.node].flow_control.first_skipped_at;
+        *first = source.skipped_at.unwrap_or(uptime).min(*first);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
-    use dimora_types::{Committee, Digest, Progress, Role, SecretKey, Timestamp};
+    use dimora_types::{BulkFetch, Committee, Digest, Progress, Role, SecretKey, Timestamp};
 
     use super::*;
 
     const TICK_INTERVAL: Duration = Duration::from_millis(25);
     const TRUTHFUL_PEER: NodeId = NodeId(5);
+
+    fn create_committee() -> Committee {
+        let keys = (0..13).map(|seed| (SecretKey::from_seed([seed; 32]).public_key(), "region"));
+        Committee::new(Digest::default(), &keys.collect::<Vec<_>>()).unwrap()
+    }
 
     fn record_claim(peer: &mut Peer, block_height: u64, uptime: Duration) {
         let progress = Progress {
@@ -195,8 +209,7 @@ mod tests {
     /// Four peers withdraw and renew their claims in turn. Each fetch from them yields
     /// `served_count` elements. After the first fetch they claim only `claimed_count` more.
     fn measure_time_to_truthful_fetch(claimed_count: u64, served_count: u64) -> Option<Duration> {
-        let keys = (0..13).map(|seed| (SecretKey::from_seed([seed; 32]).public_key(), "region"));
-        let committee = Committee::new(Digest::default(), &keys.collect::<Vec<_>>()).unwrap();
+        let committee = create_committee();
         let mut peers = Peers::new(&committee);
         let mut timer = RepairTimer::new(&committee, NodeId(12), 2 * TICK_INTERVAL);
         let (mut own_height, mut source) = (0, None);
@@ -215,6 +228,53 @@ mod tests {
             own_height += served_count * u64::from(source.is_some());
             source == Some(TRUTHFUL_PEER)
         })
+    }
+
+    /// Four forked lanes fetch for ever from any peer. Only the correct peers claim the fifth lane.
+    fn measure_longest_pause_of_correct_lane(answer_time: Duration) -> Duration {
+        let committee = create_committee();
+        let mut peers = Peers::new(&committee);
+        let timer = RepairTimer::new(&committee, NodeId(12), TICK_INTERVAL).with_flow_control();
+        let (mut timers, mut answers) = (vec![timer; 5], Vec::new());
+        let (mut fetched_at, mut longest_pause) = (Duration::from_secs(10), Duration::ZERO);
+        for uptime in (0..2400).map(|tick| tick * TICK_INTERVAL) {
+            for node in (0..12).map(NodeId) {
+                record_claim(
+                    &mut peers[node],
+                    u64::from(node.0 >= 4 && uptime >= fetched_at),
+                    uptime,
+                );
+            }
+            for (node, _) in answers.extract_if(.., |(_, due_at)| *due_at <= uptime) {
+                (peers[node].flow_control).record_answer(BulkFetch::Chain, uptime);
+            }
+            update_reservations(timers.iter(), &mut peers, uptime);
+            for (lane, timer) in timers.iter_mut().enumerate() {
+                let get_claim =
+                    |peer: &Peer| Some(peer.last_progress()?.block_height + u64::from(lane < 4));
+                if let Some(node) = timer.poll_source(0, get_claim, &peers, uptime) {
+                    (peers[node].flow_control).record_fetch(BulkFetch::Chain, uptime);
+                    answers.push((node, uptime + answer_time * u32::from(node.0 >= 4)));
+                    if lane == 4 {
+                        fetched_at = uptime;
+                    }
+                }
+            }
+            longest_pause = longest_pause.max(uptime.saturating_sub(fetched_at));
+        }
+        longest_pause
+    }
+
+    #[test]
+    fn forked_lanes_cannot_reserve_every_correct_peer() {
+        for answer_time in (50..=2000).step_by(50).map(Duration::from_millis) {
+            let pause = measure_longest_pause_of_correct_lane(answer_time);
+            // After the reservation delay, one answer is in transit and each forked lane may be ahead once.
+            assert!(
+                pause <= Duration::from_secs(1) + 5 * answer_time,
+                "answer_time {answer_time:?}: {pause:?}"
+            );
+        }
     }
 
     #[test]

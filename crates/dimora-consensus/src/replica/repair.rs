@@ -14,7 +14,7 @@ use crate::api::Recipient;
 use crate::budget::Budget;
 use crate::lane::StoredBatch;
 use crate::peers::Peer;
-use crate::repair_timer::{RETRY_INTERVAL, RepairTimer};
+use crate::repair_timer::{RETRY_INTERVAL, RepairTimer, update_reservations};
 
 /// How long something that a peer holds may be in transit before it is fetched.
 const TRANSIT_ALLOWANCE: Duration = Duration::from_millis(50);
@@ -86,20 +86,10 @@ impl Replica {
         self.fetch_proposal_certificates();
         self.fetch_lane_certificates();
         if !self.block_sync.is_active() || self.delivery.is_next_block_recent() {
-            self.update_skip_counts();
+            let timers = self.repair.batches.iter().chain([&self.repair.ancestors]);
+            update_reservations(timers, &mut self.peers, self.now.uptime);
             self.fetch_ancestors();
             self.fetch_batches();
-        }
-    }
-
-    fn update_skip_counts(&mut self) {
-        for peer in self.committee.nodes() {
-            self.peers[peer].flow_control.max_skip_count = 0;
-        }
-        let timers = self.repair.batches.iter().chain([&self.repair.ancestors]);
-        for (peer, skip_count) in timers.flat_map(RepairTimer::list_skip_counts) {
-            let max_skip_count = &mut self.peers[peer].flow_control.max_skip_count;
-            *max_skip_count = skip_count.max(*max_skip_count);
         }
     }
 
