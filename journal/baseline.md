@@ -32,7 +32,13 @@ Each pair alternated three times on one host. Different pairs had different host
 | a11612d | 212–218 / 243–284 | 68–444 | 73,000–128,000 | 320,000–500,000 |
 | 4caecc0 | 213–222 / 233–250 | | | |
 | ba61520 | 212–216 / 233–237 | | | |
+| d41e554 | 218–230 / 243–296 | 58–106 | 96,000–134,000 | 441,000–501,000 of 504,000 |
+| 86d61fd | 211–236 / 230–268 | 54–184 | 104,000–119,000 | 351,000–501,000 |
 
 The second host lost 9 to 13% of its time in one round of each commit. 4caecc0 replaced a correct master in two of
 its six saturated runs, and a11612d in none. On the third host the gateway added a p99 of 5.5 to 6.6 ms before and 5.2
 to 6.5 ms after. An earlier commit had 3.2 to 3.4 ms on another host; whether the host explains that was not tested.
+
+In the last pair, `overload-single` saved 99,000 to 124,000/s before flow control and 118,000 to 132,000/s with it.
+With 50 million stored ids, execution took 0.85 to 1.02 µs on d41e554 and 0.95 to 1.07 µs on c7a9055, which share their
+storage code. 500 million ids did not fit that host's disk. One of three runs of c7a9055 timed out on a starved host.

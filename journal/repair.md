@@ -151,7 +151,12 @@ reservation now goes by how long a lane has waited. My test first guessed a boun
 
 It also sent three of four withheld lanes to distant peers. In three alternating runs of `hostile-withhold`, p99 went
 from 394, 398 and 460 ms to 430, 432 and 437 ms. A peer whose last answer took under 75 ms may now get the fetches of
-several lanes in one tick.
+several lanes in one tick. That gave 372, 376 and 469 ms, alternating with 387, 408 and 447 ms on d41e554.
+
+With all of these, the scenario's longest wait was 2.6 to 3.6 s in four runs of 86d61fd, and 2.1 to 3.2 s in three of c7a9055.
+
+**Left open.** A marker does not name its fetch. If answers take over 2 s, the marker of one that has timed out releases
+another fetch, and they pile up again: 29 after 60 s at 2.1 s each, on stubs. A sequence number in the fetch would end that.
 
 ## The recovery floor
 
