@@ -351,3 +351,28 @@ verdict: the copied `node.toml` had not been synced, so the power loss emptied i
 
 efbd40c followed, again without a second reader. On it, `local` with seed 11701 and four faults had no violation in
 254,742 transfers, and 15,000 simulator seeds passed.
+
+## Three checks of flow control
+
+A reader first went through ba61520 and efbd40c, and found no fault in them but
+[four older ones](protocol-review.md#fetches-of-uncertified-batches), counting an intact disk that was taken for old
+during an epoch change. Then each version of [flow control](repair.md#flow-control) got a checker who had written none of it.
+
+| commit | `local`: seed, transfers | `attach`: seed, transfers | found by reading |
+|---|---|---|---|
+| f5a33b8 | 15507; 968,408 | not run | two ways to starve a node's fetches |
+| 86d61fd | 860417; 950,918 | 860431; 526,803 | the fix for one of them could starve a lane too |
+| c7a9055 | 970529; 987,674 | 970513; 345,437 | two overstated bounds in the docs; answers of over 2 s still pile up |
+
+No history had a wrong answer. The recorder passed on both versions that could starve, since its nodes are not hostile.
+Only reading found those faults, so a change to source selection needs a reader.
+
+One outage of seed 860431 failed the limit of 5 s, with a needed node on a link that its steady traffic filled.
+No older binary ran there, so it may or may not be a regression, and the piling up may have contributed. The next check
+gave that node 100 Mbit/s, which is a different case and does not cancel the miss.
+
+Not fixed, by reading: a node can reuse statement numbers if they are ahead of its clock, it restarts, its peers restart
+before their next checkpoint, and it then loses its disk. The floors still prevent conflicting votes.
+
+`keep-framing-slow-node` had a wait of 27 s on 86d61fd, against 13 to 15 s before. Three alternating runs then gave 12 to 18 s
+on d41e554 and 15 to 17 s on c7a9055.
