@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
 
 use dimora_transport::{Channel, Connection, FrameReader, FrameWriter, TransportError};
 use dimora_types::{ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeId, NodeMessage};
@@ -25,10 +24,9 @@ pub(crate) struct ConnectionId {
 pub(crate) async fn run_connection(
     session: Arc<Session>,
     id: ConnectionId,
-    timeout: Duration,
     messages: mpsc::Receiver<ClientMessage>,
 ) {
-    let Err(failure) = serve_connection(&session, id, timeout, messages).await;
+    let Err(failure) = serve_connection(&session, id, messages).await;
     tracing::debug!(node = %id.node, %failure, "connection ended");
     session.update_from(id, |dispatcher, now| {
         dispatcher.handle_disconnected(id.node, failure, now)
@@ -38,7 +36,6 @@ pub(crate) async fn run_connection(
 async fn serve_connection(
     session: &Arc<Session>,
     id: ConnectionId,
-    timeout: Duration,
     messages: mpsc::Receiver<ClientMessage>,
 ) -> Result<Infallible, NodeFailure> {
     let endpoint = session.context.get_endpoint(id.node);
@@ -46,9 +43,7 @@ async fn serve_connection(
     let handshake = session
         .dialer
         .connect(endpoint, Channel::Client, MAX_CLIENT_MESSAGE_BYTES);
-    let Connection { reader, writer, .. } = tokio::time::timeout(timeout, Box::pin(handshake))
-        .await
-        .map_err(|_| NodeFailure::Unreachable(format!("no handshake within {timeout:?}")))??;
+    let Connection { reader, writer, .. } = Box::pin(handshake).await?;
     session.update_from(id, |dispatcher, now| {
         dispatcher.handle_connected(id.node, now)
     });

@@ -11,7 +11,7 @@ use dimora_types::{ClientMessage, NodeId, Query};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::AbortHandle;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::config::ClientConfig;
 use crate::connection::{ConnectionId, run_connection};
@@ -24,7 +24,6 @@ pub(crate) struct Session {
     pub context: Arc<ClusterContext>,
     pub identity: Identity,
     pub dialer: Dialer,
-    connect_timeout: Duration,
     /// The limit on the messages that wait for one connection. A node that exceeds it has stopped
     /// reading, and is disconnected.
     queue_capacity: usize,
@@ -66,7 +65,6 @@ impl Session {
                 Arc::new(identity.clone()),
                 connector,
             ),
-            connect_timeout: config.connect_timeout,
             queue_capacity: 2 * (config.max_pending_count.min(1 << 24) + MAX_QUERY_COUNT),
             runtime: Handle::current(),
             started_at: Instant::now(),
@@ -135,7 +133,7 @@ impl Session {
                 Effect::Complete(callback, result) => callback(result),
                 Effect::Answer(callback, result) => callback(result),
                 Effect::SignProbe => self.sign_probe(),
-                Effect::Connect { .. } | Effect::Send(..) | Effect::Close(_) => {}
+                Effect::Connect(_) | Effect::Send(..) | Effect::Close(_) => {}
             }
         }
         for id in overflowed {
@@ -151,14 +149,7 @@ impl Session {
         overflowed: &mut Vec<ConnectionId>,
     ) -> bool {
         match effect {
-            Effect::Connect {
-                node,
-                timeout_factor,
-            } => self.spawn_connection(
-                state,
-                *node,
-                self.connect_timeout.saturating_mul(*timeout_factor),
-            ),
+            Effect::Connect(node) => self.spawn_connection(state, *node),
             Effect::Close(node) => state.connections[node.index()] = None,
             Effect::Send(node, message) => {
                 let message = std::mem::replace(message, ClientMessage::Ping);
@@ -176,7 +167,7 @@ impl Session {
         true
     }
 
-    fn spawn_connection(self: &Arc<Self>, state: &mut State, node: NodeId, timeout: Duration) {
+    fn spawn_connection(self: &Arc<Self>, state: &mut State, node: NodeId) {
         state.next_serial += 1;
         let id = ConnectionId {
             node,
@@ -185,7 +176,7 @@ impl Session {
         let (sender, receiver) = mpsc::channel(self.queue_capacity);
         let task = self
             .runtime
-            .spawn(run_connection(self.clone(), id, timeout, receiver))
+            .spawn(run_connection(self.clone(), id, receiver))
             .abort_handle();
         state.connections[node.index()] = Some(ConnectionHandle {
             serial: id.serial,
@@ -220,11 +211,11 @@ impl Session {
             match deadline {
                 None => wakeup.await,
                 Some(deadline) => {
-                    if tokio::time::timeout_at(self.started_at + deadline, wakeup)
-                        .await
-                        .is_err()
-                    {
-                        self.update(Dispatcher::handle_tick);
+                    let due_at = deadline.max(self.started_at.elapsed());
+                    if timeout_at(self.started_at + due_at, wakeup).await.is_err() {
+                        self.update(|state, now| {
+                            state.handle_tick(now.saturating_sub(due_at), now)
+                        });
                     }
                 }
             }

@@ -34,7 +34,8 @@ pub(crate) struct NodeHealth {
     /// The requests and queries that the node holds.
     pub outstanding_count: usize,
     pub last_used_at: Duration,
-    /// The later of the node's last message and the time when it was last without work.
+    /// The start of the handshake. After it, the later of the node's last message and the time when it
+    /// was last without work.
     pub silent_since: Duration,
     pub is_ping_outstanding: bool,
     /// A node that was found slow is not a probe candidate before this time.
@@ -76,8 +77,8 @@ impl NodeHealth {
 
     /// A node that is too busy to finish handshakes in time only gets busier if they are restarted,
     /// so the connect timeout grows with its failures.
-    pub fn get_timeout_factor(&self) -> u32 {
-        self.failure_count.saturating_add(1).min(MAX_TIMEOUT_FACTOR)
+    pub fn get_connect_timeout(&self, initial_timeout: Duration) -> Duration {
+        initial_timeout.saturating_mul(self.failure_count.saturating_add(1).min(MAX_TIMEOUT_FACTOR))
     }
 
     pub fn failed_at(&self) -> Option<Duration> {
@@ -98,6 +99,10 @@ impl NodeHealth {
         }
     }
 
+    pub fn is_unreachable(&self) -> bool {
+        matches!(self.failure, Some((NodeFailure::Unreachable(_), _)))
+    }
+
     /// Returns true if the node's last refusal may describe the whole cluster.
     pub fn is_pushing_back(&self) -> bool {
         use Refusal::{NoQuorum, Overloaded};
@@ -115,7 +120,10 @@ impl NodeHealth {
     }
 
     pub fn record_send(&mut self, now: Duration) {
-        if self.outstanding_count == 0 && !self.is_ping_outstanding {
+        if self.connection == ConnectionState::Open
+            && self.outstanding_count == 0
+            && !self.is_ping_outstanding
+        {
             self.silent_since = now;
         }
         self.outstanding_count += 1;

@@ -39,11 +39,7 @@ pub(crate) type ReceiptCallback = Box<dyn FnOnce(Result<Receipt, ClientError>) +
 pub(crate) type AnswerCallback = Box<dyn FnOnce(Result<Answer, NodeFailure>) + Send>;
 
 pub(crate) enum Effect {
-    /// `timeout_factor` multiplies [`ClientConfig::connect_timeout`].
-    Connect {
-        node: NodeId,
-        timeout_factor: u32,
-    },
+    Connect(NodeId),
     Send(NodeId, ClientMessage),
     Close(NodeId),
     Complete(ReceiptCallback, Result<Receipt, ClientError>),
@@ -153,6 +149,8 @@ impl Dispatcher {
         if !self.parked.is_empty() {
             return Some(soon);
         }
+        let handshake_deadline = (self.router).find_handshake_deadline(self.config.connect_timeout);
+        let later = handshake_deadline.map_or(later, |deadline| deadline.max(soon).min(later));
         match self.pending.first_key_value() {
             Some((_, oldest)) => {
                 let allowance = self.first_resend_delay.min(self.config.timeout);

@@ -7,7 +7,6 @@
 
 use std::time::Duration;
 
-use super::router::SILENCE_TIMEOUT;
 use super::{Dispatcher, PendingRequest};
 use crate::error::{ClientError, NodeFailure};
 
@@ -16,10 +15,12 @@ pub(super) const RESEND_WINDOW: usize = 4;
 const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Dispatcher {
-    pub fn handle_tick(&mut self, now: Duration) {
+    /// `lateness` is how long after its deadline the tick runs, and counts against no node. A process
+    /// that lacks CPU reads late too, and would add handshakes and resends to its own load.
+    pub fn handle_tick(&mut self, lateness: Duration, now: Duration) {
         self.last_tick_at = now;
-        for node in self.router.check_connections(self.config.idle_timeout, now) {
-            let cause = format!("no message for {SILENCE_TIMEOUT:?}");
+        self.router.discount_silence(lateness, now);
+        for (node, cause) in self.router.check_connections(&self.config, now) {
             self.handle_disconnected(node, NodeFailure::Unreachable(cause), now);
         }
         self.expire_requests(now);

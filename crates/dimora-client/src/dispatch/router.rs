@@ -14,6 +14,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::Effect;
 use super::health::{ConnectionState, NodeHealth};
+use crate::config::ClientConfig;
 use crate::error::{NodeFailure, NodeFailures};
 
 /// The bucket gains one connection per interval, and holds one per node.
@@ -23,7 +24,7 @@ const SECONDARY_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The silence after which a node that holds requests is pinged.
 const PING_DELAY: Duration = Duration::from_secs(1);
 /// The silence after which the connection counts as lost.
-pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(3500);
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(3500);
 const DEMOTION_DURATION: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -121,6 +122,7 @@ impl Router {
                 open = Some(node);
                 break;
             } else if (health.connection == ConnectionState::Connecting || token_count > 0)
+                && !(health.is_unreachable() && self.is_outage_confirmed(now))
                 // The oldest failure goes first, or dead nodes could use up every token.
                 && unopened.is_none_or(|best| health.failed_at() < self.health(best).failed_at())
             {
@@ -133,6 +135,16 @@ impl Router {
             self.connect(node, now);
         }
         open.or(unopened)
+    }
+
+    /// Returns true if f+2 nodes have just reported no quorum. They will report its return too, so
+    /// unreachable nodes are not dialled: all banks' handshakes would start as a partition heals.
+    fn is_outage_confirmed(&self, now: Duration) -> bool {
+        let reporters = self
+            .nodes
+            .iter()
+            .filter(|it| it.is_pushing_back() && it.is_unavailable(now));
+        reporters.count() > self.weak_quorum
     }
 
     fn count_tokens(&self, now: Duration) -> usize {
@@ -148,12 +160,8 @@ impl Router {
             self.bucket_full_at = full_at.min(now + max_debt);
             let health = self.health_mut(node);
             health.connection = ConnectionState::Connecting;
-            health.last_used_at = now;
-            let timeout_factor = health.get_timeout_factor();
-            self.effects.push(Effect::Connect {
-                node,
-                timeout_factor,
-            });
+            (health.last_used_at, health.silent_since) = (now, now);
+            self.effects.push(Effect::Connect(node));
         }
     }
 
@@ -241,15 +249,34 @@ impl Router {
             .all(|node| self.health(node).connection == ConnectionState::Open)
     }
 
-    /// Pings silent nodes and closes idle connections. Returns the nodes that stayed silent.
-    pub fn check_connections(&mut self, idle_timeout: Duration, now: Duration) -> Vec<NodeId> {
-        let entry_node = self.get_entry_node();
+    /// Returns the time at which the first handshake in progress times out.
+    pub fn find_handshake_deadline(&self, connect_timeout: Duration) -> Option<Duration> {
+        (self.nodes.iter())
+            .filter(|it| it.connection == ConnectionState::Connecting)
+            .map(|it| (it.silent_since).saturating_add(it.get_connect_timeout(connect_timeout)))
+            .min()
+    }
+
+    /// Takes `duration` off every node's silence.
+    pub fn discount_silence(&mut self, duration: Duration, now: Duration) {
+        for health in &mut self.nodes {
+            health.silent_since = now.min(health.silent_since + duration);
+        }
+    }
+
+    /// Pings silent nodes and closes idle connections. Returns the connections that have timed out.
+    pub fn check_connections(
+        &mut self,
+        config: &ClientConfig,
+        now: Duration,
+    ) -> Vec<(NodeId, String)> {
+        let (entry_node, idle_timeout) = (self.get_entry_node(), config.idle_timeout);
         let mut standby_nodes = NodeSet::default();
         if now < self.last_sent_at + idle_timeout {
             self.list_standby_nodes(now)
                 .for_each(|node| standby_nodes.insert(node));
         }
-        let mut silent_nodes = Vec::new();
+        let mut timeouts = Vec::new();
         let mut push_back_count = 0;
         for index in 0..self.ranking.len() {
             let node = self.ranking[index];
@@ -257,8 +284,13 @@ impl Router {
             let health = self.health_mut(node);
             push_back_count += usize::from(health.is_pushing_back());
             let silence = now.saturating_sub(health.silent_since);
-            if health.connection != ConnectionState::Open {
+            if health.connection == ConnectionState::Closed {
                 continue;
+            } else if health.connection == ConnectionState::Connecting {
+                let timeout = health.get_connect_timeout(config.connect_timeout);
+                if silence >= timeout {
+                    timeouts.push((node, format!("no handshake within {timeout:?}")));
+                }
             } else if health.outstanding_count == 0 {
                 // A node that has refused will be asked again, and a handshake costs it far more.
                 let will_be_retried = is_searched && health.get_failure(now).is_some();
@@ -271,7 +303,9 @@ impl Router {
                     self.close(node);
                 }
             } else if health.is_ping_outstanding {
-                silent_nodes.extend((silence >= SILENCE_TIMEOUT).then_some(node));
+                if silence >= SILENCE_TIMEOUT {
+                    timeouts.push((node, format!("no message for {SILENCE_TIMEOUT:?}")));
+                }
             } else if silence >= PING_DELAY {
                 // The node gets its full time to answer even if this process was paused.
                 health.silent_since = now - PING_DELAY;
@@ -279,7 +313,7 @@ impl Router {
                 self.effects.push(Effect::Send(node, ClientMessage::Ping));
             }
         }
-        silent_nodes
+        timeouts
     }
 
     pub fn get_failures(&self, now: Duration) -> NodeFailures {
@@ -293,14 +327,17 @@ impl Router {
     /// Returns true if f+1 nodes have been found down, not ready or without a quorum since
     /// `last_receipt_at`, unless f+1 nodes hold requests. One of those is correct, and would have
     /// refused them. The first receipts after an outage can take seconds.
+    ///
+    /// The cluster may reach a node that this client cannot, so such a node counts only if no
+    /// working node holds a request. If that one is correct, it reports a lost quorum itself.
     pub fn is_quorum_lost(&self, last_receipt_at: Duration, now: Duration) -> bool {
+        let holders = self.nodes.iter().filter(|it| it.has_admitted_requests());
+        let has_working_holder = holders.clone().any(|it| it.get_failure(now).is_none());
         let failed_nodes = self.nodes.iter().filter(|health| {
-            health.is_unavailable(now) && health.failed_at() >= Some(last_receipt_at)
+            health.is_unavailable(now)
+                && health.failed_at() >= Some(last_receipt_at)
+                && !(has_working_holder && health.is_unreachable())
         });
-        let holders = self
-            .nodes
-            .iter()
-            .filter(|health| health.has_admitted_requests());
         failed_nodes.count() >= self.weak_quorum && holders.count() < self.weak_quorum
     }
 }

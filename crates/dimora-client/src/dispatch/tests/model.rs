@@ -18,6 +18,7 @@ const STEP: Duration = Duration::from_millis(10);
 /// Three round trips to the farthest region.
 const HANDSHAKE_TIME: Duration = Duration::from_millis(260);
 const REFUSAL_TIME: Duration = Duration::from_millis(40);
+const TASK_COUNT_PER_ROUND_TRIP: u32 = 4;
 pub const LATENCY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, PartialEq)]
@@ -51,6 +52,8 @@ pub struct Model {
     pub dispatcher: Dispatcher,
     pub modes: Vec<Mode>,
     pub is_stalled: bool,
+    /// How long each of the client's tasks waits for the CPU.
+    pub scheduling_delay: Duration,
     pub submit_count: usize,
     pub connect_count: usize,
     /// The wait and the result of each completed request.
@@ -76,6 +79,7 @@ impl Model {
             dispatcher: Dispatcher::new(committee, committee.nodes().collect(), config, 1),
             modes: vec![Mode::Correct; 13],
             is_stalled: false,
+            scheduling_delay: Duration::ZERO,
             submit_count: 0,
             connect_count: 0,
             results: Vec::new(),
@@ -140,9 +144,9 @@ impl Model {
             if self
                 .dispatcher
                 .get_deadline()
-                .is_some_and(|deadline| deadline <= self.now)
+                .is_some_and(|deadline| deadline + self.scheduling_delay <= self.now)
             {
-                self.dispatcher.handle_tick(self.now);
+                self.dispatcher.handle_tick(self.scheduling_delay, self.now);
                 self.apply_effects();
             }
         }
@@ -155,11 +159,10 @@ impl Model {
         };
         let dispatcher = &mut self.dispatcher;
         let is_handshaking = matches!(inbox.first(), Some((_, Message::Handshake)));
-        let is_timed_out = is_handshaking && now >= inbox[0].0 + Duration::from_secs(2);
         let is_late = inbox
             .first()
             .is_some_and(|(time, _)| now >= *time + Duration::from_millis(450));
-        if mode == Mode::Down || is_timed_out || mode == Mode::DisconnectingLate && is_late {
+        if mode == Mode::Down || mode == Mode::DisconnectingLate && is_late {
             dispatcher.handle_disconnected(node, NodeFailure::Unreachable("down".into()), now);
         } else if is_handshaking && mode != Mode::Paused && now >= inbox[0].0 + HANDSHAKE_TIME {
             inbox.remove(0);
@@ -176,6 +179,7 @@ impl Model {
                 }
             }
             inbox.retain(|(received_at, message)| match (message, &mode) {
+                _ if now < *received_at => true,
                 (_, Mode::Refusing(_)) if now < *received_at + REFUSAL_TIME => true,
                 (Message::Submit(digest), Mode::Refusing(refusal)) => {
                     dispatcher.handle_refusal(node, *digest, refusal.clone(), now);
@@ -224,11 +228,12 @@ impl Model {
     }
 
     fn apply_effects(&mut self) {
+        let received_at = self.now + self.scheduling_delay * TASK_COUNT_PER_ROUND_TRIP;
         for effect in self.dispatcher.take_effects() {
             match effect {
-                Effect::Connect { node, .. } => {
+                Effect::Connect(node) => {
                     self.connect_count += 1;
-                    self.inboxes[node.index()] = Some(vec![(self.now, Message::Handshake)]);
+                    self.inboxes[node.index()] = Some(vec![(received_at, Message::Handshake)]);
                 }
                 Effect::Close(node) => self.inboxes[node.index()] = None,
                 Effect::Send(node, message) => {
@@ -240,7 +245,7 @@ impl Model {
                     self.inboxes[node.index()]
                         .as_mut()
                         .unwrap()
-                        .push((self.now, message));
+                        .push((received_at, message));
                 }
                 Effect::Complete(callback, result) => callback(result),
                 Effect::Answer(callback, result) => callback(result),

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use dimora_types::{NodeId, Refusal};
 
-use super::model::{LATENCY, Mode};
+use super::model::{LATENCY, Mode, Model};
 use super::{NO_QUORUM, create_default_model, create_persistent_model};
+use crate::config::ClientConfig;
 use crate::dispatch::health::NodeHealth;
 use crate::error::{ClientError, NodeFailure};
 
@@ -166,4 +167,82 @@ fn old_refusals_do_not_show_a_lost_quorum() {
         router.record_failure(node, NodeFailure::Refused(Refusal::Overloaded), at(13));
     }
     assert!(!router.is_quorum_lost(at(1), at(13)));
+}
+
+#[test]
+fn client_that_lacks_cpu_blames_no_node() {
+    for is_connected in [false, true] {
+        let mut model = create_persistent_model();
+        model.run(5000, 50 * u64::from(is_connected));
+        model.run(1000, 0);
+        model.results.clear();
+        model.scheduling_delay = Duration::from_millis(1500);
+        for second in 0..20 {
+            model.run(1000, u64::from(second == 0));
+            let now = Duration::from_secs(7 + second);
+            let failures = model.dispatcher.router.get_failures(now);
+            assert!(failures.0.is_empty(), "at {now:?}{failures}");
+        }
+        assert_eq!(model.count_receipts(), 1);
+    }
+}
+
+#[test]
+fn client_that_lacks_cpu_still_leaves_paused_nodes() {
+    let mut model = create_default_model();
+    model.run(5000, 50);
+    model.scheduling_delay = Duration::from_millis(50);
+    model.modes[..5].fill(Mode::Paused);
+    model.run(10_000, 1);
+    assert_eq!(model.count_receipts(), 51);
+}
+
+#[test]
+fn unreachable_nodes_are_no_lost_quorum_while_a_working_node_holds_the_request() {
+    let mut model = create_default_model();
+    model.modes[1..].fill(Mode::Down);
+    model.is_stalled = true;
+    model.run(6000, 1);
+    model.is_stalled = false;
+    model.run(500, 0);
+    assert_eq!(model.count_receipts(), 1, "{:?}", model.results);
+}
+
+#[test]
+fn censoring_nodes_cannot_hide_a_lost_quorum() {
+    let mut model = create_default_model();
+    model.modes.fill(Mode::Refusing(NO_QUORUM));
+    model.modes[..4].fill(Mode::Censoring);
+    model.run(5000, 1);
+    assert!(matches!(
+        model.results[..],
+        [(_, Err(ClientError::NoQuorum { .. }))]
+    ));
+}
+
+#[test]
+fn far_side_of_a_partition_is_dialled_only_once_the_near_side_stops_reporting_it() {
+    let mut model = create_persistent_model();
+    model.modes.fill(Mode::Refusing(NO_QUORUM));
+    model.modes[3..10].fill(Mode::Paused);
+    model.run(10_000, 100);
+    let connect_count = model.connect_count;
+    model.run(30_000, 300);
+    assert_eq!(model.connect_count, connect_count);
+    model.modes.fill(Mode::Down);
+    model.modes[3..10].fill(Mode::Correct);
+    model.run(5000, 0);
+    assert_eq!(model.count_receipts(), 400);
+}
+
+#[test]
+fn connect_timeout_does_not_depend_on_the_resend_delay() {
+    let mut model = Model::new(ClientConfig {
+        connect_timeout: Duration::from_millis(300),
+        resend_delay: Duration::from_secs(5),
+        ..ClientConfig::default()
+    });
+    model.modes[0] = Mode::Paused;
+    model.run(1000, 1);
+    assert_eq!(model.count_receipts(), 1);
 }
