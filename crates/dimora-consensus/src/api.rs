@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    BatchFilter, Block, BlockCertificate, BlockHeader, Committee, Cut, Finding, GroupCommit,
-    Height, InstanceId, InstanceView, NodeId, PeerMessage, ReplicaStatus, Role, Rule, SignedBatch,
-    SignedRequest, Timestamp, View,
+    BatchFilter, Block, BlockCertificate, BlockHeader, Committee, Cut, FetchId, Finding,
+    GroupCommit, Height, InstanceId, InstanceView, NodeId, PeerMessage, ReplicaStatus, Role, Rule,
+    SignedBatch, SignedRequest, Timestamp, View,
 };
 
 /// The driver's clocks.
@@ -97,6 +97,7 @@ pub enum Effect {
     /// this to limit its rate.
     ServeBlocks {
         peer: NodeId,
+        id: FetchId,
         first_height: Height,
         count: u16,
         filter: BatchFilter,

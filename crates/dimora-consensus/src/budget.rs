@@ -14,6 +14,15 @@ impl Budget {
         self.restored_at < uptime + burst
     }
 
+    /// Charges `cost` and returns true if less than `burst` is outstanding.
+    pub fn try_charge_cost(&mut self, cost: Duration, burst: Duration, uptime: Duration) -> bool {
+        let has_room = self.has_room(burst, uptime);
+        if has_room {
+            self.charge_cost(cost, uptime);
+        }
+        has_room
+    }
+
     pub fn charge_cost(&mut self, cost: Duration, uptime: Duration) {
         self.restored_at = self.restored_at.max(uptime) + cost;
     }

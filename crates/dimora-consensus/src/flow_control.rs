@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
-use dimora_types::{BulkFetch, Height};
+use dimora_types::FetchId;
 
-/// After this long the fetch or the end of its answer counts as lost.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this long the end of an answer is requested again. A late answer cannot be told from a lost
+/// one, and a new fetch would lengthen the queue that makes it late.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A peer whose last answer came within this time may get the fetches of several lanes at once.
 const FAST_ANSWER_TIME: Duration = Duration::from_millis(75);
@@ -17,60 +18,69 @@ const FAST_ANSWER_TIME: Duration = Duration::from_millis(75);
 /// Otherwise hostile lanes could occupy the correct peers whenever a correct lane selects a source.
 const RESERVATION_DELAY: Duration = Duration::from_millis(800);
 
-/// The two kinds of fetch are independent, so that neither can starve the other.
+/// The last fetch of one kind. Those of one kind are answered in order.
+#[derive(Clone, Copy, Debug)]
+struct OpenFetch {
+    id: FetchId,
+    sent_at: Duration,
+    repeat_at: Duration,
+}
+
+/// Fetches of chains (batches or ancestors) and of blocks are independent, so that neither kind can
+/// starve the other.
 #[derive(Debug, Default)]
 pub struct FlowControl {
-    /// The number of unanswered chain fetches, which were all sent at `chain_sent_at`.
-    chain_fetch_count: usize,
-    chain_sent_at: Duration,
+    last_id: FetchId,
+    chain_fetch: Option<OpenFetch>,
+    block_fetch: Option<OpenFetch>,
     is_fast: bool,
-    blocks_deadline: Duration,
-    /// The first height of the last range requested. Ranges are answered in order.
-    last_range_height: Height,
     /// The uptime since which the longest-waiting timer has had to skip the peer, as of this tick.
     pub first_skipped_at: Duration,
 }
 
 impl FlowControl {
-    pub fn record_fetch(&mut self, fetch: BulkFetch, uptime: Duration) {
-        match fetch {
-            BulkFetch::Chain => {
-                if uptime != self.chain_sent_at {
-                    self.is_fast &= self.chain_fetch_count == 0;
-                    (self.chain_fetch_count, self.chain_sent_at) = (0, uptime);
-                }
-                self.chain_fetch_count += 1;
-            }
-            BulkFetch::Blocks { first_height } => {
-                self.blocks_deadline = uptime + ANSWER_TIMEOUT;
-                self.last_range_height = first_height;
-            }
+    pub fn open_chain_fetch(&mut self, uptime: Duration) -> FetchId {
+        self.chain_fetch = Some(self.create_fetch(uptime));
+        self.last_id
+    }
+
+    pub fn open_block_fetch(&mut self, uptime: Duration) -> FetchId {
+        self.block_fetch = Some(self.create_fetch(uptime));
+        self.last_id
+    }
+
+    fn create_fetch(&mut self, uptime: Duration) -> OpenFetch {
+        self.last_id.0 += 1;
+        OpenFetch {
+            id: self.last_id,
+            sent_at: uptime,
+            repeat_at: uptime + REPEAT_INTERVAL,
         }
     }
 
-    pub fn record_answer(&mut self, fetch: BulkFetch, uptime: Duration) {
-        match fetch {
-            BulkFetch::Chain => {
-                self.chain_fetch_count = self.chain_fetch_count.saturating_sub(1);
-                self.is_fast = uptime < self.chain_sent_at + FAST_ANSWER_TIME;
-            }
-            BulkFetch::Blocks { first_height } if first_height == self.last_range_height => {
-                self.blocks_deadline = Duration::ZERO;
-            }
-            BulkFetch::Blocks { .. } => {}
+    pub fn close_fetch(&mut self, id: FetchId, uptime: Duration) {
+        self.block_fetch.take_if(|fetch| fetch.id == id);
+        if let Some(fetch) = self.chain_fetch.take_if(|fetch| fetch.id == id) {
+            self.is_fast = uptime < fetch.sent_at + FAST_ANSWER_TIME;
         }
+    }
+
+    /// Returns a fetch whose end must be requested again now.
+    pub fn poll_overdue_fetch(&mut self, uptime: Duration) -> Option<FetchId> {
+        let mut fetches = self.chain_fetch.iter_mut().chain(&mut self.block_fetch);
+        let fetch = fetches.find(|fetch| uptime >= fetch.repeat_at)?;
+        fetch.repeat_at = uptime + REPEAT_INTERVAL;
+        Some(fetch.id)
     }
 
     /// Returns true if a timer that has waited for the peer since `skipped_at` may ask it now.
     pub fn permits_chain_fetch(&self, skipped_at: Duration, uptime: Duration) -> bool {
-        let has_room = self.chain_fetch_count == 0
-            || uptime >= self.chain_sent_at + ANSWER_TIMEOUT
-            || (self.is_fast && uptime == self.chain_sent_at);
+        let has_room = (self.chain_fetch).is_none_or(|it| self.is_fast && it.sent_at == uptime);
         has_room && skipped_at < self.first_skipped_at + RESERVATION_DELAY
     }
 
-    pub fn is_awaiting_blocks(&self, uptime: Duration) -> bool {
-        uptime < self.blocks_deadline
+    pub fn is_awaiting_blocks(&self) -> bool {
+        self.block_fetch.is_some()
     }
 }
 
@@ -82,9 +92,9 @@ mod tests {
     fn only_a_fast_peer_gets_several_fetches_and_only_at_once() {
         for (answer_ms, is_fast) in [(5, true), (200, false)] {
             let (mut flow_control, uptime) = (FlowControl::default(), Duration::from_secs(1));
-            flow_control.record_fetch(BulkFetch::Chain, Duration::ZERO);
-            flow_control.record_answer(BulkFetch::Chain, Duration::from_millis(answer_ms));
-            flow_control.record_fetch(BulkFetch::Chain, uptime);
+            let id = flow_control.open_chain_fetch(Duration::ZERO);
+            flow_control.close_fetch(id, Duration::from_millis(answer_ms));
+            flow_control.open_chain_fetch(uptime);
             assert_eq!(
                 flow_control.permits_chain_fetch(Duration::ZERO, uptime),
                 is_fast
@@ -93,7 +103,23 @@ mod tests {
                 !flow_control
                     .permits_chain_fetch(Duration::ZERO, uptime + Duration::from_millis(25))
             );
-            assert!(flow_control.permits_chain_fetch(Duration::ZERO, uptime + ANSWER_TIMEOUT));
         }
+    }
+
+    #[test]
+    fn repeated_end_of_a_late_answer_closes_no_later_fetch() {
+        let (mut flow_control, uptime) = (FlowControl::default(), Duration::from_secs(60));
+        let id = flow_control.open_chain_fetch(Duration::ZERO);
+        assert_eq!(flow_control.poll_overdue_fetch(uptime), Some(id));
+        assert_eq!(flow_control.poll_overdue_fetch(uptime), None);
+        assert!(!flow_control.permits_chain_fetch(Duration::ZERO, uptime));
+        flow_control.close_fetch(id, uptime);
+        assert!(flow_control.permits_chain_fetch(Duration::ZERO, uptime));
+
+        flow_control.open_chain_fetch(uptime);
+        flow_control.open_block_fetch(uptime);
+        flow_control.close_fetch(id, uptime);
+        assert!(!flow_control.permits_chain_fetch(Duration::ZERO, uptime));
+        assert!(flow_control.is_awaiting_blocks());
     }
 }

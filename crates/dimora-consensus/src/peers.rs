@@ -78,12 +78,11 @@ impl Peer {
 
     /// Returns true, and charges the budget, if the peer may be sent the end of an answer.
     pub fn grant_end_of_answer(&mut self, uptime: Duration) -> bool {
-        let budget = &mut self.end_of_answer_budget;
-        let has_room = budget.has_room(END_OF_ANSWER_BURST, uptime);
-        if has_room {
-            budget.charge_cost(END_OF_ANSWER_INTERVAL, uptime);
-        }
-        has_room
+        (self.end_of_answer_budget).try_charge_cost(
+            END_OF_ANSWER_INTERVAL,
+            END_OF_ANSWER_BURST,
+            uptime,
+        )
     }
 
     pub fn charge_fetch_budget(&mut self, byte_count: usize, uptime: Duration) {
@@ -137,18 +136,12 @@ impl Peers {
     /// Returns true if a peer that has the budget asks for empty batches in `lane`, and charges each
     /// such peer for the next `duration`.
     pub fn grant_heartbeats(&mut self, lane: NodeId, duration: Duration, uptime: Duration) -> bool {
+        let [cost, burst] = [duration, HEARTBEAT_BURST].map(|it| it * HEARTBEAT_DIVISOR);
         let mut is_granted = false;
         for peer in &mut self.peers {
-            if (peer.get_progress(uptime))
+            is_granted |= (peer.get_progress(uptime))
                 .is_some_and(|progress| progress.heartbeat_lanes.contains(&lane))
-                && peer
-                    .heartbeat_budget
-                    .has_room(HEARTBEAT_BURST * HEARTBEAT_DIVISOR, uptime)
-            {
-                peer.heartbeat_budget
-                    .charge_cost(duration * HEARTBEAT_DIVISOR, uptime);
-                is_granted = true;
-            }
+                && peer.heartbeat_budget.try_charge_cost(cost, burst, uptime);
         }
         is_granted
     }

@@ -21,9 +21,15 @@ const FETCH_TIMEOUT: Duration = Duration::from_millis(300);
 #[derive(Clone, Copy, Debug)]
 struct Source<Position> {
     node: NodeId,
-    /// The oldest claim that this node has not reached, and the uptime at which it was first seen.
-    claim: Option<(Position, Duration)>,
-    /// When flow control first refused this source, since that claim or its last fetch.
+    /// The oldest claim that this node has not reached.
+    claim: Option<Claim<Position>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Claim<Position> {
+    position: Position,
+    first_seen_at: Duration,
+    /// When flow control first refused the source, since its last fetch.
     skipped_at: Option<Duration>,
 }
 
@@ -50,13 +56,7 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
     /// Prefers the region of `own_node`. Each node starts with its successor, which spreads the work.
     pub fn new(committee: &Committee, own_node: NodeId, delay: Duration) -> Self {
         let peers = committee.nodes().filter(|node| *node != own_node);
-        let mut sources: Vec<_> = peers
-            .map(|node| Source {
-                node,
-                claim: None,
-                skipped_at: None,
-            })
-            .collect();
+        let mut sources: Vec<_> = peers.map(|node| Source { node, claim: None }).collect();
         sources.sort_by_key(|source| {
             let is_remote = !committee.is_same_region(source.node, own_node);
             (is_remote, source.node < own_node)
@@ -88,26 +88,23 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
     ) -> Option<NodeId> {
         self.update_pending_fetch(own_position, uptime);
         let mut selected = None;
-        for Source {
-            node,
-            claim,
-            skipped_at,
-        } in &mut self.sources
-        {
+        for Source { node, claim } in &mut self.sources {
             let peer = &peers[*node];
             let claimed = peer.get_progress(uptime).and_then(|_| get_claim(peer));
             let Some(target) = claimed.filter(|position| *position > own_position) else {
-                (*claim, *skipped_at) = (None, None);
+                *claim = None;
                 continue;
             };
-            if claim.is_some_and(|(position, _)| position <= own_position) {
-                (*claim, *skipped_at) = (None, None);
-            }
-            let (_, claimed_at) = *claim.get_or_insert((target, uptime));
-            if self.pending.is_none() && uptime >= claimed_at + self.delay {
-                let since = skipped_at.take().unwrap_or(uptime);
+            claim.take_if(|claim| claim.position <= own_position);
+            let claim = claim.get_or_insert(Claim {
+                position: target,
+                first_seen_at: uptime,
+                skipped_at: None,
+            });
+            if self.pending.is_none() && uptime >= claim.first_seen_at + self.delay {
+                let since = claim.skipped_at.take().unwrap_or(uptime);
                 if self.is_bulk && !peer.flow_control.permits_chain_fetch(since, uptime) {
-                    *skipped_at = Some(since);
+                    claim.skipped_at = Some(since);
                     continue;
                 }
                 selected = Some(*node);
@@ -155,8 +152,9 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
 
     fn has_overdue_claim(&self, own_position: Position, uptime: Duration) -> bool {
         let mut claims = self.sources.iter().filter_map(|source| source.claim);
-        claims.any(|(position, claimed_at)| {
-            position > own_position && uptime >= claimed_at + self.delay + RETRY_INTERVAL
+        claims.any(|claim| {
+            claim.position > own_position
+                && uptime >= claim.first_seen_at + self.delay + RETRY_INTERVAL
         })
     }
 }
@@ -172,7 +170,8 @@ pub fn update_reservations<'a>(
     }
     for source in timers.flat_map(|timer| &timer.sources) {
         let first = &mut peers[source.node].flow_control.first_skipped_at;
-        *first = source.skipped_at.unwrap_or(uptime).min(*first);
+        let skipped_at = source.claim.and_then(|claim| claim.skipped_at);
+        *first = skipped_at.unwrap_or(uptime).min(*first);
     }
 }
 
@@ -180,7 +179,7 @@ pub fn update_reservations<'a>(
 mod tests {
     use std::sync::Arc;
 
-    use dimora_types::{BulkFetch, Committee, Digest, Progress, Role, SecretKey, Timestamp};
+    use dimora_types::{Committee, Digest, Progress, Role, SecretKey, Timestamp};
 
     use super::*;
 
@@ -245,16 +244,16 @@ mod tests {
                     uptime,
                 );
             }
-            for (node, _) in answers.extract_if(.., |(_, due_at)| *due_at <= uptime) {
-                (peers[node].flow_control).record_answer(BulkFetch::Chain, uptime);
+            for (node, id, _) in answers.extract_if(.., |(_, _, due_at)| *due_at <= uptime) {
+                peers[node].flow_control.close_fetch(id, uptime);
             }
             update_reservations(timers.iter(), &mut peers, uptime);
             for (lane, timer) in timers.iter_mut().enumerate() {
                 let get_claim =
                     |peer: &Peer| Some(peer.last_progress()?.block_height + u64::from(lane < 4));
                 if let Some(node) = timer.poll_source(0, get_claim, &peers, uptime) {
-                    (peers[node].flow_control).record_fetch(BulkFetch::Chain, uptime);
-                    answers.push((node, uptime + answer_time * u32::from(node.0 >= 4)));
+                    let id = peers[node].flow_control.open_chain_fetch(uptime);
+                    answers.push((node, id, uptime + answer_time * u32::from(node.0 >= 4)));
                     if lane == 4 {
                         fetched_at = uptime;
                     }
@@ -267,7 +266,7 @@ mod tests {
 
     #[test]
     fn forked_lanes_cannot_reserve_every_correct_peer() {
-        for answer_time in (50..=2000).step_by(50).map(Duration::from_millis) {
+        for answer_time in (50..=5000).step_by(50).map(Duration::from_millis) {
             let pause = measure_longest_pause_of_correct_lane(answer_time);
             // After the reservation delay, one answer is in transit and each forked lane may be ahead once.
             assert!(

@@ -123,19 +123,24 @@ pub fn build_peer_messages() -> Vec<PeerMessage> {
             certificate: Some(certificate),
         },
         PeerMessage::Fetch(Fetch::Batches {
+            id: FetchId::default(),
             lane: NodeId(0),
             tip,
             above_height: 0,
         }),
+        PeerMessage::Fetch(Fetch::EndOfAnswer(FetchId(1))),
+        PeerMessage::EndOfAnswer(FetchId(1)),
         PeerMessage::Fetch(Fetch::Certified {
             above_heights: vec![0; 4],
         }),
         PeerMessage::Fetch(Fetch::Instance { instance, progress }),
         PeerMessage::Fetch(Fetch::Ancestors {
+            id: FetchId::default(),
             tip,
             above_height: 0,
         }),
         PeerMessage::Fetch(Fetch::Blocks {
+            id: FetchId::default(),
             first_height: 1,
             count: 8,
             filter: BatchFilter::default(),

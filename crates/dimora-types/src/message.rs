@@ -63,7 +63,7 @@ pub enum PeerMessage {
     },
     ProbeResponse(Arc<ProbeResponse>),
     /// Travels behind the answer to a bulk fetch, and so shows that the link has drained.
-    EndOfAnswer(BulkFetch),
+    EndOfAnswer(FetchId),
 }
 
 impl PeerMessage {
@@ -132,6 +132,7 @@ pub struct InstanceProgress {
 pub enum Fetch {
     /// The batch at `tip` and its ancestors above `above_height`, from memory.
     Batches {
+        id: FetchId,
         lane: NodeId,
         tip: Tip,
         above_height: Height,
@@ -147,24 +148,25 @@ pub enum Fetch {
         progress: InstanceProgress,
     },
     /// The master proposal at `tip` and its ancestors above `above_height`, from memory.
-    Ancestors { tip: Tip, above_height: Height },
+    Ancestors {
+        id: FetchId,
+        tip: Tip,
+        above_height: Height,
+    },
     /// Blocks with their batches, from disk.
     Blocks {
+        id: FetchId,
         first_height: Height,
         count: u16,
         filter: BatchFilter,
     },
+    /// Only the [`PeerMessage::EndOfAnswer`] of an earlier fetch, in case that or the fetch was lost.
+    EndOfAnswer(FetchId),
 }
 
-/// Identifies a fetch that is answered with bulk messages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum BulkFetch {
-    /// [`Fetch::Batches`] or [`Fetch::Ancestors`].
-    Chain,
-    Blocks {
-        first_height: Height,
-    },
-}
+/// Numbers the bulk fetches to one peer from 1. The default is for a fetch whose end is not awaited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FetchId(pub u64);
 
 /// The heights of the batches that a node needs, by lane. A lane without an entry is needed whole.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]

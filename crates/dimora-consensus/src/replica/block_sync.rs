@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use dimora_types::{BatchFilter, BulkFetch, Fetch, Height, NodeId};
+use dimora_types::{BatchFilter, Fetch, FetchId, Height, NodeId};
 
 use super::Replica;
 use super::serve::MAX_BLOCK_FETCH_COUNT;
@@ -130,7 +130,7 @@ impl Replica {
         let wait_totals = &mut self.block_sync.wait_totals;
         let limit = wait_totals[selected_peer.index()];
         for ((_, peer), total) in self.peers.iter().zip(wait_totals) {
-            if peer.flow_control.is_awaiting_blocks(self.now.uptime) {
+            if peer.flow_control.is_awaiting_blocks() {
                 *total += limit.saturating_sub(*total).min(TIMEOUT_PENALTY);
             }
         }
@@ -151,6 +151,7 @@ impl Replica {
             && let Some(peer) = self.select_idle_source(last_height - count + 1)
         {
             let fetch = Fetch::Blocks {
+                id: FetchId::default(),
                 first_height: last_height - count + 1,
                 count: MAX_BLOCK_FETCH_COUNT,
                 filter: BatchFilter(vec![0..0; self.lanes.len()]),
@@ -182,7 +183,7 @@ impl Replica {
     /// Skips the peers whose last range is on its way.
     fn select_idle_source(&self, required_height: Height) -> Option<NodeId> {
         self.select_block_source(required_height, |peer| {
-            !(self.peers[peer].flow_control).is_awaiting_blocks(self.now.uptime)
+            !self.peers[peer].flow_control.is_awaiting_blocks()
         })
     }
 
@@ -210,12 +211,11 @@ impl Replica {
 
     fn request_range(&mut self, peer: NodeId, first_height: Height, last_height: Height) {
         let fetch = Fetch::Blocks {
+            id: (self.peers[peer].flow_control).open_block_fetch(self.now.uptime),
             first_height,
             count: (last_height - first_height + 1) as u16,
             filter: self.delivery.build_batch_filter(last_height, &self.lanes),
         };
         self.send_fetch(peer, fetch);
-        (self.peers[peer].flow_control)
-            .record_fetch(BulkFetch::Blocks { first_height }, self.now.uptime);
     }
 }

@@ -40,10 +40,8 @@ impl Replica {
                 certificate,
             } => self.handle_block(&proposal, certificate),
             PeerMessage::Fetch(fetch) => self.handle_fetch(from, fetch),
-            PeerMessage::EndOfAnswer(fetch) => {
-                self.peers[from]
-                    .flow_control
-                    .record_answer(fetch, self.now.uptime);
+            PeerMessage::EndOfAnswer(id) => {
+                (self.peers[from].flow_control).close_fetch(id, self.now.uptime);
                 Ok(())
             }
             PeerMessage::Probe { nonce } => self.handle_probe(from, nonce),

@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dimora_types::{
-    BulkFetch, Committee, Fetch, Height, InstanceId, InstanceProgress, InstanceView, NodeId,
-    PeerMessage, Tip,
+    Committee, Fetch, Height, InstanceId, InstanceProgress, InstanceView, NodeId, PeerMessage, Tip,
 };
 
 use super::Replica;
@@ -82,6 +81,7 @@ impl Repair {
 
 impl Replica {
     pub(super) fn repair_gaps(&mut self) {
+        self.fetch_overdue_ends();
         self.fetch_instance_state();
         self.fetch_proposal_certificates();
         self.fetch_lane_certificates();
@@ -98,9 +98,15 @@ impl Replica {
             .send_now(Recipient::Node(peer), PeerMessage::Fetch(fetch));
     }
 
-    fn send_chain_fetch(&mut self, peer: NodeId, fetch: Fetch) {
-        (self.peers[peer].flow_control).record_fetch(BulkFetch::Chain, self.now.uptime);
-        self.send_fetch(peer, fetch);
+    fn fetch_overdue_ends(&mut self) {
+        for node in self.committee.nodes() {
+            let (peer, uptime) = (&mut self.peers[node], self.now.uptime);
+            if peer.get_progress(uptime).is_some()
+                && let Some(id) = peer.flow_control.poll_overdue_fetch(uptime)
+            {
+                self.send_fetch(node, Fetch::EndOfAnswer(id));
+            }
+        }
     }
 
     /// Charges a batch that this node has not stored, unless it is a duplicate or came from its owner.
@@ -140,9 +146,11 @@ impl Replica {
                 // An answer descends from `tip` and may end early, so the next one must start lower.
                 let tip = self.lanes[lane.index()].store.find_chain_end(tip);
                 self.repair.lane_order.sort_by_key(|other| *other == lane);
-                self.send_chain_fetch(
+                let id = (self.peers[peer].flow_control).open_chain_fetch(self.now.uptime);
+                self.send_fetch(
                     peer,
                     Fetch::Batches {
+                        id,
                         lane,
                         tip,
                         above_height,
@@ -238,7 +246,15 @@ impl Replica {
         if let Some(peer) = timer.poll_source(above_height, get_claim, &self.peers, self.now.uptime)
             && let Some(tip) = missing
         {
-            self.send_chain_fetch(peer, Fetch::Ancestors { tip, above_height });
+            let id = (self.peers[peer].flow_control).open_chain_fetch(self.now.uptime);
+            self.send_fetch(
+                peer,
+                Fetch::Ancestors {
+                    id,
+                    tip,
+                    above_height,
+                },
+            );
         }
     }
 }

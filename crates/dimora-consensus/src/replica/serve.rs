@@ -1,8 +1,6 @@
 //! Answers the peers' fetches from memory, within a byte budget for each peer.
 
-use dimora_types::{
-    BulkFetch, Fetch, Height, InstanceProgress, NodeId, PeerMessage, Tip, get_rank,
-};
+use dimora_types::{Fetch, FetchId, Height, InstanceProgress, NodeId, PeerMessage, Tip, get_rank};
 
 use super::{MessageResult, Replica};
 use crate::api::{Effect, Recipient};
@@ -20,13 +18,15 @@ pub const MAX_BLOCK_FETCH_COUNT: u16 = 32;
 
 impl Replica {
     pub(super) fn handle_fetch(&mut self, from: NodeId, fetch: Fetch) -> MessageResult {
-        let bulk_fetch = match fetch {
-            Fetch::Batches { .. } | Fetch::Ancestors { .. } => Some(BulkFetch::Chain),
-            Fetch::Blocks { first_height, .. } => Some(BulkFetch::Blocks { first_height }),
+        let id = match fetch {
+            Fetch::Batches { id, .. }
+            | Fetch::Ancestors { id, .. }
+            | Fetch::Blocks { id, .. }
+            | Fetch::EndOfAnswer(id) => Some(id),
             Fetch::Certified { .. } | Fetch::Instance { .. } => None,
         };
         if !self.peers[from].has_fetch_budget(self.now.uptime) {
-            self.end_answer(from, bulk_fetch);
+            self.end_answer(from, id);
             return Ok(());
         }
         let messages = match fetch {
@@ -34,6 +34,7 @@ impl Replica {
                 lane,
                 tip,
                 above_height,
+                ..
             } => {
                 let store = &self
                     .lanes
@@ -62,8 +63,12 @@ impl Replica {
                     .ok_or("unknown instance")?;
                 self.collect_instance_state(instance, progress)
             }
-            Fetch::Ancestors { tip, above_height } => self.collect_ancestors(tip, above_height),
+            Fetch::Ancestors {
+                tip, above_height, ..
+            } => self.collect_ancestors(tip, above_height),
+            Fetch::EndOfAnswer(_) => Vec::new(),
             Fetch::Blocks {
+                id,
                 first_height,
                 count,
                 filter,
@@ -78,6 +83,7 @@ impl Replica {
                 if first_height > 0 && count > 0 {
                     self.outbox.effects.push_back(Effect::ServeBlocks {
                         peer: from,
+                        id,
                         first_height,
                         count,
                         filter,
@@ -88,18 +94,18 @@ impl Replica {
             }
         };
         self.serve_messages(from, messages);
-        self.end_answer(from, bulk_fetch);
+        self.end_answer(from, id);
         Ok(())
     }
 
-    /// A refused fetch is ended too, since the peer would otherwise wait for a timeout.
-    fn end_answer(&mut self, peer: NodeId, fetch: Option<BulkFetch>) {
-        if let Some(fetch) = fetch
+    /// A refused fetch is ended too, since the peer asks for nothing more until then.
+    fn end_answer(&mut self, peer: NodeId, id: Option<FetchId>) {
+        if let Some(id) = id
             && !self.is_disk_stalled()
             && self.peers[peer].grant_end_of_answer(self.now.uptime)
         {
             self.outbox
-                .send_after_commit(Recipient::Node(peer), PeerMessage::EndOfAnswer(fetch));
+                .send_after_commit(Recipient::Node(peer), PeerMessage::EndOfAnswer(id));
         }
     }
 

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use dimora_consensus::{Envelope, MAX_BLOCK_FETCH_COUNT, Recipient};
 use dimora_storage::RepairSource;
 use dimora_types::{
-    BatchFilter, BlockCertificate, Digest, Fetch, Height, NodeId, PeerMessage, SignedBatch,
-    SignedProposal,
+    BatchFilter, BlockCertificate, Digest, Fetch, FetchId, Height, NodeId, PeerMessage,
+    SignedBatch, SignedProposal,
 };
 use parking_lot::{Condvar, Mutex};
 use tokio_util::sync::CancellationToken;
@@ -123,6 +123,7 @@ impl<'a> PeerSource<'a> {
             batches: HashMap::new(),
         });
         let message = PeerMessage::Fetch(Fetch::Blocks {
+            id: FetchId::default(),
             first_height,
             count: count as u16,
             filter: BatchFilter::default(),

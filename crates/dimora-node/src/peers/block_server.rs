@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use dimora_consensus::build_block_messages;
 use dimora_storage::{Reader, StorageError};
 use dimora_transport::Channel;
-use dimora_types::{BatchFilter, BulkFetch, Height, NodeId, PeerMessage, encode};
+use dimora_types::{BatchFilter, FetchId, Height, NodeId, PeerMessage, encode};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::sleep;
@@ -39,6 +39,7 @@ pub struct BlockServer {
 }
 
 struct RangeRequest {
+    id: FetchId,
     heights: Range<Height>,
     filter: BatchFilter,
 }
@@ -91,13 +92,20 @@ impl BlockServer {
     pub fn request_blocks(
         &self,
         peer: NodeId,
+        id: FetchId,
         first_height: Height,
         count: u16,
         filter: BatchFilter,
     ) {
         let heights = first_height..first_height.saturating_add(count.into());
         if let Some((queue, limit)) = self.queues.get(peer.index())
-            && queue.try_send(RangeRequest { heights, filter }).is_err()
+            && queue
+                .try_send(RangeRequest {
+                    id,
+                    heights,
+                    filter,
+                })
+                .is_err()
         {
             limit.record_hit();
         }
@@ -113,11 +121,10 @@ impl BlockSource {
     ) {
         while let Some(request) = ranges.recv().await {
             limit.set_usage(ranges.len());
-            let first_height = request.heights.start;
+            let end = PeerMessage::EndOfAnswer(request.id);
             if let Err(error) = self.serve_range(&link, request).await {
                 tracing::warn!(%error, "cannot read blocks for a peer");
             }
-            let end = PeerMessage::EndOfAnswer(BulkFetch::Blocks { first_height });
             link.queue.push(Arc::new(encode(&end)));
         }
     }

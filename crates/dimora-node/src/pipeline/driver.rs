@@ -134,12 +134,13 @@ impl Driver {
                 Effect::Certified(certificate) => self.receipts.record_certificate(certificate),
                 Effect::ServeBlocks {
                     peer,
+                    id,
                     first_height,
                     count,
                     filter,
                 } => {
                     self.block_server
-                        .request_blocks(peer, first_height, count, filter);
+                        .request_blocks(peer, id, first_height, count, filter);
                 }
                 Effect::Event(event) => {
                     has_status_changed |= matches!(

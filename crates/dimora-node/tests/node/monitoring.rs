@@ -1,7 +1,7 @@
 //! The HTTP endpoints.
 
 use dimora_transport::Channel;
-use dimora_types::{BatchFilter, Fetch, PeerMessage, Refusal};
+use dimora_types::{BatchFilter, Fetch, FetchId, PeerMessage, Refusal};
 use dimora_watchdog::EvidenceFile;
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -108,6 +108,7 @@ async fn flooding_peer_is_throttled_by_its_cpu_budget() {
         .await
         .unwrap();
     let message = PeerMessage::Fetch(Fetch::Blocks {
+        id: FetchId::default(),
         first_height: 1,
         count: 8,
         filter: BatchFilter::default(),

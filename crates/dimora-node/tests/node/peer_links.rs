@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dimora_transport::{Channel, Refusal, TransportError};
-use dimora_types::{BatchFilter, Fetch, PeerMessage};
+use dimora_types::{BatchFilter, Fetch, FetchId, PeerMessage};
 use tokio::time::timeout;
 
 use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, get_node_key};
@@ -57,6 +57,7 @@ async fn bare_quorum_settles_while_a_peer_floods_it() {
         for channel in [Channel::Control, Channel::Bulk] {
             let mut link = cluster.dial(index, get_node_key(3), channel).await.unwrap();
             let message = PeerMessage::Fetch(Fetch::Blocks {
+                id: FetchId::default(),
                 first_height: 1,
                 count: 8,
                 filter: BatchFilter::default(),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dimora_consensus::{Input, Recipient};
-use dimora_types::{BatchFilter, Fetch, InstanceId, NodeId, PeerMessage};
+use dimora_types::{BatchFilter, Fetch, FetchId, InstanceId, NodeId, PeerMessage};
 
 use super::mutation::mutate_message;
 use super::{Behavior, Context, Verdict};
@@ -45,6 +45,7 @@ impl Flood {
             .get(random.draw_index(self.samples.len().max(1)));
         match random.draw_index(10) {
             0 => Some(PeerMessage::Fetch(Fetch::Blocks {
+                id: FetchId::default(),
                 first_height: 1,
                 count: u16::MAX,
                 filter: BatchFilter::default(),

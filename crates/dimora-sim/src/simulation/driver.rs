@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use dimora_consensus::{Core, Effect, Envelope, Input, Recipient, build_block_messages};
 use dimora_types::{
-    BatchFilter, Block, BulkFetch, GroupCommit, Height, NodeId, PeerMessage, SignedBatch,
+    BatchFilter, Block, FetchId, GroupCommit, Height, NodeId, PeerMessage, SignedBatch,
 };
 
 use super::host::{Process, Task};
@@ -152,11 +152,12 @@ impl Simulation {
             }
             Effect::ServeBlocks {
                 peer,
+                id,
                 first_height,
                 count,
                 filter,
             } => {
-                self.serve_blocks(host, peer, first_height, count, &filter)?;
+                self.serve_blocks(host, peer, id, first_height, count, &filter)?;
             }
             Effect::Event(event) if is_correct => self.record_event(node, event)?,
             Effect::Event(_) => {}
@@ -231,6 +232,7 @@ impl Simulation {
         &mut self,
         host: usize,
         peer: NodeId,
+        id: FetchId,
         first: Height,
         count: u16,
         filter: &BatchFilter,
@@ -251,9 +253,7 @@ impl Simulation {
                 self.send_envelope(host, Envelope { recipient, message })?;
             }
         }
-        let message = PeerMessage::EndOfAnswer(BulkFetch::Blocks {
-            first_height: first,
-        });
+        let message = PeerMessage::EndOfAnswer(id);
         self.send_envelope(host, Envelope { recipient, message })
     }
 }

@@ -1,13 +1,14 @@
 //! Repair must not overload a node that is merely late, or a short delay becomes a permanent one.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{CrashKind, Fault, LinkConditions, Load, Simulation, SimulationConfig, Violation};
-use dimora_types::{Batch, NodeId, PeerMessage, Signature, Signed, View};
+use dimora_types::{Batch, Fetch, NodeId, PeerMessage, Signature, Signed, View};
 
 use crate::support::*;
 
@@ -114,6 +115,63 @@ fn node_with_slow_links_recovers_from_a_bulk_file() -> TestResult {
     let distance = get_block_height(&simulation, PRIMARY) - get_block_height(&simulation, node);
     // The delay alone accounts for 15 blocks.
     assert!(distance <= 30, "{distance} blocks behind");
+    Ok(())
+}
+
+/// Records the recipient and the uptime of each fetch of batches.
+#[derive(Clone, Default)]
+struct RecordFetches(Arc<Mutex<BTreeSet<(NodeId, Duration)>>>);
+
+impl Behavior for RecordFetches {
+    fn filter_send(
+        &mut self,
+        peer: NodeId,
+        message: &PeerMessage,
+        context: &mut Context,
+    ) -> Verdict {
+        if let PeerMessage::Fetch(Fetch::Batches { .. }) = message {
+            self.0.lock().unwrap().insert((peer, context.now.uptime));
+        }
+        Verdict::Pass
+    }
+}
+
+#[test]
+fn peer_is_asked_for_batches_once_however_long_its_answer_takes() -> TestResult {
+    let (mut simulation, node) = (Simulation::new(SimulationConfig::new(1, 4)), NodeId(3));
+    simulation.start_load(Load::new(100.0));
+    simulation.run_for(from_s(1))?;
+    let fetches = RecordFetches::default();
+    add_behavior(&simulation, node, fetches.clone());
+    simulation.start_fault(Fault::Link {
+        sources: simulation.committee().nodes().collect(),
+        targets: vec![node],
+        conditions: LinkConditions {
+            bulk_delay: from_s(7),
+            ..Default::default()
+        },
+    });
+    // Without a quorum no block follows, so the node does not turn to ranges of blocks.
+    simulation.crash_node(NodeId(2), CrashKind::Kill);
+    simulation.run_for(from_s(7))?;
+    let sources: Vec<_> = fetches.0.lock().unwrap().iter().map(|it| it.0).collect();
+    assert_eq!(sources, [PRIMARY, NodeId(1)]);
+    Ok(())
+}
+
+/// Nothing is certified without node 1.
+#[test]
+fn lost_ends_of_answers_are_requested_again() -> TestResult {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
+    simulation.check_progress(from_s(5))?;
+    simulation.crash_node(NodeId(3), CrashKind::Kill);
+    let handle = simulation.get_adversary(NodeId(1)).clone();
+    let behavior = handle.start_custom(Box::new(DropInputs(PeerMessage::is_bulk)));
+    let request = simulation.submit_probe(NodeId(2));
+    simulation.run_for(from_ms(1500))?;
+    assert!(simulation.is_pending(&request));
+    handle.stop(behavior);
+    assert!(simulation.run_until(from_ms(1500), |it| !it.is_pending(&request))?);
     Ok(())
 }
 
