@@ -99,6 +99,10 @@ impl NodeHealth {
         }
     }
 
+    pub fn reports_no_quorum(&self, now: Duration) -> bool {
+        self.is_pushing_back() && self.is_unavailable(now)
+    }
+
     pub fn is_unreachable(&self) -> bool {
         matches!(self.failure, Some((NodeFailure::Unreachable(_), _)))
     }

@@ -15,12 +15,10 @@ pub(super) const RESEND_WINDOW: usize = 4;
 const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Dispatcher {
-    /// `lateness` is how long after its deadline the tick runs, and counts against no node. A process
-    /// that lacks CPU reads late too, and would add handshakes and resends to its own load.
+    /// `lateness` is how long after its deadline the tick runs.
     pub fn handle_tick(&mut self, lateness: Duration, now: Duration) {
         self.last_tick_at = now;
-        self.router.discount_silence(lateness, now);
-        for (node, cause) in self.router.check_connections(&self.config, now) {
+        for (node, cause) in self.router.check_connections(&self.config, lateness, now) {
             self.handle_disconnected(node, NodeFailure::Unreachable(cause), now);
         }
         self.expire_requests(now);

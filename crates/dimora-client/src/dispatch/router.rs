@@ -6,6 +6,7 @@
 //! A client in use keeps standby connections, so that it reaches f+1 nodes without a handshake. A
 //! stall makes all banks resend at once, and their handshakes would prolong it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use dimora_types::{ClientMessage, Committee, NodeId};
@@ -25,6 +26,10 @@ const SECONDARY_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 const PING_DELAY: Duration = Duration::from_secs(1);
 /// The silence after which the connection counts as lost.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(3500);
+/// About how often a ping or a handshake waits for the client's own CPU.
+const WAKEUP_COUNT_PER_ROUND_TRIP: u32 = 4;
+/// In a confirmed outage, the time after which an unreachable node is dialled again.
+const REDIAL_INTERVAL: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(40);
 const DEMOTION_DURATION: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,12 +60,14 @@ pub(super) struct Router {
     /// The time at which the token bucket is full again.
     bucket_full_at: Duration,
     last_sent_at: Duration,
+    redial_interval: Duration,
     pub rng: StdRng,
     pub effects: Vec<Effect>,
 }
 
 impl Router {
     pub fn new(committee: &Committee, ranking: Vec<NodeId>, seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
         Self {
             nodes: committee.nodes().map(|_| NodeHealth::new()).collect(),
             committee: committee.clone(),
@@ -69,7 +76,8 @@ impl Router {
             weak_quorum: committee.weak_quorum(),
             bucket_full_at: Duration::ZERO,
             last_sent_at: Duration::ZERO,
-            rng: StdRng::seed_from_u64(seed),
+            redial_interval: rng.random_range(REDIAL_INTERVAL),
+            rng,
             effects: Vec::new(),
         }
     }
@@ -122,7 +130,7 @@ impl Router {
                 open = Some(node);
                 break;
             } else if (health.connection == ConnectionState::Connecting || token_count > 0)
-                && !(health.is_unreachable() && self.is_outage_confirmed(now))
+                && !self.is_redial_deferred(health, now)
                 // The oldest failure goes first, or dead nodes could use up every token.
                 && unopened.is_none_or(|best| health.failed_at() < self.health(best).failed_at())
             {
@@ -137,14 +145,13 @@ impl Router {
         open.or(unopened)
     }
 
-    /// Returns true if f+2 nodes have just reported no quorum. They will report its return too, so
-    /// unreachable nodes are not dialled: all banks' handshakes would start as a partition heals.
-    fn is_outage_confirmed(&self, now: Duration) -> bool {
-        let reporters = self
-            .nodes
-            .iter()
-            .filter(|it| it.is_pushing_back() && it.is_unavailable(now));
-        reporters.count() > self.weak_quorum
+    /// An outage is confirmed while f+2 nodes report no quorum. They will report its end too, so
+    /// unreachable nodes are rarely dialled. Otherwise all banks' handshakes start as a partition heals.
+    fn is_redial_deferred(&self, health: &NodeHealth, now: Duration) -> bool {
+        let reporters = self.nodes.iter().filter(|it| it.reports_no_quorum(now));
+        health.is_unreachable()
+            && health.failed_at() > now.checked_sub(self.redial_interval)
+            && reporters.count() > self.weak_quorum
     }
 
     fn count_tokens(&self, now: Duration) -> usize {
@@ -257,17 +264,14 @@ impl Router {
             .min()
     }
 
-    /// Takes `duration` off every node's silence.
-    pub fn discount_silence(&mut self, duration: Duration, now: Duration) {
-        for health in &mut self.nodes {
-            health.silent_since = now.min(health.silent_since + duration);
-        }
-    }
-
     /// Pings silent nodes and closes idle connections. Returns the connections that have timed out.
+    ///
+    /// The timeouts grow with the `lateness` of the timer. A process that lacks CPU also reads late, and
+    /// would add handshakes and resends to its own load.
     pub fn check_connections(
         &mut self,
         config: &ClientConfig,
+        lateness: Duration,
         now: Duration,
     ) -> Vec<(NodeId, String)> {
         let (entry_node, idle_timeout) = (self.get_entry_node(), config.idle_timeout);
@@ -284,11 +288,12 @@ impl Router {
             let health = self.health_mut(node);
             push_back_count += usize::from(health.is_pushing_back());
             let silence = now.saturating_sub(health.silent_since);
+            let excess_silence = silence.saturating_sub(lateness * WAKEUP_COUNT_PER_ROUND_TRIP);
             if health.connection == ConnectionState::Closed {
                 continue;
             } else if health.connection == ConnectionState::Connecting {
                 let timeout = health.get_connect_timeout(config.connect_timeout);
-                if silence >= timeout {
+                if excess_silence >= timeout {
                     timeouts.push((node, format!("no handshake within {timeout:?}")));
                 }
             } else if health.outstanding_count == 0 {
@@ -303,7 +308,7 @@ impl Router {
                     self.close(node);
                 }
             } else if health.is_ping_outstanding {
-                if silence >= SILENCE_TIMEOUT {
+                if excess_silence >= SILENCE_TIMEOUT {
                     timeouts.push((node, format!("no message for {SILENCE_TIMEOUT:?}")));
                 }
             } else if silence >= PING_DELAY {
@@ -329,15 +334,14 @@ impl Router {
     /// refused them. The first receipts after an outage can take seconds.
     ///
     /// The cluster may reach a node that this client cannot, so such a node counts only if no
-    /// working node holds a request. If that one is correct, it reports a lost quorum itself.
+    /// working node holds a request. That holder may be hostile, so one report of no quorum overrules it.
     pub fn is_quorum_lost(&self, last_receipt_at: Duration, now: Duration) -> bool {
         let holders = self.nodes.iter().filter(|it| it.has_admitted_requests());
-        let has_working_holder = holders.clone().any(|it| it.get_failure(now).is_none());
-        let failed_nodes = self.nodes.iter().filter(|health| {
-            health.is_unavailable(now)
-                && health.failed_at() >= Some(last_receipt_at)
-                && !(has_working_holder && health.is_unreachable())
-        });
+        let failed_nodes = (self.nodes.iter())
+            .filter(|it| it.is_unavailable(now) && it.failed_at() >= Some(last_receipt_at));
+        let is_quorum_claimed = holders.clone().any(|it| it.get_failure(now).is_none())
+            && !failed_nodes.clone().any(|it| it.reports_no_quorum(now));
+        let failed_nodes = failed_nodes.filter(|it| !(is_quorum_claimed && it.is_unreachable()));
         failed_nodes.count() >= self.weak_quorum && holders.count() < self.weak_quorum
     }
 }

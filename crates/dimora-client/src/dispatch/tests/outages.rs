@@ -214,21 +214,21 @@ fn censoring_nodes_cannot_hide_a_lost_quorum() {
     model.modes.fill(Mode::Refusing(NO_QUORUM));
     model.modes[..4].fill(Mode::Censoring);
     model.run(5000, 1);
-    assert!(matches!(
-        model.results[..],
-        [(_, Err(ClientError::NoQuorum { .. }))]
-    ));
+    assert_one_no_quorum_error(&model);
 }
 
 #[test]
-fn far_side_of_a_partition_is_dialled_only_once_the_near_side_stops_reporting_it() {
+fn far_side_of_a_partition_is_rarely_dialled_while_the_near_side_reports_it() {
     let mut model = create_persistent_model();
     model.modes.fill(Mode::Refusing(NO_QUORUM));
     model.modes[3..10].fill(Mode::Paused);
     model.run(10_000, 100);
     let connect_count = model.connect_count;
     model.run(30_000, 300);
-    assert_eq!(model.connect_count, connect_count);
+    assert!(
+        model.connect_count <= connect_count + 7,
+        "a node was dialled twice"
+    );
     model.modes.fill(Mode::Down);
     model.modes[3..10].fill(Mode::Correct);
     model.run(5000, 0);
@@ -243,6 +243,54 @@ fn connect_timeout_does_not_depend_on_the_resend_delay() {
         ..ClientConfig::default()
     });
     model.modes[0] = Mode::Paused;
-    model.run(1000, 1);
-    assert_eq!(model.count_receipts(), 1);
+    // Further requests must not postpone the timeout.
+    model.run(500, 10);
+    model.run(500, 0);
+    assert_eq!(model.count_receipts(), 10);
+}
+
+fn assert_one_no_quorum_error(model: &Model) {
+    let results = &model.results[..];
+    let is_expected = matches!(results, [(_, Err(ClientError::NoQuorum { .. }))]);
+    assert!(is_expected, "expected one NoQuorum error, got {results:?}");
+}
+
+#[test]
+fn slightly_late_timer_reports_paused_nodes_within_5_s() {
+    for delay_ms in [20, 50, 100] {
+        let mut model = create_default_model();
+        model.run(5000, 50);
+        model.run(500, 0);
+        model.results.clear();
+        model.scheduling_delay = Duration::from_millis(delay_ms);
+        model.modes.fill(Mode::Refusing(NO_QUORUM));
+        model.modes[..5].fill(Mode::Paused);
+        model.run(5000, 1);
+        assert_one_no_quorum_error(&model);
+    }
+}
+
+#[test]
+fn censoring_nodes_cannot_hide_crashed_nodes() {
+    for (censor_count, down_count) in [(4, 5), (1, 9)] {
+        let mut model = create_default_model();
+        model.modes.fill(Mode::Refusing(NO_QUORUM));
+        model.modes[..censor_count].fill(Mode::Censoring);
+        model.modes[13 - down_count..].fill(Mode::Down);
+        model.run(5000, 1);
+        assert_one_no_quorum_error(&model);
+    }
+}
+
+#[test]
+fn unreachable_nodes_are_dialled_again_while_others_report_no_quorum() {
+    for (reporter_count, limit_ms) in [(5, 2500), (6, 35_000)] {
+        let mut model = create_persistent_model();
+        model.modes.fill(Mode::Refusing(NO_QUORUM));
+        model.modes[..13 - reporter_count].fill(Mode::Down);
+        model.run(10_000, 100);
+        model.modes[..13 - reporter_count].fill(Mode::Correct);
+        model.run(limit_ms, 0);
+        assert_eq!(model.count_receipts(), 100, "{reporter_count} reporters");
+    }
 }
