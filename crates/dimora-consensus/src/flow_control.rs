@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use dimora_types::FetchId;
+use dimora_types::{BatchFilter, Fetch, FetchId, Height, Tip};
 
 /// After this long the end of an answer is requested again. A late answer cannot be told from a lost
 /// one, and a new fetch would lengthen the queue that makes it late.
@@ -18,7 +18,7 @@ const FAST_ANSWER_TIME: Duration = Duration::from_millis(75);
 /// Otherwise hostile lanes could occupy the correct peers whenever a correct lane selects a source.
 const RESERVATION_DELAY: Duration = Duration::from_millis(800);
 
-/// The last fetch of one kind. Those of one kind are answered in order.
+/// The last fetch of one kind. Those of one kind end in order, unless the peer refuses one.
 #[derive(Clone, Copy, Debug)]
 struct OpenFetch {
     id: FetchId,
@@ -65,12 +65,27 @@ impl FlowControl {
         }
     }
 
-    /// Returns a fetch whose end must be requested again now.
-    pub fn poll_overdue_fetch(&mut self, uptime: Duration) -> Option<FetchId> {
-        let mut fetches = self.chain_fetch.iter_mut().chain(&mut self.block_fetch);
-        let fetch = fetches.find(|fetch| uptime >= fetch.repeat_at)?;
-        fetch.repeat_at = uptime + REPEAT_INTERVAL;
-        Some(fetch.id)
+    /// Returns an empty fetch that requests an overdue end again. It is of the same kind as the original,
+    /// since the end would otherwise overtake the ranges that the peer has yet to read from disk.
+    pub fn poll_overdue_fetch(&mut self, uptime: Duration) -> Option<Fetch> {
+        let poll_id = |fetch: &mut Option<OpenFetch>| {
+            let fetch = fetch.as_mut().filter(|it| uptime >= it.repeat_at)?;
+            fetch.repeat_at = uptime + REPEAT_INTERVAL;
+            Some(fetch.id)
+        };
+        Some(match poll_id(&mut self.chain_fetch) {
+            Some(id) => Fetch::Ancestors {
+                id,
+                tip: Tip::default(),
+                above_height: Height::MAX,
+            },
+            None => Fetch::Blocks {
+                id: poll_id(&mut self.block_fetch)?,
+                first_height: 1,
+                count: 0,
+                filter: BatchFilter::default(),
+            },
+        })
     }
 
     /// Returns true if a timer that has waited for the peer since `skipped_at` may ask it now.
@@ -110,8 +125,8 @@ mod tests {
     fn repeated_end_of_a_late_answer_closes_no_later_fetch() {
         let (mut flow_control, uptime) = (FlowControl::default(), Duration::from_secs(60));
         let id = flow_control.open_chain_fetch(Duration::ZERO);
-        assert_eq!(flow_control.poll_overdue_fetch(uptime), Some(id));
-        assert_eq!(flow_control.poll_overdue_fetch(uptime), None);
+        assert!(flow_control.poll_overdue_fetch(uptime).is_some());
+        assert!(flow_control.poll_overdue_fetch(uptime).is_none());
         assert!(!flow_control.permits_chain_fetch(Duration::ZERO, uptime));
         flow_control.close_fetch(id, uptime);
         assert!(flow_control.permits_chain_fetch(Duration::ZERO, uptime));

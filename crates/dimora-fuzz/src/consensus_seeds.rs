@@ -128,7 +128,6 @@ pub fn build_peer_messages() -> Vec<PeerMessage> {
             tip,
             above_height: 0,
         }),
-        PeerMessage::Fetch(Fetch::EndOfAnswer(FetchId(1))),
         PeerMessage::EndOfAnswer(FetchId(1)),
         PeerMessage::Fetch(Fetch::Certified {
             above_heights: vec![0; 4],

@@ -160,8 +160,6 @@ pub enum Fetch {
         count: u16,
         filter: BatchFilter,
     },
-    /// Only the [`PeerMessage::EndOfAnswer`] of an earlier fetch, in case that or the fetch was lost.
-    EndOfAnswer(FetchId),
 }
 
 /// Numbers the bulk fetches to one peer from 1. The default is for a fetch whose end is not awaited.

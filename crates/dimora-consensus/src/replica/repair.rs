@@ -102,9 +102,9 @@ impl Replica {
         for node in self.committee.nodes() {
             let (peer, uptime) = (&mut self.peers[node], self.now.uptime);
             if peer.get_progress(uptime).is_some()
-                && let Some(id) = peer.flow_control.poll_overdue_fetch(uptime)
+                && let Some(fetch) = peer.flow_control.poll_overdue_fetch(uptime)
             {
-                self.send_fetch(node, Fetch::EndOfAnswer(id));
+                self.send_fetch(node, fetch);
             }
         }
     }

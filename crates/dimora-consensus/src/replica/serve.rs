@@ -19,10 +19,9 @@ pub const MAX_BLOCK_FETCH_COUNT: u16 = 32;
 impl Replica {
     pub(super) fn handle_fetch(&mut self, from: NodeId, fetch: Fetch) -> MessageResult {
         let id = match fetch {
-            Fetch::Batches { id, .. }
-            | Fetch::Ancestors { id, .. }
-            | Fetch::Blocks { id, .. }
-            | Fetch::EndOfAnswer(id) => Some(id),
+            Fetch::Batches { id, .. } | Fetch::Ancestors { id, .. } | Fetch::Blocks { id, .. } => {
+                Some(id)
+            }
             Fetch::Certified { .. } | Fetch::Instance { .. } => None,
         };
         if !self.peers[from].has_fetch_budget(self.now.uptime) {
@@ -66,7 +65,6 @@ impl Replica {
             Fetch::Ancestors {
                 tip, above_height, ..
             } => self.collect_ancestors(tip, above_height),
-            Fetch::EndOfAnswer(_) => Vec::new(),
             Fetch::Blocks {
                 id,
                 first_height,
@@ -80,7 +78,9 @@ impl Replica {
                     .get_durable_height()
                     .saturating_sub(first_height.saturating_sub(1));
                 let count = u64::from(count).min(available) as u16;
-                if first_height > 0 && count > 0 {
+                if first_height > 0
+                    && (count > 0 || self.peers[from].grant_end_of_answer(self.now.uptime))
+                {
                     self.outbox.effects.push_back(Effect::ServeBlocks {
                         peer: from,
                         id,

@@ -99,6 +99,8 @@ impl BlockServer {
     ) {
         let heights = first_height..first_height.saturating_add(count.into());
         if let Some((queue, limit)) = self.queues.get(peer.index())
+            // An empty range only requests the end of an answer, and must not fill the queue.
+            && (count > 0 || queue.capacity() == MAX_QUEUED_RANGE_COUNT)
             && queue
                 .try_send(RangeRequest {
                     id,
