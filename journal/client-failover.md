@@ -179,3 +179,39 @@ that five nodes held. Four dead nodes and one more failure, such as a handshake 
 | not kept: a ping to each refusing node per back-off, which nearly doubles the answers in an outage | 5.9 s; 11.5 s with the trace on |
 | the pings, and rules against both wrong verdicts; 9% of the host's time was stolen | 13.4 s |
 | kept: only failures since the last receipt count, and f+1 holders override them | tested in the model only |
+
+## A client that lacks CPU
+
+With everything on 8 cores, `partition-for-minutes` answered `no_quorum` until 24 s after the healing, although receipts had
+resumed within 1 s. I had twice guessed at the verdict's rules. Printing the errors showed the cause in one run: healthy nodes
+were listed with "no message for 3.5s" and "no handshake within 6s". A generator has 1,200 banks and 100,000 tasks on one thread,
+and its timers ran 1 s late. A ping waits for that thread several times. So the clients closed good connections, and the new
+handshakes and resends made them later still. A bank's gateway on a busy host has the same problem on a smaller scale.
+
+The rows add up. They are single runs on 8 cores, of copies that build the backlog of 240,000 requests in 24 s.
+
+| client | last refusal, five down | partition |
+|---|---|---|
+| before | 17.7 and 20.3 s | 24.3 s (the full file) |
+| the timer's lateness does not count towards silence or handshakes | under 5 s | 19.5 s |
+| unreachable nodes are no lost quorum while a working node holds a request | | 3.9 and 4.5 s |
+| unreachable nodes are not dialled while f+2 report no quorum | | 3.0 and 3.2 s |
+| all three, narrowed as below | 4.1 s | 2.9 and 3.1 s |
+
+The first change did little for the partition, because every bank had a handshake pending with each node of the far side. All
+resumed at the healing, and the nodes closed those that took too long. The third change cut the connections that one generator
+opened in the 15 s after the healing from about 3,900 to at most 440.
+
+An independent reader then broke each of the three, in the model.
+
+| fault | effect | fix |
+|---|---|---|
+| Lateness was summed over ticks, which multiplies a timeout. | 20 ms per tick: told after 5.5 s instead of 4.2 s | a timeout grows by four times the current tick's lateness, which needs no state |
+| One hostile holder hid five crashed nodes. | `timeout` after 10 s, or a late `no_quorum`, in 280 of 400 seeds against 38 | one report of no quorum overrules the holder |
+| Four hostile and two isolated nodes suppressed dialling for good. | no receipt in 120 s | a redial every 20 to 40 s |
+
+The same reader found that a request can wait up to 7 s for `no_quorum` if the set of paused nodes changes during an outage: over 5 s in
+139 of 1,200 seeds before the narrowing, and in 61 without the three changes. Each newly silent node takes its own 3.5 s to detect. That is not fixed.
+
+Not built: stopping the dispatcher's whole clock while it is late. That would also end the thousands of needless moves between entry nodes
+in these runs, but it would stretch the 10 s that a caller is promised. More generator processes would have hidden the fault.

@@ -377,7 +377,6 @@ before their next checkpoint, and it then loses its disk. The floors still preve
 `keep-framing-slow-node` had a wait of 27 s on 86d61fd, against 13 to 15 s before. Three alternating runs then gave 12 to 18 s
 on d41e554 and 15 to 17 s on c7a9055.
 
-**Open: late refusals under a backlog.** `partition-for-minutes` ended its refusals after 3.4 to 3.5 s on d41e554, and after
-2.9, 3.2 and 13.4 s on c7a9055, alternating. The two have the same client, and the last run of each lost 6% of the host. In a
-run on 8 cores, all 13 nodes voted and the master did not lag, yet receipts fell from 21,000/s to 2,000/s for 4 s, with the
-generators 2.6 s late. That suggests timeouts in the client, but it has not been traced.
+**Late refusals under a backlog.** `partition-for-minutes` ended its refusals after 3.4 to 3.5 s on d41e554, and after
+2.9, 3.2 and 13.4 s on c7a9055, alternating. The two have the same client, and the last run of each lost 6% of the host.
+The cause was [the client's timeouts](client-failover.md#a-client-that-lacks-cpu).

@@ -155,8 +155,23 @@ several lanes in one tick. That gave 372, 376 and 469 ms, alternating with 387, 
 
 With all of these, the scenario's longest wait was 2.6 to 3.6 s in four runs of 86d61fd, and 2.1 to 3.2 s in three of c7a9055.
 
-**Left open.** A marker does not name its fetch. If answers take over 2 s, the marker of one that has timed out releases
-another fetch, and they pile up again: 29 after 60 s at 2.1 s each, on stubs. A sequence number in the fetch would end that.
+### Answers that take seconds
+
+At first a marker did not name its fetch, and counted as lost after 2 s. Slower answers piled up again: 29 after 60 s at 2.1 s each,
+on stubs. I expected an id in the fetch to end that, but it cannot: a timeout that releases a fetch every 2 s still outruns a link
+that needs 2.1 s. So a timeout now releases nothing. It repeats the fetch *empty*, under the same id, and only the marker returns.
+
+My first version had a message of its own for that, which the core answered. A reader saw that this marker overtakes the ranges
+in the block server's queue, which fills with stale ones. These are simulated catch-ups of 722 blocks from three slow servers:
+
+| time per range | timeout of 2 s | marker from the core | empty fetch of the same kind |
+|---|---|---|---|
+| 0.7 s | 5.2 s | 5.2 s | 5.2 s |
+| 1.5 s | 10.8 s | 49.7 s | 10.8 s |
+| 3 s | 93.3 s | 108.2 s | 21.3 s |
+
+That first version also failed `repair-in-minimal-quorum` once, with a wait of 6.2 s, while builds ran on the other cores. I did not trace
+it. Its other seven runs had 2.0 to 4.1 s, alternating with 2.6 to 4.0 s for the timeout.
 
 ## The recovery floor
 

@@ -3,3 +3,4 @@
 mod mock;
 mod receipts;
 mod statements;
+mod timeouts;
