@@ -42,6 +42,8 @@ pub(crate) struct NodeHealth {
     pub demoted_until: Duration,
     window: usize,
     failure: Option<(NodeFailure, Duration)>,
+    /// Set if the client lacked CPU at the time of `failure`.
+    pub was_client_late: bool,
     failure_count: u32,
     blocked_until: Duration,
     pub late_failure_count: u32,
@@ -59,6 +61,7 @@ impl NodeHealth {
             demoted_until: Duration::ZERO,
             window: usize::MAX,
             failure: None,
+            was_client_late: false,
             failure_count: 0,
             blocked_until: Duration::ZERO,
             late_failure_count: 0,

@@ -12,6 +12,7 @@ mod probe;
 mod queries;
 mod resend;
 mod router;
+mod scheduling_delay;
 #[cfg(test)]
 mod tests;
 

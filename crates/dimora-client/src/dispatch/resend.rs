@@ -18,7 +18,8 @@ impl Dispatcher {
     /// `lateness` is how long after its deadline the tick runs.
     pub fn handle_tick(&mut self, lateness: Duration, now: Duration) {
         self.last_tick_at = now;
-        for (node, cause) in self.router.check_connections(&self.config, lateness, now) {
+        self.router.scheduling_delay.record_tick(lateness);
+        for (node, cause) in self.router.check_connections(&self.config, now) {
             self.handle_disconnected(node, NodeFailure::Unreachable(cause), now);
         }
         self.expire_requests(now);

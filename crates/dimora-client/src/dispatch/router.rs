@@ -15,6 +15,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::Effect;
 use super::health::{ConnectionState, NodeHealth};
+use super::scheduling_delay::SchedulingDelay;
 use crate::config::ClientConfig;
 use crate::error::{NodeFailure, NodeFailures};
 
@@ -26,8 +27,6 @@ const SECONDARY_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 const PING_DELAY: Duration = Duration::from_secs(1);
 /// The silence after which the connection counts as lost.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(3500);
-/// About how often a ping or a handshake waits for the client's own CPU.
-const WAKEUP_COUNT_PER_ROUND_TRIP: u32 = 4;
 /// In a confirmed outage, the time after which an unreachable node is dialled again.
 const REDIAL_INTERVAL: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(40);
 const DEMOTION_DURATION: Duration = Duration::from_secs(600);
@@ -61,6 +60,7 @@ pub(super) struct Router {
     bucket_full_at: Duration,
     last_sent_at: Duration,
     redial_interval: Duration,
+    pub scheduling_delay: SchedulingDelay,
     pub rng: StdRng,
     pub effects: Vec<Effect>,
 }
@@ -77,6 +77,7 @@ impl Router {
             bucket_full_at: Duration::ZERO,
             last_sent_at: Duration::ZERO,
             redial_interval: rng.random_range(REDIAL_INTERVAL),
+            scheduling_delay: SchedulingDelay::default(),
             rng,
             effects: Vec::new(),
         }
@@ -194,6 +195,7 @@ impl Router {
     pub fn record_failure(&mut self, node: NodeId, failure: NodeFailure, now: Duration) {
         let jitter = self.rng.random_range(0.7..1.3);
         self.health_mut(node).record_failure(failure, jitter, now);
+        self.health_mut(node).was_client_late = self.scheduling_delay.is_excessive();
     }
 
     /// Returns true if `node` was ranked before `other` at first.
@@ -265,15 +267,12 @@ impl Router {
     }
 
     /// Pings silent nodes and closes idle connections. Returns the connections that have timed out.
-    ///
-    /// The timeouts grow with the `lateness` of the timer. A process that lacks CPU also reads late, and
-    /// would add handshakes and resends to its own load.
     pub fn check_connections(
         &mut self,
         config: &ClientConfig,
-        lateness: Duration,
         now: Duration,
     ) -> Vec<(NodeId, String)> {
+        let own_delay = self.scheduling_delay.estimate_round_trip_delay();
         let (entry_node, idle_timeout) = (self.get_entry_node(), config.idle_timeout);
         let mut standby_nodes = NodeSet::default();
         if now < self.last_sent_at + idle_timeout {
@@ -288,7 +287,7 @@ impl Router {
             let health = self.health_mut(node);
             push_back_count += usize::from(health.is_pushing_back());
             let silence = now.saturating_sub(health.silent_since);
-            let excess_silence = silence.saturating_sub(lateness * WAKEUP_COUNT_PER_ROUND_TRIP);
+            let excess_silence = silence.saturating_sub(own_delay);
             if health.connection == ConnectionState::Closed {
                 continue;
             } else if health.connection == ConnectionState::Connecting {
@@ -334,14 +333,17 @@ impl Router {
     /// refused them. The first receipts after an outage can take seconds.
     ///
     /// The cluster may reach a node that this client cannot, so such a node counts only if no
-    /// working node holds a request. That holder may be hostile, so one report of no quorum overrules it.
+    /// working node holds a request, and the client was not late itself. The holder may be hostile, so
+    /// one report of no quorum overrules both exceptions.
     pub fn is_quorum_lost(&self, last_receipt_at: Duration, now: Duration) -> bool {
         let holders = self.nodes.iter().filter(|it| it.has_admitted_requests());
         let failed_nodes = (self.nodes.iter())
             .filter(|it| it.is_unavailable(now) && it.failed_at() >= Some(last_receipt_at));
-        let is_quorum_claimed = holders.clone().any(|it| it.get_failure(now).is_none())
-            && !failed_nodes.clone().any(|it| it.reports_no_quorum(now));
-        let failed_nodes = failed_nodes.filter(|it| !(is_quorum_claimed && it.is_unreachable()));
+        let has_working_holder = holders.clone().any(|it| it.get_failure(now).is_none());
+        let is_reported = failed_nodes.clone().any(|it| it.reports_no_quorum(now));
+        let is_inconclusive =
+            |it: &NodeHealth| it.is_unreachable() && (has_working_holder || it.was_client_late);
+        let failed_nodes = failed_nodes.filter(|it| is_reported || !is_inconclusive(it));
         failed_nodes.count() >= self.weak_quorum && holders.count() < self.weak_quorum
     }
 }

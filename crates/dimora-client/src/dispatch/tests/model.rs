@@ -162,7 +162,8 @@ impl Model {
         let is_late = inbox
             .first()
             .is_some_and(|(time, _)| now >= *time + Duration::from_millis(450));
-        if mode == Mode::Down || mode == Mode::DisconnectingLate && is_late {
+        let is_reached = inbox.first().is_none_or(|(time, _)| now >= *time);
+        if mode == Mode::Down && is_reached || mode == Mode::DisconnectingLate && is_late {
             dispatcher.handle_disconnected(node, NodeFailure::Unreachable("down".into()), now);
         } else if is_handshaking && mode != Mode::Paused && now >= inbox[0].0 + HANDSHAKE_TIME {
             inbox.remove(0);

@@ -294,3 +294,46 @@ fn unreachable_nodes_are_dialled_again_while_others_report_no_quorum() {
         assert_eq!(model.count_receipts(), 100, "{reporter_count} reporters");
     }
 }
+
+/// A node closes a handshake that takes too long.
+#[test]
+fn connections_that_fail_while_the_client_lacks_cpu_are_no_lost_quorum() {
+    for is_outage in [false, true] {
+        let mut model = create_default_model();
+        model.modes.fill(Mode::Down);
+        if is_outage {
+            model.modes[0] = Mode::Refusing(NO_QUORUM);
+        }
+        model.scheduling_delay = Duration::from_millis(300);
+        model.run(5000, 1);
+        if is_outage {
+            assert_one_no_quorum_error(&model);
+        } else {
+            model.scheduling_delay = Duration::ZERO;
+            model.modes.fill(Mode::Correct);
+            model.run(3000, 0);
+            assert_eq!(model.count_receipts(), 1, "{:?}", model.results);
+        }
+    }
+}
+
+#[test]
+fn one_late_tick_does_not_hide_a_total_outage() {
+    for mode in [Mode::Down, Mode::Paused] {
+        for start_ms in (100..4500).step_by(200) {
+            let mut model = create_default_model();
+            model.modes.fill(mode.clone());
+            model.run(start_ms, 1);
+            model.scheduling_delay = Duration::from_millis(300);
+            model.run(360, 0);
+            model.scheduling_delay = Duration::ZERO;
+            model.run(6000, 0);
+            assert_one_no_quorum_error(&model);
+            let wait = model.get_longest_wait();
+            assert!(
+                wait <= Duration::from_secs(5),
+                "{mode:?}, start_ms {start_ms}: {wait:?}"
+            );
+        }
+    }
+}
