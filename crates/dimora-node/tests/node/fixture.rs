@@ -10,14 +10,16 @@ use dimora_client::{Client, ClientConfig, ClusterContext, read_wall_clock};
 use dimora_ledger::testing::{TestCluster, derive_test_key};
 use dimora_node::{Hooks, Node, NodeConfig};
 use dimora_transport::{
-    Channel, ConnectFuture, Connection, Connector, Dialer, Endpoint, TcpConnector, TransportError,
+    Acceptor, Channel, ConnectFuture, Connection, Connector, Dialer, Endpoint, TcpConnector,
+    TransportError,
 };
 use dimora_types::{
-    Amount, Answer, BankId, ClientMessage, Currency, MAX_CLIENT_MESSAGE_BYTES, NodeId, NodeMessage,
-    NodeQuery, Operation, Receipt, Refusal, Role, SecretKey, SignedRequest, Submitter, Transfer,
-    TransferId,
+    Amount, Answer, BankId, ClientMessage, Currency, MAX_CLIENT_MESSAGE_BYTES,
+    MAX_PEER_MESSAGE_BYTES, NodeId, NodeMessage, NodeQuery, Operation, Receipt, Refusal, Role,
+    SecretKey, SignedRequest, Submitter, Transfer, TransferId,
 };
 use tempfile::TempDir;
+use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
 pub const NODE_COUNT: u8 = 4;
@@ -174,6 +176,23 @@ impl Cluster {
         dialer
             .connect(&endpoint, channel, MAX_CLIENT_MESSAGE_BYTES)
             .await
+    }
+
+    /// Listens as the stopped node `index`, and returns the bulk connection of the node `source_index`.
+    pub async fn accept_bulk_link(&self, index: u8, source_index: u8) -> Connection {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        (self.addresses.0.lock().unwrap()).insert(NodeId(index), address);
+        let acceptor = Acceptor::new(*self.spec.file.cluster_id(), Arc::new(get_node_key(index)));
+        let source = (get_node_key(source_index).public_key(), Channel::Bulk);
+        loop {
+            let (socket, _) = listener.accept().await.unwrap();
+            if let Ok(incoming) = acceptor.accept(socket, async {}).await
+                && (incoming.key, incoming.channel) == source
+            {
+                return incoming.admit(MAX_PEER_MESSAGE_BYTES).await.unwrap();
+            }
+        }
     }
 
     pub async fn connect(&self, index: u8, key: SecretKey) -> RawClient {

@@ -1,9 +1,10 @@
 //! A node's treatment of connections that claim to be from its peers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dimora_transport::{Channel, Refusal, TransportError};
-use dimora_types::{BatchFilter, Fetch, FetchId, PeerMessage};
+use dimora_types::{BatchFilter, Fetch, FetchId, PeerMessage, decode};
 use tokio::time::timeout;
 
 use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, get_node_key};
@@ -74,4 +75,51 @@ async fn bare_quorum_settles_while_a_peer_floods_it() {
     for _ in 0..20 {
         settle_transfer(&client, 1).await;
     }
+}
+
+#[tokio::test]
+async fn empty_ranges_neither_overtake_nor_displace_others() {
+    let mut cluster =
+        Cluster::start_with(|_, config, _| config.catch_up_bytes_per_s = 20_000).await;
+    let client = cluster.create_client(1);
+    cluster.stop_node(3);
+    for _ in 0..8 {
+        settle_transfer(&client, 1).await;
+    }
+    let count_blocks = async {
+        let mut answers = cluster.accept_bulk_link(3, 0).await;
+        let mut fetches = cluster.dial(0, get_node_key(3), Channel::Control).await?;
+        for (id, count) in [
+            [(101, 2), (102, 2)].as_slice(),
+            &[(102, 0); 20],
+            &[(103, 1)],
+        ]
+        .concat()
+        {
+            fetches
+                .writer
+                .queue_message(&PeerMessage::Fetch(Fetch::Blocks {
+                    id: FetchId(id),
+                    first_height: 1,
+                    count,
+                    filter: BatchFilter::default(),
+                }));
+        }
+        fetches.writer.flush().await?;
+        let (mut block_count, mut counts_by_id) = (0, BTreeMap::new());
+        while !counts_by_id.contains_key(&103) {
+            match decode(answers.reader.read_frame().await?) {
+                Ok(PeerMessage::Block { .. }) => block_count += 1,
+                Ok(PeerMessage::EndOfAnswer(id)) => {
+                    counts_by_id.entry(id.0).or_insert(block_count);
+                }
+                // An empty frame keeps the link open.
+                _ => answers.writer.queue_frame(&[]),
+            }
+            answers.writer.flush().await?;
+        }
+        Ok::<_, TransportError>(counts_by_id)
+    };
+    let counts_by_id = timeout(TEST_TIMEOUT, count_blocks).await.unwrap().unwrap();
+    assert_eq!(counts_by_id, [(101, 2), (102, 4), (103, 5)].into());
 }

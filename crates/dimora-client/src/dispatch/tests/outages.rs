@@ -7,7 +7,7 @@ use dimora_types::{NodeId, Refusal};
 use super::model::{LATENCY, Mode, Model};
 use super::{NO_QUORUM, create_default_model, create_persistent_model};
 use crate::config::ClientConfig;
-use crate::dispatch::health::NodeHealth;
+use crate::dispatch::health::{ConnectionState, NodeHealth};
 use crate::error::{ClientError, NodeFailure};
 
 #[test]
@@ -336,4 +336,12 @@ fn one_late_tick_does_not_hide_a_total_outage() {
             );
         }
     }
+}
+
+#[test]
+fn request_does_not_postpone_the_connect_timeout() {
+    let mut health = NodeHealth::new();
+    health.connection = ConnectionState::Connecting;
+    health.record_send(Duration::from_secs(1));
+    assert_eq!(health.silent_since, Duration::ZERO);
 }
