@@ -206,12 +206,21 @@ An independent reader then broke each of the three, in the model.
 
 | fault | effect | fix |
 |---|---|---|
-| Lateness was summed over ticks, which multiplies a timeout. | 20 ms per tick: told after 5.5 s instead of 4.2 s | a timeout grows by four times the current tick's lateness, which needs no state |
+| Lateness was summed over ticks, which multiplies a timeout. | 20 ms per tick: told after 5.5 s instead of 4.2 s | a timeout grows by four times the current tick's lateness |
 | One hostile holder hid five crashed nodes. | `timeout` after 10 s, or a late `no_quorum`, in 280 of 400 seeds against 38 | one report of no quorum overrules the holder |
 | Four hostile and two isolated nodes suppressed dialling for good. | no receipt in 120 s | a redial every 20 to 40 s |
 
 The same reader found that a request can wait up to 7 s for `no_quorum` if the set of paused nodes changes during an outage: over 5 s in
 139 of 1,200 seeds before the narrowing, and in 61 without the three changes. Each newly silent node takes its own 3.5 s to detect. That is not fixed.
+
+**The short copies hid a fourth cause.** The full file still failed three times, with 17.5 to 18.7 s. The trace showed one bank. It had been
+idle for over a minute, which no short copy allows, and so had no connection. Its five handshakes all timed out on the late thread.
+No allowance can help there, since a node closes a handshake after 5 s. A connection that fails while the client is late is now no
+evidence of a lost quorum, unless some node reports one. The full file then gave 3.3 and 3.5 s on 8 cores, and 3.8 s on 6.
+
+With "late" as the decaying peak of single ticks, one hiccup of 300 ms delayed the report of a total outage to 5.3 s. It now takes two
+late ticks in a row. A third reader predicted what remains, and the model confirmed it: if all nodes are silent and the client is late
+just as they time out, it is told after 6.9 s instead of 4.2 s. I kept that. The client cannot tell the two cases apart, and both end as `unknown`.
 
 Not built: stopping the dispatcher's whole clock while it is late. That would also end the thousands of needless moves between entry nodes
 in these runs, but it would stretch the 10 s that a caller is promised. More generator processes would have hidden the fault.

@@ -345,3 +345,27 @@ fn request_does_not_postpone_the_connect_timeout() {
     health.record_send(Duration::from_secs(1));
     assert_eq!(health.silent_since, Duration::ZERO);
 }
+
+/// Timeouts under a sustained delay are inconclusive, so those nodes must time out once more.
+#[test]
+fn total_outage_is_reported_once_the_client_has_cpu_again() {
+    for (delay_ms, limit_ms) in [(50, 5000), (300, 7500)] {
+        for start_ms in (100..4500).step_by(400) {
+            let mut model = create_default_model();
+            model.run(5000, 10);
+            model.results.clear();
+            model.modes.fill(Mode::Paused);
+            model.run(start_ms, 1);
+            model.scheduling_delay = Duration::from_millis(delay_ms);
+            model.run(1000, 0);
+            model.scheduling_delay = Duration::ZERO;
+            model.run(10_000, 0);
+            assert_one_no_quorum_error(&model);
+            let wait = model.get_longest_wait();
+            assert!(
+                wait <= Duration::from_millis(limit_ms),
+                "delay_ms {delay_ms}, start_ms {start_ms}: {wait:?}"
+            );
+        }
+    }
+}
