@@ -34,11 +34,18 @@ Each pair alternated three times on one host. Different pairs had different host
 | ba61520 | 212–216 / 233–237 | | | |
 | d41e554 | 218–230 / 243–296 | 58–106 | 96,000–134,000 | 441,000–501,000 of 504,000 |
 | 86d61fd | 211–236 / 230–268 | 54–184 | 104,000–119,000 | 351,000–501,000 |
+| 282d4e8 | 210–347 / 229–1,704 | 55–187 | 98,000–135,000 | 447,000–501,000 of 504,000 |
+| 2b13164 | 213–229 / 232–260 | 58–97 | 103,000–135,000 | 310,000–443,000 |
 
 The second host lost 9 to 13% of its time in one round of each commit. 4caecc0 replaced a correct master in two of
 its six saturated runs, and a11612d in none. On the third host the gateway added a p99 of 5.5 to 6.6 ms before and 5.2
 to 6.5 ms after. An earlier commit had 3.2 to 3.4 ms on another host; whether the host explains that was not tested.
 
-In the last pair, `overload-single` saved 99,000 to 124,000/s before flow control and 118,000 to 132,000/s with it.
+In the pair of 86d61fd, `overload-single` saved 99,000 to 124,000/s before flow control and 118,000 to 132,000/s with it.
 With 50 million stored ids, execution took 0.85 to 1.02 µs on d41e554 and 0.95 to 1.07 µs on c7a9055, which share their
 storage code. 500 million ids did not fit that host's disk. One of three runs of c7a9055 timed out on a starved host.
+
+2b13164 saved less than 282d4e8 at 100 per request in all three rounds, which looked like a regression. Four more rounds with the order
+reversed gave 444,000 to 456,000/s against 425,000 to 501,000/s. With the data in memory, both saved everything with a p99 of 52 to 56 ms,
+for 301 to 328 against 306 to 314 CPU seconds. So the spread is the disk's. The worst round of 282d4e8 lost 10% of its host.
+`overload-single` saved 89,000 to 123,000/s on 282d4e8, and 112,000 to 117,000/s on 2b13164.

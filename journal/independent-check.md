@@ -380,3 +380,19 @@ on d41e554 and 15 to 17 s on c7a9055.
 **Late refusals under a backlog.** `partition-for-minutes` ended its refusals after 3.4 to 3.5 s on d41e554, and after
 2.9, 3.2 and 13.4 s on c7a9055, alternating. The two have the same client, and the last run of each lost 6% of the host.
 The cause was [the client's timeouts](client-failover.md#a-client-that-lacks-cpu).
+
+## Checks of the client's lateness and of fetch ids
+
+Each version again got checkers who had written none of it.
+
+| commit | `local`: seed, transfers | `attach`: seed, transfers | found by reading |
+|---|---|---|---|
+| b898c2e | not run | not run | [four regressions in the client](client-failover.md#a-client-that-lacks-cpu), and [a marker that overtook ranges](repair.md#answers-that-take-seconds) |
+| 06d65c4 | 740913; 926,139 | not run | two untested rules, and inexact docs |
+| 962931f | 738291; 920,010 | 9916930; 162,804 | `no_quorum` after up to 7 s for a client that was briefly late |
+
+No history had a wrong answer. The `attach` run had 7 nodes. One of them was needed while it caught up at 30 Mbit/s, and the longest
+call took 3.1 s. Its steady traffic was only 9 Mbit/s, so that does not cancel the miss with 13 nodes.
+
+Not fixed: a bank tries no further node once its six best report no quorum. That takes four hostile and two isolated nodes, which is
+beyond what progress is promised for. The wire version stayed at 1 although the fetch messages changed, since no format has been released.
