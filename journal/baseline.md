@@ -49,3 +49,8 @@ storage code. 500 million ids did not fit that host's disk. One of three runs of
 reversed gave 444,000 to 456,000/s against 425,000 to 501,000/s. With the data in memory, both saved everything with a p99 of 52 to 56 ms,
 for 301 to 328 against 306 to 314 CPU seconds. So the spread is the disk's. The worst round of 282d4e8 lost 10% of its host.
 `overload-single` saved 89,000 to 123,000/s on 282d4e8, and 112,000 to 117,000/s on 2b13164.
+
+`overload-batched` saved 262,000 to 595,000/s on 282d4e8 and 264,000 to 478,000/s on 2b13164, in six alternating rounds. In the three
+rounds with a timeline, both fell from about 850,000/s to about 250,000/s after 9 to 13 s, which fits the end of the disk's burst.
+2b13164 replaced the master in two runs, and 282d4e8 in none. Those two have no timeline. In the others, the master's lag peaked at 0.4 to 1.1 s
+on 2b13164 and at 0.4 to 0.5 s on 282d4e8. Six rounds can neither show nor exclude a regression, and the cause was not traced.
