@@ -119,6 +119,7 @@ impl TestCluster {
                 view,
                 parent,
                 cut,
+                time: None,
             },
             primary,
             &key,

@@ -13,6 +13,7 @@ use crate::ids::{Height, NodeId, Timestamp};
 use crate::keys::{Signature, compute_signing_digest};
 use crate::proposal::SignedProposal;
 use crate::request::SignedRequest;
+use crate::rule_version::RuleVersion;
 use crate::signed::{Signable, Signed, has_distinct_signers};
 
 /// A committed master proposal with the batches that its cut adds, in execution order.
@@ -46,6 +47,10 @@ impl Block {
 
     pub fn height(&self) -> Height {
         self.proposal.height()
+    }
+
+    pub fn rule_version(&self) -> RuleVersion {
+        self.proposal.rule_version()
     }
 
     pub fn requests(&self) -> impl Iterator<Item = &Arc<SignedRequest>> {

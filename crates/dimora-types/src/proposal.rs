@@ -1,4 +1,9 @@
 //! Cuts, and the proposals that order them.
+//!
+//! A version 1 proposal is encoded as its instance, view, parent and cut. A later one starts with
+//! the byte `0x80 + version`, which no instance id can be, and ends with its time.
+
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -6,8 +11,11 @@ use serde::{Deserialize, Serialize};
 use crate::committee::{Committee, MAX_NODE_COUNT};
 use crate::encoding::decode_list;
 use crate::hash::{Digest, Link, Tip, hash_value};
-use crate::ids::{Height, InstanceId, InstanceView};
+use crate::ids::{Height, InstanceId, InstanceView, Timestamp};
+use crate::rule_version::RuleVersion;
 use crate::signed::{Signable, Signed};
+
+const VERSION_MARKER: u8 = 0x80;
 
 /// One tip per lane, in lane order.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -46,16 +54,26 @@ impl Cut {
 pub type SignedProposal = Signed<Proposal>;
 
 /// The element of an instance's chain. Its height is its slot.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Proposal {
     pub instance: InstanceId,
     pub view: InstanceView,
     pub parent: Tip,
     pub cut: Cut,
+    /// The primary's clock. A version 1 proposal has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time: Option<Timestamp>,
 }
 
 impl Proposal {
+    pub fn rule_version(&self) -> RuleVersion {
+        match self.time {
+            None => RuleVersion::V1,
+            Some(_) => RuleVersion::V2,
+        }
+    }
+
     pub fn height(&self) -> Height {
         self.parent.height.saturating_add(1)
     }
@@ -65,6 +83,44 @@ impl Proposal {
             parent: self.parent,
             content: hash_value(Self::DOMAIN, self),
         }
+    }
+}
+
+impl BorshSerialize for Proposal {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let fields = (self.instance, self.view, self.parent, &self.cut);
+        match self.time {
+            None => BorshSerialize::serialize(&fields, writer),
+            Some(time) => {
+                let marker = VERSION_MARKER + self.rule_version() as u8;
+                BorshSerialize::serialize(&(marker, fields, time), writer)
+            }
+        }
+    }
+}
+
+impl BorshDeserialize for Proposal {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let first_byte = u8::deserialize_reader(reader)?;
+        let (version, instance) = if first_byte <= VERSION_MARKER + RuleVersion::V1 as u8 {
+            (RuleVersion::V1, InstanceId(first_byte))
+        } else {
+            let version = RuleVersion::try_from(first_byte - VERSION_MARKER)
+                .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+            (version, InstanceId::deserialize_reader(reader)?)
+        };
+        let (view, parent, cut) = BorshDeserialize::deserialize_reader(reader)?;
+        let time = match version {
+            RuleVersion::V1 => None,
+            RuleVersion::V2 => Some(Timestamp::deserialize_reader(reader)?),
+        };
+        Ok(Self {
+            instance,
+            view,
+            parent,
+            cut,
+            time,
+        })
     }
 }
 

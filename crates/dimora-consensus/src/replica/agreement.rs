@@ -187,6 +187,7 @@ impl Replica {
             view: instance.view(),
             parent,
             cut,
+            time: None,
         })
     }
 }

@@ -46,6 +46,7 @@ fn build_block(cluster: &TestCluster, parent: Option<&SignedProposal>) -> Block 
         view,
         parent,
         cut,
+        time: None,
     };
     Block::assemble(
         sign_as(cluster, committee.get_primary(instance, view), proposal),

@@ -4,4 +4,5 @@ mod cluster;
 mod documentation;
 mod example;
 mod money;
+mod proposal;
 mod request;

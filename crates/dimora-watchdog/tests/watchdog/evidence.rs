@@ -125,6 +125,7 @@ fn a_proof_must_come_from_the_masters_primary() {
                 view,
                 parent: Tip::GENESIS,
                 cut,
+                time: None,
             },
         )
     };
