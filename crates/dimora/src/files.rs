@@ -58,7 +58,7 @@ pub fn read_key_file(path: &Path) -> Result<SecretKey> {
 
 /// Writes a key file that only its owner can read. It never replaces a file.
 pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<()> {
-    OutputFile::create_with_mode(path, 0o600)?.commit_new(key.to_text().as_bytes())
+    OutputFile::create_private(path)?.commit(key.to_text().as_bytes())
 }
 
 /// A file that appears complete and durable, or not at all. Creating it early finds a wrong path
@@ -66,11 +66,27 @@ pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<()> {
 pub struct OutputFile {
     path: PathBuf,
     temporary: NamedTempFile,
+    may_replace: bool,
 }
 
 impl OutputFile {
+    /// Creates a file that every user can read.
     pub fn create(path: &Path) -> Result<Self> {
         Self::create_with_mode(path, 0o644)
+    }
+
+    /// Creates a file that only its owner can read, and that never replaces another. Every option
+    /// that names a receipt, a report or a statement uses it.
+    pub fn create_private(path: &Path) -> Result<Self> {
+        ensure!(
+            fs::symlink_metadata(path).is_err(),
+            "cannot write {}: it exists, and this would overwrite it; choose another name",
+            path.display()
+        );
+        Ok(Self {
+            may_replace: false,
+            ..Self::create_with_mode(path, 0o600)?
+        })
     }
 
     fn create_with_mode(path: &Path, mode: u32) -> Result<Self> {
@@ -88,6 +104,7 @@ impl OutputFile {
         Ok(Self {
             path: path.to_owned(),
             temporary,
+            may_replace: true,
         })
     }
 
@@ -97,9 +114,10 @@ impl OutputFile {
         result.with_context(|| format!("cannot write {}", self.path.display()))
     }
 
-    /// Replaces the file if it exists.
+    /// Replaces an existing file, unless this one is from [`Self::create_private`].
     pub fn commit(self, content: &[u8]) -> Result<()> {
-        self.persist(content, true)
+        let may_replace = self.may_replace;
+        self.persist(content, may_replace)
     }
 
     /// Fails if the file exists.
@@ -111,6 +129,7 @@ impl OutputFile {
         let Self {
             path,
             mut temporary,
+            ..
         } = self;
         let write = || {
             temporary.write_all(content)?;

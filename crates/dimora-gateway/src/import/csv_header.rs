@@ -20,15 +20,28 @@ pub struct Header {
     pub reference: Option<usize>,
 }
 
-/// Searches `prefix`, the start of the file. Titles may precede the header.
 pub fn find_header(prefix: &[u8]) -> Result<Header, ImportError> {
+    find_header_row(prefix, &COLUMN_NAMES, parse_header)
+}
+
+/// Searches `prefix`, the start of the file, for a row with some of `names`, and returns what
+/// `parse` makes of that row and its delimiter. Titles may precede the header.
+pub fn find_header_row<T>(
+    prefix: &[u8],
+    names: &'static [&'static str],
+    parse: impl FnOnce(&Row<'_>, u8) -> Result<T, Problem>,
+) -> Result<T, ImportError> {
+    let is_header = |row: &Row<'_>| {
+        let is_present = |name: &&&str| row.iter_cells().any(|cell| is_same_name(cell, name));
+        names.iter().filter(is_present).count() >= MIN_KNOWN_COLUMN_COUNT
+    };
     let mut first_error = None;
     for delimiter in DELIMITERS {
         let mut rows = RowReader::new(prefix, delimiter);
         loop {
             match rows.read_row() {
                 Ok(Some(row)) if is_header(&row) => {
-                    let header = parse_header(&row, delimiter);
+                    let header = parse(&row, delimiter);
                     return header.map_err(|problem| problem.at(Location::Row(row.number)));
                 }
                 Ok(Some(_)) => {}
@@ -40,14 +53,12 @@ pub fn find_header(prefix: &[u8]) -> Result<Header, ImportError> {
             }
         }
     }
-    Err(first_error.unwrap_or_else(|| Problem::MissingHeader.at(Location::File)))
+    Err(first_error.unwrap_or_else(|| Problem::MissingHeader(names).at(Location::File)))
 }
 
-fn is_header(row: &Row<'_>) -> bool {
-    let known_names = COLUMN_NAMES
-        .iter()
-        .filter(|name| match_columns(row, name).next().is_some());
-    known_names.count() >= MIN_KNOWN_COLUMN_COUNT
+/// Compares a header cell with a lowercase `name`. Case is ignored, and `_` matches ` ` and `-`.
+pub fn is_same_name(cell: &str, name: &str) -> bool {
+    cell.len() == name.len() && cell.replace([' ', '-'], "_").eq_ignore_ascii_case(name)
 }
 
 fn match_columns(row: &Row<'_>, name: &str) -> impl Iterator<Item = usize> {

@@ -95,8 +95,15 @@ pub enum Problem {
         max_bytes: usize,
         max_columns: usize,
     },
-    #[error("no header row; expected the columns id, payee, amount, currency and reference")]
-    MissingHeader,
+    #[error("no header row; expected the columns {}", .0.join(", "))]
+    MissingHeader(&'static [&'static str]),
+    #[error("column {name:?} is not one of {}", expected.join(", "))]
+    UnexpectedColumn {
+        name: String,
+        expected: &'static [&'static str],
+    },
+    #[error("the row has as many cells as the header, but is above it")]
+    RowAboveHeader,
     #[error("the header has no `{0}` column")]
     MissingColumn(&'static str),
     #[error("the header has no `currency` column; add one, or set --currency")]

@@ -78,11 +78,11 @@ impl OriginalIds {
     }
 }
 
-/// A reference is a payment detail, so what varies between two saves of one file is normalized:
-/// line breaks and tabs become one space, no-break spaces become spaces, and the form is NFC.
-pub(super) fn normalize_reference(text: &str) -> Result<Reference, ReferenceError> {
+/// A reference is a payment detail, so every interface normalizes it with this function: it is
+/// trimmed, line breaks and tabs become one space, no-break spaces become spaces, and the form is NFC.
+pub fn normalize_reference(text: &str) -> Result<Reference, ReferenceError> {
     if text.bytes().all(|byte| (b' '..=b'~').contains(&byte)) {
-        return Reference::new(text);
+        return Reference::new(text.trim());
     }
     let lines = text
         .split(['\r', '\n', '\t'])

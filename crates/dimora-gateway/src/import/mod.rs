@@ -5,6 +5,8 @@
 mod csv;
 mod csv_header;
 mod csv_rows;
+mod csv_table;
+mod dates;
 mod error;
 mod instruction;
 mod number;
@@ -16,8 +18,10 @@ mod payment_file;
 mod submission;
 mod xml_events;
 
+pub use csv_table::{TableRow, read_table};
+pub use dates::choose_creation_time;
 pub use error::{ImportError, Location, Problem};
-pub use instruction::{Instruction, OriginalIds, derive_text_id};
+pub use instruction::{Instruction, OriginalIds, derive_text_id, normalize_reference};
 pub use number::{DecimalSeparator, NumberError};
 pub use options::{Encoding, ImportOptions};
 pub use payment_file::{FileFormat, MAX_FILE_TRANSFER_COUNT, PaymentFile};

@@ -49,7 +49,7 @@ impl Call {
         let receipt_file = options
             .receipt
             .as_deref()
-            .map(OutputFile::create)
+            .map(OutputFile::create_private)
             .transpose()?;
         Ok(Self {
             client,
