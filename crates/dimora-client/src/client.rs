@@ -134,7 +134,8 @@ impl Client {
         self.0.resend_delay
     }
 
-    pub fn cluster(&self) -> &ClusterFile {
+    /// The cluster file with the updates that the nodes have supplied so far.
+    pub fn cluster(&self) -> Arc<ClusterFile> {
         self.session().context.cluster()
     }
 

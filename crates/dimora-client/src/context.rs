@@ -16,7 +16,7 @@ const CACHED_BLOCK_COUNT: usize = 1024;
 /// A cluster file with a cache, so that a block's f+1 signatures are checked once per process,
 /// however many receipts and clients refer to it.
 pub struct ClusterContext {
-    cluster: ClusterFile,
+    cluster: Arc<ClusterFile>,
     /// Lacks the revoked keys, which could otherwise answer a new request at an old height.
     committee: Committee,
     endpoints: Vec<Endpoint>,
@@ -39,12 +39,12 @@ impl ClusterContext {
             committee: committee.without_revoked_keys(),
             endpoints: endpoints.collect(),
             certificates: (0..CACHED_BLOCK_COUNT).map(|_| Mutex::default()).collect(),
-            cluster,
+            cluster: Arc::new(cluster),
         })
     }
 
-    pub fn cluster(&self) -> &ClusterFile {
-        &self.cluster
+    pub fn cluster(&self) -> Arc<ClusterFile> {
+        self.cluster.clone()
     }
 
     pub fn committee(&self) -> &Committee {

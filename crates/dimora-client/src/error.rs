@@ -2,6 +2,7 @@
 //!
 //! An outcome, a rejection included, is a value. None of these errors says that a transfer has
 //! failed: send it again under the same id, and the ledger answers with its one outcome.
+//! [`ClientError::kind`] tells whether that needs a correction first.
 
 use std::fmt;
 use std::sync::Arc;
@@ -58,17 +59,64 @@ pub enum ClientError {
     InvalidAnswer(&'static str),
 }
 
+/// What a caller can do about a [`ClientError`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClientErrorKind {
+    /// The outcome is unknown, and the same call may succeed later.
+    Retryable,
+    /// The request was sent, so its outcome is unknown. The same call fails again until the cause,
+    /// such as a replaced key, is removed.
+    Refused,
+    /// The call's input or key is wrong, and no request was sent that could change the ledger.
+    NotSent,
+}
+
 impl ClientError {
-    /// Returns true if the request may have executed or may still execute, or if the same call may
-    /// succeed later.
-    pub fn is_retryable(&self) -> bool {
-        matches!(
-            self,
+    pub fn kind(&self) -> ClientErrorKind {
+        match self {
             Self::Timeout { .. }
-                | Self::NoQuorum { .. }
-                | Self::TooManyPending { .. }
-                | Self::Closed
-        )
+            | Self::NoQuorum { .. }
+            | Self::TooManyPending { .. }
+            | Self::Closed => ClientErrorKind::Retryable,
+            Self::Incompatible { .. }
+            | Self::Refused(_)
+            | Self::Failed(_)
+            | Self::InvalidAnswer(_) => ClientErrorKind::Refused,
+            Self::UnknownKey(_)
+            | Self::NotABank
+            | Self::NoSigner
+            | Self::Signer(_)
+            | Self::InvalidRequest(_)
+            | Self::CursorBeyondEnd { .. } => ClientErrorKind::NotSent,
+        }
+    }
+
+    /// Returns true if the same call may succeed later. False does not mean that a transfer has
+    /// failed: see [`Self::is_outcome_unknown`].
+    pub fn is_retryable(&self) -> bool {
+        self.kind() == ClientErrorKind::Retryable
+    }
+
+    /// Returns true if the request may have executed or may still execute. A node that refuses a
+    /// request can have ordered it all the same.
+    pub fn is_outcome_unknown(&self) -> bool {
+        self.kind() != ClientErrorKind::NotSent
+    }
+
+    /// Returns what to do about the transfer of a call that ended with this error.
+    pub fn advice(&self) -> &'static str {
+        match self.kind() {
+            ClientErrorKind::Retryable => {
+                "it may have settled; send it again under the same id, never under a new one"
+            }
+            ClientErrorKind::Refused => {
+                "it may have settled, and a retry fails until the cause is removed; then send it \
+                 under the same id, never under a new one"
+            }
+            ClientErrorKind::NotSent => {
+                "this attempt sent nothing; correct the cause, and send it under the same id"
+            }
+        }
     }
 
     /// Returns a stable name for the cause, as in the `reason` of an `unknown` transfer.

@@ -4,7 +4,7 @@
 
 use dimora_types::{
     AccountState, Bank, BankId, Decision, Label, Operation, Outcome, Query, Resolution, Transfer,
-    TransferKey, TransferRecord, TransferResult,
+    TransferKey, TransferRecord, TransferResult, is_bic,
 };
 
 use crate::client::{Client, Verified, read_wall_clock};
@@ -70,16 +70,17 @@ impl Client {
         .await
     }
 
-    /// Finds a bank by name, BIC or member id. It asks the ledger only if the cluster file has no
-    /// such bank: an alias never changes its bank, but the other fields may be out of date.
+    /// Finds a bank by name, BIC or member id. Only its id and aliases are certain to be current.
+    ///
+    /// A registered alias never changes its bank, so the cluster file answers for those that it
+    /// lists. The ledger answers for any other, before a branch's BIC falls back to its first 8
+    /// characters. The result for an alias that [`is_registered_alias`] denies can change.
     pub async fn find_bank(&self, alias: &str) -> Result<Option<Bank>, ClientError> {
-        match (
-            self.cluster().directory().find_bank(alias),
-            alias.parse::<Label>(),
-        ) {
-            (Some(bank), _) => Ok(Some(bank.clone())),
-            (None, Ok(alias)) => self.read_bank(Query::FindBank(alias)).await,
-            (None, Err(_)) => Ok(None),
+        let listed = self.cluster().directory().find_bank(alias).cloned();
+        match (listed, alias.parse::<Label>()) {
+            (Some(bank), _) if is_registered_alias(&bank, alias) => Ok(Some(bank)),
+            (_, Ok(alias)) => self.read_bank(Query::FindBank(alias)).await,
+            (_, Err(_)) => Ok(None),
         }
     }
 
@@ -108,6 +109,18 @@ impl Client {
         self.submit_and_extract(self.session().identity.sign_query(query)?, extract)
             .await
     }
+}
+
+/// Returns true if `bank` has registered `alias` itself, so that it identifies `bank` for good.
+pub fn is_registered_alias(bank: &Bank, alias: &str) -> bool {
+    let is_match = |registered: &Label| {
+        let (registered, alias) = (registered.as_str(), alias.to_ascii_uppercase());
+        let party = alias.strip_suffix("XXX").filter(|_| is_bic(&alias));
+        registered.eq_ignore_ascii_case(&alias)
+            || party == Some(registered)
+            || (is_bic(registered) && registered.strip_suffix("XXX") == Some(&alias))
+    };
+    bank.aliases().any(is_match)
 }
 
 fn extract_results(outcome: &Outcome, count: usize) -> Option<Vec<TransferResult>> {

@@ -71,7 +71,7 @@ impl Acceptor {
     }
 
     fn check_hello(&self, hello: &Hello) -> HelloResponse {
-        let version = VersionRange::SUPPORTED.negotiate(hello.versions)?;
+        let version = VersionRange::get_supported(hello.channel).negotiate(hello.versions)?;
         if hello.cluster_id != self.cluster_id {
             let (offered, expected) = (hello.cluster_id, self.cluster_id);
             return Err(Refusal::WrongCluster { offered, expected });

@@ -28,7 +28,7 @@ pub struct Dialer {
     cluster_id: Digest,
     signer: Arc<dyn HandshakeSigner>,
     connector: Arc<dyn Connector>,
-    versions: VersionRange,
+    versions: Option<VersionRange>,
 }
 
 impl Dialer {
@@ -42,13 +42,16 @@ impl Dialer {
             cluster_id,
             signer,
             connector,
-            versions: VersionRange::SUPPORTED,
+            versions: None,
         }
     }
 
-    /// Offers `versions` instead of [`VersionRange::SUPPORTED`].
+    /// Offers `versions` instead of [`VersionRange::get_supported`].
     pub fn with_versions(self, versions: VersionRange) -> Self {
-        Self { versions, ..self }
+        Self {
+            versions: Some(versions),
+            ..self
+        }
     }
 
     /// Connects in three round trips. `max_frame_bytes` limits the frames that this side reads.
@@ -69,8 +72,11 @@ impl Dialer {
         let unused_name = ServerName::from(std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED));
         let mut connection = Connection::new(tls.connect(unused_name, socket).await?.into());
 
+        let versions = self
+            .versions
+            .unwrap_or(VersionRange::get_supported(channel));
         let hello = Hello {
-            versions: self.versions,
+            versions,
             cluster_id: self.cluster_id,
             channel,
         };
@@ -82,7 +88,7 @@ impl Dialer {
                     oldest: version,
                     newest: version,
                 }
-                .negotiate(self.versions)
+                .negotiate(versions)
             })
             .map_err(TransportError::Refused)?;
         Ok(connection.establish(version, channel, max_frame_bytes)?)

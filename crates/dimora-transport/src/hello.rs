@@ -29,11 +29,26 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    /// The versions that this build implements.
-    pub const SUPPORTED: Self = Self {
-        oldest: 1,
-        newest: 1,
+    /// The versions of the protocol between nodes that this build implements.
+    pub const PEER: Self = Self {
+        oldest: 2,
+        newest: 2,
     };
+
+    /// The versions of the protocol between a client and a node that this build implements.
+    pub const CLIENT: Self = Self {
+        oldest: 2,
+        newest: 2,
+    };
+
+    /// The two protocols have separate versions, so that an upgrade of the nodes needs none of the
+    /// banks' programs.
+    pub fn get_supported(channel: Channel) -> Self {
+        match channel {
+            Channel::Control | Channel::Bulk => Self::PEER,
+            Channel::Client => Self::CLIENT,
+        }
+    }
 
     /// Returns the newest version in both ranges.
     pub(crate) fn negotiate(self, offered: Self) -> Result<u16, Refusal> {
@@ -66,7 +81,9 @@ pub(crate) type HelloResponse = Result<u16, Refusal>;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Refusal {
-    #[error("the dialer offers wire versions {offered}, and the node supports {supported}")]
+    #[error(
+        "the dialer offers wire versions {offered}, and the node supports {supported}: upgrade the older program"
+    )]
     UnsupportedVersion {
         offered: VersionRange,
         supported: VersionRange,

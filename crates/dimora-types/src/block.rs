@@ -139,26 +139,42 @@ pub enum BlockCertificateError {
     TooFewReplies { height: Height, required: usize },
     #[error("the reply of node {node} for block {height} has an invalid signature")]
     InvalidSignature { height: Height, node: NodeId },
+    /// The certificate may be genuine, but whoever has stolen the key can make a false one.
+    #[error("the certificate of block {height} needs a revoked key of node {node}")]
+    RevokedKey { height: Height, node: NodeId },
+}
+
+impl ReplySignature {
+    /// Returns true if one of the node's keys that are not revoked has signed `message`.
+    pub fn verify(&self, message: &Digest, committee: &Committee) -> bool {
+        let mut keys = committee.get_accepted_keys(self.node);
+        keys.any(|key| key.verify(message, &self.signature))
+    }
 }
 
 impl BlockCertificate {
+    /// Checks that f+1 nodes have signed under keys that are not revoked, whatever the height (T2).
+    /// A further reply under a revoked key is ignored.
     pub fn verify(&self, committee: &Committee) -> Result<(), BlockCertificateError> {
         let (height, required) = (self.header.height, committee.weak_quorum());
         if !has_distinct_signers(self.replies.iter().map(|reply| reply.node), required) {
             return Err(BlockCertificateError::TooFewReplies { height, required });
         }
         let message = compute_signing_digest(committee.cluster_id(), &self.header.compute_digest());
-        let committee = committee.at_height(height);
-        for ReplySignature { node, signature } in &self.replies {
-            if !committee
-                .get_accepted_keys(*node)
-                .any(|key| key.verify(&message, signature))
-            {
-                return Err(BlockCertificateError::InvalidSignature {
-                    height,
-                    node: *node,
-                });
+        let mut revoked_nodes = Vec::new();
+        for reply in &self.replies {
+            if reply.verify(&message, committee) {
+                continue;
             }
+            let node = reply.node;
+            if !reply.verify(&message, &committee.with_all_keys()) {
+                return Err(BlockCertificateError::InvalidSignature { height, node });
+            }
+            revoked_nodes.push(node);
+        }
+        if self.replies.len() - revoked_nodes.len() < required {
+            let node = revoked_nodes[0];
+            return Err(BlockCertificateError::RevokedKey { height, node });
         }
         Ok(())
     }

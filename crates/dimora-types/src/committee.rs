@@ -153,7 +153,17 @@ impl Committee {
         committee
     }
 
-    /// Returns the committee for the replies to block `height`.
+    /// The last block that a revoked key may have signed, or 0 if no key is revoked.
+    pub fn last_revoked_height(&self) -> Height {
+        let revocations = self
+            .former_keys
+            .iter()
+            .filter_map(|former| former.revocation);
+        let heights = revocations.map(|revocation| revocation.last_height);
+        heights.max().unwrap_or(0)
+    }
+
+    /// Returns the committee that signed block `height`. Its revoked keys prove nothing (T2).
     pub fn at_height(&self, height: Height) -> Cow<'_, Self> {
         self.accept_revoked_keys(|revocation| height <= revocation.last_height)
     }

@@ -74,7 +74,7 @@ impl Command {
                 let (client, file) = fetch_ended_view(&options, View(view)).await?;
                 output.print(
                     &file.verdict,
-                    format_verdict(&file.verdict, client.cluster()),
+                    format_verdict(&file.verdict, &client.cluster()),
                 )?;
             }
             Self::Export {
@@ -100,7 +100,8 @@ pub fn format_verdict(verdict: &Verdict, cluster: &ClusterFile) -> String {
 
 async fn print_history(options: &Options, count: u64, output: Output) -> Result<()> {
     let (client, current_view) = connect_observer(options).await?;
-    let (cluster, committee) = (client.cluster(), client.cluster().committee());
+    let cluster = &client.cluster();
+    let committee = cluster.committee();
     let mut entries = Vec::new();
     let mut lines = vec![match current_view.0 {
         0 => "No master primary has been replaced.".to_owned(),
@@ -163,7 +164,8 @@ async fn fetch_ended_view(options: &Options, view: View) -> Result<(Client, Evid
 
 /// Returns the first answer that f+1 nodes give, which may be that there is no evidence.
 async fn fetch_evidence(client: &Client, view: View) -> Result<Option<EvidenceFile>> {
-    let committee = client.cluster().committee();
+    let cluster = client.cluster();
+    let committee = cluster.committee();
     let mut queries: FuturesUnordered<_> = committee
         .nodes()
         .map(|node| client.get_evidence(node, view))

@@ -45,7 +45,9 @@ impl Replica {
         if let Some(certificate) = &certificate {
             let header = &certificate.header;
             if (header.height, header.chain_hash) != (proposal.height(), proposal.digest())
-                || certificate.verify(&self.committee).is_err()
+                || certificate
+                    .verify(&self.committee.at_height(certificate.header.height))
+                    .is_err()
             {
                 return Err("invalid block certificate");
             }

@@ -108,14 +108,16 @@ fn an_old_key_signs_until_it_is_revoked_and_never_submits() {
 }
 
 #[test]
-fn a_revoked_key_verifies_old_receipts_and_evidence_and_nothing_else() {
+fn a_revoked_key_verifies_old_evidence_and_no_receipt() {
     let mut fixture = change_key();
     revoke_key(&mut fixture);
     let committee = get_committee(&fixture);
     let other = || (NodeId(1), derive_test_key(Submitter::Node(NodeId(1))));
     let [old, new] = [1, 2]
         .map(|height| build_certificate(&committee, height, [(NODE, get_old_key()), other()]));
-    assert_eq!(old.verify(&committee), Ok(()));
+    let (height, node) = (1, NODE);
+    let revoked_key = dimora_types::BlockCertificateError::RevokedKey { height, node };
+    assert_eq!(old.verify(&committee), Err(revoked_key));
     assert!(new.verify(&committee).is_err());
     assert!(old.verify(&committee.without_revoked_keys()).is_err());
     let both_keys = build_certificate(

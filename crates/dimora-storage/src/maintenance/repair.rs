@@ -120,7 +120,9 @@ fn fetch_block(
     let block = block.map_err(|cause| RepairError::Chain { height, cause })?;
     let certificate = certificate.filter(|certificate| {
         certificate.header.chain_hash == block.proposal.digest()
-            && certificate.verify(committee).is_ok()
+            && certificate
+                .verify(&committee.at_height(certificate.header.height))
+                .is_ok()
     });
     Ok((block, certificate))
 }

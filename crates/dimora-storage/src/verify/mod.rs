@@ -256,7 +256,7 @@ fn check_result(
     let certificate = log.read_certificate(height)?;
     if let Some(certificate) = &certificate {
         if options.checks_signatures {
-            certificate.verify(cluster.committee())?;
+            certificate.verify(&cluster.committee().at_height(certificate.header.height))?;
         }
         if certificate.header.chain_hash != block.proposal.digest()
             || replayed.is_some_and(|header| header != certificate.header)

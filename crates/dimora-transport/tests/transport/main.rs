@@ -190,7 +190,7 @@ async fn newer_dialer_negotiates_the_common_version() {
     };
     let dialer = make_dialer(CLUSTER_ID, make_key(2)).with_versions(versions);
     let (client, server) = connect_pair(dialer, Channel::Control).await;
-    let newest = VersionRange::SUPPORTED.newest;
+    let newest = VersionRange::PEER.newest;
     assert_eq!((client.version, server.version), (newest, newest));
 }
 
@@ -205,6 +205,21 @@ async fn unknown_version_is_refused_by_name() {
     let error = expect_connect_error(dialer, &endpoint).await;
     assert!(
         error.to_string().contains("offers wire versions 8 to 9"),
+        "{error}"
+    );
+}
+
+#[tokio::test]
+async fn client_version_1_is_refused_by_name() {
+    let (endpoint, _server) = start_server(make_key(1)).await;
+    let versions = VersionRange {
+        oldest: 1,
+        newest: 1,
+    };
+    let dialer = make_dialer(CLUSTER_ID, make_key(2)).with_versions(versions);
+    let error = expect_connect_error(dialer, &endpoint).await.to_string();
+    assert!(
+        error.contains("versions 1 to 1, and the node supports 2 to 2"),
         "{error}"
     );
 }

@@ -39,7 +39,7 @@ impl SubmitOptions {
             "{} is not the key of an operator",
             self.client.key.display()
         );
-        let cluster = client.cluster();
+        let cluster = &client.cluster();
         let command = merge_copies(&self.files, cluster)?;
         let is_recorded = cluster
             .spec()

@@ -77,5 +77,5 @@ pub async fn fetch_status(client: &Client) -> StatusReport {
         .committee()
         .nodes()
         .map(|node| client.get_status(node));
-    StatusReport::new(client.cluster(), &futures::future::join_all(queries).await)
+    StatusReport::new(&client.cluster(), &futures::future::join_all(queries).await)
 }

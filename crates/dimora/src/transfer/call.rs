@@ -63,7 +63,7 @@ impl Call {
     }
 
     pub fn describe(&mut self, payer: BankId, payee: BankId, Money { amount, currency }: Money) {
-        let [payer, payee] = [payer, payee].map(|bank| format_bank(self.client.cluster(), bank));
+        let [payer, payee] = [payer, payee].map(|bank| format_bank(&self.client.cluster(), bank));
         let amount = amount.format(currency);
         self.report.details = Some(Details {
             payer,

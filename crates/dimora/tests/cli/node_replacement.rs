@@ -139,7 +139,7 @@ fn a_node_key_is_replaced_and_revoked_and_history_still_verifies() {
 
     cluster
         .run(&format!("verify receipt old.json {CLUSTER}"))
-        .expect_code(0);
+        .expect_error(1, "needs a revoked key");
     cluster.run("local stop --dir .").expect_code(0);
     for node in [node, wiped_node] {
         cluster
