@@ -142,6 +142,7 @@ impl Node {
             bank_runtime,
         };
         accept_runtime.spawn(listener.run(socket.listen(&accept_runtime)?));
+        monitor::spawn_reporters(&accept_runtime, &context, store.reader.clone(), outbound);
         if let Some(socket) = http_socket {
             let socket = socket.listen(&accept_runtime)?;
             accept_runtime.spawn(monitor::run(
@@ -159,9 +160,9 @@ impl Node {
         })
     }
 
-    /// Returns the core's status, which is at most 100 ms old.
+    /// Returns the status that operators see. The core's part is at most 100 ms old.
     pub fn get_status(&self) -> Arc<ReplicaStatus> {
-        self.context.get_status()
+        Arc::new(self.context.build_operator_status())
     }
 
     /// Returns the bytes sent to nodes and banks, without the overhead of TLS and TCP.

@@ -18,6 +18,7 @@ use crate::evidence::Evidence;
 use crate::hash::Tip;
 use crate::ids::{Height, InstanceId, InstanceView, NodeId, Timestamp};
 use crate::proposal::SignedProposal;
+use crate::service_status::ServiceStatus;
 use crate::signed::Signed;
 use crate::statement::SignedStatement;
 use crate::view_change::{NewView, ViewChange};
@@ -64,6 +65,8 @@ pub enum PeerMessage {
     ProbeResponse(Arc<ProbeResponse>),
     /// Travels behind the answer to a bulk fetch, and so shows that the link has drained.
     EndOfAnswer(FetchId),
+    /// For operators only. The core neither sends nor reads it.
+    Service(Arc<ServiceStatus>),
 }
 
 impl PeerMessage {

@@ -3,8 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::decode_list;
 use crate::ids::{BankId, Height, InstanceView, NodeId, Timestamp, View};
 use crate::message::Role;
+use crate::problem::{MAX_PROBLEM_COUNT, Problem};
+use crate::service_status::ServiceStatus;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ReplicaStatus {
@@ -29,6 +32,17 @@ pub struct ReplicaStatus {
     /// Every node, this one included.
     pub nodes: Vec<NodeStatus>,
     pub watchdog: WatchdogStatus,
+    /// False while the watchdog's rates, lags and delays would be stale. They are then left empty.
+    pub is_measuring: bool,
+    #[borsh(deserialize_with = "decode_list::<MAX_PROBLEM_COUNT, _>")]
+    pub problems: Vec<Problem>,
+}
+
+impl ReplicaStatus {
+    /// Returns the node's report on its own service.
+    pub fn get_own_service(&self) -> Option<&ServiceStatus> {
+        self.nodes.get(self.node.index())?.service.as_ref()
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -48,6 +62,8 @@ pub struct NodeStatus {
     pub lane_bytes: u64,
     /// The number of invalid messages received from the node.
     pub invalid_message_count: u64,
+    /// `None` unless the node has just reported it. The core leaves it to its driver.
+    pub service: Option<ServiceStatus>,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

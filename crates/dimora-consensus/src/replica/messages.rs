@@ -46,6 +46,7 @@ impl Replica {
             }
             PeerMessage::Probe { nonce } => self.handle_probe(from, nonce),
             PeerMessage::ProbeResponse(response) => self.handle_probe_response(from, &response),
+            PeerMessage::Service(_) => Ok(()),
         };
         if let Err(cause) = result {
             self.report_invalid_message(from, cause);

@@ -140,6 +140,7 @@ impl Replica {
                     .map_or(0, |progress| progress.block_height),
                 lane_bytes: lane.store.pending_bytes() as u64,
                 invalid_message_count: peer.invalid_message_count,
+                service: None,
             })
             .collect();
         nodes[self.node.index()].role = Some(self.role);
@@ -159,6 +160,8 @@ impl Replica {
             instances: instances.collect(),
             nodes,
             watchdog: self.watchdog.get_status(now.uptime),
+            is_measuring: true,
+            problems: Vec::new(),
         }
     }
 }

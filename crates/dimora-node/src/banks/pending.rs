@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use dimora_types::{Digest, NodeMessage, Refusal, SignedRequest, Submitter};
 
@@ -148,6 +148,12 @@ impl PendingTable {
                 refusal: refusal.clone(),
             });
         }
+    }
+
+    /// Returns the age of the oldest request. It visits every request.
+    pub fn find_max_wait(&self, now: Instant) -> Duration {
+        let waits = self.requests.values().map(|it| now - it.admitted_at);
+        waits.max().unwrap_or_default()
     }
 
     /// Refuses every request that was admitted at or before `cutoff`.

@@ -6,7 +6,7 @@ use dimora_consensus::Input;
 use dimora_storage::{HistoryPage, Reader, StorageError};
 use dimora_types::{
     Answer, MAX_PAGE_ENTRY_COUNT, MAX_PAGE_EVIDENCE_COUNT, NodeMessage, NodeQuery, PublicKey,
-    Refusal, ReplicaStatus, Submitter,
+    Refusal, Submitter,
 };
 use tokio::sync::Semaphore;
 
@@ -96,7 +96,7 @@ impl QuerySession {
             Some(_) => Ok(()),
         };
         let answer = match query {
-            NodeQuery::Status => Answer::Status(ReplicaStatus::clone(&context.get_status()).into()),
+            NodeQuery::Status => Answer::Status(context.build_operator_status().into()),
             NodeQuery::Handover => {
                 authorize(Submitter::Node(context.node)).map_err(|_| Refusal::NotAuthorized)?;
                 tracing::info!("the owner requests a handover");

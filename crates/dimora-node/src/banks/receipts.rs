@@ -136,6 +136,9 @@ async fn send_receipts(
                 .collect()
         };
         let now = Instant::now();
+        if let Some(admitted_at) = answered.iter().map(|(_, it)| it.admitted_at).min() {
+            context.metrics.service.record_wait(now - admitted_at);
+        }
         let mut indexes_by_connection: HashMap<usize, (Outbox, Vec<usize>)> = HashMap::new();
         for (index, request) in answered {
             context
@@ -194,6 +197,8 @@ async fn expire_requests(context: Arc<Context>, pending: Arc<Mutex<PendingTable>
         } else if now >= next_expiry_at
             && let Some(cutoff) = now.checked_sub(PENDING_TIMEOUT)
         {
+            let max_wait = pending.lock().find_max_wait(now);
+            context.metrics.service.record_wait(max_wait);
             pending.lock().refuse_older_than(cutoff, &Refusal::NotReady);
             next_expiry_at = now + EXPIRY_INTERVAL;
         }

@@ -180,7 +180,7 @@ impl Session<'_> {
                 match charge.and_then(|()| self.queries.start_query(id, query)) {
                     Ok(()) => return,
                     Err(refusal) => {
-                        context.metrics.refusals.record(&refusal);
+                        context.metrics.refusals.record_query(&refusal);
                         NodeMessage::Answer {
                             id,
                             result: Err(refusal),

@@ -8,6 +8,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
 use super::limit::{Limit, Limits};
+use super::service::ServiceMonitor;
 
 /// The queueing delays above which the node counts as congested, and reduces each bank's share.
 const MAX_ADMISSION_DELAY_MS: usize = 50;
@@ -19,6 +20,7 @@ pub type LabelledCounter = Family<[(&'static str, String); 1], Counter>;
 pub struct Metrics {
     pub registry: Registry,
     pub limits: Limits,
+    pub service: ServiceMonitor,
     pub admission_delay_ms: Limit,
     pub certification_delay_ms: Limit,
     pub execution_delay_ms: Limit,
@@ -49,6 +51,7 @@ impl Metrics {
         let limits = Limits::default();
         limits.register(&mut registry);
         let mut builder = Builder(registry);
+        let service = ServiceMonitor::new();
         let create_histogram =
             |start, count| Histogram::new(exponential_buckets(start, 2.0, count));
         Self {
@@ -64,7 +67,9 @@ impl Metrics {
             ),
             refusals: RefusalCounters::new(
                 builder.create("refusals", "Refused requests and queries"),
+                service.clone(),
             ),
+            service,
             complaints: builder.create("complaints", "Complaints of this node about the master"),
             outdated_disk_events: builder.create(
                 "outdated_disk_events",
@@ -136,18 +141,34 @@ impl Builder {
 type CauseFamily = Family<[(&'static str, &'static str); 1], Counter>;
 
 #[derive(Clone)]
-pub struct RefusalCounters(CauseFamily);
+pub struct RefusalCounters {
+    family: CauseFamily,
+    service: ServiceMonitor,
+}
 
 impl RefusalCounters {
     /// Starts the transient causes at zero, since Prometheus sees no increase in a new series.
-    fn new(family: CauseFamily) -> Self {
+    fn new(family: CauseFamily, service: ServiceMonitor) -> Self {
         for cause in ["overloaded", "no_quorum", "not_ready"] {
             family.get_or_create_owned(&[("cause", cause)]);
         }
-        Self(family)
+        Self { family, service }
     }
 
+    /// Records the refusal of a signed request.
     pub fn record(&self, refusal: &Refusal) {
+        if refusal.is_transient() {
+            self.service.record_refusal();
+        }
+        self.count_cause(refusal);
+    }
+
+    /// Any key can have a query refused, so this does not mark the node's service as delayed.
+    pub fn record_query(&self, refusal: &Refusal) {
+        self.count_cause(refusal);
+    }
+
+    fn count_cause(&self, refusal: &Refusal) {
         let cause = match refusal {
             Refusal::Overloaded => "overloaded",
             Refusal::NoQuorum { .. } => "no_quorum",
@@ -158,6 +179,6 @@ impl RefusalCounters {
             Refusal::Pruned => "pruned",
             Refusal::Malformed(_) => "malformed",
         };
-        self.0.get_or_create(&[("cause", cause)]).inc();
+        self.family.get_or_create(&[("cause", cause)]).inc();
     }
 }

@@ -1,12 +1,15 @@
 //! What an operator sees: logs, metrics, health checks and the status page.
 
+mod activity;
 pub mod events;
 mod http;
 pub mod limit;
 pub mod logging;
 pub mod metrics;
 mod page_data;
+mod reporters;
 mod scrape;
+mod service;
 mod timeline;
 
 use std::sync::Arc;
@@ -15,6 +18,7 @@ use dimora_storage::Reader;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
+pub use self::reporters::spawn_reporters;
 use self::timeline::Timeline;
 use crate::context::Context;
 use crate::hooks::WallClock;

@@ -203,6 +203,10 @@ impl InboundLink {
                 self.context
                     .repair_inbox
                     .offer_message(self.peer, &message, frame.len());
+                self.context
+                    .metrics
+                    .service
+                    .offer_message(self.peer, &message);
                 let delivery = Delivery {
                     link: self.clone(),
                     message,

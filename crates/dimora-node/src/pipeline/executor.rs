@@ -50,6 +50,7 @@ pub fn spawn_executor(
             metrics
                 .executed_transfers
                 .inc_by(block.transfer_count() as u64);
+            metrics.service.record_block(&executed);
 
             // A new key is honoured before any receipt of this block reports the change.
             let directory = executor.ledger().directory();

@@ -244,6 +244,8 @@ mod tests {
             certification_delay_ms: 0,
             instances: Vec::new(),
             nodes: Vec::new(),
+            is_measuring: true,
+            problems: Vec::new(),
             watchdog: WatchdogStatus {
                 worst_banks: vec![delay; 5],
                 ..WatchdogStatus::default()

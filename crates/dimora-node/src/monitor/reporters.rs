@@ -1,0 +1,51 @@
+//! The tasks that keep the service status current and send it to the peers.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dimora_consensus::{Envelope, Recipient};
+use dimora_storage::Reader;
+use dimora_types::PeerMessage;
+use tokio::runtime::Handle;
+
+use super::service::StorageFigures;
+use crate::context::Context;
+use crate::peers::OutboundLinks;
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+pub fn spawn_reporters(
+    runtime: &Handle,
+    context: &Arc<Context>,
+    reader: Reader,
+    outbound: Arc<OutboundLinks>,
+) {
+    runtime.spawn(follow_core(context.clone()));
+    runtime.spawn(report_service(context.clone(), reader, outbound));
+}
+
+async fn follow_core(context: Arc<Context>) {
+    let mut status = context.status.subscribe();
+    while status.changed().await.is_ok() {
+        let is_available = context.check_availability().is_ok();
+        let service = &context.metrics.service;
+        service.record_core_report(is_available, Instant::now());
+    }
+}
+
+async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<OutboundLinks>) {
+    let service = &context.metrics.service;
+    loop {
+        service.set_storage_figures(StorageFigures {
+            oldest_block_height: reader.get_first_height(),
+            backup_age: None,
+        });
+        let is_available = context.check_availability().is_ok();
+        let status = service.build_service_status(is_available, Instant::now());
+        outbound.send(&Envelope {
+            recipient: Recipient::All,
+            message: PeerMessage::Service(Arc::new(status)),
+        });
+        tokio::time::sleep(REPORT_INTERVAL).await;
+    }
+}

@@ -1,0 +1,159 @@
+//! Completes the core's status with what only the node knows: how banks are served here, and what
+//! each peer says about its own service.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dimora_storage::ExecutedBlock;
+use dimora_types::{
+    Height, InstanceMeasurement, NodeId, PeerMessage, Problem, ReplicaStatus, ServiceStatus,
+    convert_to_ms,
+};
+use parking_lot::Mutex;
+
+use super::activity::{Activity, TransferCounts};
+use crate::context::Context;
+
+/// A peer sends its service status each second.
+const PEER_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The core publishes its status ten times a second, so a longer gap is a pause of the core.
+const CORE_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The watchdog's clock stops without a quorum, and its rates span the last second of that clock.
+/// They are wrong until the node has voted in a quorum for longer than that.
+const WATCHDOG_WARM_UP: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Copy, Default)]
+pub struct StorageFigures {
+    pub oldest_block_height: Height,
+    pub backup_age: Option<Duration>,
+}
+
+/// An unbroken period in which the core has reported that it votes in a quorum.
+#[derive(Clone, Copy)]
+struct VotingPeriod {
+    started_at: Instant,
+    confirmed_at: Instant,
+}
+
+/// Clones share one state.
+#[derive(Clone)]
+pub struct ServiceMonitor(Arc<Mutex<State>>);
+
+struct State {
+    activity: Activity,
+    storage: StorageFigures,
+    voting_period: Option<VotingPeriod>,
+    peer_reports: BTreeMap<NodeId, (Instant, Arc<ServiceStatus>)>,
+}
+
+impl State {
+    fn get_voting_period(&self, now: Instant) -> Option<VotingPeriod> {
+        self.voting_period
+            .filter(|period| now - period.confirmed_at < CORE_REPORT_TIMEOUT)
+    }
+}
+
+impl ServiceMonitor {
+    pub fn new() -> Self {
+        Self(Arc::new(Mutex::new(State {
+            activity: Activity::new(Instant::now()),
+            storage: StorageFigures::default(),
+            voting_period: None,
+            peer_reports: BTreeMap::new(),
+        })))
+    }
+
+    pub fn record_block(&self, block: &ExecutedBlock) {
+        let counts = TransferCounts::from_outcomes(block.outcomes.iter().map(|it| &it.outcome));
+        let activity = &mut self.0.lock().activity;
+        activity.record_block(block.header.time, counts, Instant::now());
+    }
+
+    /// Records that a member's request was declined for a transient cause.
+    pub fn record_refusal(&self) {
+        self.0.lock().activity.record_refusal(Instant::now());
+    }
+
+    /// Records the time that a request has waited, whether it has its receipt or not.
+    pub fn record_wait(&self, wait: Duration) {
+        self.0.lock().activity.record_wait(wait, Instant::now());
+    }
+
+    /// Keeps `message` if it is a service status.
+    pub fn offer_message(&self, peer: NodeId, message: &PeerMessage) {
+        if let PeerMessage::Service(service) = message {
+            let report = (Instant::now(), service.clone());
+            self.0.lock().peer_reports.insert(peer, report);
+        }
+    }
+
+    pub(super) fn set_storage_figures(&self, storage: StorageFigures) {
+        self.0.lock().storage = storage;
+    }
+
+    /// Must be called for each status that the core publishes.
+    pub(super) fn record_core_report(&self, is_available: bool, now: Instant) {
+        let mut state = self.0.lock();
+        let previous = state.get_voting_period(now);
+        state.voting_period = is_available.then_some(VotingPeriod {
+            started_at: previous.map_or(now, |period| period.started_at),
+            confirmed_at: now,
+        });
+    }
+
+    pub(super) fn build_service_status(&self, is_available: bool, now: Instant) -> ServiceStatus {
+        let state = self.0.lock();
+        let (activity, storage) = (&state.activity, state.storage);
+        ServiceStatus {
+            version: (env!("CARGO_PKG_VERSION").parse()).expect("a version is a valid label"),
+            rates: is_available.then(|| activity.compute_rates(now)),
+            refused_per_s: activity.compute_refusal_rate(now),
+            max_wait_ms: convert_to_ms(activity.find_max_wait(now)),
+            last_block_age_ms: convert_to_ms(activity.get_last_block_age(now)),
+            oldest_block_height: storage.oldest_block_height,
+            backup_age_s: storage.backup_age.map(|age| age.as_secs()),
+        }
+    }
+
+    fn complete_status(&self, status: &mut ReplicaStatus, is_available: bool, now: Instant) {
+        status.nodes[status.node.index()].service =
+            Some(self.build_service_status(is_available, now));
+        let state = self.0.lock();
+        for (peer, (received_at, service)) in &state.peer_reports {
+            let node = &mut status.nodes[peer.index()];
+            if node.role.is_some() && now - *received_at < PEER_REPORT_TIMEOUT {
+                node.service = Some(ServiceStatus::clone(service));
+            }
+        }
+        let period = state.get_voting_period(now).filter(|_| is_available);
+        status.is_measuring = period.is_some_and(|it| now - it.started_at >= WATCHDOG_WARM_UP);
+        if !status.is_measuring {
+            status
+                .watchdog
+                .instances
+                .fill(InstanceMeasurement::default());
+            status.watchdog.worst_banks.clear();
+        }
+    }
+}
+
+impl Context {
+    /// Returns the status that operators see.
+    pub fn build_operator_status(&self) -> ReplicaStatus {
+        let mut status = ReplicaStatus::clone(&self.get_status());
+        let is_available = self.check_availability().is_ok();
+        let service = &self.metrics.service;
+        service.complete_status(&mut status, is_available, Instant::now());
+        let directory = self.directory.read();
+        let former_keys = directory.nodes().former_keys();
+        for node in self.cluster.committee().nodes() {
+            if (former_keys.iter()).any(|key| key.node == node && key.revocation.is_none()) {
+                status.problems.push(Problem::UnfinishedKeyChange { node });
+            }
+        }
+        status
+    }
+}

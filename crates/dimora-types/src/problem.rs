@@ -1,0 +1,59 @@
+//! Conditions that need an operator. Each message names the cause and the way out.
+//!
+//! The fields are numbers only, so a hostile node cannot put text on an operator's screen.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Height, NodeId};
+
+/// The limit on the problems in one status.
+pub const MAX_PROBLEM_COUNT: usize = 256;
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    thiserror::Error,
+)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Problem {
+    #[error(
+        "the clock of node {node} differs from the other nodes' by {offset_ms:+} ms; \
+         its owner must correct its time source"
+    )]
+    WrongClock { node: NodeId, offset_ms: i64 },
+    #[error(
+        "two processes run with the key of node {node}; its owner must stop one of them, \
+         or have the key replaced if it was stolen"
+    )]
+    DuplicateProcess { node: NodeId },
+    #[error(
+        "no reachable node holds block {height}, so catching up cannot end; \
+         restore this node from a newer backup"
+    )]
+    BlockUnavailable { height: Height },
+    #[error(
+        "the key change of node {node} is unfinished, and its former key still signs; \
+         revoke that key once the node votes with the new one"
+    )]
+    UnfinishedKeyChange { node: NodeId },
+}
+
+impl Problem {
+    /// Returns the name that JSON and the label of the `problems` metric use.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::WrongClock { .. } => "wrong_clock",
+            Self::DuplicateProcess { .. } => "duplicate_process",
+            Self::BlockUnavailable { .. } => "block_unavailable",
+            Self::UnfinishedKeyChange { .. } => "unfinished_key_change",
+        }
+    }
+}
