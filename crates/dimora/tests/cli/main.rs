@@ -4,6 +4,7 @@ mod admin;
 mod bad_input;
 mod deployment;
 mod fixture;
+mod format_1;
 mod gateway;
 mod gateway_fixture;
 mod guide;

@@ -1,0 +1,186 @@
+//! Everything that the release with format 1 stored opens whole. `../fixtures/write-cluster` wrote
+//! the fixture: four nodes that were killed under load, after administration, a node's key change,
+//! two replacements and a reservation.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt as _;
+use std::process::Command;
+
+use crate::fixture::{Fixture, allocate_ports, format_id, wait_until};
+
+const FIXTURE_BASE_PORT: u16 = 9300;
+/// Both imported files, and six single transfers.
+const TRANSFER_COUNT_AT_BACKUP: u64 = 506;
+
+/// Copies the fixture in the layout of a local cluster, and moves its nodes to free ports.
+fn copy_fixture() -> Fixture {
+    let fixture = Fixture::new();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1/.");
+    let mut copy = Command::new("cp");
+    copy.args(["-r", source]).arg(fixture.get_path("."));
+    assert!(copy.status().unwrap().success());
+    let base_port = allocate_ports(8);
+    for node in 0..4 {
+        let [old, new] = [FIXTURE_BASE_PORT, base_port].map(|base| format!(":{}\"", base + node));
+        for name in ["cluster.toml", "cluster-genesis.toml"] {
+            fixture.write_file(name, &fixture.read_file(name).replace(&old, &new));
+        }
+        let key = format!("node-{node}/node.key");
+        fs::set_permissions(fixture.get_path(&key), Permissions::from_mode(0o600)).unwrap();
+        let http_address = format!("127.0.0.1:{}", base_port + 4 + node);
+        let arguments = format!("node init --key {key} --dir node-{node} --http {http_address}");
+        run_with_cluster(&fixture, &arguments).expect_code(0);
+    }
+    fixture
+}
+
+fn start_fixture() -> Fixture {
+    let fixture = copy_fixture();
+    fixture.run("local start --dir .").expect_code(0);
+    fixture
+}
+
+fn run_with_cluster(fixture: &Fixture, arguments: &str) -> crate::fixture::Run {
+    fixture.run(&format!("{arguments} --json --cluster cluster.toml"))
+}
+
+fn read_statement(fixture: &Fixture, bank_number: u32) -> String {
+    let access = format!("--cluster cluster.toml --key banks/bank-{bank_number}.key");
+    let run = fixture.run(&format!("account statement --format csv {access}"));
+    run.expect_code(0).stdout
+}
+
+fn assert_statements_unchanged(fixture: &Fixture) {
+    for number in 1..=4 {
+        let expected = fixture.read_file(&format!("statements/bank-{number}.csv"));
+        let statement = read_statement(fixture, number);
+        assert!(statement.starts_with(&expected), "bank {number}");
+    }
+}
+
+#[test]
+fn ledgers_and_backups_replay_to_their_certified_hashes() {
+    let fixture = copy_fixture();
+    for (directory, min_transfer_count) in [
+        ("node-0/data", TRANSFER_COUNT_AT_BACKUP),
+        ("node-1/data", TRANSFER_COUNT_AT_BACKUP),
+        ("node-2/data", TRANSFER_COUNT_AT_BACKUP),
+        ("node-3/data", TRANSFER_COUNT_AT_BACKUP),
+        ("backup", TRANSFER_COUNT_AT_BACKUP),
+        ("snapshot", TRANSFER_COUNT_AT_BACKUP),
+        ("backup-before-key-change", 303),
+    ] {
+        let run = run_with_cluster(&fixture, &format!("verify ledger {directory}"));
+        let report = run.expect_json(0);
+        let transfer_count = report["transfer_count"].as_u64().unwrap();
+        assert!(
+            transfer_count >= min_transfer_count,
+            "{directory}: {report}"
+        );
+    }
+}
+
+#[test]
+fn receipts_and_evidence_verify() {
+    let fixture = start_fixture();
+    for view in 0..2 {
+        run_with_cluster(
+            &fixture,
+            &format!("verify evidence evidence/view-{view}.json"),
+        )
+        .expect_code(0);
+    }
+    let receipts: Vec<_> = fs::read_dir(fixture.get_path("receipts"))
+        .unwrap()
+        .collect();
+    assert_eq!(receipts.len(), 18);
+    for entry in receipts {
+        let path = entry.unwrap().path();
+        run_with_cluster(&fixture, &format!("verify receipt {}", path.display())).expect_code(0);
+    }
+}
+
+#[test]
+fn a_killed_cluster_resumes_and_pays_nothing_twice() {
+    let fixture = start_fixture();
+    assert_statements_unchanged(&fixture);
+    for (file, row_count) in [("first.csv", 300), ("second.csv", 200)] {
+        let run = fixture.run_as_bank(1, &format!("transfer import {file} --allow-old-file"));
+        assert_eq!(run.expect_json(0)["counts"]["duplicate"], row_count);
+    }
+    let statement = read_statement(&fixture, 3);
+    let settled_ids = fixture.read_file("settled.txt");
+    for id in settled_ids.lines() {
+        assert_eq!(statement.matches(id).count(), 1, "{id}");
+    }
+    let send = |bank_number, id: &str, options: &str| {
+        fixture.run_as_bank(bank_number, &format!("transfer send --id {id} {options}"))
+    };
+    let last_id = settled_ids.lines().last().unwrap();
+    let repeat = send(3, last_id, "--to bank-1 --amount 0.01").expect_json(0);
+    assert_eq!(repeat["is_duplicate"], true);
+    let repeat = send(1, &format_id(2), "--to bank-2 --amount 99000000").expect_json(1);
+    assert_eq!(repeat["reason"], "insufficient_funds");
+
+    // The reservation was pending at the kill, and its deadline has passed since.
+    let reservation = fixture.run_as_bank(2, &format!("transfer show {}", format_id(6)));
+    assert_eq!(reservation.expect_json(1)["reason"], "expired");
+    let payment = send(4, &format_id(7), "--to bank-2 --amount 95").expect_json(0);
+    assert_eq!(payment["is_duplicate"], false);
+    assert_eq!(fixture.get_balance(4), "400.00");
+    assert_eq!(fixture.get_balance(2), "1000728.50");
+
+    let history = run_with_cluster(&fixture, "watchdog history").expect_json(0);
+    let rules = [0, 1].map(|view| history[view]["rule"].as_str());
+    assert_eq!(rules, [Some("lag"), Some("handover")]);
+}
+
+#[test]
+fn administration_continues_under_the_last_operators() {
+    let fixture = start_fixture();
+    let run = |arguments: &str| run_with_cluster(&fixture, &format!("admin {arguments}"));
+    let submit = |file| run(&format!("submit {file} --key operators/operator-2.key"));
+    submit("commands/11.json").expect_code(0);
+    let mut create = fixture.build_command(
+        "admin create --cluster cluster.toml --sequence 12 --output fund.json fund --bank 4",
+    );
+    create.args(["--amount", "5.00 EUR"]);
+    assert!(create.output().unwrap().status.success());
+    for operator in [2, 4] {
+        run(&format!(
+            "sign fund.json --key operators/operator-{operator}.key"
+        ))
+        .expect_code(0);
+    }
+    submit("fund.json").expect_code(0);
+    assert_eq!(fixture.get_balance(4), "500.00");
+}
+
+fn assert_copy_restores(directory: &str) {
+    let fixture = start_fixture();
+    fixture.run("local stop --dir .").expect_code(0);
+    fs::remove_dir_all(fixture.get_path("node-1/data")).unwrap();
+    run_with_cluster(&fixture, &format!("backup restore {directory} node-1/data")).expect_code(0);
+    fixture.run("local start --dir .").expect_code(0);
+    wait_until("the restored node votes", || {
+        fixture.get_status()["voting_node_count"] == 4
+    });
+    // Without node 2, every quorum needs the restored node.
+    fixture.signal_node(2, rustix::process::Signal::KILL);
+    assert_statements_unchanged(&fixture);
+}
+
+#[test]
+fn a_backup_restores() {
+    assert_copy_restores("backup");
+}
+
+#[test]
+fn a_snapshot_restores() {
+    assert_copy_restores("snapshot");
+}
+
+#[test]
+fn a_backup_from_before_a_revocation_restores() {
+    assert_copy_restores("backup-before-key-change");
+}
