@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use dimora_types::{
     BatchFilter, Block, BlockCertificate, BlockHeader, Committee, Cut, FetchId, Finding,
-    GroupCommit, Height, InstanceId, InstanceView, NodeId, PeerMessage, ReplicaStatus, Role, Rule,
-    SignedBatch, SignedRequest, Timestamp, View,
+    GroupCommit, Height, InstanceId, InstanceView, NodeId, PeerMessage, Problem, ReplicaStatus,
+    Role, Rule, SignedBatch, SignedRequest, Timestamp, UnsupportedRuleVersion, View,
 };
 
 /// The driver's clocks.
@@ -60,6 +60,8 @@ pub enum Input {
     Resign,
     /// The ledger has changed a node's keys. It must precede that block's [`Input::Executed`].
     KeysChanged(Arc<Committee>),
+    /// The disk holds no block below this height.
+    FirstBlockHeight(Height),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -167,6 +169,8 @@ pub enum Event {
         view: InstanceView,
         primary: NodeId,
     },
+    /// A condition that needs an operator has begun.
+    ProblemFound(Problem),
     InvalidMessage {
         peer: NodeId,
         cause: &'static str,
@@ -182,6 +186,8 @@ pub enum HaltReason {
     },
     #[error("committed block {height} does not extend the local ledger: over f nodes are faulty")]
     Forked { height: Height },
+    #[error("f+1 nodes have committed blocks of a later release, so upgrade this node: {0}")]
+    RuleVersion(UnsupportedRuleVersion),
 }
 
 /// Decides how far a primary's next cut reaches. A correct primary proposes all that is certified;

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use dimora_types::{BatchFilter, Block, GroupCommit, Height, NodeId, SignedProposal, Tip};
+use dimora_types::{
+    BatchFilter, Block, GroupCommit, Height, NodeId, RuleVersion, SignedProposal, Tip,
+};
 
 use crate::api::HaltReason;
 use crate::instance::ProposalStore;
@@ -23,6 +25,8 @@ const RECENT_BLOCK_BYTES: usize = 32 << 20;
 pub struct Delivery {
     /// The proposal of the last block.
     tip: Tip,
+    /// The highest rule version of a committed proposal.
+    rule_version: RuleVersion,
     /// Committed proposals above `tip`.
     committed: BTreeMap<Height, Arc<SignedProposal>>,
     /// The proposal and the size of each recent block.
@@ -31,9 +35,10 @@ pub struct Delivery {
 }
 
 impl Delivery {
-    pub fn new(tip: Tip) -> Self {
+    pub fn new(last_proposal: Option<&SignedProposal>) -> Self {
         Self {
-            tip,
+            tip: last_proposal.map_or(Tip::GENESIS, SignedProposal::tip),
+            rule_version: last_proposal.map_or(RuleVersion::V1, |last| last.rule_version()),
             committed: BTreeMap::new(),
             recent: VecDeque::new(),
             recent_bytes: 0,
@@ -42,6 +47,10 @@ impl Delivery {
 
     pub fn height(&self) -> Height {
         self.tip.height
+    }
+
+    pub fn rule_version(&self) -> RuleVersion {
+        self.rule_version
     }
 
     /// The greatest height known to be committed.
@@ -125,6 +134,7 @@ impl Delivery {
         store: &ProposalStore,
         lanes: &mut [Lane],
     ) {
+        self.rule_version = self.rule_version.max(proposal.rule_version());
         for proposal in std::iter::successors(Some(proposal), |child| store.find(child.parent)) {
             if !self.is_missing(proposal.height()) {
                 break;

@@ -7,6 +7,7 @@
 mod api;
 mod budget;
 mod chain;
+mod clocks;
 mod config;
 mod delivery;
 mod flow_control;
@@ -15,6 +16,7 @@ mod journal;
 mod lane;
 mod outbox;
 mod peers;
+mod processes;
 mod repair_timer;
 mod replacement;
 mod replica;

@@ -8,8 +8,9 @@ use dimora_types::{Committee, NodeId, Progress, Role, SignedStatement, Timestamp
 
 use crate::api::Now;
 use crate::budget::Budget;
+use crate::clocks::Clocks;
 use crate::flow_control::FlowControl;
-use crate::tally::find_nth_highest;
+use crate::processes::PeerProcesses;
 
 /// A peer is responsive for this long after it has announced its progress.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,6 +36,7 @@ pub struct Peer {
     progress: Option<(Arc<Progress>, Duration)>,
     pub invalid_message_count: u64,
     pub flow_control: FlowControl,
+    pub processes: PeerProcesses,
     fetch_budget: Budget,
     end_of_answer_budget: Budget,
     heartbeat_budget: Budget,
@@ -42,6 +44,8 @@ pub struct Peer {
 
 impl Peer {
     pub fn record_progress(&mut self, progress: Arc<Progress>, uptime: Duration) {
+        self.processes
+            .record_announcement(progress.process_id, uptime);
         self.progress = Some((progress, uptime));
     }
 
@@ -62,7 +66,7 @@ impl Peer {
             .is_some_and(|progress| progress.role == Role::Voting)
     }
 
-    fn estimate_clock(&self, uptime: Duration) -> Option<Timestamp> {
+    pub fn estimate_clock(&self, uptime: Duration) -> Option<Timestamp> {
         let received_at = self.progress.as_ref()?.1;
         Some(
             self.get_progress(uptime)?
@@ -95,21 +99,12 @@ impl Peer {
 #[derive(Debug)]
 pub struct Peers {
     peers: Vec<Peer>,
-    /// The median of the responsive nodes' clocks, if they form a quorum. A correct clock lies on
-    /// either side of it, so f nodes can neither advance nor freeze it.
-    pub median_clock: Option<Timestamp>,
-    /// The latest time that f+1 nodes, and so one correct node, have claimed to have reached.
-    pub attested_clock: Timestamp,
 }
 
 impl Peers {
     pub fn new(committee: &Committee) -> Self {
         let peers = committee.nodes().map(|_| Peer::default()).collect();
-        Self {
-            peers,
-            median_clock: None,
-            attested_clock: Timestamp::default(),
-        }
+        Self { peers }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Peer)> + Clone {
@@ -146,17 +141,9 @@ impl Peers {
         is_granted
     }
 
-    pub fn update_clocks(&mut self, committee: &Committee, now: Now) {
-        let estimates = self
-            .peers
-            .iter()
-            .filter_map(|peer| peer.estimate_clock(now.uptime));
-        let clocks = estimates.chain([now.wall]);
-        let count = clocks.clone().count();
-        self.median_clock =
-            find_nth_highest(clocks.clone(), count / 2 + 1).filter(|_| count >= committee.quorum());
-        let attested = find_nth_highest(clocks, committee.weak_quorum());
-        self.attested_clock = self.attested_clock.max(attested.unwrap_or_default());
+    pub fn read_clocks(&self, committee: &Committee, now: Now) -> Clocks {
+        let estimates = (self.peers.iter()).filter_map(|peer| peer.estimate_clock(now.uptime));
+        Clocks::new(now.wall, estimates, committee)
     }
 }
 

@@ -200,6 +200,10 @@ mod tests {
             certified_heights: Vec::new(),
             instances: Vec::new(),
             block_height,
+            first_block_height: 0,
+            rule_version: 0,
+            process_id: 0,
+            duplicated_nodes: Vec::new(),
         };
         peer.is_connected = true;
         peer.record_progress(Arc::new(progress), uptime);

@@ -57,6 +57,7 @@ pub(crate) fn recover(
         pending_batches: files.appender.list_pending_batches(),
         journal_records,
         is_damaged: files.is_damaged,
+        is_log_damaged: false,
     };
     Ok((files, state))
 }

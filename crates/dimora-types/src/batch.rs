@@ -66,7 +66,7 @@ impl Batch {
         self.parent.height.saturating_add(1)
     }
 
-    /// The median of the clocks that the owner knew. A node does not ack a batch from its future.
+    /// The owner's clock. Only a block of rule version 1 takes its time from it.
     pub fn timestamp(&self) -> Timestamp {
         self.timestamp
     }

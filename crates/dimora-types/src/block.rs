@@ -77,6 +77,9 @@ impl Block {
 
     /// Returns the block's ledger time, given that of the previous block.
     pub fn compute_time(&self, previous_time: Timestamp) -> Timestamp {
+        if let Some(time) = self.proposal.time {
+            return time.max(previous_time);
+        }
         self.batches
             .iter()
             .map(|batch| batch.timestamp())

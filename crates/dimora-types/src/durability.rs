@@ -30,7 +30,10 @@ pub struct RecoveredState {
     /// The stored batches above the cut of `last_proposal`, in the order of writing.
     pub pending_batches: Vec<Arc<SignedBatch>>,
     pub journal_records: Vec<Vec<u8>>,
-    /// Set if data that had been synced was lost. The node then recovers as from an empty disk.
-    /// Storage keeps reporting it until a group commit has replaced the journal.
+    /// Set if journal records that had been synced were lost. The node then recovers as from an empty
+    /// disk. Storage keeps reporting it until a group commit has replaced the journal.
     pub is_damaged: bool,
+    /// Set if blocks or batches that had been synced were lost, but no journal record. The node
+    /// fetches them again and keeps its votes. It is reported for as long as `is_damaged` is.
+    pub is_log_damaged: bool,
 }

@@ -3,6 +3,7 @@
 
 pub mod account;
 pub mod admin;
+pub mod admission;
 pub mod bank;
 pub mod batch;
 pub mod batch_verifier;
@@ -51,6 +52,7 @@ mod text;
 
 pub use account::*;
 pub use admin::*;
+pub use admission::*;
 pub use bank::*;
 pub use batch::*;
 pub use batch_verifier::*;

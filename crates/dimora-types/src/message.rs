@@ -95,6 +95,15 @@ pub struct Progress {
     pub instances: Vec<InstanceProgress>,
     /// The height of the last block on the sender's disk.
     pub block_height: Height,
+    /// The height of the first block that the sender has not pruned.
+    pub first_block_height: Height,
+    /// The rule version of the highest proposal that the sender knows to be committed.
+    pub rule_version: u8,
+    /// Random, and different at each start.
+    pub process_id: u64,
+    /// The nodes for which the sender hears two processes.
+    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
+    pub duplicated_nodes: Vec<NodeId>,
 }
 
 /// Whether a node takes part in agreement.

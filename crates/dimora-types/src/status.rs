@@ -17,6 +17,8 @@ pub struct ReplicaStatus {
     pub master_primary: NodeId,
     /// The height of the last executed block.
     pub block_height: Height,
+    /// The highest block that a commit certificate covers. The node signs no header above it.
+    pub agreed_height: Height,
     pub ledger_time: Timestamp,
     /// The number of nodes, this one included, that are responsive and voting.
     pub voting_node_count: u32,

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    Cut, Height, Phase, ProposalCertificate, SignedProposal, Tip, are_contradictory, get_rank,
+    Cut, Height, Phase, ProposalCertificate, SignedProposal, Timestamp, Tip, are_contradictory,
+    get_rank,
 };
 
 use super::Instance;
@@ -67,6 +68,8 @@ impl Instance {
             .proposals
             .get_candidate(chain.tip().height + 1)
             .cloned()
+            && (self.proposals.find(proposal.parent))
+                .is_none_or(|parent| parent.rule_version() <= proposal.rule_version())
             && chain.append(proposal.compute_link(), proposal.digest())
         {
             self.proposals.insert(&proposal);
@@ -95,8 +98,9 @@ impl Instance {
         self.extend_chain();
     }
 
-    /// Extends the accepted part of the chain over the proposals that are valid.
-    pub fn validate_proposals(&mut self, lanes: &[Lane]) {
+    /// Extends the accepted part of the chain over the proposals that are valid. A master proposal
+    /// of rule version 1 has no time, so it is accepted only on f+1 prepares.
+    pub fn validate_proposals(&mut self, lanes: &[Lane], admits_time: impl Fn(Timestamp) -> bool) {
         let Some(chain) = &self.chain else { return };
         if self.accepted_height == chain.tip().height {
             return;
@@ -114,9 +118,15 @@ impl Instance {
                 .is_none_or(|low| cut.covers(&low))
             && (cut.0.iter().zip(&parent.0).zip(lanes))
                 .all(|((tip, parent_tip), lane)| tip == parent_tip || lane.is_certified(*tip))
+            && (!self.id.is_master() || self.get_unaccepted_time().is_some_and(&admits_time))
         {
             self.accepted_height += 1;
         }
+    }
+
+    fn get_unaccepted_time(&self) -> Option<Timestamp> {
+        let tip = self.chain.as_ref()?.get_tip(self.accepted_height + 1)?;
+        self.proposals.find(tip)?.time
     }
 
     /// Returns the first cut of the chain that is not accepted, after that of its parent.

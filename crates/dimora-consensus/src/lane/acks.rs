@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dimora_types::{Height, SignedBatch, Timestamp, Tip};
+use dimora_types::{Height, SignedBatch, Tip};
 
 use super::store::compute_batch_size;
 use super::{Lane, Verification};
@@ -43,14 +43,9 @@ impl Lane {
             && self.chain.permits_vote_after(self.own_ack.stored)
     }
 
-    /// Advances this node's ack over the batches stamped no later than `time_limit`, adds them to
-    /// `writes`, and returns whether the ack says anything new.
-    pub fn advance_ack(
-        &mut self,
-        time_limit: Timestamp,
-        config: &Config,
-        writes: &mut Vec<Arc<SignedBatch>>,
-    ) -> bool {
+    /// Advances this node's ack, adds the batches that it passes to `writes`, and returns whether
+    /// the ack says anything new.
+    pub fn advance_ack(&mut self, config: &Config, writes: &mut Vec<Arc<SignedBatch>>) -> bool {
         if !self.may_ack_chain() {
             return false;
         }
@@ -61,9 +56,6 @@ impl Lane {
                 .store
                 .get_pending_mut(height)
                 .expect("the chain is in the store");
-            if stored.batch.timestamp() > time_limit {
-                break;
-            }
             stored.persist(writes);
             self.own_ack.stored = stored.batch.tip();
         }

@@ -18,7 +18,7 @@ fn extend_lane(lane: &mut Lane, config: &Config) -> Height {
         StoredBatch::new(Arc::new(batch), false, Verification::Valid),
         config,
     );
-    lane.advance_ack(Timestamp::default(), config, &mut Vec::new());
+    lane.advance_ack(config, &mut Vec::new());
     lane.own_ack().stored.height
 }
 

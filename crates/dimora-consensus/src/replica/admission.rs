@@ -7,9 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{
-    Batch, Block, Height, MAX_BATCH_REQUEST_COUNT, PeerMessage, Role, SignedRequest, Timestamp,
-};
+use dimora_types::{Batch, Height, MAX_BATCH_REQUEST_COUNT, PeerMessage, Role, SignedRequest};
 
 use super::Replica;
 use super::resends::Stage;
@@ -27,15 +25,11 @@ pub struct AdmissionQueue {
     requests: VecDeque<Arc<SignedRequest>>,
     queued_bytes: usize,
     sealed_at: Duration,
-    /// The ledger time of the last block, and the uptime at which that block was delivered.
-    ledger_time: (Timestamp, Duration),
+    /// The uptime at which the last block was delivered.
+    pub delivered_at: Duration,
 }
 
 impl AdmissionQueue {
-    pub fn record_block(&mut self, block: &Block, uptime: Duration) {
-        self.ledger_time = (block.compute_time(self.ledger_time.0), uptime);
-    }
-
     fn take_batch_requests(&mut self) -> Vec<Arc<SignedRequest>> {
         let (mut count, mut bytes) = (0, 0);
         for request in self.requests.iter().take(MAX_BATCH_REQUEST_COUNT) {
@@ -120,9 +114,8 @@ impl Replica {
     /// Returns the uptime at which this node next seals a batch, if it has a reason to.
     pub(super) fn get_seal_deadline(&self) -> Option<Duration> {
         let lane = &self.lanes[self.node.index()];
-        let clock = self.peers.median_clock?;
         lane.get_batch_parent(&self.config)?;
-        if self.role != Role::Voting {
+        if self.role != Role::Voting || !self.has_quorum() {
             return None;
         }
         let sealed_at = self.admission.sealed_at;
@@ -139,20 +132,16 @@ impl Replica {
         }
         let interval = self.config.heartbeat_interval;
         let idle_limit = interval + interval / 4 * u32::from(self.node.0);
-        let (ledger_time, delivered_at) = self.admission.ledger_time;
-        let is_idle = self.now.uptime > delivered_at + idle_limit
-            || clock.duration_since(ledger_time) > idle_limit;
+        let is_idle = self.now.uptime > self.admission.delivered_at + idle_limit;
         (is_idle && undelivered_count == 0).then_some(sealed_at + interval)
     }
 
     /// Seals the queued requests into batches, or one empty batch if there are none.
     pub(super) fn seal_batches(&mut self) {
         self.admission.sealed_at = self.now.uptime;
-        while let Some(parent) = self.lanes[self.node.index()].get_batch_parent(&self.config)
-            && let Some(timestamp) = self.peers.median_clock
-        {
+        while let Some(parent) = self.lanes[self.node.index()].get_batch_parent(&self.config) {
             let requests = self.admission.take_batch_requests();
-            let batch = self.sign(Batch::new(self.node, parent, timestamp, requests));
+            let batch = self.sign(Batch::new(self.node, parent, self.now.wall, requests));
             let mut stored = StoredBatch::new(batch.clone(), false, Verification::Valid);
             stored.persist(&mut self.outbox.writes.batches);
             self.store_batch(stored);

@@ -90,7 +90,12 @@ impl Replica {
 
     pub(super) fn advance_instances(&mut self) {
         for id in self.committee.instances() {
-            self.instances[id.index()].validate_proposals(&self.lanes);
+            let admits_time = |time| {
+                self.peers
+                    .read_clocks(&self.committee, self.now)
+                    .admits_time(time)
+            };
+            self.instances[id.index()].validate_proposals(&self.lanes, admits_time);
             if id.is_master() {
                 self.report_accepted_proposal();
             }
@@ -153,6 +158,7 @@ impl Replica {
     }
 
     fn build_proposal(&mut self, id: InstanceId) -> Option<Proposal> {
+        let time = self.read_clocks(self.now).choose_proposal_time()?;
         let instance = &self.instances[id.index()];
         let (parent, parent_cut) = instance.get_proposal_parent(self.config.proposal_window)?;
         let required_heights = instance.get_required_heights(parent.height);
@@ -187,7 +193,7 @@ impl Replica {
             view: instance.view(),
             parent,
             cut,
-            time: None,
+            time: Some(time),
         })
     }
 }

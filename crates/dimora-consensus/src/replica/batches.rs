@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dimora_types::{CutCertificate, MAX_BATCH_BYTES, NodeId, Role, SignedBatch};
+use dimora_types::{CutCertificate, NodeId, Role, SignedBatch, admit_batch};
 
 use super::{MessageResult, Replica};
 use crate::api::Effect;
@@ -11,10 +11,9 @@ use crate::lane::{StoredBatch, Verification, adopt_cut_certificate};
 
 impl Replica {
     pub(super) fn handle_batch(&mut self, from: NodeId, batch: Arc<SignedBatch>) -> MessageResult {
-        let lane = self
-            .lanes
-            .get(batch.lane().index())
-            .ok_or("batch for an unknown lane")?;
+        let batch = admit_batch(&self.committee, batch)
+            .map_err(|_| "batch for an unknown lane, or over the size limit")?;
+        let lane = &self.lanes[batch.lane().index()];
         let stored = StoredBatch::new(batch, false, Verification::NotStarted);
         let batch = &stored.batch;
         // A node that is far behind needs its byte budget for the blocks that it is fetching.
@@ -23,18 +22,12 @@ impl Replica {
             self.charge_discarded_batch(from, &stored);
             return Ok(());
         }
-        if batch.signer() != batch.lane() {
-            return Err("batch signed by another node than its owner");
-        }
         // The connection or a certificate usually vouches for the batch. A relay is not to blame
         // for an invalid signature, since it has not had to check it either.
         let is_vouched_for = from == batch.lane() || lane.is_certified(batch.tip());
         if !is_vouched_for && !batch.verify(&self.committee) {
             self.charge_discarded_batch(from, &stored);
             return Ok(());
-        }
-        if batch.payload_bytes() > MAX_BATCH_BYTES {
-            return Err("batch over the size limit");
         }
         self.store_batch(stored);
         Ok(())
@@ -74,7 +67,6 @@ impl Replica {
     }
 
     pub(super) fn advance_lanes(&mut self) {
-        let time_limit = self.now.wall.max(self.peers.attested_clock);
         let mut has_certified = false;
         for (lane, duty) in self.lanes.iter_mut().zip(&self.verification.lanes) {
             has_certified |= lane.certify(&self.committee);
@@ -87,7 +79,7 @@ impl Replica {
                     self.outbox.effects.push_back(Effect::VerifyBatch(batch));
                 }
             }
-            if lane.advance_ack(time_limit, &self.config, &mut self.outbox.writes.batches) {
+            if lane.advance_ack(&self.config, &mut self.outbox.writes.batches) {
                 self.commits.has_new_votes = true;
             }
         }

@@ -55,6 +55,11 @@ impl BlockSync {
     pub fn is_active(&self) -> bool {
         !self.ranges.is_empty()
     }
+
+    /// Returns true if the next block has timed out once for each node.
+    pub fn has_asked_every_peer(&self) -> bool {
+        self.stall_count >= self.wait_totals.len() as Height
+    }
 }
 
 impl Replica {
@@ -196,7 +201,8 @@ impl Replica {
         let sync = &self.block_sync;
         let (peer, _) = (self.peers.get_responsive(self.now.uptime))
             .filter(|(node, progress)| {
-                progress.block_height >= required_height && is_eligible(*node)
+                (progress.first_block_height..=progress.block_height).contains(&required_height)
+                    && is_eligible(*node)
             })
             .min_by_key(|(node, _)| {
                 let range_count = sync

@@ -75,7 +75,7 @@ impl Replica {
                 .deliver_block(&mut self.lanes, &mut self.outbox.writes)
             {
                 Ok(Some(block)) => {
-                    self.admission.record_block(&block, self.now.uptime);
+                    self.admission.delivered_at = self.now.uptime;
                     self.resends.record_block(block);
                 }
                 Ok(None) => return,

@@ -9,6 +9,7 @@ mod agreement;
 mod batches;
 mod block_sync;
 mod congestion;
+mod diagnosis;
 mod epochs;
 mod execution;
 mod floors;
@@ -22,6 +23,7 @@ mod resends;
 mod restore;
 mod serve;
 mod statements;
+mod time;
 mod verification;
 mod view_change;
 
@@ -91,6 +93,7 @@ pub struct Replica {
     repair: repair::Repair,
     forwarding: forwarding::Forwarding,
     block_sync: block_sync::BlockSync,
+    diagnosis: diagnosis::Diagnosis,
     next_tick_at: Duration,
     /// Set when something was recorded that [`Replica::advance`] has not yet seen.
     needs_advance: bool,
@@ -143,7 +146,6 @@ impl Replica {
 
     fn handle_tick(&mut self) {
         self.next_tick_at = self.now.uptime + self.config.tick_interval;
-        self.peers.update_clocks(&self.committee, self.now);
         self.advance_recovery();
         self.update_role();
         self.advance_epochs();
@@ -155,6 +157,9 @@ impl Replica {
         self.repair_gaps();
         self.forward_certificates();
         self.monitor_primaries();
+        self.resign_if_proposal_is_stale();
+        // It may halt the node, after which nothing must be emitted.
+        self.update_diagnosis();
         self.needs_advance = true;
     }
 }
@@ -183,6 +188,7 @@ impl Core for Replica {
             Input::Executed(header) => self.handle_executed(header),
             Input::Resign => self.resign(),
             Input::KeysChanged(committee) => self.committee = committee,
+            Input::FirstBlockHeight(height) => self.announcements.first_block_height = height,
         }
     }
 

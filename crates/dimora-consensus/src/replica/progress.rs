@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    InstanceStatus, NodeId, NodeStatus, PeerMessage, Progress, ReplicaStatus, Role, Timestamp,
-    convert_to_ms,
+    Height, InstanceStatus, NodeId, NodeStatus, PeerMessage, Progress, ReplicaStatus, Role,
+    Timestamp, convert_to_ms,
 };
 
 use super::{MessageResult, Replica};
@@ -27,6 +27,7 @@ pub struct Announcements {
     pub are_heartbeats_requested: bool,
     /// The time of the last executed block.
     pub ledger_time: Timestamp,
+    pub first_block_height: Height,
 }
 
 impl Replica {
@@ -106,6 +107,10 @@ impl Replica {
                 certified_heights: self.get_certified_heights(),
                 instances: self.instances.iter().map(Instance::get_progress).collect(),
                 block_height: self.get_durable_height(),
+                first_block_height: self.announcements.first_block_height,
+                rule_version: self.delivery.rule_version() as u8,
+                process_id: self.recovery.get_process_id(),
+                duplicated_nodes: self.list_duplicated_peers(),
             };
             self.outbox
                 .send_now(Recipient::All, PeerMessage::Progress(Arc::new(progress)));
@@ -145,12 +150,15 @@ impl Replica {
             .collect();
         nodes[self.node.index()].role = Some(self.role);
         nodes[self.node.index()].block_height = self.get_durable_height();
+
         ReplicaStatus {
             node: self.node,
             role: self.role,
             view: self.master().view().master,
             master_primary: self.master().primary(),
             block_height: self.replies.executed_height(),
+            agreed_height: self.master().committed_height().min(self.delivery.height()),
+
             ledger_time: self.announcements.ledger_time,
             voting_node_count: self.count_voting_nodes(now.uptime) as u32,
             quorum: self.committee.quorum() as u32,
@@ -161,7 +169,7 @@ impl Replica {
             nodes,
             watchdog: self.watchdog.get_status(now.uptime),
             is_measuring: true,
-            problems: Vec::new(),
+            problems: self.diagnosis.list_problems(),
         }
     }
 }

@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{
-    Height, NodeId, PeerMessage, Phase, ProbeResponse, Role, SignedStatement, Timestamp,
-};
+use dimora_types::{Height, NodeId, PeerMessage, Phase, ProbeResponse, Role, SignedStatement};
 
 use super::{MessageResult, Replica};
 use crate::api::{Event, Recipient};
@@ -61,6 +59,10 @@ impl Recovery {
             has_lost_data: is_damaged,
             ..Self::default()
         }
+    }
+
+    pub fn get_process_id(&self) -> u64 {
+        self.nonce as u64
     }
 
     /// Returns the node's role, or `None` once it is free to vote.
@@ -173,10 +175,10 @@ impl Replica {
 
     /// Any 2f+1 nodes with intact disks can restart the cluster alone, so 2f answers suffice.
     fn complete_probe(&mut self) {
+        let attested_time = self.read_clocks(self.now).get_attested_time();
         let (recovery, uptime) = (&mut self.recovery, self.now.uptime);
         let node_count = recovery.responses.len() + 1;
-        if node_count < self.committee.quorum() || self.peers.attested_clock == Timestamp::default()
-        {
+        if node_count < self.committee.quorum() || attested_time.is_none() {
             return;
         }
         let deadline = *recovery.enough_responses_at.get_or_insert(uptime) + STRAGGLER_TIMEOUT;
@@ -219,7 +221,11 @@ impl Replica {
             .sequence
             .max(self.recovery.current_key_sequence)
             .saturating_add(FORGOTTEN_SEQUENCE_COUNT);
-        let clock_sequence = self.peers.attested_clock.0.saturating_mul(SEQUENCES_PER_MS);
+        let attested_time = self.read_clocks(self.now).get_attested_time();
+        let clock_sequence = attested_time
+            .unwrap_or(self.now.wall)
+            .0
+            .saturating_mul(SEQUENCES_PER_MS);
         self.commits.sequence = known_sequence.max(clock_sequence.min(u64::MAX / 2));
         self.commits.has_new_votes = true;
     }

@@ -76,6 +76,7 @@ pub fn record_event(metrics: &Metrics, event: &Event) {
             let (view, rotation) = (view.master, view.rotation);
             info!(%instance, %view, rotation, %primary, "a backup has entered a view");
         }
+        Event::ProblemFound(problem) => warn!(kind = problem.kind(), "{problem}"),
         Event::InvalidMessage { peer, cause } => warn!(%peer, cause, "received an invalid message"),
     }
 }

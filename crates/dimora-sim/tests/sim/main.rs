@@ -10,6 +10,7 @@ mod hostile_requests;
 mod key_change;
 mod lane_epochs;
 mod lane_isolation;
+mod ledger_time;
 mod lost_certificates;
 mod regressions;
 mod rejoining;

@@ -240,6 +240,8 @@ mod tests {
             voting_node_count: 13,
             quorum: 9,
             recovering_lanes: Default::default(),
+            agreed_height: 0,
+
             certification_baseline_ms: 0,
             certification_delay_ms: 0,
             instances: Vec::new(),

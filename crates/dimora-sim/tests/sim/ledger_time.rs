@@ -1,0 +1,141 @@
+//! The time in the master's proposals, under wrong clocks, hostile primaries and outages.
+
+use std::time::Duration;
+
+use dimora_consensus::Event;
+use dimora_sim::adversary::{Behavior, Context, Verdict};
+use dimora_sim::{Fault, Simulation};
+use dimora_types::{NodeId, PeerMessage, Problem, Proposal, RuleVersion, Timestamp, View};
+
+use crate::support::*;
+
+fn get_ledger_time_error(simulation: &Simulation) -> Duration {
+    let ledger_time = simulation.history().reference().0.time();
+    Duration::from_millis(ledger_time.0.abs_diff(simulation.wall_time().0))
+}
+
+fn count_complaints(simulation: &Simulation) -> usize {
+    let events = simulation.record().events.iter();
+    events
+        .filter(|(_, _, event)| matches!(event, Event::Complained { .. }))
+        .count()
+}
+
+#[test]
+fn four_hostile_low_clocks_beside_three_slow_ones_neither_stop_nor_delay_ledger_time() -> TestResult
+{
+    // The master's primary is node 0, and has a right clock in the first case only.
+    for slow_nodes in [[1, 2, 3], [0, 1, 2]] {
+        let (mut simulation, _) = start_cluster(build_small_config(1, 13))?;
+        for node in slow_nodes.map(NodeId) {
+            let step_ms = -60_000;
+            simulation.start_fault(Fault::ClockStep { node, step_ms });
+        }
+        for node in (9..13).map(NodeId) {
+            simulation.mark_faulty(node);
+            let step_ms = -60_000;
+            simulation.start_fault(Fault::ClockStep { node, step_ms });
+        }
+        simulation.run_for(from_s(7))?;
+        simulation.check_progress(from_s(3))?;
+        assert!(get_ledger_time_error(&simulation) < from_s(1));
+        assert!(simulation.get_view() <= View(u64::from(slow_nodes[0] == 0)));
+    }
+    Ok(())
+}
+
+#[test]
+fn six_outages_of_six_seconds_cause_no_complaint() -> TestResult {
+    let (mut simulation, _) = start_cluster(build_small_config(2, 4))?;
+    for _ in 0..6 {
+        let sides = (0..4).map(|index| vec![NodeId(index)]).collect();
+        let partition = simulation.start_fault(Fault::Partition { sides });
+        simulation.run_for(from_s(6))?;
+        simulation.stop_fault(partition);
+        simulation.run_for(from_s(1))?;
+        simulation.check_progress(from_s(3))?;
+    }
+    assert_eq!(count_complaints(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn no_block_after_a_pause_of_two_nodes_has_a_time_from_before_it() -> TestResult {
+    let (mut simulation, _) = start_cluster(build_small_config(3, 4))?;
+    let pauses = [2, 3].map(|index| {
+        simulation.start_fault(Fault::Pause {
+            node: NodeId(index),
+        })
+    });
+    simulation.run_for(from_ms(300))?;
+    let probe = simulation.submit_probe(NodeId(0));
+    simulation.run_for(from_s(30))?;
+    pauses.into_iter().for_each(|id| simulation.stop_fault(id));
+    assert!(simulation.run_until(from_s(5), |simulation| !simulation.is_pending(&probe))?);
+    assert!(get_ledger_time_error(&simulation) < from_s(1));
+    Ok(())
+}
+
+#[test]
+fn one_wrong_clock_is_reported_and_does_not_move_ledger_time() -> TestResult {
+    for step_ms in [-3_600_000, 3_600_000] {
+        let (mut simulation, _) = start_cluster(build_small_config(4, 4))?;
+        let node = simulation.get_master_primary();
+        simulation.start_fault(Fault::ClockStep { node, step_ms });
+        simulation.run_for(from_s(3))?;
+        assert!(get_ledger_time_error(&simulation) < from_s(1));
+        assert_eq!(simulation.get_view(), View(0));
+        for observer in [node, NodeId(2)] {
+            let status = simulation.get_status(observer).unwrap();
+            let [
+                Problem::WrongClock {
+                    node: reported,
+                    offset_ms,
+                },
+            ] = status.problems[..]
+            else {
+                panic!("node {observer} reports {:?}", status.problems);
+            };
+            assert!(reported == node && offset_ms.abs_diff(step_ms) < 200);
+        }
+    }
+    Ok(())
+}
+
+/// Replaces the time in each of the node's master proposals.
+struct ReplaceTime(fn(Timestamp) -> Option<Timestamp>);
+
+impl Behavior for ReplaceTime {
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
+        match message {
+            PeerMessage::Proposal(proposal) if proposal.instance.is_master() => {
+                let altered = context.identity.sign(Proposal {
+                    time: proposal.time.and_then(self.0),
+                    ..proposal.content().clone()
+                });
+                Verdict::Replace(PeerMessage::Proposal(altered))
+            }
+            _ => Verdict::Pass,
+        }
+    }
+}
+
+#[test]
+fn proposal_of_version_1_or_with_a_wrong_time_is_not_prepared() -> TestResult {
+    let alterations: [fn(Timestamp) -> Option<Timestamp>; 3] = [
+        |_| None,
+        |time| Some(time.saturating_add(from_s(60))),
+        |time| Some(time.saturating_sub(from_s(6))),
+    ];
+    for alter_time in alterations {
+        let mut simulation = Simulation::new(build_small_config(5, 4));
+        simulation.mark_faulty(NodeId(0));
+        add_behavior(&simulation, NodeId(0), ReplaceTime(alter_time));
+        simulation.run_for(from_s(1))?;
+        simulation.check_progress(from_s(10))?;
+        let first_block = simulation.history().blocks().next().unwrap();
+        assert_eq!(first_block.proposal.view.master, View(1));
+        assert_eq!(first_block.rule_version(), RuleVersion::V2);
+    }
+    Ok(())
+}
