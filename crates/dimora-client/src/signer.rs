@@ -71,10 +71,12 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
+    /// Each call has its own nonce, so the receipt of an earlier call cannot answer it.
     pub fn sign(&self, operation: &Operation) -> Result<Arc<SignedRequest>, ClientError> {
         let submitter = self.submitter.ok_or(ClientError::NoSigner)?;
-        let request = UnsignedRequest::new(submitter, self.public_key, operation)
-            .map_err(|error| ClientError::InvalidRequest(Arc::new(error)))?;
+        let request =
+            UnsignedRequest::with_nonce(submitter, self.public_key, rand::random(), operation)
+                .map_err(|error| ClientError::InvalidRequest(Arc::new(error)))?;
         let signature = self
             .signer
             .sign(&request.signing_digest(&self.cluster_id).0)

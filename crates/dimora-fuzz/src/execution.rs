@@ -51,6 +51,25 @@ fn sign_again<T: Signable + Clone>(signed: &mut Arc<Signed<T>>) {
     *signed = sign_as_node(signed.signer().0, signed.content().clone());
 }
 
+fn sign_proof_again(proof: &mut Proof) {
+    match proof {
+        Proof::Complaints(complaints) => complaints.iter_mut().for_each(sign_again),
+        Proof::Misbehavior { first, second } => [first, second].into_iter().for_each(sign_again),
+        Proof::Handover(resignation) => sign_again(resignation),
+        Proof::Resignation(resignation) => sign_again(resignation),
+        Proof::ConflictingNewViews { first, second } => {
+            [first, second].into_iter().for_each(sign_again)
+        }
+        Proof::Endorsed {
+            proof,
+            endorsements,
+        } => {
+            sign_proof_again(proof);
+            endorsements.iter_mut().for_each(sign_again);
+        }
+    }
+}
+
 fn sign_operation(submitter: Submitter, mut operation: Operation) -> Option<Arc<SignedRequest>> {
     let cluster_id = CLUSTER.file.cluster_id();
     match &mut operation {
@@ -59,13 +78,7 @@ fn sign_operation(submitter: Submitter, mut operation: Operation) -> Option<Arc<
                 command.add_signature(cluster_id, &derive_test_key(operator));
             }
         }
-        Operation::RecordEvidence(evidence) => match &mut evidence.proof {
-            Proof::Complaints(complaints) => complaints.iter_mut().for_each(sign_again),
-            Proof::Misbehavior { first, second } => {
-                [first, second].into_iter().for_each(sign_again)
-            }
-            Proof::Handover(resignation) => sign_again(resignation),
-        },
+        Operation::RecordEvidence(evidence) => sign_proof_again(&mut evidence.proof),
         _ => {}
     }
     SignedRequest::sign(

@@ -63,6 +63,13 @@ impl TransferReport {
                 Status::Unknown,
                 Some((reason.iso_code(), reason.description())),
             ),
+            TransferStatus::Conflict(_) => {
+                let reason = dimora_types::RejectReason::IdConflict;
+                (
+                    Status::Unknown,
+                    Some((reason.iso_code(), reason.description())),
+                )
+            }
         };
         Self {
             id,

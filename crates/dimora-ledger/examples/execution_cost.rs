@@ -53,7 +53,7 @@ fn build_request(cluster: &TestCluster, bank_count: u32, size: u32) -> Vec<u8> {
     let reference = Reference::new(&"r".repeat(32)).expect("the reference is valid");
     let payees = std::iter::repeat_with(|| draw_bank(bank_count)).filter(|payee| *payee != payer);
     let transfers = payees.take(size as usize).map(|payee| Transfer {
-        reference,
+        reference: reference.clone(),
         ..Transfer::new(
             TransferId::generate(),
             payee,

@@ -95,7 +95,7 @@ impl Posting<'_> {
             amount: self.amount,
             currency: self.currency,
             balance: side.balance,
-            reference: *self.reference,
+            reference: self.reference.clone(),
         };
         Some((side.bank, entry))
     }

@@ -77,7 +77,7 @@ impl Workload<'_> {
     }
 
     fn build_request(&mut self, time: Timestamp) -> Result<Arc<SignedRequest>> {
-        let (payer, reference) = (self.draw_bank(), "r".repeat(32).parse()?);
+        let (payer, reference) = (self.draw_bank(), "r".repeat(32).parse::<Reference>()?);
         let mut transfers = Vec::new();
         while transfers.len() < self.arguments.transfers_per_request as usize {
             let id = if self.arguments.time_ordered_ids {
@@ -88,7 +88,7 @@ impl Workload<'_> {
             let (payee, amount) = (self.draw_bank(), Amount(rand::random_range(1..100_000)));
             let transfer = Transfer::new(id.into(), payee, amount, Currency::EUR, time);
             transfers.extend((payee != payer).then_some(Transfer {
-                reference,
+                reference: reference.clone(),
                 ..transfer
             }));
         }

@@ -114,9 +114,7 @@ pub enum AdminError {
     InvalidMemberId(Label),
     #[error("public key {0} is not a curve point, or has small order")]
     InvalidKey(PublicKey),
-    #[error(
-        "public key {0} already belongs to a bank, an operator or a node, or once did to a node"
-    )]
+    #[error("public key {0} already belongs to a bank, an operator or a node, or once did")]
     KeyInUse(PublicKey),
     #[error("a threshold of {threshold} needs 1 <= threshold <= operators <= {MAX_OPERATOR_COUNT}")]
     InvalidThreshold { threshold: u8 },
@@ -138,6 +136,19 @@ pub enum AdminError {
     InvalidLastHeight { key_height: Height, height: Height },
     #[error("last_view must be at least {key_view}, where the key changed, and below view {view}")]
     InvalidLastView { key_view: View, view: View },
+    #[error(
+        "the command has sequence number {actual}, and the next one was {expected}; \
+         number {actual} is now used up, so this command can never execute"
+    )]
+    EarlySequence { actual: u64, expected: u64 },
+    #[error("{alias} can be mistaken for {existing}, which identifies bank {bank}")]
+    ConfusableAlias {
+        alias: Label,
+        existing: Label,
+        bank: BankId,
+    },
+    #[error("address {address} is that of node {node}")]
+    AddressInUse { address: Label, node: NodeId },
 }
 
 impl AdminAction {

@@ -38,6 +38,12 @@ pub enum Rule {
     NoProgress,
     Misbehavior,
     Handover,
+    /// A certified batch stayed uncommitted past its deadline.
+    Deadline,
+    /// The primary could not go on, and said why.
+    Resignation,
+    /// Only in a verdict: no one rule has f+1 complaints.
+    Mixed,
 }
 
 impl fmt::Display for Rule {
@@ -52,6 +58,9 @@ impl fmt::Display for Rule {
             Self::NoProgress => "no_progress",
             Self::Misbehavior => "misbehavior",
             Self::Handover => "handover",
+            Self::Deadline => "deadline",
+            Self::Resignation => "resignation",
+            Self::Mixed => "mixed",
         })
     }
 }

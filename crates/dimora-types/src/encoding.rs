@@ -40,6 +40,26 @@ pub fn decode_list<const LIMIT: usize, T: BorshDeserialize>(
     Ok(elements)
 }
 
+/// For `#[serde(with = ...)]`: a value's text form is its encoding in hexadecimal.
+pub(crate) mod hex_encoding {
+    use borsh::{BorshDeserialize, BorshSerialize};
+    use serde::{Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(
+        value: &impl BorshSerialize,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        hex::serialize(super::encode(value), serializer)
+    }
+
+    pub fn deserialize<'de, T: BorshDeserialize, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        let bytes: Vec<u8> = hex::deserialize(deserializer)?;
+        super::decode(&bytes).map_err(serde::de::Error::custom)
+    }
+}
+
 /// Implements hexadecimal `Display`, `Debug`, `FromStr` and serde for a newtype of a byte array.
 macro_rules! implement_hex_text {
     ($name:ident) => {

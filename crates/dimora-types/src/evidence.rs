@@ -1,5 +1,8 @@
 //! Evidence: the reason why a view ended, in a form that verifies offline (R5).
+//!
+//! A proof shows that a view could be ended. Endorsements show that this is why it did end.
 
+use std::io::{self, Read as _};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,10 +10,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::committee::MAX_NODE_COUNT;
 use crate::complaint::Complaint;
-use crate::encoding::decode_list;
+use crate::encoding::{self, decode_list};
 use crate::ids::View;
 use crate::proposal::SignedProposal;
 use crate::signed::{Signable, Signed};
+use crate::varint::build_decode_error;
+use crate::view_change::NewView;
+
+/// The index of [`Proof::Endorsed`].
+const TAG_ENDORSED: u8 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,6 +42,112 @@ pub enum Proof {
     },
     /// The primary's own request to be replaced.
     Handover(Arc<Signed<Resignation>>),
+    /// The primary's statement that it cannot go on in its view.
+    Resignation(Arc<Signed<ForcedResignation>>),
+    /// Two different new-view messages of the master for one view.
+    ConflictingNewViews {
+        #[serde(with = "encoding::hex_encoding")]
+        first: Arc<Signed<NewView>>,
+        #[serde(with = "encoding::hex_encoding")]
+        second: Arc<Signed<NewView>>,
+    },
+    /// Another kind of proof, and the nodes that left the view for its cause. A node submits its
+    /// own endorsement, and the ledger records at least f+1.
+    Endorsed {
+        #[borsh(deserialize_with = "decode_unendorsed_proof")]
+        proof: Box<Proof>,
+        #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
+        endorsements: Vec<Arc<Signed<Endorsement>>>,
+    },
+}
+
+/// Refuses a nested endorsement, whose depth could overflow the stack.
+fn decode_unendorsed_proof(reader: &mut dyn io::Read) -> io::Result<Box<Proof>> {
+    let mut tag = [0];
+    reader.read_exact(&mut tag)?;
+    if tag == [TAG_ENDORSED] {
+        return Err(build_decode_error("an endorsed proof holds another one"));
+    }
+    BorshDeserialize::deserialize_reader(&mut tag.as_slice().chain(reader))
+}
+
+/// Why a view ends.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    Handover,
+    Resignation(ResignationReason),
+    Misbehavior,
+    Complaints,
+}
+
+/// A node's statement that it leaves `view` for `cause`. A correct node signs it as it leaves.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endorsement {
+    pub view: View,
+    pub cause: Cause,
+}
+
+impl Signable for Endorsement {
+    const DOMAIN: &'static str = "dimora/endorsement/1";
+}
+
+impl Proof {
+    pub fn get_cause(&self) -> Cause {
+        match self {
+            Self::Complaints(_) => Cause::Complaints,
+            Self::Misbehavior { .. } | Self::ConflictingNewViews { .. } => Cause::Misbehavior,
+            Self::Handover(_) => Cause::Handover,
+            Self::Resignation(resignation) => Cause::Resignation(resignation.reason),
+            Self::Endorsed { proof, .. } => proof.get_cause(),
+        }
+    }
+
+    /// Returns the proof without its endorsements, and the endorsements.
+    pub fn split_endorsements(&self) -> (&Self, &[Arc<Signed<Endorsement>>]) {
+        match self {
+            Self::Endorsed {
+                proof,
+                endorsements,
+            } => (proof, endorsements),
+            proof => (proof, &[]),
+        }
+    }
+}
+
+impl Evidence {
+    /// Returns what a node signs when it leaves the view because of this evidence.
+    pub fn build_endorsement(&self) -> Endorsement {
+        Endorsement {
+            view: self.view,
+            cause: self.proof.get_cause(),
+        }
+    }
+
+    /// Returns the evidence with `endorsement` as its only one, which is what a node submits.
+    pub fn with_endorsement(&self, endorsement: Arc<Signed<Endorsement>>) -> Self {
+        let proof = Proof::Endorsed {
+            proof: Box::new(self.proof.split_endorsements().0.clone()),
+            endorsements: vec![endorsement],
+        };
+        Self {
+            view: self.view,
+            proof,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -44,6 +158,40 @@ pub struct Resignation {
 
 impl Signable for Resignation {
     const DOMAIN: &'static str = "dimora/resignation/1";
+}
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum ResignationReason {
+    /// It cannot prove that its own proposal is certified.
+    UnprovableProposal,
+    /// It holds a proposal of an earlier rule version.
+    OldRuleVersion,
+    /// The time of its proposal is no longer acceptable to voters.
+    StaleTime,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ForcedResignation {
+    pub view: View,
+    pub reason: ResignationReason,
+}
+
+impl Signable for ForcedResignation {
+    const DOMAIN: &'static str = "dimora/resignation/2";
 }
 
 /// Returns true if two proposals of one instance and view differ at one height, or if `second`

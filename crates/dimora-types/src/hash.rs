@@ -66,13 +66,16 @@ impl io::Write for Hasher {
 }
 
 /// Equals `Hasher::new(domain).add_bytes(..)` over `parts`, at half the cost for a short input.
-/// The parts and the tag must be under 200 bytes together.
 #[inline(always)]
 pub(crate) fn hash_short_input(domain: &'static str, parts: &[&[u8]]) -> Digest {
     const INITIAL_STATE: [u32; 8] = [
         0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,
         0x5be0cd19,
     ];
+    const MAX_INPUT_BYTES: usize = 200;
+    if domain.len() + parts.iter().map(|part| part.len()).sum::<usize>() > MAX_INPUT_BYTES {
+        return Hasher::new(domain).add_bytes(&parts.concat()).finish();
+    }
     let (mut blocks, mut length) = ([[0; 64]; 4], 0);
     let bytes = blocks.as_flattened_mut();
     for part in [&[domain.len() as u8], domain.as_bytes()]
@@ -154,7 +157,7 @@ mod tests {
 
     #[test]
     fn a_short_input_has_the_same_digest_on_both_paths() {
-        let bytes: Vec<u8> = (0..190).collect();
+        let bytes: Vec<u8> = (0..=255).collect();
         for length in 0..bytes.len() {
             let expected = Hasher::new("test").add_bytes(&bytes[..length]).finish();
             let (left, right) = bytes[..length].split_at(length / 3);

@@ -20,6 +20,8 @@ const TAG_RESOLVE: u8 = 1;
 const TAG_QUERY: u8 = 2;
 const TAG_ADMIN: u8 = 3;
 const TAG_RECORD_EVIDENCE: u8 = 4;
+/// Precedes the nonce of a request, which precedes its operation.
+pub(crate) const TAG_NONCE: u8 = 5;
 
 /// The identity that a request claims. Execution checks it against the request's key.
 ///
@@ -57,6 +59,8 @@ pub enum Query {
     GetBank(BankId),
     /// The sequence number of the next administration command.
     AdminSequence,
+    /// The blocks whose ledger time was undone.
+    UndoneBlocks,
 }
 
 impl Submitter {

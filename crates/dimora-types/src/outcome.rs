@@ -1,4 +1,8 @@
 //! Outcomes: what execution answers, one per request. A receipt proves one outcome.
+//!
+//! A receipt hashes the outcome's encoding, so a variant never changes, and new ones go last.
+
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -13,6 +17,9 @@ use crate::result_code::{RejectReason, RequestFailure, UnknownReason};
 
 /// The limit on the currencies of a ledger, and so on the accounts of a bank.
 pub const MAX_CURRENCY_COUNT: usize = 256;
+
+/// The limit on the ranges of blocks whose time was undone.
+pub const MAX_UNDONE_RANGE_COUNT: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Outcome {
@@ -31,10 +38,15 @@ pub enum Outcome {
     AdminSequence(u64),
     /// The height at which the command took effect, or the reason why it has none.
     Admin(Result<Height, AdminError>),
-    /// The ledger holds evidence for the view, from this request or an earlier one.
+    /// The ledger has counted the node's evidence for the view, or needs no more.
     EvidenceRecorded,
     /// The request had no effect.
     Failed(RequestFailure),
+    /// Answers `Query::UndoneBlocks`, in ascending order. Outside these heights, ledger time never
+    /// decreases.
+    UndoneBlocks(
+        #[borsh(deserialize_with = "decode_list::<MAX_UNDONE_RANGE_COUNT, _>")] Vec<Range<Height>>,
+    ),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -44,25 +56,47 @@ pub enum TransferStatus {
     Pending,
     Rejected(RejectReason),
     Unknown(UnknownReason),
+    /// The id belongs to a transfer with other payment details, which has this status. The
+    /// submission had no effect, and paying it under a new id may pay twice.
+    Conflict(FirstStatus),
+}
+
+/// The status of the first transfer under an id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum FirstStatus {
+    Settled,
+    Pending,
+    Rejected(RejectReason),
+}
+
+impl From<FirstStatus> for TransferStatus {
+    fn from(status: FirstStatus) -> Self {
+        match status {
+            FirstStatus::Settled => Self::Settled,
+            FirstStatus::Pending => Self::Pending,
+            FirstStatus::Rejected(reason) => Self::Rejected(reason),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TransferResult {
     pub status: TransferStatus,
-    /// The block in which the transfer reached `status`.
+    /// The block in which the transfer reached `status`. In a conflict, that of the first transfer.
     pub height: Height,
     /// True if an earlier submission decided `status`, so that this one had no effect.
     pub is_duplicate: bool,
 }
 
 impl TransferStatus {
-    /// Returns `settled`, `pending`, `rejected` or `unknown`.
+    /// Returns `settled`, `pending`, `rejected`, `unknown` or `conflict`.
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Settled => "settled",
             Self::Pending => "pending",
             Self::Rejected(_) => "rejected",
             Self::Unknown(_) => "unknown",
+            Self::Conflict(_) => "conflict",
         }
     }
 
@@ -72,6 +106,25 @@ impl TransferStatus {
             Self::Settled | Self::Pending => None,
             Self::Rejected(reason) => Some(reason.as_str()),
             Self::Unknown(reason) => Some(reason.as_str()),
+            Self::Conflict(_) => Some(RejectReason::IdConflict.as_str()),
+        }
+    }
+
+    /// In a conflict, returns the status of the first transfer under the id.
+    pub fn first_status(self) -> Option<Self> {
+        match self {
+            Self::Conflict(status) => Some(status.into()),
+            _ => None,
+        }
+    }
+
+    /// Returns this status as the outcome of an id, or `None` if it decides nothing.
+    pub fn as_outcome(self) -> Option<FirstStatus> {
+        match self {
+            Self::Settled => Some(FirstStatus::Settled),
+            Self::Pending => Some(FirstStatus::Pending),
+            Self::Rejected(reason) => Some(FirstStatus::Rejected(reason)),
+            Self::Unknown(_) | Self::Conflict(_) => None,
         }
     }
 

@@ -1,7 +1,7 @@
 //! A signed request: the unit that lanes carry and that an outcome answers.
 //!
 //! Encoding: body length (varint), body, signature (64 bytes). The body is the public key (32
-//! bytes), the [`Submitter`] and the [`Operation`].
+//! bytes), the [`Submitter`], optionally the byte 5 and a nonce (8 bytes), and the [`Operation`].
 //!
 //! A request keeps its body in encoded form, so it costs one allocation, is hashed once, and is
 //! written to a socket or a disk by a copy. Construction validates the whole body, so the accessors
@@ -13,25 +13,33 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::encoding::{decode, encode};
+use crate::encoding::{decode, encode, hex_encoding, measure_encoded_len};
 use crate::hash::{Digest, Hasher};
 use crate::ids::BankId;
 use crate::keys::{PublicKey, SecretKey, Signature, compute_signing_digest};
-use crate::operation::{Operation, Submitter, TAG_TRANSFERS, read_item_count};
+use crate::operation::{
+    MAX_REQUEST_TRANSFER_COUNT, Operation, Submitter, TAG_NONCE, TAG_TRANSFERS, read_item_count,
+};
 use crate::transfer::{Transfer, TransferId};
 use crate::transfer_view::{TransferView, create_blank_transfer};
 use crate::varint::{build_decode_error, get_varint_len, read_varint, write_varint};
 
-/// The limit on an encoded request. The most transfers with the longest fields fit.
+/// The limit on an encoded request. The most transfers fit if no reference exceeds 140 bytes.
 pub const MAX_REQUEST_BYTES: usize = 1_640_000;
 
 const SIGNATURE_BYTES: usize = 64;
 const MAX_BODY_BYTES: usize = MAX_REQUEST_BYTES - SIGNATURE_BYTES - 3;
 
+/// The public key, the submitter, the nonce, the operation's tag and the transfer count.
+const MAX_HEADER_BYTES: usize = 32 + 5 + 1 + size_of::<RequestNonce>() + 1 + 2;
+
 /// The most memory that a length prefix can claim before the bytes have arrived.
 const MAX_PREALLOCATED_BYTES: usize = 64 << 10;
 
 const VALIDATED: &str = "the body is validated on construction";
+
+/// Makes the digest of a repeated call new, so that an earlier call's receipt cannot answer it.
+pub type RequestNonce = [u8; 8];
 
 /// An operation that exceeds a limit or is malformed.
 #[derive(Debug, thiserror::Error)]
@@ -44,6 +52,8 @@ pub struct UnsignedRequest {
     body: Box<[u8]>,
     digest: Digest,
     submitter: Submitter,
+    /// The length of the public key and the submitter in `body`.
+    sender_length: u8,
     /// The offset of the operation in `body`.
     operation_offset: u8,
     transfer_count: u16,
@@ -61,9 +71,26 @@ impl UnsignedRequest {
         public_key: PublicKey,
         operation: &Operation,
     ) -> Result<Self, RequestError> {
-        let body = encode(&(public_key, submitter, operation));
+        Self::from_body(encode(&(public_key, submitter, operation)).into())
+    }
+
+    pub fn with_nonce(
+        submitter: Submitter,
+        public_key: PublicKey,
+        nonce: RequestNonce,
+        operation: &Operation,
+    ) -> Result<Self, RequestError> {
+        Self::from_body(encode(&(public_key, submitter, TAG_NONCE, nonce, operation)).into())
+    }
+
+    fn from_body(body: Box<[u8]>) -> Result<Self, RequestError> {
         check_body_length(body.len())?;
-        Ok(Self::parse(body.into())?)
+        Ok(Self::parse(body)?)
+    }
+
+    fn sign(self, cluster_id: &Digest, key: &SecretKey) -> SignedRequest {
+        let signature = key.sign(&self.signing_digest(cluster_id));
+        self.with_signature(signature)
     }
 
     /// Returns the 32 bytes to sign with Ed25519.
@@ -81,6 +108,10 @@ impl UnsignedRequest {
     fn parse(body: Box<[u8]>) -> io::Result<Self> {
         let mut reader = &body[..];
         let (_, submitter) = <(PublicKey, Submitter)>::deserialize_reader(&mut reader)?;
+        let sender_length = (body.len() - reader.len()) as u8;
+        if reader.first() == Some(&TAG_NONCE) {
+            <(u8, RequestNonce)>::deserialize_reader(&mut reader)?;
+        }
         let operation_offset = (body.len() - reader.len()) as u8;
         let transfer_count = match reader {
             [TAG_TRANSFERS, transfers @ ..] => validate_transfers(transfers)?,
@@ -91,10 +122,23 @@ impl UnsignedRequest {
             body,
             digest,
             submitter,
+            sender_length,
             operation_offset,
             transfer_count,
         })
     }
+}
+
+/// Returns how many of the first `transfers` fit in one request. It may end inside a chain.
+pub fn count_fitting_transfers<'a>(transfers: impl IntoIterator<Item = &'a Transfer>) -> usize {
+    let mut body_length = MAX_HEADER_BYTES;
+    let transfers = transfers.into_iter().take(MAX_REQUEST_TRANSFER_COUNT);
+    transfers
+        .take_while(|transfer| {
+            body_length += measure_encoded_len(transfer);
+            body_length <= MAX_BODY_BYTES
+        })
+        .count()
 }
 
 fn check_body_length(length: usize) -> io::Result<()> {
@@ -141,25 +185,32 @@ impl SignedRequest {
         key: &SecretKey,
         operation: &Operation,
     ) -> Result<Self, RequestError> {
-        let request = UnsignedRequest::new(submitter, key.public_key(), operation)?;
-        let signature = key.sign(&request.signing_digest(cluster_id));
-        Ok(request.with_signature(signature))
+        Ok(UnsignedRequest::new(submitter, key.public_key(), operation)?.sign(cluster_id, key))
+    }
+
+    pub fn sign_with_nonce(
+        cluster_id: &Digest,
+        submitter: Submitter,
+        key: &SecretKey,
+        nonce: RequestNonce,
+        operation: &Operation,
+    ) -> Result<Self, RequestError> {
+        let request = UnsignedRequest::with_nonce(submitter, key.public_key(), nonce, operation)?;
+        Ok(request.sign(cluster_id, key))
     }
 
     /// Validates `body`, which is the concatenation of what [`Self::split_body`] returns.
     pub fn from_parts(body: Box<[u8]>, signature: Signature) -> Result<Self, RequestError> {
-        check_body_length(body.len())?;
-        Ok(UnsignedRequest::parse(body)?.with_signature(signature))
+        Ok(UnsignedRequest::from_body(body)?.with_signature(signature))
     }
 
-    /// Returns the encoded public key and submitter, and the encoded operation.
+    /// Returns the encoded public key and submitter, and the encoded nonce and operation.
     pub fn split_body(&self) -> (&[u8], &[u8]) {
         let content = &self.content;
-        content.body.split_at(content.operation_offset.into())
+        content.body.split_at(content.sender_length.into())
     }
 
-    /// Identifies the request. It covers the public key, the submitter and the operation, but not
-    /// the signature.
+    /// Identifies the request. It covers the whole body, but not the signature.
     pub fn digest(&self) -> Digest {
         self.content.digest
     }
@@ -245,7 +296,7 @@ impl SignedRequest {
     }
 
     fn get_operation_bytes(&self) -> &[u8] {
-        self.split_body().1
+        &self.content.body[self.content.operation_offset.into()..]
     }
 }
 
@@ -275,14 +326,13 @@ impl BorshDeserialize for SignedRequest {
 /// In JSON a request is its encoding in hexadecimal, so that the signed bytes are preserved.
 impl Serialize for SignedRequest {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        hex::serialize(encode(self), serializer)
+        hex_encoding::serialize(self, serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for SignedRequest {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let bytes: Vec<u8> = hex::deserialize(deserializer)?;
-        decode(&bytes).map_err(serde::de::Error::custom)
+        hex_encoding::deserialize(deserializer)
     }
 }
 

@@ -85,6 +85,8 @@ define_result_codes! {
             "the payee rejected the two-phase transfer";
         LinkedTransferFailed = 15, "linked_transfer_failed", "ED05",
             "another transfer in the same chain failed";
+        TooManyExpired = 16, "too_many_expired", "AM18",
+            "too many of the payer's two-phase transfers to this payee have expired in this minute";
     }
 }
 
@@ -100,6 +102,8 @@ define_result_codes! {
             "the id window holds no such transfer to the submitting bank";
         StaleResolution = 67, "stale_resolution", "DT01",
             "the resolution was created before the transfer was reserved";
+        RecordLimit = 68, "record_limit", "AM18",
+            "the payer had used up its records for transfers that are suspended or dated far ahead";
     }
 }
 
@@ -112,5 +116,7 @@ define_result_codes! {
         NotPermitted = 98, "not_permitted", "AG01",
             "the submitter's role does not permit this operation";
         InvalidEvidence = 99, "invalid_evidence", "NARR", "the evidence does not verify";
+        TooFewSignatures = 100, "too_few_signatures", "DS0A",
+            "too few operators have signed the command, which can still execute once more have";
     }
 }

@@ -20,6 +20,7 @@ use crate::varint::{build_decode_error, read_varint, write_varint};
 pub(crate) const FLAG_EXPIRES: u8 = 1;
 pub(crate) const FLAG_TWO_PHASE: u8 = 2;
 pub(crate) const FLAG_LINKED: u8 = 4;
+// Flag 8 is reserved for the hash of customer details.
 pub(crate) const KNOWN_FLAGS: u8 = FLAG_EXPIRES | FLAG_TWO_PHASE | FLAG_LINKED;
 
 /// The payer's identifier for a transfer. Its text is a UUID, so a UETR fits.

@@ -4,7 +4,7 @@
 use crate::currency::Currency;
 use crate::ids::{BankId, Timestamp};
 use crate::money::Amount;
-use crate::reference::Reference;
+use crate::reference::{Reference, read_reference_length};
 use crate::transfer::{
     FLAG_EXPIRES, FLAG_LINKED, FLAG_TWO_PHASE, KNOWN_FLAGS, Transfer, TransferId,
 };
@@ -35,9 +35,9 @@ impl<'a> TransferView<'a> {
             0 => None,
             _ => Some(take_varint(&mut rest)?),
         };
-        let length = *rest.split_off_first()?;
+        let length = read_reference_length(&mut rest).ok()?;
         let reference;
-        (reference, *reader) = rest.split_at_checked(length.into())?;
+        (reference, *reader) = rest.split_at_checked(length)?;
         Some(Self {
             id: TransferId(*id),
             flags,
@@ -109,7 +109,12 @@ mod tests {
 
     #[test]
     fn both_decoders_agree_on_every_changed_byte_and_every_prefix() {
-        for (number, text) in [(1, ""), (1 << 30, "Zürich"), (u64::MAX, &"x".repeat(140))] {
+        for (number, text) in [
+            (1, ""),
+            (1 << 30, "Zürich"),
+            (u64::MAX, &"x".repeat(140)),
+            (1, &"é".repeat(71)),
+        ] {
             let (payee, time) = (BankId(number as u32), Timestamp(number));
             let mut bytes = encode(&Transfer {
                 expires_at: (number > 1).then_some(time),

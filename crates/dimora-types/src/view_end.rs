@@ -37,8 +37,11 @@ impl From<Rule> for ViewEndKind {
             | Rule::RequestAge
             | Rule::Unreachable
             | Rule::NoProgress
+            | Rule::Deadline
+            | Rule::Mixed
             | Rule::Misbehavior => Self::Replacement,
             Rule::Handover => Self::Handover,
+            Rule::Resignation => Self::Resignation,
         }
     }
 }

@@ -6,12 +6,14 @@
 use dimora_types::{Committee, Digest, Evidence};
 use serde::{Deserialize, Serialize};
 
-use crate::verdict::{EvidenceError, Verdict, verify_evidence};
+use crate::verdict::{EvidenceError, Verdict, find_commonest_rule, verify_evidence};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 enum Format {
     #[serde(rename = "dimora-evidence-1")]
     Version1,
+    #[serde(rename = "dimora-evidence-2")]
+    Version2,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,18 +29,28 @@ impl EvidenceFile {
     pub fn new(evidence: Evidence, committee: &Committee) -> Result<Self, EvidenceError> {
         let verdict = verify_evidence(&evidence, committee)?;
         Ok(Self {
-            format: Format::Version1,
+            format: Format::Version2,
             cluster_id: *committee.cluster_id(),
             verdict,
             evidence,
         })
     }
 
-    pub fn verify(&self, committee: &Committee) -> Result<(), EvidenceError> {
+    /// Returns the verdict to show. That of a format 1 file may name a rule that fewer than f+1
+    /// nodes support.
+    pub fn verify(&self, committee: &Committee) -> Result<Verdict, EvidenceError> {
         if self.cluster_id != *committee.cluster_id() {
             return Err(EvidenceError::WrongCluster(self.cluster_id));
         }
-        let is_equal = verify_evidence(&self.evidence, committee)? == self.verdict;
-        is_equal.then_some(()).ok_or(EvidenceError::WrongVerdict)
+        let verdict = verify_evidence(&self.evidence, committee)?;
+        let mut expected = verdict.clone();
+        if let (Format::Version1, Some((_, rule))) =
+            (self.format, find_commonest_rule(&verdict.witnesses))
+        {
+            expected.rule = rule;
+        }
+        (expected == self.verdict)
+            .then_some(verdict)
+            .ok_or(EvidenceError::WrongVerdict)
     }
 }

@@ -1,9 +1,9 @@
 //! Renders a verdict for an operator.
 
-use dimora_types::{BankId, Rule};
+use dimora_types::{BankId, ResignationReason, Rule};
 
 use crate::limits::{
-    BANK_OVERTAKE, EPISODE_COUNT, LAG, LATE_EPISODE_COUNT, OVERTAKE, REQUEST_AGE,
+    BANK_OVERTAKE, DEADLINE, EPISODE_COUNT, LAG, LATE_EPISODE_COUNT, OVERTAKE, REQUEST_AGE,
     THROUGHPUT_PERCENT, THROUGHPUT_WINDOW,
 };
 use crate::verdict::Verdict;
@@ -29,6 +29,21 @@ pub fn explain_verdict(verdict: &Verdict, get_bank_name: impl Fn(BankId) -> Stri
         ),
         format!("Rule {rule}: {}.", describe_rule(*rule)),
     ];
+    lines.extend(
+        verdict
+            .resignation_reason
+            .map(|reason| format!("Reason: {}.", describe_reason(reason))),
+    );
+    let endorsers: Vec<_> = verdict.endorsers.iter().map(ToString::to_string).collect();
+    lines.push(if endorsers.is_empty() {
+        "No node endorses this evidence, so it does not prove that the view ended for this cause."
+            .into()
+    } else {
+        format!(
+            "Nodes that left the view for this cause: {}.",
+            endorsers.join(", ")
+        )
+    });
     if !banks.is_empty() {
         let names: Vec<_> = banks
             .iter()
@@ -90,7 +105,18 @@ fn describe_rule(rule: Rule) -> String {
         Rule::NoProgress => {
             "it made no progress before the timeout while a quorum was responsive".into()
         }
-        Rule::Misbehavior => "it signed two contradictory proposals, which are the proof".into(),
+        Rule::Misbehavior => "it signed two contradictory messages, which are the proof".into(),
         Rule::Handover => "its owner signed a request to hand over".into(),
+        Rule::Deadline => format!("it left a certified batch uncommitted for {DEADLINE:?} or more"),
+        Rule::Resignation => "it could not go on in its view, and resigned".into(),
+        Rule::Mixed => "a quorum complained, but no f+1 nodes under the same rule".into(),
+    }
+}
+
+fn describe_reason(reason: ResignationReason) -> &'static str {
+    match reason {
+        ResignationReason::UnprovableProposal => "it could not prove its own proposal",
+        ResignationReason::OldRuleVersion => "it held a proposal of an earlier rule version",
+        ResignationReason::StaleTime => "the time of its proposal was no longer current",
     }
 }

@@ -59,6 +59,9 @@ pub const THROUGHPUT_SEGMENT_COUNT: usize = 5;
 /// `request_age` (P3): a batch that a backup has committed stays uncommitted for this long.
 pub const REQUEST_AGE: Duration = Duration::from_secs(5);
 
+/// `deadline` (W6): a certified batch stays uncommitted for this long.
+pub const DEADLINE: Duration = Duration::from_secs(5);
+
 /// `unreachable`: the connection to the primary stays closed for this long.
 pub const DISCONNECTION: Duration = Duration::from_millis(300);
 /// `unreachable` is suspended for this long after a quorum returns, while nodes redial each other.
@@ -80,6 +83,7 @@ pub fn get_threshold(rule: Rule) -> Option<Duration> {
         Rule::RequestAge => Some(REQUEST_AGE),
         Rule::Unreachable => Some(Duration::ZERO),
         Rule::NoProgress => Some(NEW_VIEW_TIMEOUT),
-        Rule::Misbehavior | Rule::Handover => None,
+        Rule::Deadline => Some(DEADLINE),
+        Rule::Misbehavior | Rule::Handover | Rule::Resignation | Rule::Mixed => None,
     }
 }

@@ -1,7 +1,7 @@
 //! Verifies evidence and recomputes the verdict from the signed measurements alone (R5).
 //!
 //! Up to f complaints are lies. So a complaint counts only if its measurement reaches its rule's
-//! threshold, and every figure and bank in the verdict is backed by f+1 complaints, of which at
+//! threshold, and the rule and every figure and bank in the verdict is backed by f+1 complaints, of which at
 //! least one is correct. The verdict shows a shortfall, not intent.
 
 use std::cmp::Reverse;
@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dimora_types::{
-    BankId, Committee, Complaint, Digest, Evidence, InstanceId, NodeId, Proof, Rule, Signed,
-    Timestamp, View, are_contradictory, convert_to_ms,
+    BankId, Committee, Complaint, Digest, Endorsement, Evidence, InstanceId, NodeId, Proof,
+    ResignationReason, Rule, Signed, Timestamp, View, are_contradictory, convert_to_ms,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,14 @@ pub enum EvidenceError {
     NotPrimary { signer: NodeId, primary: NodeId },
     #[error("the proposals are not contradictory proposals of the master instance")]
     NoContradiction,
+    #[error("the new-view messages are not two different ones of the master for one view")]
+    NoConflict,
+    #[error("node {0} endorses another cause, or endorses twice")]
+    WrongEndorsement(NodeId),
+    #[error("{found} nodes endorse the evidence, and {required} are required")]
+    TooFewEndorsements { found: usize, required: usize },
+    #[error("an endorsed proof holds another one")]
+    NestedEndorsement,
     #[error("the evidence belongs to another cluster, {0}")]
     WrongCluster(Digest),
     #[error("the stated verdict is not the one that follows from the signed messages")]
@@ -48,7 +56,7 @@ pub struct Verdict {
     pub view: View,
     pub old_primary: NodeId,
     pub new_primary: NodeId,
-    /// The rule under which most nodes complained.
+    /// For complaints, the rule under which most nodes complained, if at least f+1 did.
     pub rule: Rule,
     /// The median of the complaints' wall clocks. A proof has none.
     pub time: Option<Timestamp>,
@@ -58,6 +66,12 @@ pub struct Verdict {
     pub lanes: Vec<NodeId>,
     /// The banks that f+1 nodes name, worst first.
     pub banks: Vec<BankId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resignation_reason: Option<ResignationReason>,
+    /// The nodes that left the view for this cause. Without them the evidence shows only that the
+    /// view could have been ended for it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub endorsers: Vec<NodeId>,
 }
 
 /// The summary of one complaint.
@@ -88,13 +102,18 @@ pub fn verify_evidence(
         witnesses: Vec::new(),
         lanes: Vec::new(),
         banks: Vec::new(),
+        resignation_reason: None,
+        endorsers: Vec::new(),
     };
     let check_primary = |signer| {
         (signer == primary)
             .then_some(())
             .ok_or(EvidenceError::NotPrimary { signer, primary })
     };
-    match &evidence.proof {
+    if let Proof::Endorsed { endorsements, .. } = &evidence.proof {
+        verdict.endorsers = find_endorsers(evidence, endorsements, committee)?;
+    }
+    match evidence.proof.split_endorsements().0 {
         Proof::Complaints(complaints) => judge_complaints(complaints, committee, &mut verdict)?,
         Proof::Misbehavior { first, second } => {
             for proposal in [first, second] {
@@ -110,8 +129,54 @@ pub fn verify_evidence(
             check_primary(resignation.signer())?;
             verdict.rule = Rule::Handover;
         }
+        Proof::Resignation(resignation) => {
+            check_message(resignation, resignation.view, view, committee)?;
+            check_primary(resignation.signer())?;
+            verdict.rule = Rule::Resignation;
+            verdict.resignation_reason = Some(resignation.reason);
+        }
+        Proof::ConflictingNewViews { first, second } => {
+            for message in [first, second] {
+                check_message(message, message.view.master, view, committee)?;
+                check_primary(message.signer())?;
+            }
+            let is_conflict = [first.instance, second.instance] == [InstanceId::MASTER; 2]
+                && first.view == second.view
+                && first.digest() != second.digest();
+            if !is_conflict {
+                return Err(EvidenceError::NoConflict);
+            }
+        }
+        Proof::Endorsed { .. } => return Err(EvidenceError::NestedEndorsement),
     }
     Ok(verdict)
+}
+
+fn find_endorsers(
+    evidence: &Evidence,
+    endorsements: &[Arc<Signed<Endorsement>>],
+    committee: &Committee,
+) -> Result<Vec<NodeId>, EvidenceError> {
+    let expected = evidence.build_endorsement();
+    let mut endorsers = BTreeSet::new();
+    for endorsement in endorsements {
+        check_message(endorsement, endorsement.view, evidence.view, committee)?;
+        if *endorsement.content() != expected || !endorsers.insert(endorsement.signer()) {
+            return Err(EvidenceError::WrongEndorsement(endorsement.signer()));
+        }
+    }
+    let (found, required) = (endorsers.len(), committee.weak_quorum());
+    if found < required {
+        return Err(EvidenceError::TooFewEndorsements { found, required });
+    }
+    Ok(endorsers.into_iter().collect())
+}
+
+/// Returns the rule under which most `witnesses` complained, and their number.
+pub(crate) fn find_commonest_rule(witnesses: &[Witness]) -> Option<(usize, Rule)> {
+    let count_rule = |rule| witnesses.iter().filter(|other| other.rule == rule).count();
+    let rules = witnesses.iter().map(|witness| witness.rule);
+    rules.map(|rule| (count_rule(rule), rule)).max()
 }
 
 fn check_message<T>(
@@ -161,11 +226,6 @@ fn judge_complaints(
     }
 
     let findings = || by_signer.values().map(|complaint| &complaint.finding);
-    let count_rule = |rule: &Rule| findings().filter(|finding| finding.rule == *rule).count();
-    let rules = findings().map(|finding| finding.rule);
-    verdict.rule = rules
-        .max_by_key(|rule| (count_rule(rule), *rule))
-        .unwrap_or(verdict.rule);
     let mut times: Vec<_> = complaints
         .iter()
         .map(|complaint| complaint.issued_at)
@@ -183,6 +243,10 @@ fn judge_complaints(
         .iter()
         .map(|(node, complaint)| summarize_complaint(*node, complaint))
         .collect();
+    verdict.rule = match find_commonest_rule(&verdict.witnesses) {
+        Some((count, rule)) if count >= required => rule,
+        _ => Rule::Mixed,
+    };
     Ok(())
 }
 

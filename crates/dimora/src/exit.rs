@@ -60,7 +60,7 @@ impl From<TransferStatus> for ExitStatus {
         match status {
             TransferStatus::Settled | TransferStatus::Pending => Self::Success,
             TransferStatus::Rejected(_) => Self::Rejected,
-            TransferStatus::Unknown(_) => Self::Unknown,
+            TransferStatus::Unknown(_) | TransferStatus::Conflict(_) => Self::Unknown,
         }
     }
 }

@@ -101,7 +101,7 @@ fn verify_evidence(options: &EvidenceOptions, output: Output) -> CommandResult {
         fields: ["evidence", "verdict"],
     };
     let verify = |file: &EvidenceFile| Ok(file.verify(cluster.committee())?);
-    let ((), EvidenceFile { verdict, .. }) = verify_file(&options.file, kind, output, verify)?;
+    let (verdict, _) = verify_file(&options.file, kind, output, verify)?;
     let text = format!("Valid evidence.\n{}", format_verdict(&verdict, &cluster));
     output.print(&json!({ "is_valid": true, "verdict": verdict }), text)?;
     Ok(ExitStatus::Success)

@@ -94,6 +94,7 @@ impl Replica {
                 .extend(record);
             self.send_proof();
         }
+        let evidence = evidence.with_endorsement(self.sign(evidence.build_endorsement()));
         let (submitter, operation) = (
             Submitter::Node(self.node),
             Operation::RecordEvidence(evidence),

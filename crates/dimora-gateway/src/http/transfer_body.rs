@@ -63,7 +63,7 @@ impl TransferBody {
             currency: self.currency,
             created_at: created_at.unwrap_or_else(read_wall_clock),
             expires_at: parse_optional_time("expires_at", self.expires_at.as_deref())?,
-            reference: self.reference,
+            reference: self.reference.clone(),
             is_two_phase: self.is_two_phase,
             is_linked: self.is_linked,
             payee: gateway.resolve_bank("payee", &self.payee).await?,

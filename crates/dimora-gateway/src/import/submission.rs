@@ -122,7 +122,7 @@ impl Submission {
 
     fn send_request(&mut self, instructions: Vec<Instruction>) {
         let build_transfer = |item: &Instruction| Transfer {
-            reference: item.reference,
+            reference: item.reference.clone(),
             ..Transfer::new(
                 item.id,
                 self.payees[&item.payee],

@@ -199,6 +199,6 @@ fn entities_depth_and_size_are_limited() {
     );
     assert_refused(
         with_reference(&"x".repeat(141)),
-        "RmtInf/Ustrd: the reference has 141 bytes",
+        "RmtInf/Ustrd: the reference has 141 characters",
     );
 }

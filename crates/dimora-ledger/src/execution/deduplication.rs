@@ -45,13 +45,11 @@ impl<S: LedgerStore> Execution<'_, S> {
                     },
                 );
             }
-            return Ok(Lookup::Answered(
-                if record.details == PaymentDetails::from(transfer) {
-                    repeat_result(&record)
-                } else {
-                    self.build_result(TransferStatus::Rejected(RejectReason::IdConflict))
-                },
-            ));
+            return Ok(Lookup::Answered(if record.details.matches(transfer) {
+                repeat_result(&record)
+            } else {
+                self.build_result(TransferStatus::Rejected(RejectReason::IdConflict))
+            }));
         }
         if executable_until < self.ledger.time {
             let status = TransferStatus::Unknown(UnknownReason::CreatedTooLongAgo);
@@ -79,7 +77,7 @@ impl<S: LedgerStore> Execution<'_, S> {
     ) -> TransferResult {
         let record = TransferRecord {
             status,
-            details: transfer.into(),
+            details: PaymentDetails::new(transfer, dimora_types::RuleVersion::V1),
             height: self.ledger.height,
             retain_until: retain_until.max(self.add_id_window(self.ledger.time)),
         };

@@ -83,7 +83,8 @@ impl<'a, S: LedgerStore> Execution<'a, S> {
                 Outcome::Admin(self.execute_command(&command))
             }
             (Submitter::Node(node), Operation::RecordEvidence(evidence)) => {
-                self.record_evidence(node, &evidence)
+                let proof = evidence.proof.split_endorsements().0.clone();
+                self.record_evidence(node, &Evidence { proof, ..evidence })
             }
             _ => Outcome::Failed(RequestFailure::NotPermitted),
         })

@@ -35,6 +35,7 @@ impl<S: LedgerStore> Execution<'_, S> {
             (Query::GetBank(bank), _) => {
                 Outcome::Bank(directory.get_bank(*bank).cloned().map(Box::new))
             }
+            (Query::UndoneBlocks, _) => Outcome::UndoneBlocks(Vec::new()),
             (Query::AdminSequence, _) => {
                 Outcome::AdminSequence(self.ledger.registry.next_sequence())
             }

@@ -16,7 +16,7 @@ use dimora_types::{Digest, Hasher, Timestamp, TransferKey, TransferRecord, hash_
 use page::OpenPage;
 pub use page::{ID_PAGE_BYTES, PageRecords, decode_id_page};
 
-/// 256 MiB, or about 9 million records.
+/// 256 MiB, or about 6 million records.
 const MAX_GENERATION_PAGE_COUNT: u64 = 1 << 16;
 
 /// A generation is open for at most this fraction of the id window, which bounds the space of
@@ -109,7 +109,7 @@ impl IdLog {
         record: &TransferRecord,
         time: Timestamp,
     ) -> RecordLocation<'_> {
-        if self.open_page.is_full() {
+        if self.open_page.is_full_for(record) {
             self.close_page();
             if self.current.pages.end - self.current.pages.start >= MAX_GENERATION_PAGE_COUNT {
                 self.close_generation(time);

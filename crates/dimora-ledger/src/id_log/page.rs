@@ -1,31 +1,33 @@
 //! A page of the id log: records in the order of execution, then zeros.
 //!
 //! ```text
-//! record = flags | id [16] | fingerprint [8] | payee | amount | payer? | currency? | height?
+//! record = flags | id [16] | fingerprint [8 or 20] | payee | amount | payer? | currency? | height?
 //!          | retain_until? | status?
 //! ```
 //!
 //! A flag marks each optional field. An absent one is that of the page's previous record, and an
 //! absent status is `Settled`. Numbers are varints, and `height` and `retain_until` are zigzag
-//! differences. A typical record has 28 to 31 bytes.
+//! differences. A typical record has 40 to 43 bytes.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::varint::{decode_zigzag, encode_zigzag, push_varints, read_varint};
 use dimora_types::{
-    Amount, BankId, Currency, Height, PaymentDetails, Timestamp, TransferKey, TransferRecord,
-    TransferStatus,
+    Amount, BankId, Currency, Fingerprint, Height, PaymentDetails, Timestamp, TransferKey,
+    TransferRecord, TransferStatus,
 };
 
 pub const ID_PAGE_BYTES: usize = 4096;
-const MAX_RECORD_BYTES: usize = 1 + 16 + 8 + 5 + 10 + 5 + 3 + 10 + 10 + 2;
+/// Without the fingerprint.
+const MAX_RECORD_BYTES: usize = 1 + 16 + 5 + 10 + 5 + 3 + 10 + 10 + 2;
 
 const FLAG_PAYER: u8 = 1;
 const FLAG_CURRENCY: u8 = 2;
 const FLAG_HEIGHT: u8 = 4;
 const FLAG_RETAIN_UNTIL: u8 = 8;
 const FLAG_STATUS: u8 = 16;
+const FLAG_LONG_FINGERPRINT: u8 = 32;
 /// Tells a record from the padding.
 const FLAG_RECORD: u8 = 128;
 
@@ -65,8 +67,9 @@ impl OpenPage {
         &self.bytes
     }
 
-    pub fn is_full(&self) -> bool {
-        self.bytes.len() + MAX_RECORD_BYTES > ID_PAGE_BYTES
+    pub fn is_full_for(&self, record: &TransferRecord) -> bool {
+        let fingerprint_bytes = record.details.fingerprint.as_bytes().len();
+        self.bytes.len() + MAX_RECORD_BYTES + fingerprint_bytes > ID_PAGE_BYTES
     }
 
     /// Returns the padded page and starts an empty one.
@@ -92,11 +95,12 @@ impl OpenPage {
             | (FLAG_CURRENCY * u8::from(next.currency != previous.currency))
             | (FLAG_HEIGHT * u8::from(next.height != previous.height))
             | (FLAG_RETAIN_UNTIL * u8::from(next.retain_until != previous.retain_until))
+            | (FLAG_LONG_FINGERPRINT * u8::from(record.details.fingerprint.is_long()))
             | (FLAG_STATUS * u8::from(record.status != TransferStatus::Settled));
         let bytes = &mut self.bytes;
         bytes.push(flags);
         bytes.extend_from_slice(&key.id.0);
-        bytes.extend_from_slice(&record.details.fingerprint);
+        bytes.extend_from_slice(record.details.fingerprint.as_bytes());
         push_varints(
             [record.details.payee.0.into(), record.details.amount.0],
             bytes,
@@ -129,7 +133,8 @@ pub fn decode_id_page(mut bytes: &[u8]) -> io::Result<PageRecords> {
     let (mut records, mut baseline) = (Vec::with_capacity(bytes.len() / 27), FIRST_BASELINE);
     while let Some(&flags @ FLAG_RECORD..) = bytes.split_off_first() {
         let reader = &mut bytes;
-        let (id, fingerprint) = BorshDeserialize::deserialize(reader)?;
+        let id = BorshDeserialize::deserialize(reader)?;
+        let fingerprint = Fingerprint::read(reader, flags & FLAG_LONG_FINGERPRINT != 0)?;
         let (payee, amount) = (BankId(read_varint(reader)?), Amount(read_varint(reader)?));
         if flags & FLAG_PAYER != 0 {
             baseline.payer = BankId(read_varint(reader)?);

@@ -23,15 +23,15 @@ fn only_payment_details_distinguish_a_conflict_from_a_duplicate() {
         first.clone(),
         Transfer {
             created_at: Timestamp(START_TIME.0 + 5),
-            ..first
+            ..first.clone()
         },
         Transfer {
             created_at: Timestamp(0),
-            ..first
+            ..first.clone()
         },
         Transfer {
             expires_at: Some(Timestamp(1)),
-            ..first
+            ..first.clone()
         },
     ] {
         assert_eq!(
@@ -43,23 +43,23 @@ fn only_payment_details_distinguish_a_conflict_from_a_duplicate() {
     for transfer in [
         Transfer {
             payee: BankId(3),
-            ..first
+            ..first.clone()
         },
         Transfer {
             amount: Amount(11),
-            ..first
+            ..first.clone()
         },
         Transfer {
             currency: Currency::USD,
-            ..first
+            ..first.clone()
         },
         Transfer {
             reference: Reference::new("x").unwrap(),
-            ..first
+            ..first.clone()
         },
         Transfer {
             is_two_phase: true,
-            ..first
+            ..first.clone()
         },
     ] {
         assert_eq!(
@@ -152,7 +152,7 @@ fn a_submission_from_the_future_cannot_be_replayed_after_its_correction_has_sett
     let corrected = fixture.build_transfer(1, 2, 10);
     let future = Transfer {
         created_at: START_TIME.saturating_add(ID_WINDOW * 10),
-        ..corrected
+        ..corrected.clone()
     };
     assert_eq!(
         fixture.send_transfer(1, &future).status,
@@ -173,7 +173,7 @@ fn a_submission_from_the_future_retains_only_its_own_record() {
     let corrected = fixture.build_transfer(0, 2, 10);
     let future = Transfer {
         created_at: START_TIME.saturating_add(ID_WINDOW * 1000),
-        ..corrected
+        ..corrected.clone()
     };
     fixture.send_transfer(1, &future);
     fixture.send_transfers(1, &transfers);

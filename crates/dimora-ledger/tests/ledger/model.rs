@@ -133,8 +133,15 @@ impl Model {
             id: transfer.id,
         };
         self.extend_window(key, transfer.created_at.0);
-        let get_details =
-            |t: &Transfer| (t.payee, t.amount, t.currency, t.reference, t.is_two_phase);
+        let get_details = |t: &Transfer| {
+            (
+                t.payee,
+                t.amount,
+                t.currency,
+                t.reference.clone(),
+                t.is_two_phase,
+            )
+        };
         if let Some(first) = self.executed.get(&key) {
             let is_same = get_details(&first.transfer) == get_details(transfer);
             return if is_same {

@@ -258,6 +258,12 @@ fn the_ledger_matches_the_model_and_no_replay_moves_money() {
         .collect();
     assert_eq!(
         missing,
-        ["amount_too_large", "balance_overflow", "too_many_pending"]
+        [
+            "amount_too_large",
+            "balance_overflow",
+            "too_many_pending",
+            "too_many_expired",
+            "record_limit"
+        ]
     );
 }

@@ -19,7 +19,7 @@ fn each_invalid_transfer_is_rejected_with_its_reason_and_moves_nothing() {
             1,
             Transfer {
                 amount: Amount(1001),
-                ..valid
+                ..valid.clone()
             },
             InsufficientFunds,
         ),
@@ -27,7 +27,7 @@ fn each_invalid_transfer_is_rejected_with_its_reason_and_moves_nothing() {
             1,
             Transfer {
                 amount: Amount::MAX,
-                ..valid
+                ..valid.clone()
             },
             InsufficientFunds,
         ),
@@ -35,7 +35,7 @@ fn each_invalid_transfer_is_rejected_with_its_reason_and_moves_nothing() {
             1,
             Transfer {
                 amount: Amount(0),
-                ..valid
+                ..valid.clone()
             },
             ZeroAmount,
         ),
@@ -43,7 +43,7 @@ fn each_invalid_transfer_is_rejected_with_its_reason_and_moves_nothing() {
             1,
             Transfer {
                 amount: Amount(Amount::MAX.0 + 1),
-                ..valid
+                ..valid.clone()
             },
             AmountTooLarge,
         ),
@@ -51,7 +51,7 @@ fn each_invalid_transfer_is_rejected_with_its_reason_and_moves_nothing() {
             1,
             Transfer {
                 amount: Amount(u64::MAX),
-                ..valid
+                ..valid.clone()
             },
             AmountTooLarge,
         ),
@@ -59,7 +59,7 @@ fn each_invalid_transfer_is_rejected_with_its_reason_and_moves_nothing() {
             1,
             Transfer {
                 payee: BankId(0),
-                ..valid
+                ..valid.clone()
             },
             UnknownPayee,
         ),
@@ -67,7 +67,7 @@ fn each_invalid_transfer_is_rejected_with_its_reason_and_moves_nothing() {
             1,
             Transfer {
                 payee: BankId(5),
-                ..valid
+                ..valid.clone()
             },
             UnknownPayee,
         ),
@@ -75,7 +75,7 @@ fn each_invalid_transfer_is_rejected_with_its_reason_and_moves_nothing() {
             1,
             Transfer {
                 payee: BankId(u32::MAX),
-                ..valid
+                ..valid.clone()
             },
             UnknownPayee,
         ),
@@ -83,7 +83,7 @@ fn each_invalid_transfer_is_rejected_with_its_reason_and_moves_nothing() {
             1,
             Transfer {
                 payee: BankId(1),
-                ..valid
+                ..valid.clone()
             },
             SameBank,
         ),
@@ -91,7 +91,7 @@ fn each_invalid_transfer_is_rejected_with_its_reason_and_moves_nothing() {
             1,
             Transfer {
                 payee: BankId(4),
-                ..valid
+                ..valid.clone()
             },
             PayeeSuspended,
         ),
@@ -99,7 +99,7 @@ fn each_invalid_transfer_is_rejected_with_its_reason_and_moves_nothing() {
             4,
             Transfer {
                 payee: BankId(2),
-                ..valid
+                ..valid.clone()
             },
             PayerSuspended,
         ),
@@ -107,7 +107,7 @@ fn each_invalid_transfer_is_rejected_with_its_reason_and_moves_nothing() {
             1,
             Transfer {
                 currency: Currency::USD,
-                ..valid
+                ..valid.clone()
             },
             UnsupportedCurrency,
         ),
@@ -115,7 +115,7 @@ fn each_invalid_transfer_is_rejected_with_its_reason_and_moves_nothing() {
             1,
             Transfer {
                 expires_at: Some(START_TIME),
-                ..valid
+                ..valid.clone()
             },
             Expired,
         ),
@@ -124,7 +124,7 @@ fn each_invalid_transfer_is_rejected_with_its_reason_and_moves_nothing() {
             Transfer {
                 is_two_phase: true,
                 expires_at: too_late,
-                ..valid
+                ..valid.clone()
             },
             ExpiryTooLate,
         ),
@@ -134,7 +134,7 @@ fn each_invalid_transfer_is_rejected_with_its_reason_and_moves_nothing() {
             payer,
             &Transfer {
                 id: id.into(),
-                ..transfer
+                ..transfer.clone()
             },
         );
         assert_eq!(result.status, Rejected(reason), "{transfer:?}");
@@ -148,7 +148,7 @@ fn a_settled_transfer_has_an_entry_on_both_sides() {
     let mut fixture = Fixture::new();
     let reference = Reference::new("invoice 17").unwrap();
     let transfer = Transfer {
-        reference,
+        reference: reference.clone(),
         ..fixture.build_transfer(9, 2, 1000)
     };
     let expected = TransferResult {
@@ -169,13 +169,13 @@ fn a_settled_transfer_has_an_entry_on_both_sides() {
         amount: Amount(1000),
         currency: Currency::EUR,
         balance: Balance(0),
-        reference,
+        reference: reference.clone(),
     };
     let credit = AccountEntry {
         direction: Direction::Credit,
         counterparty: Some(BankId(1)),
         balance: Balance(2000),
-        ..debit
+        ..debit.clone()
     };
     assert_eq!(fixture.get_entries(1), [debit]);
     assert_eq!(fixture.get_entries(2), [credit]);

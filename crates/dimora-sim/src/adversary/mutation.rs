@@ -167,6 +167,9 @@ impl Mutator<'_> {
             Proof::Complaints(complaints) => self.mutate_list(complaints),
             Proof::Misbehavior { second, .. } => self.mutate_signed(second)?,
             Proof::Handover(resignation) => self.mutate_signed(resignation)?,
+            Proof::Resignation(resignation) => self.mutate_signed(resignation)?,
+            Proof::ConflictingNewViews { second, .. } => self.mutate_signed(second)?,
+            Proof::Endorsed { endorsements, .. } => self.mutate_list(endorsements),
         }
         Some(())
     }

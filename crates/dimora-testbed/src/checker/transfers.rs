@@ -119,7 +119,7 @@ impl KeyGroup<'_> {
                 .find(|entry| entry.kind == kind && is_match(call, entry))
         };
         let (status, height) = (result.status, result.height);
-        let is_conflict = status == TransferStatus::Rejected(RejectReason::IdConflict);
+        let is_conflict = status.reason() == Some(RejectReason::IdConflict.as_str());
         let is_justified = match status {
             TransferStatus::Settled | TransferStatus::Pending => {
                 let is_settled = status == TransferStatus::Settled;
@@ -147,17 +147,21 @@ impl KeyGroup<'_> {
             TransferStatus::Rejected(
                 RejectReason::InsufficientFunds
                 | RejectReason::LinkedTransferFailed
+                | RejectReason::TooManyExpired
                 | RejectReason::TooManyPending,
             ) => self.entries.is_empty(),
             // The workload sends only well-formed transfers with current creation times.
-            TransferStatus::Rejected(_) | TransferStatus::Unknown(_) => false,
+            TransferStatus::Rejected(_)
+            | TransferStatus::Unknown(_)
+            | TransferStatus::Conflict(_) => false,
         };
         // Apart from `pending`, the first decision on a key is the answer to every later call.
         let is_contradicted = status != TransferStatus::Pending
             && self.calls.iter().any(|other| {
                 other.result.is_some_and(|it| match it.status {
                     TransferStatus::Pending => false,
-                    TransferStatus::Rejected(RejectReason::IdConflict) => {
+                    TransferStatus::Conflict(_)
+                    | TransferStatus::Rejected(RejectReason::IdConflict) => {
                         !is_conflict && other.amount == call.amount
                     }
                     _ => {

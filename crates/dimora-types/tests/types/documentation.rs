@@ -40,7 +40,7 @@ fn the_published_vectors_match() {
         expires_at,
         is_two_phase: true,
         is_linked: true,
-        ..transfer
+        ..transfer.clone()
     };
     let resolution = Resolution {
         key,
@@ -68,7 +68,7 @@ fn the_published_vectors_match() {
     };
     let record = TransferRecord {
         status: TransferStatus::Settled,
-        details: (&transfer).into(),
+        details: PaymentDetails::new(&transfer, RuleVersion::V1),
         height: 7,
         retain_until: CREATED_AT.saturating_add(DEFAULT_ID_WINDOW),
     };
@@ -91,7 +91,7 @@ fn the_published_vectors_match() {
         amount: transfer.amount,
         currency: transfer.currency,
         balance: account.balance,
-        reference: transfer.reference,
+        reference: transfer.reference.clone(),
     };
     let reply = Reply::sign(header, NodeId(0), &derive_key(0x10), &cluster_id);
     let funding = AdminAction::Fund {

@@ -9,7 +9,7 @@ fn the_largest_request_fits_its_limit_a_batch_and_a_frame() {
         amount: Amount(u64::MAX),
         created_at: Timestamp(u64::MAX),
         expires_at: Some(Timestamp(u64::MAX)),
-        reference: Reference::new(&"é".repeat(MAX_REFERENCE_BYTES / 2)).unwrap(),
+        reference: Reference::new(&"é".repeat(70)).unwrap(),
         ..build_transfer()
     };
     for count in [1, 127, 128, MAX_REQUEST_TRANSFER_COUNT] {
@@ -100,4 +100,50 @@ fn a_varint_has_one_encoding() {
         assert!(read_varint::<u64>(&mut bytes).is_err());
     }
     assert!(read_varint::<u8>(&mut &[0x80, 0x02][..]).is_err());
+}
+
+#[test]
+fn a_reference_holds_140_characters_in_any_script() {
+    for character in ["x", "é", "請", "𠮷"] {
+        let reference = Reference::new(&character.repeat(140)).unwrap();
+        assert_eq!(decode::<Reference>(&encode(&reference)).unwrap(), reference);
+        let too_long = Reference::new(&character.repeat(141));
+        assert_eq!(too_long, Err(ReferenceError::TooLong(141)));
+    }
+    let padded_length = [255, 1, 0, b'x'];
+    assert!(decode::<Reference>(&padded_length).is_err());
+}
+
+#[test]
+fn a_list_of_long_references_is_split_at_the_request_limit() {
+    let transfer = Transfer {
+        reference: Reference::new(&"請".repeat(140)).unwrap(),
+        ..Transfer::new(1.into(), BankId(2), Amount(1), Currency::EUR, Timestamp(1))
+    };
+    let transfers = vec![transfer; MAX_REQUEST_TRANSFER_COUNT];
+    let (submitter, key) = (Submitter::Bank(BankId(u32::MAX)), PublicKey([1; 32]));
+    let is_valid = |count: usize| {
+        let operation = Operation::Transfers(transfers[..count].to_vec());
+        UnsignedRequest::with_nonce(submitter, key, [0; 8], &operation).is_ok()
+    };
+    let count = count_fitting_transfers(&transfers);
+    assert!(is_valid(count) && !is_valid(count + 1));
+}
+
+#[test]
+fn a_nonce_changes_the_digest_and_not_the_operation() {
+    let transfer = Transfer::new(1.into(), BankId(2), Amount(1), Currency::EUR, Timestamp(1));
+    let operation = Operation::Transfers(vec![transfer.clone()]);
+    let (submitter, key) = (Submitter::Bank(BankId(1)), SecretKey::from_seed([1; 32]));
+    let [first, second] = [1, 2].map(|byte| {
+        SignedRequest::sign_with_nonce(&Digest::default(), submitter, &key, [byte; 8], &operation)
+            .unwrap()
+    });
+    assert_ne!(first.digest(), second.digest());
+    assert_eq!(first.decode_operation(), operation);
+    assert_eq!(first.transfers().collect::<Vec<_>>(), [transfer]);
+    let (sender, rest) = first.split_body();
+    assert_eq!(sender, second.split_body().0);
+    let joined = SignedRequest::from_parts([sender, rest].concat().into(), first.signature());
+    assert_eq!(joined.unwrap(), first);
 }

@@ -117,6 +117,10 @@ impl Call {
             TransferStatus::Settled | TransferStatus::Pending => None,
             TransferStatus::Rejected(reason) => Some(reason.description().to_owned()),
             TransferStatus::Unknown(reason) => Some(reason.description().to_owned()),
+            TransferStatus::Conflict(first) => Some(format!(
+                "this id belongs to a transfer with other payment details, which is {}; do not pay again",
+                TransferStatus::from(first).as_str()
+            )),
         };
         let receipt = serde_json::to_string_pretty(&verified.to_receipt_file())? + "\n";
         let saved = receipt_file
