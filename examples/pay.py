@@ -33,15 +33,15 @@ class Gateway:
         request = urllib.request.Request(
             self.url + path,
             data=None if body is None else json.dumps(body).encode(),
-            headers={
-                "Authorization": f"Bearer {self.token}",
-                "Content-Type": "application/json",
-            },
+            headers={"Content-Type": "application/json"},
         )
+        request.add_unredirected_header("Authorization", f"Bearer {self.token}")
+        # The default opener would send the token to the proxy in `http_proxy`.
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         for _ in range(MAX_ATTEMPT_COUNT):
             try:
                 try:
-                    response = urllib.request.urlopen(request, None, REQUEST_TIMEOUT_S)
+                    response = opener.open(request, None, REQUEST_TIMEOUT_S)
                 except urllib.error.HTTPError as error_response:
                     response = error_response
                 with response:

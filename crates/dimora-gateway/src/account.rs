@@ -1,12 +1,12 @@
 //! Balances and statement pages in the JSON form that the gateway and the command line share.
 
-use dimora_client::ClientError;
-use dimora_types::{AccountEntry, AccountState, Currency, Direction, TransferId};
+use dimora_client::{Client, ClientError, Verified};
+use dimora_types::{AccountEntry, AccountState, Currency, Direction, Outcome, Query, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::banks::BankResolver;
-use crate::export::{EntrySelection, StatementRange};
+use crate::export::{EntrySelection, StatementError, StatementRange};
 use crate::time::format_time;
 
 #[derive(Serialize, ToSchema)]
@@ -17,21 +17,53 @@ pub struct Account {
     /// The sum of the pending outgoing two-phase transfers.
     pub reserved: String,
     pub credit_limit: String,
-    /// The largest amount that the bank can pay now.
+    /// The largest amount that the bank can pay now: zero while it is suspended.
     pub available: String,
+    /// The operators have suspended the bank, so it can neither pay nor be paid.
+    pub is_suspended: bool,
     /// The sequence number of the newest entry.
     pub entry_count: u64,
 }
 
-impl From<&AccountState> for Account {
-    fn from(account: &AccountState) -> Self {
+/// A bank's accounts, and the verified read of their balances.
+pub struct AccountList {
+    pub accounts: Vec<Account>,
+    pub is_suspended: bool,
+    pub answer: Verified<Vec<AccountState>>,
+}
+
+impl AccountList {
+    pub async fn read(client: &Client) -> Result<Self, ClientError> {
+        // A cluster file can predate a suspension, so only an ordered read is current.
+        let suspension = client.read(Query::GetBank(client.bank()?), |outcome| match outcome {
+            Outcome::Bank(Some(bank)) => Some(bank.is_suspended),
+            _ => None,
+        });
+        let (answer, suspension) = futures::try_join!(client.get_accounts(), suspension)?;
+        let is_suspended = suspension.value;
+        let states = answer.value.iter();
+        Ok(Self {
+            accounts: states.map(|it| Account::new(it, is_suspended)).collect(),
+            is_suspended,
+            answer,
+        })
+    }
+}
+
+impl Account {
+    fn new(account: &AccountState, is_suspended: bool) -> Self {
         let currency = account.currency;
+        let available = match is_suspended {
+            true => Default::default(),
+            false => account.compute_available(),
+        };
         Self {
             currency: currency.to_string(),
             balance: account.balance.format(currency),
             reserved: account.reserved.format(currency),
             credit_limit: account.credit_limit.format(currency),
-            available: account.compute_available().format(currency),
+            available: available.format(currency),
+            is_suspended,
             entry_count: account.entry_count,
         }
     }
@@ -102,7 +134,7 @@ impl StatementPage {
         currency: Currency,
         selection: EntrySelection,
         max_count: usize,
-    ) -> Result<Self, ClientError> {
+    ) -> Result<Self, StatementError> {
         let mut range = StatementRange::open(banks.client(), currency, selection).await?;
         let (opening_balance, mut unconverted) = range.read_entries(max_count).await?;
         let mut closing_balance = opening_balance;

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use dimora_storage::Retention;
-use dimora_types::{ClusterFile, ClusterFileError, KeyError, PublicKey, SecretKey};
+use dimora_types::{
+    ClusterFile, ClusterFileError, KeyError, PublicKey, SecretKey, TomlError, parse_toml,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::config::{BankLimits, LogFormat, NodeConfig};
@@ -24,10 +26,7 @@ pub enum ConfigError {
     #[error("cannot read {}: {cause}", path.display())]
     Read { path: PathBuf, cause: io::Error },
     #[error("{} is not a valid node configuration: {cause}", path.display())]
-    NodeFile {
-        path: PathBuf,
-        cause: Box<toml::de::Error>,
-    },
+    NodeFile { path: PathBuf, cause: TomlError },
     #[error("{} is not a valid cluster file: {cause}", path.display())]
     ClusterFile {
         path: PathBuf,
@@ -138,9 +137,9 @@ impl NodeConfig {
     /// Reads the `node.toml` at `path`, and the cluster file and the key file that it names.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let file: NodeFile =
-            toml::from_str(&read_text(path)?).map_err(|cause| ConfigError::NodeFile {
+            parse_toml(&read_text(path)?).map_err(|cause| ConfigError::NodeFile {
                 path: path.to_owned(),
-                cause: Box::new(cause),
+                cause,
             })?;
         file.resolve(path.parent().unwrap_or(Path::new("")))
     }

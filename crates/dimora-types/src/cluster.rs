@@ -91,7 +91,7 @@ impl ClusterFile {
         struct Versioned {
             format_version: u32,
         }
-        match toml::from_str(text) {
+        match crate::parse_toml(text) {
             Ok(spec) => Self::new(spec),
             Err(error) => {
                 // A file of another version is refused for its version, not for its fields.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use clap::{Args, Subcommand};
 use dimora_client::Cursor;
-use dimora_gateway::account::{Account, Entry};
+use dimora_gateway::account::{Account, AccountList, Entry};
 use dimora_gateway::banks::BankResolver;
 use serde::Serialize;
 
@@ -57,7 +57,11 @@ impl Command {
 }
 
 async fn print_balances(options: &ClientOptions, output: Output) -> anyhow::Result<()> {
-    let accounts = options.create_bank_client()?.0.get_accounts().await?.value;
+    let AccountList {
+        accounts,
+        is_suspended,
+        ..
+    } = AccountList::read(&options.create_bank_client()?.0).await?;
     let format_row = |[currency, balance, reserved, limit, available]: [&str; 5]| {
         format!("{currency:<8} {balance:>20} {reserved:>16} {limit:>16} {available:>20}")
     };
@@ -68,7 +72,6 @@ async fn print_balances(options: &ClientOptions, output: Output) -> anyhow::Resu
         "credit limit",
         "available",
     ])];
-    let accounts: Vec<_> = accounts.iter().map(Account::from).collect();
     lines.extend(accounts.iter().map(|account| {
         let Account {
             currency,
@@ -80,6 +83,10 @@ async fn print_balances(options: &ClientOptions, output: Output) -> anyhow::Resu
         } = account;
         format_row([currency, balance, reserved, credit_limit, available])
     }));
+    if is_suspended {
+        lines
+            .push("The operators have suspended this bank: it can neither pay nor be paid.".into());
+    }
     output.print(&accounts, lines.join("\n"))
 }
 

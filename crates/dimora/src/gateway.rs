@@ -22,7 +22,8 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 #[derive(Args)]
 #[command(after_help = "Example:
   dimora gateway --cluster demo/cluster.toml --key demo/banks/bank-1.key
-  curl -H \"Authorization: Bearer $(cat demo/banks/bank-1.token)\" http://127.0.0.1:8420/v1/accounts")]
+  curl --noproxy '*' -H @<(sed 's/^/Authorization: Bearer /' demo/banks/bank-1.token) \\
+    http://127.0.0.1:8420/v1/accounts")]
 pub struct Command {
     /// The address to listen on; port 0 selects a free port
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8420")]

@@ -45,7 +45,7 @@ pub struct Command {
     /// Export every selected entry in this format
     #[arg(long)]
     format: Option<Format>,
-    /// Write the export to this file instead of standard output
+    /// Write the export to this new file instead of standard output
     #[arg(long, value_name = "FILE", requires = "format")]
     output: Option<PathBuf>,
     #[command(flatten)]
@@ -80,7 +80,11 @@ impl Command {
                 return print_page(&page.await?, output);
             }
         };
-        let mut file = self.output.as_deref().map(OutputFile::create).transpose()?;
+        let mut file = self
+            .output
+            .as_deref()
+            .map(OutputFile::create_private)
+            .transpose()?;
         let mut export = StatementExport::open(&banks, self.currency, selection, format).await?;
         while let Some(text) = export.read_text().await? {
             match &mut file {

@@ -2,18 +2,29 @@
 
 use std::borrow::Cow;
 
-/// Prefixes an apostrophe to text that a spreadsheet would take for a formula. Text that starts
-/// with an apostrophe gets one too, so removing one leading apostrophe restores the original.
+/// A spreadsheet that splits at one of these ignores the quotes of a comma-separated cell.
+const OTHER_SEPARATORS: [char; 5] = [';', '|', '\t', '\r', '\n'];
+const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+
+/// Inserts an apostrophe where a spreadsheet could find a formula: at the start, and after each of
+/// `OTHER_SEPARATORS`. An apostrophe at such an index gets one too, so removing one at each of
+/// them restores the original.
 pub fn escape_formula(text: &str) -> Cow<'_, str> {
-    if text.starts_with('\'') || text.trim_start().starts_with(['=', '+', '-', '@']) {
-        Cow::Owned(format!("'{text}"))
-    } else {
-        Cow::Borrowed(text)
+    let needs_apostrophe = |part: &str| {
+        let content = part.trim_start_matches(|c: char| c.is_whitespace() || c == '"');
+        part.starts_with('\'') || content.starts_with(FORMULA_PREFIXES)
+    };
+    let parts = text.split_inclusive(OTHER_SEPARATORS);
+    if !parts.clone().any(needs_apostrophe) {
+        return Cow::Borrowed(text);
     }
+    parts
+        .flat_map(|part| [if needs_apostrophe(part) { "'" } else { "" }, part])
+        .collect()
 }
 
-/// Also quotes a cell with another delimiter, which the `csv` crate does not. A spreadsheet that
-/// splits at `;` would otherwise evaluate the end of `a;=1+1`.
+/// Also quotes a cell with another delimiter, which the `csv` crate does not, for a spreadsheet
+/// that splits at several.
 pub fn append_row(output: &mut String, cells: &[&str]) {
     for (index, cell) in cells.iter().enumerate() {
         if index > 0 {

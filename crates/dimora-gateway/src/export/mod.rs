@@ -9,5 +9,5 @@ mod xml;
 
 pub use statement::{StatementBuilder, StatementFormat, StatementSummary};
 pub use statement_export::StatementExport;
-pub use statement_range::{EntrySelection, StatementRange};
+pub use statement_range::{EntrySelection, StatementError, StatementRange};
 pub use status_report::{ReportBuilder, ReportFormat};

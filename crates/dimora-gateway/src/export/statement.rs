@@ -3,7 +3,9 @@
 //! Both list booked entries only, so the opening balance plus the entries equals the closing
 //! balance. Reservations and their releases change no balance and are left out.
 
-use dimora_types::{AccountEntry, Balance, Bank, Currency, Direction, EntryKind, Timestamp};
+use dimora_types::{
+    AccountEntry, Balance, Bank, Currency, Digest, Direction, EntryKind, Timestamp, hash_value,
+};
 
 use super::csv::{append_row, escape_formula};
 use super::xml::{XmlBuilder, format_compact_id};
@@ -106,20 +108,38 @@ fn add_csv_row(text: &mut String, entry: &AccountEntry, counterparty: Option<&Ba
     append_row(text, &cells);
 }
 
+/// Two statements share an id only if they have the same account, entries and period.
+fn derive_statement_id(summary: &StatementSummary) -> String {
+    let account = (summary.owner.id, summary.currency);
+    let entries = (summary.first_sequence, summary.last_sequence);
+    let period = (summary.opening_time, summary.closing_time);
+    format_compact_digest(hash_value(
+        "dimora/statement-id/1",
+        &(account, entries, period),
+    ))
+}
+
+/// An id is unique only among one payer's transfers. The owner's own transfers keep it, as in
+/// pacs.002, and every other entry gets a hash of its id and its origin.
+fn derive_clearing_reference(entry: &AccountEntry) -> String {
+    if (entry.kind, entry.direction) == (EntryKind::Transfer, Direction::Debit) {
+        return format_compact_id(entry.id);
+    }
+    let key = (entry.counterparty, entry.id);
+    format_compact_digest(hash_value("dimora/clearing-reference/1", &key))
+}
+
+fn format_compact_digest(digest: Digest) -> String {
+    hex::encode(&digest.0[..16])
+}
+
 fn start_camt053(summary: &StatementSummary) -> XmlBuilder {
     let StatementSummary {
-        owner,
-        currency,
-        first_sequence,
-        last_sequence,
-        ..
+        owner, currency, ..
     } = summary;
     let mut xml = XmlBuilder::start_message("camt.053.001.08", "BkToCstmrStmt", summary.created_at);
     xml.open_element("Stmt");
-    xml.add_id(
-        "Id",
-        &format!("{currency}-{first_sequence}-{last_sequence}"),
-    );
+    xml.add_id("Id", &derive_statement_id(summary));
     xml.add_text("CreDtTm", &format_time(summary.created_at));
     xml.add_element("FrToDt", |xml| {
         xml.add_text("FrDtTm", &format_time(summary.opening_time));
@@ -180,7 +200,11 @@ fn add_camt053_entry(xml: &mut XmlBuilder, entry: &AccountEntry, counterparty: O
     xml.add_element("NtryDtls/TxDtls", |xml| {
         xml.add_element("Refs", |xml| {
             xml.add_uetr("UETR", entry.id);
-            xml.add_text("ClrSysRef", &format_compact_id(entry.id));
+            xml.add_text("ClrSysRef", &derive_clearing_reference(entry));
+            xml.add_element("Prtry", |xml| {
+                xml.add_text("Tp", "TransferId");
+                xml.add_text("Ref", &format_compact_id(entry.id));
+            });
         });
         if let Some(bank) = counterparty {
             xml.add_agent(agent_path, bank);

@@ -4,7 +4,7 @@ use dimora_client::{ClientError, read_wall_clock};
 use dimora_types::{Currency, MAX_PAGE_ENTRY_COUNT};
 
 use super::statement::{StatementBuilder, StatementFormat, StatementSummary};
-use super::statement_range::{EntrySelection, StatementRange};
+use super::statement_range::{EntrySelection, StatementError, StatementRange};
 use crate::banks::BankResolver;
 
 /// Produces a statement file one page at a time.
@@ -21,7 +21,7 @@ impl StatementExport {
         currency: Currency,
         selection: EntrySelection,
         format: StatementFormat,
-    ) -> Result<Self, ClientError> {
+    ) -> Result<Self, StatementError> {
         let range = StatementRange::open(banks.client(), currency, selection).await?;
         let (position, ledger_time) = (range.reader.position(), range.reader.time());
         let ((opening_balance, first_entry_time), (closing_balance, _)) = futures::try_join!(

@@ -3,6 +3,8 @@
 use dimora_client::{Client, ClientError, StatementReader};
 use dimora_types::{AccountEntry, Balance, Currency, Timestamp};
 
+use crate::time::format_time;
+
 /// The entries that meet all of the conditions. The default selects every entry.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct EntrySelection {
@@ -12,6 +14,16 @@ pub struct EntrySelection {
     pub from: Option<Timestamp>,
     /// Entries before this ledger time.
     pub to: Option<Timestamp>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StatementError {
+    #[error("`from` ({}) is later than `to` ({})", format_time(*from), format_time(*to))]
+    ReversedPeriod { from: Timestamp, to: Timestamp },
+    #[error("`after` is {after}, and the last entry before `to` is {last_sequence}")]
+    AfterBeyondPeriod { after: u64, last_sequence: u64 },
+    #[error("cannot read the statement")]
+    Client(#[from] ClientError),
 }
 
 /// Consecutive entries as of one block. `reader` is at the start of those not yet read.
@@ -25,7 +37,12 @@ impl StatementRange {
         client: &Client,
         currency: Currency,
         selection: EntrySelection,
-    ) -> Result<Self, ClientError> {
+    ) -> Result<Self, StatementError> {
+        if let (Some(from), Some(to)) = (selection.from, selection.to)
+            && from > to
+        {
+            return Err(StatementError::ReversedPeriod { from, to });
+        }
         let mut reader = client.open_statement(currency).await?;
         let count_before = async |time, default| match time {
             Some(time) => reader.count_entries_before(time).await,
@@ -36,8 +53,14 @@ impl StatementRange {
             count_before(selection.to, reader.account().entry_count)
         )?;
         reader.seek_after(skipped_count.max(selection.after))?;
+        if reader.position() > last_sequence {
+            return Err(StatementError::AfterBeyondPeriod {
+                after: selection.after,
+                last_sequence,
+            });
+        }
         Ok(Self {
-            last_sequence: last_sequence.max(reader.position()),
+            last_sequence,
             reader,
         })
     }

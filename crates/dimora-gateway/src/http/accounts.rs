@@ -1,8 +1,8 @@
 //! Balances and statements.
 
 use axum::Json;
-use axum::body::Body;
 use axum::extract::State;
+use axum::http::Version;
 use axum::response::{IntoResponse, Response};
 use dimora_client::ClientError;
 use dimora_types::{Currency, MAX_PAGE_ENTRY_COUNT, ReceiptFile};
@@ -11,9 +11,10 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::error::ApiError;
 use super::extract::{Path, Query, parse_optional_time};
-use super::response::{CSV_CONTENT_TYPE, ReceiptOption, XML_CONTENT_TYPE, build_typed_response};
+use super::response::{CSV_CONTENT_TYPE, ReceiptOption, XML_CONTENT_TYPE};
 use super::state::SharedGateway;
-use crate::account::{Account, StatementPage};
+use super::stream::build_streamed_response;
+use crate::account::{Account, AccountList, StatementPage};
 use crate::export::{EntrySelection, StatementExport, StatementFormat};
 
 const DEFAULT_PAGE_ENTRY_COUNT: usize = 100;
@@ -21,6 +22,8 @@ const DEFAULT_PAGE_ENTRY_COUNT: usize = 100;
 #[derive(Serialize, ToSchema)]
 pub struct AccountsResponse {
     accounts: Vec<Account>,
+    /// The operators have suspended the bank, so it can neither pay nor be paid.
+    is_suspended: bool,
     height: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -64,11 +67,12 @@ pub async fn get_accounts(
     State(gateway): SharedGateway,
     Query(option): Query<ReceiptOption>,
 ) -> Result<Json<AccountsResponse>, ApiError> {
-    let answer = gateway.client().get_accounts().await?;
+    let list = AccountList::read(gateway.client()).await?;
     Ok(Json(AccountsResponse {
-        accounts: answer.value.iter().map(Account::from).collect(),
-        height: answer.height(),
-        receipt: option.select_receipt(Some(&answer)),
+        accounts: list.accounts,
+        is_suspended: list.is_suspended,
+        height: list.answer.height(),
+        receipt: option.select_receipt(Some(&list.answer)),
     }))
 }
 
@@ -86,6 +90,7 @@ pub async fn get_statement(
     State(gateway): SharedGateway,
     Path(currency): Path<Currency>,
     Query(options): Query<StatementOptions>,
+    version: Version,
 ) -> Result<Response, ApiError> {
     let selection = EntrySelection {
         after: options.after,
@@ -110,8 +115,5 @@ pub async fn get_statement(
     let chunks = futures::stream::try_unfold((export, permit), |mut state| async {
         Ok::<_, ClientError>(state.0.read_text().await?.map(|text| (text, state)))
     });
-    Ok(build_typed_response(
-        content_type,
-        Body::from_stream(chunks),
-    ))
+    build_streamed_response(version, content_type, chunks).await
 }

@@ -78,7 +78,9 @@ pub async fn watch_credits(
     let mut shutdown = gateway.shutdown.clone();
     let events = stream::iter([Ok(ready)]).chain(events);
     let events = events.take_until(async move { shutdown.changed().await });
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+    // Without this header nginx holds events back until its buffer is full.
+    let headers = [("x-accel-buffering", "no")];
+    Ok((headers, Sse::new(events).keep_alive(KeepAlive::default())))
 }
 
 impl EventSource {

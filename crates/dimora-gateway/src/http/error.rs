@@ -1,6 +1,7 @@
 //! Responses that carry no outcome.
 
 use std::fmt::Display;
+use std::io;
 
 use axum::Json;
 use axum::extract::rejection::BytesRejection;
@@ -10,6 +11,7 @@ use dimora_client::ClientError;
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::export::StatementError;
 use crate::import::{ImportError, SubmissionError};
 
 /// The request was not carried out. This says nothing about an earlier request with the same ids.
@@ -74,7 +76,26 @@ impl From<ImportError> for ApiError {
             ImportError::Invalid { .. } => {
                 Self::new(StatusCode::BAD_REQUEST, "invalid_file", error)
             }
-            ImportError::Io(_) => Self::new(StatusCode::INTERNAL_SERVER_ERROR, "io_error", error),
+            ImportError::Io(error) => error.into(),
+        }
+    }
+}
+
+impl From<io::Error> for ApiError {
+    fn from(error: io::Error) -> Self {
+        let message = format!(
+            "the gateway's temporary file failed: {error}; transfers may have been sent, so send \
+             the same request again"
+        );
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, "io_error", message)
+    }
+}
+
+impl From<StatementError> for ApiError {
+    fn from(error: StatementError) -> Self {
+        match error {
+            StatementError::Client(error) => error.into(),
+            _ => Self::from_invalid(error),
         }
     }
 }

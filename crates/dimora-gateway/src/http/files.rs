@@ -2,9 +2,9 @@
 
 use std::io;
 
-use axum::body::{Body, Bytes};
+use axum::body::Bytes;
 use axum::extract::{FromRequest, Request, State};
-use axum::http::header;
+use axum::http::{Version, header};
 use axum::response::Response;
 use dimora_client::read_wall_clock;
 use serde::Deserialize;
@@ -12,10 +12,9 @@ use utoipa::IntoParams;
 
 use super::error::ApiError;
 use super::extract::{Query, parse_optional, parse_optional_time};
-use super::response::{
-    CSV_CONTENT_TYPE, JSON_CONTENT_TYPE, XML_CONTENT_TYPE, build_typed_response,
-};
+use super::response::{CSV_CONTENT_TYPE, JSON_CONTENT_TYPE, XML_CONTENT_TYPE};
 use super::state::SharedGateway;
+use super::stream::build_streamed_response;
 use crate::export::{ReportBuilder, ReportFormat};
 use crate::import::{ImportError, ImportOptions, PaymentFile, Submission};
 
@@ -51,6 +50,7 @@ pub struct FileOptions {
 pub async fn import_file(
     State(gateway): SharedGateway,
     Query(options): Query<FileOptions>,
+    version: Version,
     request: Request,
 ) -> Result<Response, ApiError> {
     let created_at = parse_optional_time("created_at", options.created_at.as_deref())?;
@@ -101,8 +101,5 @@ pub async fn import_file(
         ReportFormat::Pacs002 => XML_CONTENT_TYPE,
         ReportFormat::Json => JSON_CONTENT_TYPE,
     };
-    Ok(build_typed_response(
-        content_type,
-        Body::from_stream(chunks),
-    ))
+    build_streamed_response(version, content_type, chunks).await
 }

@@ -13,6 +13,7 @@ mod response;
 mod routes;
 mod server;
 mod state;
+mod stream;
 mod token;
 mod transfer_body;
 mod transfers;

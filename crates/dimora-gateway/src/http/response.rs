@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::Body;
-use axum::http::{StatusCode, header};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use dimora_client::Verified;
 use dimora_types::ReceiptFile;
@@ -51,8 +50,4 @@ pub fn build_timed_response(
 ) -> Response {
     let timing = format!("ledger;dur={:.3}", ledger_time.as_secs_f64() * 1000.0);
     (status, [("server-timing", timing)], Json(body)).into_response()
-}
-
-pub fn build_typed_response(content_type: &'static str, body: Body) -> Response {
-    ([(header::CONTENT_TYPE, content_type)], body).into_response()
 }

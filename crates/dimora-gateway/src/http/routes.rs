@@ -3,6 +3,7 @@
 //! Invariant: every route under `/v1` requires the token, and it is checked before a body is read.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{StatusCode, header};
@@ -10,6 +11,7 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
+use tower_http::timeout::RequestBodyTimeoutLayer;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
@@ -22,6 +24,9 @@ use super::{accounts, credits, files, lookup, resolutions, transfers};
 
 const MAX_JSON_BYTES: usize = 8 << 20;
 const MAX_FILE_BYTES: usize = 64 << 20;
+
+/// A body that pauses for this long is refused, which frees the permits of its request.
+const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 const ERROR_RESPONSES: [(&str, &str); 5] = [
     ("400", "The request is invalid, and nothing was sent"),
@@ -84,6 +89,7 @@ pub fn build_openapi() -> utoipa::openapi::OpenApi {
 pub fn build_router(gateway: Arc<Gateway>) -> Router {
     let unknown_path = "no such path; /openapi.json describes the API";
     Router::from(list_routes())
+        .layer(RequestBodyTimeoutLayer::new(BODY_IDLE_TIMEOUT))
         .route_layer(middleware::from_fn_with_state(gateway.clone(), check_token))
         .route("/openapi.json", get(async || Json(build_openapi())))
         .route("/health", get(async || "ok\n"))

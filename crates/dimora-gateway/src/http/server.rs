@@ -11,6 +11,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
+use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Semaphore, watch};
 
@@ -24,6 +25,9 @@ const MAX_CONNECTION_COUNT: usize = 16_384;
 const LISTEN_BACKLOG: u32 = 4096;
 /// A connection that sends no complete request header for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+/// A connection whose caller accepts none of a waiting response for this long is closed, which
+/// frees the permits of its request.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -35,6 +39,7 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     }?;
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
+    set_tcp_user_timeout(&socket, WRITE_TIMEOUT.as_millis() as u32)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
 }

@@ -1,14 +1,14 @@
 //! A transfer as JSON, and its conversion to what the bank signs.
 
 use dimora_client::read_wall_clock;
-use dimora_types::{Amount, Currency, Reference, Transfer, TransferId};
+use dimora_types::{Amount, Currency, Transfer, TransferId};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
 use super::error::ApiError;
 use super::extract::parse_optional_time;
 use super::state::Gateway;
-use crate::import::derive_text_id;
+use crate::import::{choose_creation_time, derive_text_id, normalize_reference};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -25,12 +25,12 @@ pub struct TransferBody {
     amount: String,
     #[schema(value_type = String, pattern = "^[A-Z]{3}$", example = "EUR")]
     currency: Currency,
-    /// Up to 140 bytes of UTF-8 without control characters.
+    /// Up to 140 characters, normalised as in a payment file.
     #[serde(default)]
-    #[schema(value_type = String, max_length = 140, required = false, example = "Invoice 1001")]
-    reference: Reference,
-    /// When the payment was first attempted (RFC 3339; default now). If it is set, a retry after
-    /// the id window is `unknown` instead of a second payment.
+    #[schema(max_length = 140, required = false, example = "Invoice 1001")]
+    reference: String,
+    /// When the payment was first attempted (RFC 3339). With it, or with a version 7 UUID as the
+    /// id, a retry after the id window is `unknown` instead of a second payment.
     created_at: Option<String>,
     /// The ledger time from which the transfer no longer settles (RFC 3339).
     expires_at: Option<String>,
@@ -57,13 +57,15 @@ impl TransferBody {
         }
         let amount = Amount::parse_positive(&self.amount, self.currency);
         let created_at = parse_optional_time("created_at", self.created_at.as_deref())?;
+        let reference = normalize_reference(&self.reference);
+        let id = parse_id(&self.id)?;
         Ok(Transfer {
-            id: parse_id(&self.id)?,
+            id,
             amount: amount.map_err(|cause| ApiError::from_field("amount", cause))?,
             currency: self.currency,
-            created_at: created_at.unwrap_or_else(read_wall_clock),
+            created_at: choose_creation_time(id, created_at, read_wall_clock()),
             expires_at: parse_optional_time("expires_at", self.expires_at.as_deref())?,
-            reference: self.reference.clone(),
+            reference: reference.map_err(|cause| ApiError::from_field("reference", cause))?,
             is_two_phase: self.is_two_phase,
             is_linked: self.is_linked,
             payee: gateway.resolve_bank("payee", &self.payee).await?,

@@ -72,6 +72,21 @@ fn csv_report_escapes_formulas() {
     assert_eq!(report.lines().nth(1), Some(expected.as_str()));
 }
 
+#[test]
+fn no_separator_exposes_a_formula() {
+    for (id, expected) in [
+        ("a;=1+1;b", "a;'=1+1;b"),
+        ("a| @b|-c", "a|' @b|'-c"),
+        ("a;\"\"=1", "a;'\"\"=1"),
+        ("a;'b", "a;''b"),
+        ("a-b;c=d", "a-b;c=d"),
+    ] {
+        let input = format!("id,payee,amount,currency\n\"{id}\",b,1,EUR\n");
+        let report = build_report(&input, ReportFormat::Csv, None);
+        assert!(report.contains(expected), "{report}");
+    }
+}
+
 fn build_statement(format: StatementFormat) -> String {
     let owner = Bank {
         id: BankId(1),

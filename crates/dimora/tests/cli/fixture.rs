@@ -1,10 +1,10 @@
 //! Runs the binary in a temporary directory, with or without a local cluster in it.
 
+use std::cell::RefCell;
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -127,18 +127,26 @@ impl Drop for Fixture {
     }
 }
 
-/// Returns the first of `count` free ports, at most 64, that no other test of this process gets.
-/// They are below the ephemeral range, which starts at 16,384 on some hosts, so no outgoing
-/// connection takes one while a node is down.
+/// Returns the first of `count` free ports, at most 31, that no other test gets. They are below the
+/// ephemeral range, which starts at 16,384 on some hosts, so no outgoing connection takes one while
+/// a node is down.
 pub fn allocate_ports(count: u16) -> u16 {
-    static NEXT_BLOCK: AtomicU32 = AtomicU32::new(0);
-    loop {
-        let block = (std::process::id() * 31 + NEXT_BLOCK.fetch_add(1, Ordering::Relaxed)) % 96;
-        let base = 10_240 + 64 * block as u16;
-        if (base..base + count).all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()) {
-            return base;
-        }
+    const BLOCK_PORT_COUNT: u16 = 32;
+    thread_local! {
+        /// A listener on a block's last port reserves it, across processes, until the test ends.
+        static RESERVATIONS: RefCell<Vec<TcpListener>> = const { RefCell::new(Vec::new()) };
     }
+    assert!(count < BLOCK_PORT_COUNT, "{count} ports exceed a block");
+    let bind_port = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+    let mut bases = (10_240..16_384).step_by(BLOCK_PORT_COUNT.into());
+    let reserve_block = |base: u16| {
+        let reservation = bind_port(base + BLOCK_PORT_COUNT - 1)?;
+        let is_free = (base..base + count).all(|port| bind_port(port).is_some());
+        is_free.then_some((base, reservation))
+    };
+    let (base, reservation) = bases.find_map(reserve_block).expect("no free ports");
+    RESERVATIONS.with_borrow_mut(|reservations| reservations.push(reservation));
+    base
 }
 
 #[track_caller]

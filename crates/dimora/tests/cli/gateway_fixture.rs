@@ -14,7 +14,7 @@ use crate::fixture::Fixture;
 pub struct Gateway {
     pub process: Child,
     pub token: String,
-    url: String,
+    pub url: String,
     agent: Agent,
 }
 

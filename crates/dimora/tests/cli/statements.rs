@@ -1,0 +1,87 @@
+//! Statements and balances state nothing false, whatever the selection.
+
+use std::os::unix::fs::PermissionsExt as _;
+
+use crate::fixture::{Fixture, Run};
+use crate::gateway_fixture::Gateway;
+
+fn export_statement(fixture: &Fixture, options: &str) -> Run {
+    let access = "--cluster cluster.toml --key banks/bank-2.key";
+    fixture.run(&format!(
+        "account statement --format camt053 {access} {options}"
+    ))
+}
+
+fn list_values<'a>(xml: &'a str, name: &str) -> Vec<&'a str> {
+    let tag = format!("<{name}>");
+    let values = xml.lines().filter_map(|it| it.trim().strip_prefix(&tag));
+    values
+        .filter_map(|it| Some(it.split_once('<')?.0))
+        .collect()
+}
+
+#[test]
+fn camt053_ids_and_references_are_distinct() {
+    let fixture = Fixture::start_cluster(4);
+    for payer in [1, 3] {
+        let gateway = Gateway::start(&fixture, payer);
+        let transfer = serde_json::json!({
+            "id": "INV-1001", "payee": "bank-2", "amount": "1", "currency": "EUR"
+        });
+        gateway.post_json("/v1/transfers", &transfer, 200);
+    }
+    let xml = export_statement(&fixture, "").expect_code(0).stdout;
+    let (references, ids) = (list_values(&xml, "ClrSysRef"), list_values(&xml, "Ref"));
+    assert_ne!(references[0], references[1]);
+    assert_eq!(ids[0], ids[1]);
+
+    let get_statement_id = |day: u32| {
+        let period = format!("--from 2020-01-0{day} --to 2020-01-0{}", day + 1);
+        let xml = export_statement(&fixture, &period).expect_code(0).stdout;
+        list_values(&xml, "Id")[0].to_owned()
+    };
+    assert_ne!(get_statement_id(1), get_statement_id(2));
+    assert_eq!(get_statement_id(1), get_statement_id(1));
+}
+
+#[test]
+fn a_contradictory_selection_is_refused() {
+    let fixture = Fixture::start_cluster(4);
+    let send = fixture.run_as_bank(1, "transfer send --to bank-2 --amount 1");
+    send.expect_code(0);
+    export_statement(&fixture, "--from 2999-01-01 --to 2020-01-01").expect_error(2, "later than");
+    export_statement(&fixture, "--after 1 --to 2020-01-01").expect_error(2, "`after` is 1");
+    let gateway = Gateway::start(&fixture, 2);
+    gateway.get_json("/v1/accounts/EUR/statement?after=1&to=2020-01-01", 400);
+}
+
+#[test]
+fn an_exported_statement_is_private_and_replaces_no_file() {
+    let fixture = Fixture::start_cluster(4);
+    export_statement(&fixture, "--output statement.xml").expect_code(0);
+    let metadata = fixture.get_path("statement.xml").metadata().unwrap();
+    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+    export_statement(&fixture, "--output banks/bank-2.key").expect_error(2, "banks/bank-2.key");
+    assert_eq!(fixture.get_balance(2), "1000000.00");
+}
+
+#[test]
+fn a_suspended_bank_has_no_money_available() {
+    let fixture = Fixture::start_cluster(4);
+    let run = |arguments: &str| {
+        let run = fixture.run(&format!("admin {arguments} --cluster cluster.toml"));
+        run.expect_code(0)
+    };
+    let get_account = || fixture.run_as_bank(2, "account balance").expect_json(0)[0].clone();
+    assert_eq!(get_account()["is_suspended"], false);
+    let create = "admin create --cluster cluster.toml --sequence 1 --output suspend.json";
+    let create = fixture.run(&format!("{create} suspend-bank --bank bank-2"));
+    create.expect_code(0);
+    run("sign suspend.json --key operators/operator-1.key");
+    run("sign suspend.json --key operators/operator-2.key");
+    run("submit suspend.json --key operators/operator-1.key --keep-cluster-file");
+    let account = get_account();
+    assert_eq!(account["is_suspended"], true);
+    assert_eq!(account["available"], "0.00");
+    assert_eq!(account["balance"], "1000000.00");
+}
