@@ -37,7 +37,7 @@ pub struct Exchange {
 pub enum Response {
     /// The position of the request in the ledger.
     Receipt { height: Height, index: u32 },
-    /// The cluster declined the request as overloaded or invalid.
+    /// The cluster declined the request as overloaded or invalid, and the bank did not resend it.
     Refused,
     #[default]
     Unanswered,

@@ -27,7 +27,8 @@ impl fmt::Display for Progress<'_> {
             .calls
             .iter()
             .filter(|it| it.purpose == Purpose::Payment && it.result.is_some());
-        let requests = saved.clone().filter(|call| call.is_first_in_request);
+        let requests = (self.calls.iter())
+            .filter(|call| call.purpose == Purpose::Payment && call.is_first_in_request);
         let Latency { p50, p99, .. } =
             Latency::measure(requests.map(|it| it.exchange.latency_us()));
         let (second, count) = (self.second, saved.count());
@@ -44,6 +45,9 @@ impl fmt::Display for Progress<'_> {
             formatter,
             "  view {view} primary {primary:<2} voting {voting_count:<2}  lag ms:"
         )?;
+        if !status.is_measuring {
+            return write!(formatter, " not measured");
+        }
         for (index, instance) in status.watchdog.instances.iter().enumerate() {
             let label = [" master", " backups"].get(index).unwrap_or(&"");
             write!(formatter, "{label} {:>3}", instance.lag_ms)?;

@@ -5,7 +5,7 @@
 
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use dimora_client::{Client, ClientConfig, ClusterContext};
@@ -25,6 +25,7 @@ use crate::runner::{Audit, ClusterUnderTest};
 use crate::scenario::{Action, Occurrence, Scenario};
 use crate::terms::ViewLog;
 
+const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct RemoteCluster {
@@ -32,7 +33,7 @@ pub struct RemoteCluster {
     region: Option<usize>,
     is_pruned: bool,
     statuses: Receiver<ReplicaStatus>,
-    status: Option<ReplicaStatus>,
+    status: Option<(Instant, ReplicaStatus)>,
     clock: Option<RunClock>,
     views: ViewLog,
     /// Polls the nodes' status.
@@ -118,8 +119,13 @@ impl ClusterUnderTest for RemoteCluster {
         for status in self.statuses.try_iter() {
             self.views
                 .enter_view(status.view, self.clock.map_or(0, RunClock::get_elapsed_us));
-            if status.view == self.views.current {
-                self.status = Some(status);
+            let current = self
+                .status
+                .as_ref()
+                .filter(|(at, _)| at.elapsed() < MAX_STATUS_AGE);
+            let is_worse = !status.is_measuring && current.is_some_and(|(_, it)| it.is_measuring);
+            if status.view == self.views.current && !is_worse {
+                self.status = Some((Instant::now(), status));
             }
         }
         Ok(())
@@ -138,7 +144,8 @@ impl ClusterUnderTest for RemoteCluster {
     }
 
     fn get_status(&self) -> Option<&ReplicaStatus> {
-        self.status.as_ref()
+        let (received_at, status) = self.status.as_ref()?;
+        (received_at.elapsed() < MAX_STATUS_AGE).then_some(status)
     }
 
     fn take_sample(&mut self) -> ClusterSample {

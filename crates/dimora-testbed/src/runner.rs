@@ -1,5 +1,6 @@
 //! One run: connect the banks, send the load, fire the events, drain, audit and report.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -72,6 +73,8 @@ struct Run<'a> {
     is_interrupted: Arc<AtomicBool>,
     samples: Vec<ClusterSample>,
     events: Vec<FiredEvent>,
+    /// The ends of events that are still due after the drain, earliest first.
+    late_ends: VecDeque<(Instant, usize)>,
 }
 
 pub fn run_scenario(
@@ -91,6 +94,7 @@ pub fn run_scenario(
         is_interrupted,
         samples: Vec::new(),
         events: Vec::new(),
+        late_ends: VecDeque::new(),
     };
     let is_ready =
         |run: &Run| run.generators.is_ready() && run.cluster.list_lagging_nodes(0).is_empty();
@@ -148,6 +152,9 @@ impl Run<'_> {
             !self.is_interrupted.load(Ordering::Relaxed),
             "interrupted by a signal"
         );
+        while let Some((_, id)) = self.late_ends.pop_front_if(|(at, _)| *at <= Instant::now()) {
+            self.cluster.end_event(id)?;
+        }
         self.cluster.poll_nodes()?;
         self.generators.poll_reports()
     }
@@ -211,6 +218,11 @@ impl Run<'_> {
                 });
             }
             if now >= deadline || now >= last_start && self.generators.is_drained() {
+                let ends = steps.filter(|step| step.edge == Edge::End);
+                let get_due_time = |time| Instant::now() + clock.get_remaining(time);
+                self.late_ends = ends
+                    .map(|it| (get_due_time(it.time), it.occurrence_index))
+                    .collect();
                 return Ok(());
             }
             self.poll_processes()?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use dimora_types::{BankId, Committee, Height, Rule, View};
+use dimora_types::{BankId, Committee, Height, Rule, View, ViewEndKind};
 
 use crate::fault_log::FaultLog;
 use crate::history::History;
@@ -65,12 +65,31 @@ pub struct TermEnd {
     pub banks: Vec<BankId>,
 }
 
+impl TermEnd {
+    /// An end without evidence counts as a replacement.
+    pub fn kind(&self) -> ViewEndKind {
+        self.rule
+            .map_or(ViewEndKind::Replacement, ViewEndKind::from)
+    }
+}
+
 impl Term {
-    /// Returns true if the primary was replaced although it was not hostile, down or cut off.
+    /// Returns true if P4 counts the end against the cluster: the primary was not hostile, down or
+    /// cut off, did not hand over, and did not resign after a fault of its own or an outage.
     pub fn is_falsely_ended(&self, faults: &FaultLog) -> bool {
         self.end.as_ref().is_some_and(|end| {
             let vote_us = end.first_vote_us;
-            !faults.is_incomplete
+            let is_voluntary = match end.kind() {
+                ViewEndKind::Replacement => false,
+                ViewEndKind::Handover => true,
+                ViewEndKind::Resignation => {
+                    let mut spans = faults.spans.iter().filter(|it| it.node == self.primary);
+                    spans.any(|span| span.time_us.start <= vote_us)
+                        || faults.has_outage_during(0..vote_us)
+                }
+            };
+            !is_voluntary
+                && !faults.is_incomplete
                 && faults.list_causes(self.primary, vote_us).next().is_none()
                 && !faults.has_outage_during(vote_us..vote_us + 1)
         })

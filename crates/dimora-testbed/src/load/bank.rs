@@ -368,11 +368,13 @@ impl BankSet {
             if matches!(error, ClientError::NoQuorum { .. }) {
                 self.recorder.record_no_quorum();
             }
-            record.is_refused = may_be_invalid || error.reason() == "overloaded";
+            // A request that is resent stays unanswered until it has a receipt.
+            record.is_refused =
+                may_be_invalid || error.reason() == "overloaded" && !retries_overloaded;
             if !error.is_retryable() && !may_be_invalid {
                 eprintln!("bank {bank}: {error}");
             }
-            if !error.is_retryable() || may_be_invalid || record.is_refused && !retries_overloaded {
+            if !error.is_retryable() || record.is_refused {
                 return None;
             }
             tokio::time::sleep(RETRY_DELAY).await;

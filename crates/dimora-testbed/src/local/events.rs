@@ -7,6 +7,7 @@ use rand::RngExt;
 use super::LocalCluster;
 use super::disk_events::{copy_directory, corrupt_directory, remove_directory};
 use super::faults::ActiveEvent;
+use super::process::NodeProcess;
 use super::selection::SelectionContext;
 use crate::fault_log::Fault;
 use crate::network::Partition;
@@ -151,7 +152,21 @@ impl LocalCluster {
                 self.kill_nodes(&event.nodes, false)?;
                 self.start_nodes(&event.nodes)
             }
+            _ if event.action.is_hostile() => {
+                self.discard_invalid_backlogs(&event.nodes);
+                Ok(())
+            }
             _ => Ok(()),
+        }
+    }
+
+    /// Resets the links of those of `nodes` from which a peer has received an invalid message.
+    fn discard_invalid_backlogs(&mut self, nodes: &[usize]) {
+        for &node in nodes {
+            let mut statuses = self.nodes.iter().filter_map(NodeProcess::get_status);
+            if statuses.any(|status| status.nodes[node].invalid_message_count > 0) {
+                self.nodes[node].reset_links();
+            }
         }
     }
 

@@ -221,6 +221,7 @@ impl ClusterUnderTest for LocalCluster {
         statuses.max_by_key(|status| {
             (
                 status.view,
+                status.is_measuring,
                 status.role == Role::Voting,
                 status.voting_node_count,
             )

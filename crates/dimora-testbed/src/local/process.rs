@@ -106,6 +106,12 @@ impl NodeProcess {
         }
     }
 
+    pub fn reset_links(&mut self) {
+        if let Some(incarnation) = &mut self.incarnation {
+            incarnation.process.send_command(&NodeCommand::ResetLinks);
+        }
+    }
+
     pub fn set_suspended(&mut self, is_suspended: bool) {
         if let Some(incarnation) = self
             .incarnation

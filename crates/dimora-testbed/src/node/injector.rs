@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rustix::process::{Signal, getpid, kill_process};
 
 use super::disk::{DiskFaults, FaultDisk};
+use super::links::ResettableConnector;
 use super::protocol::{NodeCommand, NodeFaults};
 use crate::child::read_message;
 
@@ -29,6 +30,7 @@ struct State {
 #[derive(Default)]
 pub(super) struct FaultInjector {
     pub adversary: AdversaryHandle,
+    pub connector: ResettableConnector,
     clock_offset_ms: AtomicI64,
     is_forging: AtomicBool,
     state: Mutex<State>,
@@ -40,6 +42,7 @@ impl FaultInjector {
         while let Ok(command) = read_message(&mut stdin()) {
             match command {
                 NodeCommand::SetFaults(faults) => self.set_faults(faults)?,
+                NodeCommand::ResetLinks => self.connector.reset_links(),
                 NodeCommand::CutPower { seed } => {
                     let state = self.state.lock();
                     let count = state

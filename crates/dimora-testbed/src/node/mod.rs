@@ -2,6 +2,7 @@
 
 mod disk;
 mod injector;
+mod links;
 mod protocol;
 mod reporter;
 
@@ -102,6 +103,6 @@ fn build_hooks(
         wrap_disk: Box::new(move |disk| for_disk.wrap_disk(disk, can_lose_power)),
         wall_clock: Arc::new(move || for_clock.read_clock()),
         response_filter: Arc::new(move |message| Some(for_responses.filter_response(message))),
-        ..Hooks::default()
+        connector: Arc::new(injector.connector.clone()),
     }
 }

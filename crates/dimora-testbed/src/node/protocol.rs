@@ -32,6 +32,8 @@ pub struct NodeFaults {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum NodeCommand {
     SetFaults(NodeFaults),
+    /// Discards what the node has sent and its peers have not read yet.
+    ResetLinks,
     /// Drops what is not synced, and ends the process.
     CutPower {
         seed: u64,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use dimora_types::{BankId, TransferStatus};
+use dimora_types::{BankId, TransferStatus, ViewEndKind};
 
 use super::{BankWait, Latency, Observations, Report, TransferCounts, latency, replacements};
 use crate::history::{Exchange, History, Purpose, Response, convert_to_ms, convert_to_s};
@@ -28,7 +28,7 @@ impl Report {
         let measured: Vec<(BankId, &Exchange)> = history
             .list_write_requests()
             .map(|call| (call.sender(), &call.exchange))
-            .filter(|(bank, exchange)| !is_ignored(*bank) && exchange.response != Response::Refused)
+            .filter(|(bank, _)| !is_ignored(*bank))
             .collect();
         let answered = history
             .list_write_requests()
@@ -48,17 +48,18 @@ impl Report {
         let lateness_us = history
             .list_exchanges()
             .map(|(_, it)| it.sent_us.saturating_sub(it.scheduled_us));
-        let reads = history
-            .reads
-            .iter()
-            .filter(|read| read.exchange.response != Response::Refused);
+        let reads = history.reads.iter();
+        let list_view_ends =
+            |kind| replacements::list_view_ends(kind, terms, history, &observed.faults);
         Self {
             saved_per_s: ((transfers.settled + transfers.rejected) as f64 / duration_s).round(),
             signed_requests_per_s: (receipt_times_us.len() as f64 / duration_s).round(),
             transfers,
             latency_ms: Latency::measure(measured.iter().map(|(_, it)| it.latency_us())),
             worst_bank: worst_banks.first().copied().unwrap_or_default(),
-            replacements: replacements::list_replacements(terms, history, &observed.faults),
+            replacements: list_view_ends(ViewEndKind::Replacement),
+            handovers: list_view_ends(ViewEndKind::Handover),
+            resignations: list_view_ends(ViewEndKind::Resignation),
             timeline: latency::build_timeline(history, &measured, &observed.samples),
             nodes: observed.nodes,
             generator_lateness_p99_ms: Latency::measure(lateness_us).p99,

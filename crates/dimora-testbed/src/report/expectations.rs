@@ -48,12 +48,10 @@ pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Vio
         quorum_outages: outages,
         ..
     } = report;
-    let false_count = replacements
-        .iter()
-        .filter(|replacement| replacement.is_false)
-        .count();
-    let stall_ms = find_max(replacements.iter().map(|it| it.stall_ms));
-    let detection_ms = find_max(replacements.iter().filter_map(|it| it.detection_ms));
+    let view_ends = || report.list_view_ends().map(|(_, end)| end);
+    let false_count = view_ends().filter(|end| end.is_false).count();
+    let stall_ms = find_max(view_ends().map(|it| it.stall_ms));
+    let detection_ms = find_max(view_ends().filter_map(|it| it.detection_ms));
     let resume_ms = find_max_resume_ms(outages);
     let rss_mib = find_max(report.nodes.iter().map(|node| node.peak_rss_mib));
     for (key, limit, actual) in [

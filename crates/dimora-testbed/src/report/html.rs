@@ -1,14 +1,11 @@
 //! The report as one self-contained HTML file, without scripts.
 
-use super::plot::{Marker, Series, render_plot};
-use super::{ClusterSample, Report, Second};
+use dimora_types::ViewEndKind;
 
-const STYLE: &str = "body{font:14px system-ui,sans-serif;max-width:920px;margin:2em auto;padding:0 1em;color:#222}\
-h2{font-size:16px;margin:1.6em 0 .2em}p{margin:.2em 0}span{margin-right:1.2em}\
-pre{background:#f5f5f5;padding:1em;white-space:pre-wrap}\
-svg text{font-size:11px;fill:#666}polyline{fill:none;stroke-width:1.8}.grid{stroke:#e4e4e4}\
-.event{stroke:#888;stroke-dasharray:3 3}.replacement{stroke:#111;stroke-width:1.5}\
-td,th{text-align:left;padding:.15em 2em .15em 0}";
+use super::plot::{Marker, Series, render_plot};
+use super::{ClusterSample, FiredEvent, Report, Second};
+
+const STYLE: &str = include_str!("style.css");
 
 fn escape_text(text: &str) -> String {
     text.replace('&', "&amp;").replace('<', "&lt;")
@@ -27,50 +24,89 @@ fn render_table(title: &str, header: &[&str], rows: impl Iterator<Item = Vec<Str
     )
 }
 
-fn list_markers(report: &Report) -> Vec<Marker> {
-    let events = report.events.iter().map(|event| Marker {
-        at_s: event.at_s,
-        label: format!("{} {:?}", event.kind, event.nodes),
-        class: "event",
-    });
-    let replacements = report.replacements.iter().map(|replacement| Marker {
-        at_s: replacement.at_s,
-        label: replacement.to_string(),
-        class: "replacement",
-    });
-    events.chain(replacements).collect()
+fn render_verdict(report: &Report) -> String {
+    let verdict = match report.violations.len() {
+        0 => "<h1 class=\"passed\">Passed: no violation</h1>".to_owned(),
+        1 => "<h1 class=\"failed\">Failed: 1 violation</h1>".to_owned(),
+        count => format!("<h1 class=\"failed\">Failed: {count} violations</h1>"),
+    };
+    let violations = report.violations.iter();
+    let items: String = violations
+        .map(|violation| format!("<li>{}", escape_text(violation)))
+        .collect();
+    format!("{verdict}<ul>{items}</ul>")
 }
 
-pub fn render_html(title: &str, report: &Report) -> String {
-    let build_series = |name: &str, get: &dyn Fn(&Second) -> f64| Series {
+fn format_nodes(event: &FiredEvent) -> String {
+    let nodes: Vec<_> = event.nodes.iter().map(ToString::to_string).collect();
+    nodes.join(", ")
+}
+
+fn list_markers(report: &Report) -> Vec<Marker> {
+    let view_ends = report.list_view_ends().map(|(kind, end)| Marker {
+        at_s: end.at_s,
+        label: format!(
+            "{} {} → {}",
+            kind.as_str(),
+            end.old_primary,
+            end.new_primary
+        ),
+        tooltip: escape_text(&end.to_string()),
+        class: if kind == ViewEndKind::Replacement {
+            "replacement"
+        } else {
+            "handover"
+        },
+    });
+    let events = report.events.iter().map(|event| Marker {
+        at_s: event.at_s,
+        label: match event.nodes.len() {
+            0 => event.kind.clone(),
+            1..=4 => format!("{} {}", event.kind, format_nodes(event)),
+            count => format!("{} {count} nodes", event.kind),
+        },
+        tooltip: format!("{} {}", event.kind, format_nodes(event)),
+        class: "event",
+    });
+    view_ends.chain(events).collect()
+}
+
+fn render_plots(report: &Report) -> String {
+    let build_series = |name: &str, get: &dyn Fn(&Second) -> Option<f64>| Series {
         name: name.to_owned(),
         values: report.timeline.iter().map(get).collect(),
     };
     let build_instance_series = |get: fn(&ClusterSample) -> &Vec<u64>| -> Vec<Series> {
-        let count = report
-            .timeline
-            .iter()
-            .map(|it| get(&it.cluster).len())
-            .max()
-            .unwrap_or(0);
+        let counts = report.timeline.iter().map(|it| get(&it.cluster).len());
         let build_instance = |index: usize| {
-            let name = if index == 0 {
-                "master".to_owned()
-            } else {
-                format!("backup {index}")
+            let name = match index {
+                0 => "master".to_owned(),
+                _ => format!("backup {index}"),
             };
-            build_series(&name, &|it| {
-                get(&it.cluster)
-                    .get(index)
-                    .map_or(0.0, |value| *value as f64)
-            })
+            build_series(&name, &|it| Some(*get(&it.cluster).get(index)? as f64))
         };
-        (0..count).map(build_instance).collect()
+        (0..counts.max().unwrap_or(0)).map(build_instance).collect()
     };
+    // No request has a latency of 0, so it means that none ended in that second.
+    let keep_measured = |value: f64| (value > 0.0).then_some(value);
     let markers = list_markers(report);
     let plots = [
         (
-            "Ordered transfers per second",
+            "Transfers per second",
+            vec![
+                build_series("saved", &|it| Some(it.saved as f64)),
+                build_series("refused", &|it| Some(it.refused as f64)),
+            ],
+        ),
+        (
+            "Latency, ms",
+            vec![
+                build_series("max", &|it| keep_measured(it.max_ms)),
+                build_series("p99", &|it| keep_measured(it.p99_ms)),
+            ],
+        ),
+        (
+            "Ordered transfers per second, repeats included",
             build_instance_series(|it| &it.instance_transfers_per_s),
         ),
         (
@@ -78,43 +114,35 @@ pub fn render_html(title: &str, report: &Report) -> String {
             build_instance_series(|it| &it.instance_lag_ms),
         ),
         (
-            "Saved transfers per second",
-            vec![build_series("saved", &|it| it.saved as f64)],
-        ),
-        (
-            "Latency, ms",
-            vec![
-                build_series("max", &|it| it.max_ms),
-                build_series("p99", &|it| it.p99_ms),
-            ],
-        ),
-        (
             "Memory, MiB",
-            vec![build_series("largest node", &|it| it.cluster.max_rss_mib)],
+            vec![build_series("largest node", &|it| {
+                keep_measured(it.cluster.max_rss_mib)
+            })],
         ),
     ];
-    let plots: String = plots
-        .iter()
+    let plots = plots.iter();
+    plots
         .map(|(name, series)| render_plot(name, series, &markers))
-        .collect();
+        .collect()
+}
+
+pub fn render_html(title: &str, report: &Report) -> String {
     let banks = report
         .worst_banks
         .iter()
         .map(|it| vec![it.rank.to_string(), it.max_wait_ms.to_string()]);
     let banks = render_table("Worst-served banks", &["rank", "longest wait, ms"], banks);
     let events = report.events.iter();
-    let events = events.map(|it| {
-        vec![
-            format!("{:.2}", it.at_s),
-            it.kind.clone(),
-            format!("{:?}", it.nodes),
-        ]
-    });
+    let events =
+        events.map(|it| vec![format!("{:.2}", it.at_s), it.kind.clone(), format_nodes(it)]);
     let events = render_table("Events", &["time, s", "kind", "nodes"], events);
     let (title, summary) = (escape_text(title), escape_text(&report.to_string()));
+    let (verdict, plots) = (render_verdict(report), render_plots(report));
     format!(
-        "<!doctype html><html lang=\"en\"><meta charset=\"utf-8\"><title>{title}</title>\
-         <style>{STYLE}</style><h1>{title}</h1><pre>{summary}</pre>\
-         <p>Dashed lines are events, and solid lines are replacements.</p>{plots}{banks}{events}</html>\n"
+        "<!doctype html><html lang=\"en\"><meta charset=\"utf-8\">\
+         <meta name=\"viewport\" content=\"width=device-width, initial-scale=1\">\
+         <title>{title}</title><style>{STYLE}</style>{verdict}<h2>Scenario {title}</h2>\
+         <pre>{summary}</pre><p>Dashed vertical lines are events, and solid ones end a primary's \
+         view. A gap in a curve means that nothing was measured.</p>{plots}{banks}{events}</html>\n"
     )
 }

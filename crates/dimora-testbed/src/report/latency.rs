@@ -1,11 +1,11 @@
-//! Exact percentiles, overall and per second. An unanswered request counts with the time for
-//! which its bank waited, so it can only make them worse.
+//! Exact percentiles, overall and per second. An unanswered or refused request counts with the
+//! time for which its bank waited.
 
 use dimora_types::BankId;
 use serde::Serialize;
 
 use super::{ClusterSample, Second};
-use crate::history::{Exchange, History, Purpose, convert_to_ms};
+use crate::history::{Exchange, History, Purpose, Response, convert_to_ms};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Latency {
@@ -43,14 +43,11 @@ pub(super) fn build_timeline(
     }
     let build_second = |(second, latencies_us)| {
         let Latency { p99, max, .. } = Latency::measure(latencies_us);
-        let cluster = samples
-            .get(second)
-            .or(samples.last())
-            .cloned()
-            .unwrap_or_default();
+        let cluster = samples.get(second).cloned().unwrap_or_default();
         Second {
             second,
             saved: 0,
+            refused: 0,
             p99_ms: p99,
             max_ms: max,
             cluster,
@@ -61,10 +58,11 @@ pub(super) fn build_timeline(
         .enumerate()
         .map(build_second)
         .collect();
-    for call in &history.transfers {
-        if call.purpose == Purpose::Payment && call.result.is_some() {
-            timeline[get_second(&call.exchange)].saved += 1;
-        }
+    let calls = history.transfers.iter();
+    for call in calls.filter(|call| call.purpose == Purpose::Payment) {
+        let second = &mut timeline[get_second(&call.exchange)];
+        second.saved += u64::from(call.result.is_some());
+        second.refused += u64::from(call.exchange.response == Response::Refused);
     }
     timeline
 }

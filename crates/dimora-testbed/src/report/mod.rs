@@ -7,8 +7,10 @@ mod latency;
 mod plot;
 mod replacements;
 mod summary;
+#[cfg(test)]
+mod tests;
 
-use dimora_types::{ReplicaStatus, Rule};
+use dimora_types::{ReplicaStatus, Rule, ViewEndKind};
 use serde::Serialize;
 
 pub use expectations::check_expectations;
@@ -26,6 +28,8 @@ pub struct Report {
     pub latency_ms: Latency,
     pub worst_bank: BankWait,
     pub replacements: Vec<Replacement>,
+    pub handovers: Vec<Replacement>,
+    pub resignations: Vec<Replacement>,
     pub timeline: Vec<Second>,
     pub nodes: Vec<NodeUsage>,
     pub generator_lateness_p99_ms: f64,
@@ -75,6 +79,7 @@ pub struct Replacement {
 pub struct Second {
     pub second: usize,
     pub saved: u64,
+    pub refused: u64,
     pub p99_ms: f64,
     pub max_ms: f64,
     #[serde(flatten)]
@@ -84,7 +89,8 @@ pub struct Second {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct ClusterSample {
     pub max_rss_mib: f64,
-    /// One correct node's measurements, by instance. The master is first.
+    /// One correct node's measurements, by instance. The master is first. They are empty if no
+    /// node measures, except that the rates are 0 without a quorum.
     pub instance_lag_ms: Vec<u64>,
     pub instance_transfers_per_s: Vec<u64>,
 }
@@ -129,13 +135,27 @@ pub struct Observations {
     pub testbed_cpu_s: f64,
 }
 
+impl Report {
+    /// Returns the replacements, the handovers and the resignations.
+    pub fn list_view_ends(&self) -> impl Iterator<Item = (ViewEndKind, &Replacement)> {
+        let lists = [&self.replacements, &self.handovers, &self.resignations];
+        (ViewEndKind::ALL.into_iter().zip(lists))
+            .flat_map(|(kind, ends)| ends.iter().map(move |end| (kind, end)))
+    }
+}
+
 impl ClusterSample {
     pub fn new(status: Option<&ReplicaStatus>, max_rss_mib: f64) -> Self {
-        let instances = || status.iter().flat_map(|status| &status.watchdog.instances);
+        let lags = status.filter(|it| it.is_measuring).into_iter();
+        let rates = status.filter(|it| it.is_measuring || it.voting_node_count < it.quorum);
         Self {
             max_rss_mib,
-            instance_lag_ms: instances().map(|it| it.lag_ms).collect(),
-            instance_transfers_per_s: instances().map(|it| it.transfers_per_s).collect(),
+            instance_lag_ms: (lags.flat_map(|status| &status.watchdog.instances))
+                .map(|it| it.lag_ms)
+                .collect(),
+            instance_transfers_per_s: (rates.iter().flat_map(|status| &status.watchdog.instances))
+                .map(|it| it.transfers_per_s)
+                .collect(),
         }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use dimora_types::ViewEndKind;
+
 use super::{QuorumOutage, Replacement};
 use crate::fault_log::{FaultLog, OPEN_END_US};
 use crate::history::{History, convert_to_ms, convert_to_s};
@@ -17,13 +19,14 @@ fn list_receipt_times_us(history: &History, window_us: Range<u64>) -> Vec<u64> {
         .collect()
 }
 
-pub(super) fn list_replacements(
+pub(super) fn list_view_ends(
+    kind: ViewEndKind,
     terms: &[Term],
     history: &History,
     faults: &FaultLog,
 ) -> Vec<Replacement> {
     let build_replacement = |term: &Term| {
-        let end = term.end.as_ref()?;
+        let end = term.end.as_ref().filter(|end| end.kind() == kind)?;
         let mut times_us = list_receipt_times_us(history, end.first_vote_us..end.first_receipt_us);
         times_us.extend([end.first_vote_us, end.first_receipt_us]);
         times_us.sort_unstable();

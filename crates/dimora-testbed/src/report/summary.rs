@@ -100,9 +100,8 @@ impl Display for Report {
             "reads",
             &format_args!("{} answered, {}", self.read_count, self.read_latency_ms),
         )?;
-        self.replacements
-            .iter()
-            .try_for_each(|it| write_row("replacement", it))?;
+        self.list_view_ends()
+            .try_for_each(|(kind, end)| write_row(kind.as_str(), end))?;
         self.quorum_outages
             .iter()
             .try_for_each(|it| write_row("no quorum", it))?;

@@ -60,3 +60,17 @@ fn ledger_stalls_in_an_even_partition_and_resumes() {
     assert_eq!(report["timeline"][3]["saved"], 0);
     assert_eq!(report["transfers"]["unanswered"], 0);
 }
+
+/// Peers read its invalid messages slowly, so its links hold a backlog that must be discarded.
+#[test]
+fn accuser_sends_nothing_invalid_once_its_event_has_ended() {
+    let keys = "event = [{ at_s = 0, until_s = 8, kind = 'accuse', nodes = [3] }]";
+    let fixture = Fixture::new(12, keys, "");
+    fixture.run_scenario("--dir run", 0);
+    let log = std::fs::read_to_string(fixture.get_path("run/node-1/node.log")).unwrap();
+    let is_new_link = |line: &&str| line.contains(r#"has connected peer=3 channel="control""#);
+    let lines: Vec<_> = log.lines().collect();
+    let (attack, rest) = lines.split_at(lines.iter().rposition(is_new_link).unwrap());
+    let has_invalid = |lines: &[&str]| lines.iter().any(|it| it.contains("an invalid message"));
+    assert!(has_invalid(attack) && !has_invalid(rest), "{log}");
+}
