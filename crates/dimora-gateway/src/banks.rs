@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use dimora_client::{Client, ClientError};
+use dimora_client::{Client, ClientError, is_registered_alias};
 use dimora_types::{AccountEntry, Bank, BankId, MAX_BANK_COUNT};
 
 /// A full cache is cleared.
 const MAX_CACHED_COUNT: usize = MAX_BANK_COUNT;
 
-/// A client with a cache of the banks registered after genesis. Clones share both.
+/// A client with a cache of the banks that it has found. Clones share both.
 #[derive(Clone)]
 pub struct BankResolver {
     client: Client,
@@ -31,19 +31,20 @@ impl BankResolver {
         &self.client
     }
 
-    /// Finds a bank by name, BIC or member id.
+    /// Finds a bank by name, BIC or member id. A branch's BIC that falls back to its first 8
+    /// characters is not cached, because the branch may register later.
     pub async fn find_bank_id(&self, alias: &str) -> Result<Option<BankId>, ClientError> {
-        let listed = self
-            .client
-            .cluster()
-            .directory()
-            .find_bank(alias)
-            .map(|bank| bank.id);
-        if let Some(id) = listed.or_else(|| lock_cache(&self.ids).get(alias).copied()) {
-            return Ok(Some(id));
+        if let Some(id) = lock_cache(&self.ids).get(alias) {
+            return Ok(Some(*id));
         }
-        let id = self.client.find_bank(alias).await?.map(|bank| bank.id);
-        Ok(id.inspect(|id| insert_bounded(&self.ids, alias.to_owned(), *id)))
+        let bank = self.client.find_bank(alias).await?;
+        if let Some(bank) = bank
+            .as_ref()
+            .filter(|bank| is_registered_alias(bank, alias))
+        {
+            insert_bounded(&self.ids, alias.to_owned(), bank.id);
+        }
+        Ok(bank.map(|bank| bank.id))
     }
 
     /// `id` must come from the ledger. Only the bank's aliases are certain to be current.

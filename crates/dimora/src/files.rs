@@ -13,6 +13,8 @@ use crate::output::print_diagnostic;
 
 /// Far above a cluster file with the most banks, and low enough to refuse a wrong file quickly.
 const MAX_TEXT_FILE_BYTES: u64 = 128 << 20;
+/// Holds a receipt for one transfer, or the first transfer of a report.
+const OUTPUT_PREFIX_BYTES: u64 = 64 << 10;
 
 /// Reads a UTF-8 file. `kind` names it in errors, such as "cluster file".
 pub fn read_text_file(path: &Path, kind: &str) -> Result<String> {
@@ -66,7 +68,16 @@ pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<()> {
 pub struct OutputFile {
     path: PathBuf,
     temporary: NamedTempFile,
-    may_replace: bool,
+    on_existing: OnExisting,
+}
+
+/// What a commit does if its path exists.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OnExisting {
+    Fail,
+    Replace,
+    /// Keeps the existing file under the first free name of `PATH.1`, `PATH.2` and so on.
+    Rename,
 }
 
 impl OutputFile {
@@ -84,7 +95,28 @@ impl OutputFile {
             path.display()
         );
         Ok(Self {
-            may_replace: false,
+            on_existing: OnExisting::Fail,
+            ..Self::create_with_mode(path, 0o600)?
+        })
+    }
+
+    /// Like [`Self::create_private`], for a command that users are told to run again. If
+    /// `is_earlier_output` accepts the start of the file at `path`, that file gets a numbered name.
+    pub fn create_private_successor(
+        path: &Path,
+        is_earlier_output: impl FnOnce(&str) -> bool,
+    ) -> Result<Self> {
+        let mut prefix = Vec::new();
+        if fs::symlink_metadata(path).is_ok_and(|metadata| metadata.is_file()) {
+            File::open(path)
+                .and_then(|file| file.take(OUTPUT_PREFIX_BYTES).read_to_end(&mut prefix))
+                .with_context(|| format!("cannot read {}", path.display()))?;
+        }
+        if !is_earlier_output(&String::from_utf8_lossy(&prefix)) {
+            return Self::create_private(path);
+        }
+        Ok(Self {
+            on_existing: OnExisting::Rename,
             ..Self::create_with_mode(path, 0o600)?
         })
     }
@@ -104,7 +136,7 @@ impl OutputFile {
         Ok(Self {
             path: path.to_owned(),
             temporary,
-            may_replace: true,
+            on_existing: OnExisting::Replace,
         })
     }
 
@@ -114,18 +146,18 @@ impl OutputFile {
         result.with_context(|| format!("cannot write {}", self.path.display()))
     }
 
-    /// Replaces an existing file, unless this one is from [`Self::create_private`].
+    /// Replaces an existing file, unless this one is private.
     pub fn commit(self, content: &[u8]) -> Result<()> {
-        let may_replace = self.may_replace;
-        self.persist(content, may_replace)
+        let on_existing = self.on_existing;
+        self.persist(content, on_existing)
     }
 
     /// Fails if the file exists.
     pub fn commit_new(self, content: &[u8]) -> Result<()> {
-        self.persist(content, false)
+        self.persist(content, OnExisting::Fail)
     }
 
-    fn persist(self, content: &[u8], may_replace: bool) -> Result<()> {
+    fn persist(self, content: &[u8], on_existing: OnExisting) -> Result<()> {
         let Self {
             path,
             mut temporary,
@@ -134,7 +166,10 @@ impl OutputFile {
         let write = || {
             temporary.write_all(content)?;
             temporary.as_file().sync_all()?;
-            if may_replace {
+            if on_existing == OnExisting::Rename {
+                fs::rename(&path, find_numbered_path(&path))?;
+            }
+            if on_existing == OnExisting::Replace {
                 temporary.persist(&path)
             } else {
                 temporary.persist_noclobber(&path)
@@ -143,6 +178,11 @@ impl OutputFile {
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+fn find_numbered_path(path: &Path) -> PathBuf {
+    let mut paths = (1u64..).map(|number| path.with_added_extension(number.to_string()));
+    (paths.find(|path| fs::symlink_metadata(path).is_err())).expect("the range has no end")
 }
 
 pub fn get_parent_directory(path: &Path) -> &Path {

@@ -10,4 +10,4 @@ mod xml;
 pub use statement::{StatementBuilder, StatementFormat, StatementSummary};
 pub use statement_export::StatementExport;
 pub use statement_range::{EntrySelection, StatementError, StatementRange};
-pub use status_report::{ReportBuilder, ReportFormat};
+pub use status_report::{ReportBuilder, ReportFormat, is_status_report};

@@ -1,6 +1,6 @@
 //! The answer to a payment file: the status of each of its transfers, in file order.
 
-use dimora_types::Timestamp;
+use dimora_types::{Timestamp, TransferId};
 
 use super::csv::{append_row, escape_formula};
 use super::xml::{XmlBuilder, format_compact_id};
@@ -37,6 +37,14 @@ impl From<FileFormat> for ReportFormat {
             FileFormat::Iso20022 => Self::Pacs002,
         }
     }
+}
+
+/// Returns true if `text` is the start of a CSV or pacs.002 report that includes `id`.
+pub fn is_status_report(text: &str, id: TransferId) -> bool {
+    if text.starts_with(&CSV_COLUMNS.join(",")) {
+        return text.contains(&id.to_string());
+    }
+    text.contains("<FIToFIPmtStsRpt>") && text.contains(&format_compact_id(id))
 }
 
 /// Builds a report in chunks, so that a report of any size can be streamed.

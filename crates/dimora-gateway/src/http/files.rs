@@ -31,6 +31,12 @@ pub struct FileOptions {
     /// When the file was first sent (RFC 3339; default now). If it is set, sending the file after
     /// the id window pays nothing.
     created_at: Option<String>,
+    /// Pays transfers that the file dates before the id window. Any that was paid then is paid again.
+    #[serde(default)]
+    #[param(required = false)]
+    allow_old_file: bool,
+    /// Comma-separated CSV columns that cannot change a payment.
+    ignore_columns: Option<String>,
 }
 
 /// Pay a file of transfers
@@ -61,6 +67,11 @@ pub async fn import_file(
             options.decimal_separator.as_deref(),
         )?,
         currency: parse_optional("currency", options.currency.as_deref())?,
+        ignored_columns: (options.ignore_columns.iter())
+            .flat_map(|names| names.split(',').map(str::to_owned))
+            .collect(),
+        created_at,
+        allow_old_file: options.allow_old_file,
     };
     let accept = request.headers().get(header::ACCEPT);
     let is_json =
@@ -78,7 +89,7 @@ pub async fn import_file(
         file.format().into()
     };
     let now = read_wall_clock();
-    let submission = Submission::prepare(&gateway.banks, file, created_at.unwrap_or(now)).await?;
+    let submission = Submission::prepare(&gateway.banks, file, now).await?;
     let state = Some((submission, ReportBuilder::new(format, now), permit));
     let chunks = futures::stream::try_unfold(state, |state| async {
         let Some((mut submission, mut builder, permit)) = state else {

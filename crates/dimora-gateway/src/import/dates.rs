@@ -5,11 +5,84 @@
 
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{Timestamp, TransferId};
+use jiff::tz::Offset;
 use uuid::{Uuid, Variant, Version};
 
+use super::date_text::parse_date;
+use super::error::Problem;
+
+const DAY: Duration = Duration::from_hours(24);
+/// How far local time can be ahead of UTC, and behind it.
+const MAX_ZONE_LEAD: Duration = Duration::from_hours(14);
+const MAX_ZONE_LAG: Duration = Duration::from_hours(12);
+/// The ledger executes no transfer whose creation time is further ahead.
+const MAX_CLOCK_LEAD: Duration = Duration::from_mins(5);
 /// An id whose time is further ahead is random bits that resemble a version 7 UUID.
-const MAX_ID_TIME_LEAD: Duration = Duration::from_secs(24 * 60 * 60);
+const MAX_ID_TIME_LEAD: Duration = DAY;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DateKind {
+    /// When the order was written. Without an offset, it may be in any time zone.
+    Creation,
+    /// When the order is to settle. Without an offset, it is in UTC.
+    Settlement,
+}
+
+/// The instants that a date can stand for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TimeRange {
+    pub start: Timestamp,
+    pub end: Timestamp,
+}
+
+impl TimeRange {
+    /// Refuses a date that is after `now`.
+    pub(super) fn parse(text: &str, kind: DateKind, now: Timestamp) -> Result<Self, Problem> {
+        let parsed = parse_date(text)?;
+        let datetime = parsed.date.to_datetime(parsed.time.unwrap_or_default());
+        let instant = parsed.offset.unwrap_or(Offset::UTC).to_timestamp(datetime);
+        let instant = instant.map_err(|_| Problem::InvalidDate(text.to_owned()))?;
+        let mut start = Timestamp(instant.as_millisecond().try_into().unwrap_or_default());
+        let mut end = parsed.time.map_or(start.saturating_add(DAY), |_| start);
+        if kind == DateKind::Creation && parsed.offset.is_none() {
+            start = start.saturating_sub(MAX_ZONE_LEAD);
+            end = end.saturating_add(MAX_ZONE_LAG);
+        }
+        match kind {
+            DateKind::Creation if start > now.saturating_add(MAX_CLOCK_LEAD) => {
+                Err(Problem::FutureCreation(text.to_owned()))
+            }
+            DateKind::Settlement if start > now => Err(Problem::FutureSettlement(text.to_owned())),
+            _ => Ok(Self { start, end }),
+        }
+    }
+
+    /// Returns the range that contains the earliest of the dates.
+    pub(super) fn find_earliest(ranges: impl IntoIterator<Item = Option<Self>>) -> Option<Self> {
+        ranges.into_iter().flatten().reduce(|first, second| Self {
+            start: first.start.min(second.start),
+            end: first.end.min(second.end),
+        })
+    }
+
+    /// Returns the start, which is the same in every attempt. If `id_window` is so short that the
+    /// start of a current date could be outside it, returns the latest instant up to `now`.
+    pub fn choose_time(self, now: Timestamp, id_window: Duration) -> Timestamp {
+        if self.end.duration_since(self.start) <= id_window / 2 {
+            self.start
+        } else {
+            self.end.min(now)
+        }
+    }
+}
+
+/// Returns a random version 7 id. It carries `now`, so a repeat of it needs no other date.
+pub fn generate_dated_id(now: Timestamp) -> TransferId {
+    let builder = uuid::Builder::from_unix_timestamp_millis(now.0, &rand::random());
+    builder.into_uuid().into()
+}
 
 /// Returns the `created_at` of a transfer: the earlier of `stated_time` and the time in a version 7
 /// `id`, or `now` if there is neither.

@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-use dimora_types::{InvalidLabel, MoneyError, ReferenceError, TransferId, UnknownCurrency};
+use dimora_types::{
+    Currency, InvalidLabel, Label, MoneyError, ReferenceError, TransferId, UnknownCurrency,
+};
 
 use super::number::NumberError;
 
@@ -61,24 +63,47 @@ pub enum Problem {
          save the file as UTF-8, or set --encoding to utf-16le or utf-16be"
     )]
     NulByte,
+    #[error("the XML declaration's {0}")]
+    UnknownEncoding(String),
     #[error("a file holds at most {max_count} {items}")]
     TooMany { items: &'static str, max_count: u64 },
     #[error("id {id} was already used by {first_use}; each transfer needs its own id")]
     DuplicateId { id: TransferId, first_use: Location },
-    #[error("payee {0:?} is not the name, BIC or member id of a registered bank")]
-    UnknownPayee(String),
+    /// `others` are the further unknown payees, each with the location of its first use.
+    #[error("{}", format_unknown_payees(payee, others))]
+    UnknownPayees {
+        payee: Label,
+        others: Vec<(Location, Label)>,
+    },
+    #[error("{field}: {alias:?} does not identify the {role}, which is {expected}")]
+    OtherAgent {
+        field: &'static str,
+        alias: String,
+        role: &'static str,
+        expected: String,
+    },
+    #[error("{alias:?} is an identifier of {issuer}, not of this ledger; add the bank's BIC")]
+    OtherIssuer { alias: String, issuer: String },
 
     #[error("{field}: {cause}")]
-    Field {
-        field: &'static str,
-        cause: Box<Problem>,
-    },
+    Field { field: String, cause: Box<Problem> },
     #[error("the value is missing")]
     Missing,
     #[error("{text:?} {cause}")]
     Number { text: String, cause: NumberError },
-    #[error("{0:?} is a number that a spreadsheet has rounded; format the column as text")]
-    RoundedId(String),
+    #[error("{unit:?} is not a symbol of the currency, which is {currency}")]
+    OtherCurrency { unit: String, currency: Currency },
+    #[error("{text:?} {cause}")]
+    AlteredText { text: String, cause: &'static str },
+    #[error("{0:?} is not a date with one meaning; write it as 2027-01-31 or 2027-01-31T17:00:00Z")]
+    InvalidDate(String),
+    #[error(
+        "{0:?} is in the future, and a file settles now (DT04); send it on that date, \
+         which is in UTC"
+    )]
+    FutureSettlement(String),
+    #[error("the creation time {0:?} is in the future (DT01); check the clock and the UTC offset")]
+    FutureCreation(String),
     #[error("{0:?} is not a UUID")]
     InvalidUuid(String),
     #[error(transparent)]
@@ -116,6 +141,35 @@ pub enum Problem {
     ExtraCell { number: usize, text: String },
     #[error("column {number} extends over what looks like another row; is a quote left open?")]
     OpenQuote { number: usize },
+    #[error("the quote that opens column {number} does not close at the end of the cell")]
+    UnclosedQuote { number: usize },
+    #[error(
+        "the row has {actual} cells and the first below the header has {expected}, one of which \
+         exceeds the header; quote a cell that contains the delimiter"
+    )]
+    CellCount { actual: usize, expected: usize },
+    #[error(
+        "amount {amount:?} is followed by {next:?}, so a delimiter may have split or shifted it; \
+         put the amount in quotes, and end the row where the header ends"
+    )]
+    ShiftedAmount { amount: String, next: String },
+    #[error(
+        "the file ends after {0:?} without a line end, so it may be truncated; \
+         if it is complete, add a line end"
+    )]
+    CutRow(String),
+    #[error("the title {0:?} may state another currency or unit than the rows are read in")]
+    UnitInTitle(String),
+    #[error(
+        "column {name:?} is not known, and its value {text:?} could change the payment; \
+         if it cannot, pass --ignore-column {name:?}"
+    )]
+    UnknownColumn { name: String, text: String },
+    #[error(
+        "{0:?} is refused, because a file holds only independent transfers that settle at once; \
+         use `transfer send` or /v1/transfers"
+    )]
+    UnsupportedFlag(String),
 
     #[error("the XML is malformed: {0}")]
     Xml(#[source] quick_xml::Error),
@@ -135,10 +189,31 @@ pub enum Problem {
     UnexpectedElement,
     #[error("expected text, found child elements")]
     ChildElements,
+    #[error("expected child elements, found text")]
+    UnexpectedText,
+    #[error("refused: {0}")]
+    RefusedElement(&'static str),
+    #[error("{code:?} is refused: {reason}")]
+    RefusedCode { code: String, reason: &'static str },
+    #[error(
+        "the header marks a possible duplicate, and without a UETR the ledger cannot recognise \
+         it; send the original message, which pays at most once"
+    )]
+    UnidentifiedDuplicate,
     #[error("the text exceeds {max_bytes} bytes")]
     TextTooLong { max_bytes: usize },
     #[error("control total {declared} does not match the transactions, which give {actual}")]
     ControlTotal { declared: String, actual: String },
+}
+
+fn format_unknown_payees(first: &Label, others: &[(Location, Label)]) -> String {
+    let first = first.as_str();
+    let mut text =
+        format!("payee {first:?} is not the name, BIC or member id of a registered bank");
+    for (location, payee) in others {
+        text += &format!("\n{location}: payee {:?} is not either", payee.as_str());
+    }
+    text
 }
 
 impl From<quick_xml::Error> for Problem {
@@ -161,11 +236,11 @@ impl Problem {
 
 /// Prefixes the error of `result` with the name of a column or an element.
 pub(super) fn name_field<T>(
-    field: &'static str,
+    field: &str,
     result: Result<T, impl Into<Problem>>,
 ) -> Result<T, Problem> {
     result.map_err(|cause| Problem::Field {
-        field,
+        field: field.to_owned(),
         cause: Box::new(cause.into()),
     })
 }

@@ -7,6 +7,10 @@ use dimora_types::{Amount, Currency, Label, Reference, ReferenceError, TransferI
 use unicode_normalization::UnicodeNormalization;
 use uuid::{Uuid, uuid};
 
+use super::dates::TimeRange;
+use super::error::Problem;
+use super::number::{NumberError, normalize_cell_number};
+
 const TEXT_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a0");
 const MESSAGE_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a1");
 
@@ -20,6 +24,8 @@ pub struct Instruction {
     pub amount: Amount,
     pub currency: Currency,
     pub reference: Reference,
+    /// The earliest date that the file has for the transfer.
+    pub dates: Option<TimeRange>,
     pub original: OriginalIds,
 }
 
@@ -45,6 +51,50 @@ pub fn derive_text_id(text: &str) -> TransferId {
         )
         .into()
     })
+}
+
+/// Trims `text` and derives its id. It refuses text that a spreadsheet or a conversion has visibly
+/// altered, because the same payment would be paid again under its unaltered id.
+pub fn parse_text_id(text: &str) -> Result<TransferId, Problem> {
+    let text = text.trim();
+    check_formula_wrapper(text)?;
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
+    let is_rounded = text.contains('+')
+        && text.contains(['e', 'E'])
+        && normalize_cell_number(text, None) != Err(NumberError::Malformed);
+    let has_zero_decimals = (text.split_once(['.', ',']))
+        .is_some_and(|(integer, fraction)| is_digits(integer) && matches!(fraction, "0" | "00"));
+    let is_formula = (text.strip_prefix('=')).is_some_and(|it| it.contains('"') || is_digits(it));
+    let is_error_value = text.starts_with("##")
+        || (text.starts_with('#') && (text.ends_with(['!', '?']) || text == "#N/A"));
+    let is_invisible = |it: char| {
+        it.is_control()
+            || matches!(it, '\u{a0}' | '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202f}')
+            || matches!(it, '\u{2060}'..='\u{2069}' | '\u{feff}' | '\u{fffd}')
+    };
+    let cause = match text {
+        "" => return Err(Problem::Missing),
+        _ if is_rounded => "is a number that a spreadsheet has rounded; format the column as text",
+        _ if has_zero_decimals => "is a number with added decimals; format the column as text",
+        _ if is_error_value => "is a spreadsheet's error value",
+        _ if is_formula || text.starts_with(['\'', '"', '‘', '’', '“', '„']) => {
+            "starts like a formula or like quoted text; write the plain value"
+        }
+        _ if text.contains(is_invisible) => "has an invisible or replaced character",
+        _ => return Ok(derive_text_id(text)),
+    };
+    let text = text.to_owned();
+    Err(Problem::AlteredText { text, cause })
+}
+
+/// Refuses `="0042"`, which a spreadsheet shows and saves as `0042`.
+pub(super) fn check_formula_wrapper(text: &str) -> Result<(), Problem> {
+    if text.starts_with("=\"") && text.ends_with('"') {
+        let cause = "is a spreadsheet's formula for text; write the plain value";
+        let text = text.to_owned();
+        return Err(Problem::AlteredText { text, cause });
+    }
+    Ok(())
 }
 
 impl OriginalIds {

@@ -1,27 +1,26 @@
 //! Payment files: CSV, and ISO 20022 pacs.008 and pacs.009.
 //!
-//! [`PaymentFile::read`] checks a whole file before any of it can be sent.
+//! [`PaymentFile::read`] checks a whole file before any of it can be sent. Whatever could change
+//! the amount, currency, payer, payee, time or kind of a payment is obeyed or refused.
 
+mod agents;
 mod csv;
-mod csv_header;
-mod csv_rows;
-mod csv_table;
+mod date_text;
 mod dates;
 mod error;
 mod instruction;
 mod number;
 mod options;
 mod pacs;
-mod pacs_fields;
-mod pacs_message;
 mod payment_file;
 mod submission;
-mod xml_events;
 
-pub use csv_table::{TableRow, read_table};
-pub use dates::choose_creation_time;
+pub use csv::{TableRow, read_table};
+pub use dates::{TimeRange, choose_creation_time, generate_dated_id};
 pub use error::{ImportError, Location, Problem};
-pub use instruction::{Instruction, OriginalIds, derive_text_id, normalize_reference};
+pub use instruction::{
+    Instruction, OriginalIds, derive_text_id, normalize_reference, parse_text_id,
+};
 pub use number::{DecimalSeparator, NumberError};
 pub use options::{Encoding, ImportOptions};
 pub use payment_file::{FileFormat, MAX_FILE_TRANSFER_COUNT, PaymentFile};

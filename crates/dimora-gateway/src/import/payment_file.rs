@@ -3,22 +3,25 @@
 //! The input is read once. Its instructions go to a private spool, so what is sent is what was
 //! checked even if the input changes, and memory does not depend on the file's size.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufReader, BufWriter, Read, Seek};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{Label, MAX_BANK_COUNT};
+use dimora_client::read_wall_clock;
+use dimora_types::{MAX_BANK_COUNT, TransferId};
 use tempfile::SpooledTempFile;
 
-use super::csv::read_csv;
-use super::csv_header::find_header;
+use super::agents::Agents;
+use super::csv::{find_header, read_csv};
 use super::error::{ImportError, Location, Problem};
 use super::instruction::Instruction;
 use super::options::ImportOptions;
 use super::pacs::read_pacs;
 
 pub const MAX_FILE_TRANSFER_COUNT: u64 = 10_000_000;
+/// Limits the distinct pairs of a bank identifier and the party that it must agree with.
+const MAX_AGENT_CHECK_COUNT: u64 = 400_000;
 const MAX_FILE_BYTES: u64 = 16 << 30;
 /// The format and the CSV header are found within this many bytes.
 const PREFIX_BYTES: u64 = 32 * 1024;
@@ -56,50 +59,63 @@ impl FileFormat {
 pub struct PaymentFile {
     format: FileFormat,
     transfer_count: u64,
-    /// Each distinct payee, with the position of its first use.
-    payees: BTreeMap<Label, u64>,
+    first_id: TransferId,
+    ignored_columns: Vec<String>,
+    pub(super) agents: Agents,
+    pub(super) options: ImportOptions,
     spool: SpooledTempFile,
 }
 
 impl PaymentFile {
     /// Reads and checks CSV, pacs.008 or pacs.009. The content determines the format.
     pub fn read(input: impl Read, options: &ImportOptions) -> Result<Self, ImportError> {
-        let mut input = options.decode_input(input).take(MAX_FILE_BYTES);
+        let mut input = options.decode_input(input)?.take(MAX_FILE_BYTES);
         let mut prefix = Vec::new();
         input.by_ref().take(PREFIX_BYTES).read_to_end(&mut prefix)?;
         let format = FileFormat::detect(&prefix).map_err(|problem| problem.at(Location::File))?;
 
         let mut spool = BufWriter::new(SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES));
-        let mut payees = BTreeMap::new();
+        let mut agents = Agents::default();
         let mut transfer_count = 0;
-        let accept = |instruction: Instruction| {
+        let mut first_id = None;
+        let accept = |instruction: Instruction, checks| {
             transfer_count += 1;
+            first_id.get_or_insert(instruction.id);
             check_limit("transfers", transfer_count, MAX_FILE_TRANSFER_COUNT)?;
             instruction.serialize(&mut spool)?;
-            payees
-                .entry(instruction.payee)
-                .or_insert(instruction.position);
+            agents.add_transfer(instruction.payee, checks, instruction.position);
+            check_limit(
+                "distinct bank identifiers",
+                agents.check_count() as u64,
+                MAX_AGENT_CHECK_COUNT,
+            )?;
             check_limit(
                 "distinct payees",
-                payees.len() as u64,
+                agents.payee_count() as u64,
                 MAX_BANK_COUNT as u64,
             )
         };
         let text = BufReader::new(prefix.as_slice().chain(&mut input));
+        let mut ignored_columns = Vec::new();
         let result = match format {
-            FileFormat::Csv => read_csv(text, &find_header(&prefix)?, options, accept),
-            FileFormat::Iso20022 => read_pacs(text, accept),
+            FileFormat::Csv => {
+                let header = find_header(&prefix, options)?;
+                ignored_columns = header.list_ignored_columns();
+                read_csv(text, &header, options, read_wall_clock(), accept)
+            }
+            FileFormat::Iso20022 => read_pacs(text, read_wall_clock(), accept),
         };
         check_limit("bytes", MAX_FILE_BYTES - input.limit(), MAX_FILE_BYTES - 1)?;
         result?;
-        if transfer_count == 0 {
-            return Err(Problem::Empty.at(Location::File));
-        }
+        let first_id = first_id.ok_or_else(|| Problem::Empty.at(Location::File))?;
         let spool = spool.into_inner().map_err(io::IntoInnerError::into_error)?;
         let mut file = Self {
             format,
             transfer_count,
-            payees,
+            first_id,
+            ignored_columns,
+            agents,
+            options: options.clone(),
             spool,
         };
         file.check_unique_ids(transfer_count.div_ceil(IDS_PER_PASS))?;
@@ -114,14 +130,13 @@ impl PaymentFile {
         self.transfer_count
     }
 
-    /// Returns each distinct payee with the location of its first use, in file order.
-    pub fn list_payees(&self) -> Vec<(Label, Location)> {
-        let mut payees: Vec<_> = self.payees.iter().collect();
-        payees.sort_by_key(|(_, position)| **position);
-        let locate = |(payee, position): (&Label, &u64)| {
-            (payee.clone(), self.format.get_location(*position))
-        };
-        payees.into_iter().map(locate).collect()
+    pub fn first_id(&self) -> TransferId {
+        self.first_id
+    }
+
+    /// The names of the CSV columns that have no effect.
+    pub fn ignored_columns(&self) -> &[String] {
+        &self.ignored_columns
     }
 
     /// Iterates over the instructions in file order.

@@ -7,12 +7,14 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
-use dimora_client::{Client, ClientError};
+use dimora_client::{Client, ClientError, read_wall_clock};
 use dimora_types::{BankId, Label, Timestamp, Transfer};
 use tokio::task::JoinHandle;
 
-use super::error::{ImportError, Location, Problem};
+use super::dates::choose_creation_time;
+use super::error::ImportError;
 use super::instruction::Instruction;
+use super::options::ImportOptions;
 use super::payment_file::PaymentFile;
 use crate::banks::BankResolver;
 use crate::report::{StatusCounts, TransferReport, send_and_report};
@@ -24,12 +26,8 @@ const MAX_PENDING_REQUEST_COUNT: usize = 8;
 pub enum SubmissionError {
     #[error(transparent)]
     File(#[from] ImportError),
-    #[error("{location}: payee {payee:?} is not in the cluster file, and the lookup failed")]
-    Lookup {
-        location: Location,
-        payee: String,
-        source: ClientError,
-    },
+    #[error("the lookup of bank {:?} failed", alias.as_str())]
+    Lookup { alias: Label, source: ClientError },
 }
 
 struct PendingRequest {
@@ -42,7 +40,9 @@ pub struct Submission {
     client: Client,
     instructions: Box<dyn Iterator<Item = io::Result<Instruction>> + Send>,
     payees: HashMap<Label, BankId>,
-    created_at: Timestamp,
+    options: ImportOptions,
+    default_time: Timestamp,
+    started_at: Timestamp,
     pending_requests: VecDeque<PendingRequest>,
     /// Set once a request gets no receipt. The rest of the file is then reported as not sent.
     has_failed: bool,
@@ -50,29 +50,21 @@ pub struct Submission {
 }
 
 impl Submission {
-    /// Resolves every payee, and sends nothing yet.
+    /// Resolves every payee, and sends nothing yet. `default_time` is the creation time of a
+    /// transfer for which neither the file nor its options have a date.
     pub async fn prepare(
         banks: &BankResolver,
         file: PaymentFile,
-        created_at: Timestamp,
+        default_time: Timestamp,
     ) -> Result<Self, SubmissionError> {
-        let mut payees = HashMap::new();
-        for (payee, location) in file.list_payees() {
-            let bank = banks.find_bank_id(payee.as_str()).await.map_err(|source| {
-                SubmissionError::Lookup {
-                    location: location.clone(),
-                    payee: payee.to_string(),
-                    source,
-                }
-            })?;
-            let bank = bank.ok_or_else(|| Problem::UnknownPayee(payee.to_string()).at(location))?;
-            payees.insert(payee, bank);
-        }
+        let payees = file.agents.resolve_payees(banks, file.format()).await?;
         Ok(Self {
             client: banks.client().clone(),
+            options: file.options.clone(),
             instructions: Box::new(file.into_instructions().map_err(ImportError::from)?),
             payees,
-            created_at,
+            default_time,
+            started_at: read_wall_clock(),
             pending_requests: VecDeque::new(),
             has_failed: false,
             counts: StatusCounts::default(),
@@ -120,6 +112,16 @@ impl Submission {
         Ok((!instructions.is_empty()).then_some(instructions))
     }
 
+    fn get_creation_time(&self, instruction: &Instruction) -> Timestamp {
+        if self.options.allow_old_file {
+            return self.options.created_at.unwrap_or(self.started_at);
+        }
+        let id_window = self.client.cluster().id_window();
+        let file_time = (instruction.dates).map(|it| it.choose_time(self.started_at, id_window));
+        let stated_time = file_time.into_iter().chain(self.options.created_at).min();
+        choose_creation_time(instruction.id, stated_time, self.default_time)
+    }
+
     fn send_request(&mut self, instructions: Vec<Instruction>) {
         let build_transfer = |item: &Instruction| Transfer {
             reference: item.reference.clone(),
@@ -128,7 +130,7 @@ impl Submission {
                 self.payees[&item.payee],
                 item.amount,
                 item.currency,
-                self.created_at,
+                self.get_creation_time(item),
             )
         };
         let transfers = instructions.iter().map(build_transfer).collect();

@@ -69,6 +69,7 @@ fn options_resolve_what_the_file_leaves_open() {
         encoding: "windows-1252".parse().ok(),
         decimal_separator: Some(DecimalSeparator::Comma),
         currency: Some(Currency::EUR),
+        ..ImportOptions::default()
     };
     let payments = list_payments(&import_with_options(input, &options).unwrap());
     assert_eq!(
@@ -124,7 +125,7 @@ fn invalid_row_is_refused_with_its_number_and_cause() {
         ("x,b,1.000,EUR,", "amount: \"1.000\" is ambiguous"),
         ("x,b,0.00,EUR,", "amount: the amount is zero"),
         ("x,b,-1,EUR,", "amount: \"-1\" is not a positive"),
-        ("x,b,$1,EUR,", "amount: \"$1\" is not a positive"),
+        ("x,b,$1,EUR,", "amount: \"$\" is not a symbol"),
         (
             "x,b,99999999999999999999,EUR,",
             "amount: amount 99999999999999999999 is too large",
@@ -136,6 +137,10 @@ fn invalid_row_is_refused_with_its_number_and_cause() {
         ("x,b,12,50,EUR,rent", "\"rent\" in column 6 has no header"),
         (
             "x,b,1,EUR,\"rent\ny,b,2,EUR,\n",
+            "the quote that opens column 5 does not close",
+        ),
+        (
+            "x,b,1,EUR,\"rent\ny,b,2,EUR,5\"\n",
             "column 5 extends over what looks like another row",
         ),
         ("first,b,1,EUR,", "id"),

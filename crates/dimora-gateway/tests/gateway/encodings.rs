@@ -32,3 +32,15 @@ fn other_encoding_is_refused_with_the_option_that_reads_it() {
         }
     }
 }
+
+#[test]
+fn xml_is_read_in_its_declared_encoding() {
+    let reference = "<RmtInf><Ustrd>März</Ustrd></RmtInf>";
+    let xml = build_pacs008("", &build_transaction("<TxId>Ü1</TxId>", "1", reference));
+    let declare = |label| format!("<?xml version='1.0' encoding='{label}'?>{xml}");
+    let latin1 = declare("ISO-8859-1");
+    let latin1 = encoding_rs::WINDOWS_1252.encode(&latin1).0;
+    assert_eq!(import_file(latin1), import_file(&xml));
+    assert_eq!(import_file(declare("UTF-16")), import_file(&xml));
+    assert_refused(declare("EBCDIC"), "\"EBCDIC\" is not an encoding");
+}

@@ -1,5 +1,10 @@
+mod csv_columns;
+mod csv_damage;
 mod csv_import;
+mod csv_table;
+mod dates;
 mod encodings;
 mod export;
+mod pacs_elements;
 mod pacs_import;
 mod support;

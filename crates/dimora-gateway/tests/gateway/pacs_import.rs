@@ -143,7 +143,7 @@ fn invalid_transaction_is_refused_with_its_element() {
             "12,5",
             "IntrBkSttlmAmt: \"12,5\" is not a positive decimal",
         ),
-        ("12.5", "1<a/>2", "expected text, found child elements"),
+        ("12.5", "1<a/>2", "IntrBkSttlmAmt/a"),
         (
             " Ccy='EUR'",
             "",

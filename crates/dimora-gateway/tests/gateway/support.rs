@@ -63,3 +63,10 @@ pub fn build_pacs008(header_elements: &str, transactions: &str) -> String {
          </FIToFICstmrCdtTrf></Document>"
     )
 }
+
+pub fn build_euro_options() -> ImportOptions {
+    ImportOptions {
+        currency: Some(dimora_types::Currency::EUR),
+        ..ImportOptions::default()
+    }
+}

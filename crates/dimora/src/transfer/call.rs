@@ -4,7 +4,9 @@ use std::fmt;
 
 use anyhow::Result;
 use dimora_client::{Client, ClientError, Verified};
-use dimora_types::{BankId, Currency, Height, Money, TransferId, TransferResult, TransferStatus};
+use dimora_types::{
+    BankId, Currency, Height, Money, ReceiptFile, TransferId, TransferResult, TransferStatus,
+};
 use serde::Serialize;
 
 use super::CommonOptions;
@@ -49,7 +51,7 @@ impl Call {
         let receipt_file = options
             .receipt
             .as_deref()
-            .map(OutputFile::create_private)
+            .map(|path| OutputFile::create_private_successor(path, |text| is_receipt(text, id)))
             .transpose()?;
         Ok(Self {
             client,
@@ -132,6 +134,11 @@ impl Call {
             .map_err(|error| ExitStatus::Unknown.into_error(format!("{error:#}")))?;
         Ok(status.into())
     }
+}
+
+/// Returns true if `text` is a receipt about the transfer `id`.
+fn is_receipt(text: &str, id: TransferId) -> bool {
+    serde_json::from_str::<ReceiptFile>(text).is_ok() && text.contains(&id.to_string())
 }
 
 impl fmt::Display for Report {

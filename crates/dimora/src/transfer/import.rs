@@ -1,26 +1,25 @@
 //! `dimora transfer import`: checks a whole payment file, then pays it.
 
 use std::fs::{File, Metadata};
-use std::os::unix::fs::MetadataExt as _;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use dimora_client::{Client, read_wall_clock};
 use dimora_gateway::banks::BankResolver;
-use dimora_gateway::import::{
-    DecimalSeparator, Encoding, ImportOptions, Instruction, PaymentFile, Submission,
-};
+use dimora_gateway::export::is_status_report;
+use dimora_gateway::import::{DecimalSeparator, Encoding, ImportOptions, PaymentFile, Submission};
+use dimora_gateway::time::parse_time;
 use dimora_types::{Currency, Timestamp, convert_to_ms};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use serde_json::json;
 
-use super::import_report::Reporter;
+use super::dry_run::print_instructions;
+use super::import_report::{OLD_TRANSFER_ADVICE, Reporter, print_retry_advice};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::OutputFile;
 use crate::options::{ClientOptions, DryRunClientOptions};
-use crate::output::{Output, format_time, print_diagnostic, print_line, print_text};
+use crate::output::{Output, format_time, print_diagnostic};
 use crate::signals::wait_for_termination;
 
 /// Pay a CSV, pacs.008 or pacs.009 file; running it again pays only what is missing
@@ -42,10 +41,17 @@ pub struct Command {
     /// `point` or `comma`, for CSV amounts that are ambiguous without it
     #[arg(long, value_name = "SEPARATOR")]
     decimal_separator: Option<DecimalSeparator>,
-    /// The encoding of a file without a byte order mark, such as windows-1252 [default: UTF-8]
+    /// The encoding of a file without a byte order mark, such as windows-1252 [default: the one
+    /// in an XML declaration, or UTF-8]
     #[arg(long)]
     encoding: Option<Encoding>,
-    /// Pay a file that is older than the id window, even though it may have been paid before
+    /// A CSV column that cannot change a payment; may be repeated
+    #[arg(long, value_name = "NAME")]
+    ignore_column: Vec<String>,
+    /// When the file was first sent, so that a repeat after the id window pays nothing
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    created_at: Option<Timestamp>,
+    /// Pay transfers that are dated before the id window. Any that was paid then is paid again
     #[arg(long)]
     allow_old_file: bool,
     #[command(flatten)]
@@ -63,16 +69,13 @@ impl Command {
     }
 
     fn check_file(&self, input: File) -> Result<PaymentFile> {
-        let &Self {
-            encoding,
-            decimal_separator,
-            currency,
-            ..
-        } = self;
         let options = ImportOptions {
-            encoding,
-            decimal_separator,
-            currency,
+            encoding: self.encoding,
+            decimal_separator: self.decimal_separator,
+            currency: self.currency,
+            ignored_columns: self.ignore_column.clone(),
+            created_at: self.created_at,
+            allow_old_file: self.allow_old_file,
         };
         let progress = start_progress(
             input.metadata()?.len(),
@@ -90,17 +93,19 @@ impl Command {
         let context = || format!("nothing was sent from {}", self.file.display());
         let (client, _) = options.create_bank_client()?;
         let metadata = input.metadata()?;
-        let created_at = self
-            .get_creation_time(&metadata, &client)
+        let default_time = self
+            .get_default_time(&metadata, &client)
             .with_context(context)?;
         let file = self.check_file(input).with_context(context)?;
-        let report_file = self
-            .report
-            .as_deref()
-            .map(|path| create_report_file(path, &metadata));
+        let report_file = self.report.as_deref().map(|path| {
+            OutputFile::create_private_successor(path, |text| {
+                is_status_report(text, file.first_id())
+            })
+        });
         let mut reporter = Reporter::new(file.format(), report_file.transpose()?, output);
         let transfer_count = file.transfer_count();
-        let submission = Submission::prepare(&BankResolver::new(client), file, created_at).await;
+        let retry_deadline = default_time.saturating_add(client.cluster().id_window());
+        let submission = Submission::prepare(&BankResolver::new(client), file, default_time).await;
         let mut submission = submission.with_context(context)?;
 
         let progress = start_progress(
@@ -113,7 +118,7 @@ impl Command {
                 progress.inc(results.len() as u64);
             }
             progress.finish_and_clear();
-            reporter.finish_report(submission.counts())
+            reporter.finish_report(submission.counts(), retry_deadline)
         };
         let result = tokio::select! {
             // The signal handlers are installed before anything is sent.
@@ -129,17 +134,15 @@ impl Command {
             print_diagnostic(format_args!(
                 "error: {error:#} after {answered_count} of {transfer_count} transfers"
             ));
+            print_retry_advice(retry_deadline);
             ExitStatus::Unknown
         });
-        if status == ExitStatus::Unknown {
-            print_diagnostic("Run the same command again: it pays each transfer at most once.");
-        }
         Ok(status)
     }
 
-    /// The ledger forgets an id after the id window. A transfer is dated by its file, so that an
-    /// old file can never be paid a second time by accident.
-    fn get_creation_time(&self, metadata: &Metadata, client: &Client) -> Result<Timestamp> {
+    /// Returns the creation time of a transfer that has no date: the time of the file's last
+    /// modification, so that the same file is not paid again after the id window.
+    fn get_default_time(&self, metadata: &Metadata, client: &Client) -> Result<Timestamp> {
         let (now, window) = (read_wall_clock(), client.cluster().id_window());
         if self.allow_old_file || !metadata.is_file() {
             return Ok(now);
@@ -148,8 +151,8 @@ impl Command {
         let modified_at = Timestamp(convert_to_ms(since_epoch.unwrap_or_default())).min(now);
         ensure!(
             now.duration_since(modified_at) < window,
-            "it was last modified at {}, and the ledger detects a repeated id only for {}; if the \
-             statement shows that the file is unpaid, pass --allow-old-file",
+            "it was last modified at {}, and the ledger detects a repeated id only for {}; \
+             {OLD_TRANSFER_ADVICE}",
             format_time(modified_at),
             humantime::format_duration(window)
         );
@@ -157,51 +160,8 @@ impl Command {
     }
 }
 
-fn create_report_file(path: &Path, input: &Metadata) -> Result<OutputFile> {
-    let is_input = path
-        .metadata()
-        .is_ok_and(|other| (other.dev(), other.ino()) == (input.dev(), input.ino()));
-    ensure!(
-        !is_input,
-        "--report {} would overwrite the payment file",
-        path.display()
-    );
-    OutputFile::create(path)
-}
-
 /// The bar is drawn only if standard error is a terminal.
 fn start_progress(length: u64, template: &str) -> Result<ProgressBar> {
     let bar = ProgressBar::new(length).with_finish(ProgressFinish::AndClear);
     Ok(bar.with_style(ProgressStyle::with_template(template)?))
-}
-
-fn print_instructions(file: PaymentFile, output: Output) -> CommandResult {
-    let transfer_count = file.transfer_count();
-    for (instruction, number) in file.into_instructions()?.zip(1..) {
-        let Instruction {
-            id,
-            payee,
-            amount,
-            currency,
-            reference,
-            ..
-        } = instruction?;
-        let amount = amount.format(currency);
-        if output.is_json {
-            let item = json!({ "id": id, "payee": payee, "amount": amount, "currency": currency, "reference": reference });
-            let opening = if number == 1 { "[" } else { "" };
-            let closing = if number == transfer_count { "]" } else { "," };
-            print_text(format!("{opening}{item}{closing}\n"))?;
-        } else {
-            print_line(format!(
-                "{id} {payee:<12} {amount:>14} {currency} {reference:?}"
-            ))?;
-        }
-    }
-    if !output.is_json {
-        print_line(format_args!(
-            "Valid transfers: {transfer_count}. Nothing was sent, and payees were not looked up."
-        ))?;
-    }
-    Ok(ExitStatus::Success)
 }

@@ -4,19 +4,25 @@ use anyhow::Result;
 use dimora_gateway::export::{ReportBuilder, ReportFormat};
 use dimora_gateway::import::{FileFormat, Instruction};
 use dimora_gateway::report::{StatusCounts, TransferReport};
+use dimora_types::{Timestamp, UnknownReason};
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::OutputFile;
-use crate::output::{Output, print_diagnostic, print_line, print_text};
+use crate::output::{Output, format_time, print_diagnostic, print_line, print_text};
 
 /// Further transfers that have not settled appear only in the reports.
 const MAX_DIAGNOSTIC_COUNT: usize = 10;
+
+pub const OLD_TRANSFER_ADVICE: &str = "look for each such transfer in the statement, and send a \
+    file of only those that it does not show, with --allow-old-file";
 
 pub struct Reporter {
     format: FileFormat,
     file: Option<(ReportBuilder, OutputFile)>,
     stdout: Option<ReportBuilder>,
     diagnostic_count: usize,
+    /// The unknown outcomes that no retry resolves, because they are dated before the id window.
+    old_transfer_count: u64,
 }
 
 impl Reporter {
@@ -32,11 +38,14 @@ impl Reporter {
             file: file.map(|file| (start_report(format.into()), file)),
             stdout: stdout_format.map(start_report),
             diagnostic_count: 0,
+            old_transfer_count: 0,
         }
     }
 
     pub fn add_results(&mut self, results: &[(Instruction, TransferReport)]) -> Result<()> {
         for (instruction, report) in results {
+            let is_old = report.reason == Some(UnknownReason::CreatedTooLongAgo.as_str());
+            self.old_transfer_count += u64::from(is_old);
             if let (Some(reason), Some(message)) = (report.reason, &report.message)
                 && self.diagnostic_count < MAX_DIAGNOSTIC_COUNT
             {
@@ -55,7 +64,11 @@ impl Reporter {
         })
     }
 
-    pub fn finish_report(mut self, counts: &StatusCounts) -> CommandResult {
+    pub fn finish_report(
+        mut self,
+        counts: &StatusCounts,
+        retry_deadline: Timestamp,
+    ) -> CommandResult {
         self.write_reports(|builder| builder.finish_report(counts))?;
         self.file.map_or(Ok(()), |(_, file)| file.commit(&[]))?;
         let StatusCounts {
@@ -73,6 +86,22 @@ impl Reporter {
             print_diagnostic(summary);
         } else {
             print_line(summary)?;
+        }
+        if rejected > 0 {
+            print_diagnostic(
+                "To pay a rejected transfer, give it a new id and send it in a file of its own. \
+                 Keep the ids of all others.",
+            );
+        }
+        if self.old_transfer_count > 0 {
+            print_diagnostic(format_args!(
+                "Transfers dated before the id window: {}. They were not paid now, and may have \
+                 been paid then; {OLD_TRANSFER_ADVICE}.",
+                self.old_transfer_count
+            ));
+        }
+        if unknown > self.old_transfer_count {
+            print_retry_advice(retry_deadline);
         }
         Ok(match (rejected, unknown) {
             (0, 0) => ExitStatus::Success,
@@ -92,4 +121,11 @@ impl Reporter {
         }
         Ok(())
     }
+}
+
+pub fn print_retry_advice(deadline: Timestamp) {
+    print_diagnostic(format_args!(
+        "Run the same command again before {}: it pays each transfer at most once.",
+        format_time(deadline)
+    ));
 }

@@ -4,6 +4,7 @@
 //! left, every failure prints the id with status `unknown`, so that the caller can ask again.
 
 mod call;
+mod dry_run;
 mod import;
 mod import_report;
 

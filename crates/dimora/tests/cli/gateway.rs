@@ -132,9 +132,12 @@ fn bulk_requests_and_files_report_each_transfer() {
     let wrong_total = pacs008.replace("1330.50", "1330.51");
     assert!(read_body(post_file(&[], &wrong_total), 400).contains("CtrlSum"));
     assert_eq!(
-        read_body(post_file(&[], pacs008), 200)
-            .matches("ACSC")
-            .count(),
+        read_body(
+            gateway.send_request("POST", "/v1/files?allow_old_file=true", &[], pacs008),
+            200
+        )
+        .matches("ACSC")
+        .count(),
         2
     );
     let csv = "id;payee;amount;currency\nC;bank-2;2,00;EUR";

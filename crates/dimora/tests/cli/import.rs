@@ -55,7 +55,9 @@ fn files_pay_once_and_appear_in_statements() {
         assert_eq!(report["counts"]["settled"], 3);
         assert_eq!(report["counts"]["duplicate"], duplicate_count);
         let run = fixture
-            .run(&format!("transfer import pacs008.xml {BANK_1}"))
+            .run(&format!(
+                "transfer import pacs008.xml --allow-old-file {BANK_1}"
+            ))
             .expect_code(0);
         assert_eq!(run.stdout.matches("<TxSts>ACSC</TxSts>").count(), 2);
         assert_eq!(fixture.get_balance(1), "994906.25");
@@ -122,7 +124,7 @@ fn refused_file_pays_nothing() {
         import("").expect_error(2, cause);
     }
     fixture.write_file("payments.csv", &build_cent_payments(1));
-    import("--report payments.csv").expect_error(2, "would overwrite");
+    import("--report payments.csv").expect_error(2, "would overwrite it");
     import("--report missing/status.csv").expect_error(2, "cannot write");
     let before_id_window = SystemTime::now() - Duration::from_secs(8 * 24 * 60 * 60);
     File::open(fixture.get_path("payments.csv"))

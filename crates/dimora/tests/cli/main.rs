@@ -10,6 +10,7 @@ mod gateway_fixture;
 mod gateway_streams;
 mod guide;
 mod import;
+mod import_agents;
 mod node_replacement;
 mod outages;
 mod payments;

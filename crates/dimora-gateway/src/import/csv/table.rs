@@ -2,10 +2,10 @@
 
 use std::io::Read;
 
-use super::csv_header::{find_header_row, is_same_name};
-use super::csv_rows::{Row, RowReader};
-use super::error::{ImportError, Location, Problem};
-use super::options::ImportOptions;
+use super::header::{find_header_row, is_same_name};
+use super::rows::{Row, RowReader};
+use crate::import::error::{ImportError, Location, Problem};
+use crate::import::options::ImportOptions;
 
 /// A row below the header that is not blank.
 #[derive(Debug)]
@@ -31,7 +31,7 @@ pub fn read_table(
 ) -> Result<Vec<TableRow>, ImportError> {
     let mut text = Vec::new();
     ImportOptions::default()
-        .decode_input(input)
+        .decode_input(input)?
         .read_to_end(&mut text)?;
     let (header_number, delimiter, names) = find_header_row(&text, columns, |row, delimiter| {
         let names: Vec<_> = row.iter_cells().map(str::to_owned).collect();
@@ -62,6 +62,7 @@ fn parse_row(
     names: &[String],
     columns: &'static [&'static str],
 ) -> Result<TableRow, Problem> {
+    row.check_quotes()?;
     let mut cells = Vec::new();
     for (index, text) in row.iter_cells().enumerate() {
         if text.is_empty() {

@@ -10,7 +10,7 @@ use quick_xml::events::{BytesRef, BytesStart, Event};
 use quick_xml::name::ResolveResult;
 use quick_xml::{NsReader, XmlVersion};
 
-use super::error::{ImportError, Location, Problem};
+use crate::import::error::{ImportError, Location, Problem};
 
 const MAX_DEPTH: usize = 64;
 /// Limits one tag or comment, and the text of one element.

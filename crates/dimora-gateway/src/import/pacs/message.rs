@@ -1,33 +1,56 @@
 //! Turns the transactions of one pacs.008 or pacs.009 message into instructions, and checks them
 //! against the control totals of its group header.
 
-use dimora_types::{Amount, Currency, Label};
+use dimora_types::{Amount, Currency, Timestamp};
 
-use super::error::{ImportError, Location, Problem, name_field};
-use super::instruction::{Instruction, OriginalIds, normalize_reference};
-use super::number::normalize_xml_number;
-use super::pacs_fields::{Field, Fields, REFERENCE_PATHS};
+use super::application_header::ApplicationHeader;
+use super::fields::{Field, Fields};
+use super::parties::Blocks;
+use crate::import::agents::AgentCheck;
+use crate::import::dates::{DateKind, TimeRange};
+use crate::import::error::{ImportError, Location, Problem, name_field};
+use crate::import::instruction::{Instruction, OriginalIds, normalize_reference};
+use crate::import::number::normalize_xml_number;
 
+/// In order of preference.
+const REFERENCE_PATHS: [&str; 2] = ["RmtInf/Ustrd", "RmtInf/Strd/CdtrRefInf/Ref"];
 /// `CtrlSum` adds amounts of any currency, and no ISO 4217 currency has more decimals than this.
 const SUM_DECIMAL_COUNT: u32 = 4;
 
-pub struct Message {
+pub struct Message<'a> {
     name: String,
+    application_header: &'a ApplicationHeader,
     header: Fields,
+    /// From both headers.
+    dates: Option<TimeRange>,
+    now: Timestamp,
     transaction_count: u64,
     /// In units of 10^-`SUM_DECIMAL_COUNT`.
     sum: u128,
     currencies: Vec<Currency>,
 }
 
-impl Message {
-    pub fn new(name: String, header: Fields) -> Result<Self, Problem> {
+impl<'a> Message<'a> {
+    pub fn new(
+        name: String,
+        application_header: &'a ApplicationHeader,
+        header: Fields,
+        now: Timestamp,
+    ) -> Result<Self, Problem> {
         if header.get_text("MsgId").is_empty() {
             return name_field("MsgId", Err(Problem::Missing));
         }
+        let dates = TimeRange::find_earliest([
+            application_header.dates,
+            header.parse_date("CreDtTm", DateKind::Creation, now)?,
+            header.parse_date("IntrBkSttlmDt", DateKind::Settlement, now)?,
+        ]);
         Ok(Self {
             name,
+            application_header,
             header,
+            dates,
+            now,
             transaction_count: 0,
             sum: 0,
             currencies: Vec::new(),
@@ -38,7 +61,7 @@ impl Message {
         &mut self,
         fields: &Fields,
         position: u64,
-    ) -> Result<Instruction, Problem> {
+    ) -> Result<(Instruction, Vec<AgentCheck>), Problem> {
         let amount = fields.get_field("IntrBkSttlmAmt").ok_or(Problem::Missing);
         let (amount, currency) = name_field("IntrBkSttlmAmt", amount.and_then(parse_amount))?;
         self.transaction_count += 1;
@@ -61,6 +84,8 @@ impl Message {
                 "PmtId/UETR",
                 uetr.parse().map_err(|_| Problem::InvalidUuid(uetr.into())),
             )?
+        } else if self.application_header.is_possible_duplicate {
+            return Err(Problem::UnidentifiedDuplicate);
         } else {
             original.derive_id(self.transaction_count)
         };
@@ -71,42 +96,24 @@ impl Message {
             .find(|(_, text)| !text.is_empty())
             .unwrap_or_default();
         let reference = name_field(path, normalize_reference(reference))?;
-        let payee = self.find_payee(fields)?;
-        Ok(Instruction {
+        let blocks = Blocks {
+            application_header: &self.application_header.fields,
+            group_header: &self.header,
+            transaction: fields,
+        };
+        let (payee, checks) = blocks.find_parties()?;
+        let date = fields.parse_date("IntrBkSttlmDt", DateKind::Settlement, self.now)?;
+        let instruction = Instruction {
             position,
             id,
             payee,
             amount,
             currency,
             reference,
+            dates: TimeRange::find_earliest([self.dates, date]),
             original,
-        })
-    }
-
-    /// The first agent that is present decides: skipping one that cannot be identified would pay
-    /// a different bank than the message instructs.
-    fn find_payee(&self, fields: &Fields) -> Result<Label, Problem> {
-        let is_creditor_a_bank = self.name.starts_with("pacs.009");
-        let agents = [
-            ("InstdAgt", fields.get_agent_id("InstdAgt")),
-            ("GrpHdr/InstdAgt", self.header.get_agent_id("InstdAgt")),
-            ("CdtrAgt", fields.get_agent_id("CdtrAgt")),
-            (
-                "Cdtr",
-                fields.get_agent_id("Cdtr").filter(|_| is_creditor_a_bank),
-            ),
-        ];
-        match agents
-            .into_iter()
-            .find_map(|(agent, id)| Some((agent, id?)))
-        {
-            None => name_field("InstdAgt or CdtrAgt", Err(Problem::Missing)),
-            Some((agent, "")) => name_field(
-                agent,
-                name_field("BIC, member id or name", Err(Problem::Missing)),
-            ),
-            Some((agent, id)) => name_field(agent, id.parse()),
-        }
+        };
+        Ok((instruction, checks))
     }
 
     pub fn check_control_totals(&self) -> Result<(), ImportError> {

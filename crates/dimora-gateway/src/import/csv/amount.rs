@@ -1,0 +1,100 @@
+//! Parses an amount cell, with the currency code or symbol that a spreadsheet puts beside it.
+
+use dimora_types::{Amount, Currency};
+
+use crate::import::error::Problem;
+use crate::import::number::{DecimalSeparator, normalize_cell_number};
+
+/// Each symbol in lowercase, with the currencies that use it.
+const CURRENCY_SYMBOLS: [(&str, &str); 41] = [
+    ("€", "EUR"),
+    ("£", "GBP EGP GIP"),
+    ("¥", "JPY CNY"),
+    ("￥", "JPY CNY"),
+    ("円", "JPY"),
+    ("元", "CNY"),
+    ("$", "USD CAD AUD NZD SGD HKD MXN ARS CLP COP TWD"),
+    ("us$", "USD"),
+    ("c$", "CAD"),
+    ("ca$", "CAD"),
+    ("a$", "AUD"),
+    ("au$", "AUD"),
+    ("nz$", "NZD"),
+    ("s$", "SGD"),
+    ("hk$", "HKD"),
+    ("mx$", "MXN"),
+    ("nt$", "TWD"),
+    ("r$", "BRL"),
+    ("kr", "SEK NOK DKK ISK"),
+    ("kr.", "SEK NOK DKK ISK"),
+    ("fr.", "CHF"),
+    ("sfr.", "CHF"),
+    ("zł", "PLN"),
+    ("kč", "CZK"),
+    ("ft", "HUF"),
+    ("lei", "RON"),
+    ("лв.", "BGN"),
+    ("₺", "TRY"),
+    ("tl", "TRY"),
+    ("₽", "RUB"),
+    ("₴", "UAH"),
+    ("₹", "INR"),
+    ("₩", "KRW"),
+    ("₪", "ILS"),
+    ("฿", "THB"),
+    ("₫", "VND"),
+    ("₱", "PHP"),
+    ("₦", "NGN"),
+    ("r", "ZAR"),
+    ("rm", "MYR"),
+    ("rp", "IDR"),
+];
+
+pub fn parse_amount(
+    cell: &str,
+    currency: Currency,
+    delimiter: u8,
+    separator: Option<DecimalSeparator>,
+) -> Result<Amount, Problem> {
+    let (number, unit) = split_unit(cell);
+    if !unit.is_empty() && !unit.eq_ignore_ascii_case(currency.as_str()) {
+        let symbol = unit.to_lowercase();
+        let is_own_symbol = (CURRENCY_SYMBOLS.iter())
+            .any(|(other, codes)| *other == symbol && codes.contains(currency.as_str()));
+        if !is_own_symbol {
+            return Err(Problem::OtherCurrency {
+                unit: unit.to_owned(),
+                currency,
+            });
+        }
+    }
+    // `1.250` in a comma-delimited file is the canonical form of a three-decimal currency.
+    let is_canonical = currency.decimal_count() == 3 && delimiter == b',' && !number.contains(',');
+    let separator = separator.or(is_canonical.then_some(DecimalSeparator::Point));
+    let number = normalize_cell_number(number, separator).map_err(|cause| Problem::Number {
+        text: cell.to_owned(),
+        cause,
+    })?;
+    Ok(Amount::parse_positive(&number, currency)?)
+}
+
+/// Returns the number, and the word or symbol before or after it, which may be empty.
+pub fn split_unit(cell: &str) -> (&str, &str) {
+    let is_unit = |it: char| !it.is_ascii_digit() && !it.is_whitespace() && !"+-.,()".contains(it);
+    if !cell.contains(|it: char| it.is_ascii_digit()) {
+        return (cell, "");
+    }
+    if cell.starts_with(is_unit) {
+        let length = cell.find(|it| !is_unit(it)).unwrap_or(cell.len());
+        // The point belongs to the symbol in `kr. 50`, and to the number in `$.50`.
+        let is_abbreviation = cell[..length].ends_with(char::is_lowercase);
+        let length = length + usize::from(is_abbreviation && cell[length..].starts_with('.'));
+        return (cell[length..].trim_start(), &cell[..length]);
+    }
+    let undotted = cell.strip_suffix('.').unwrap_or(cell);
+    let number = undotted.trim_end_matches(is_unit);
+    if number.len() == undotted.len() {
+        return (cell, "");
+    }
+    (number.trim_end(), &cell[number.len()..])
+}

@@ -1,0 +1,130 @@
+//! Detects a row that would be read as another payment than its author wrote: one with shifted
+//! cells, with a quote that hides other rows, or with its end cut off.
+
+use dimora_types::Currency;
+
+use super::amount::split_unit;
+use super::columns::ColumnKind;
+use super::header::Header;
+use super::rows::Row;
+use crate::import::error::Problem;
+use crate::import::number::{NumberError, normalize_cell_number};
+
+/// Compares each row with the header and with the rows before it.
+#[derive(Default)]
+pub struct DamageDetector {
+    /// The number of cells in the first row below the header.
+    first_cell_count: Option<usize>,
+    previous_decimal_separator: Option<char>,
+}
+
+impl DamageDetector {
+    pub fn check_shape(&mut self, row: &Row<'_>, header: &Header) -> Result<(), Problem> {
+        row.check_quotes()?;
+        for (index, cell) in row.iter_cells().enumerate() {
+            let number = index + 1;
+            if index >= header.columns.len() && !cell.is_empty() {
+                let text = cell.to_owned();
+                return Err(Problem::ExtraCell { number, text });
+            }
+            if row.is_quoted(index)
+                && (cell.split(['\r', '\n']).skip(1)).any(|line| is_transfer_row(line, header))
+            {
+                return Err(Problem::OpenQuote { number });
+            }
+        }
+        // A delimiter may end every row. In one row alone, it is an empty cell that was shifted.
+        let first_cell_count = *self.first_cell_count.get_or_insert(row.cell_count());
+        let max_cell_count = first_cell_count.max(row.cell_count());
+        if max_cell_count > header.columns.len() && first_cell_count != row.cell_count() {
+            return Err(Problem::CellCount {
+                actual: row.cell_count(),
+                expected: first_cell_count,
+            });
+        }
+        check_amount_position(row, header)
+    }
+
+    /// Refuses a last row without a line end if a cut could have changed its payment.
+    pub fn check_end(
+        &mut self,
+        row: &Row<'_>,
+        header: &Header,
+        currency: Currency,
+    ) -> Result<(), Problem> {
+        let (number, unit) = split_unit(row.get_cell(header.amount));
+        let decimals = split_decimals(number, currency);
+        let previous_separator = std::mem::replace(&mut self.previous_decimal_separator, decimals);
+        if row.has_line_end {
+            return Ok(());
+        }
+        let last_index = row.cell_count() - 1;
+        let is_expendable = |kind| matches!(kind, ColumnKind::Reference | ColumnKind::Ignored);
+        let mut absent_columns = header.columns.iter().skip(last_index + 1);
+        let last_cell = row.get_cell(last_index);
+        let is_last_cell_complete = match header.columns.get(last_index).map(|it| it.kind) {
+            _ if row.is_quoted(last_index) => true,
+            // `1.25` is the start of `1.250,00` in a file whose other amounts have a comma.
+            Some(ColumnKind::Amount) => {
+                (!unit.is_empty() && last_cell.ends_with(unit))
+                    || decimals.is_some_and(|it| previous_separator.is_none_or(|other| other == it))
+            }
+            Some(ColumnKind::Id | ColumnKind::Payee) => false,
+            Some(kind) => is_expendable(kind) || !last_cell.is_empty(),
+            None => true,
+        };
+        if is_last_cell_complete && absent_columns.all(|column| is_expendable(column.kind)) {
+            Ok(())
+        } else {
+            Err(Problem::CutRow(last_cell.to_owned()))
+        }
+    }
+}
+
+/// Returns the decimal separator of `number` if it has all the decimals of `currency`.
+fn split_decimals(number: &str, currency: Currency) -> Option<char> {
+    let index = number.rfind(['.', ','])?;
+    let decimal_count = number.len() - index - 1;
+    let is_complete = decimal_count > 0 && decimal_count == currency.decimal_count() as usize;
+    number[index..].chars().next().filter(|_| is_complete)
+}
+
+/// Refuses a row whose amount may continue in the next cell, or may have moved there.
+fn check_amount_position(row: &Row<'_>, header: &Header) -> Result<(), Problem> {
+    let (amount, next) = (row.get_cell(header.amount), row.get_cell(header.amount + 1));
+    let surplus_count = row.cell_count().saturating_sub(header.columns.len());
+    let has_moved =
+        (1..=surplus_count).any(|offset| is_number(row.get_cell(header.amount + offset)));
+    // In a row without its last, empty cell, the number of cells shows no shift.
+    let is_split = header.delimiter == b','
+        && !row.is_quoted(header.amount)
+        && !row.is_quoted(header.amount + 1)
+        && next.starts_with(|it: char| it.is_ascii_digit())
+        && {
+            let joined = format!("{amount},{next}");
+            let is_grouped = joined.contains('.') || is_number(row.get_cell(header.amount + 2));
+            is_grouped && is_number(&joined)
+        };
+    if has_moved || is_split {
+        let (amount, next) = (amount.to_owned(), next.to_owned());
+        return Err(Problem::ShiftedAmount { amount, next });
+    }
+    Ok(())
+}
+
+/// Returns true if `line`, which is inside a quoted cell, has the cells of a transfer.
+fn is_transfer_row(line: &str, header: &Header) -> bool {
+    let cells: Vec<_> = line.split(char::from(header.delimiter)).collect();
+    let get_cell = |index: usize| cells.get(index).map_or("", |cell| cell.trim());
+    let is_currency = |index| get_cell(index).to_uppercase().parse::<Currency>().is_ok();
+    let has_all_cells = cells.len() >= header.columns.len();
+    let has_payee = get_cell(header.payee).contains(char::is_alphabetic);
+    is_number(get_cell(header.amount))
+        && (has_all_cells || header.currency.map_or(has_payee, is_currency))
+}
+
+fn is_number(cell: &str) -> bool {
+    let (number, unit) = split_unit(cell);
+    // A longer word makes it text, such as `Invoice 7`.
+    unit.chars().count() <= 3 && normalize_cell_number(number, None) != Err(NumberError::Malformed)
+}

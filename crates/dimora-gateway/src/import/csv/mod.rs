@@ -1,0 +1,167 @@
+//! Reads transfers from CSV.
+//!
+//! Invariant: every row below the header is blank, becomes one transfer, or fails the import. Every
+//! filled cell is obeyed, is in an ignored column, or fails the import.
+
+mod amount;
+mod columns;
+mod damage;
+mod header;
+mod rows;
+mod table;
+
+use std::io::BufRead;
+
+use dimora_types::{Currency, Timestamp};
+
+use self::amount::parse_amount;
+use self::columns::{ColumnKind, is_listed, split_words};
+use self::damage::DamageDetector;
+pub use self::header::{Header, find_header};
+use self::rows::{Row, RowReader};
+pub use self::table::{TableRow, read_table};
+use super::ImportOptions;
+use super::agents::{AgentCheck, AliasKind, Party};
+use super::dates::TimeRange;
+use super::error::{ImportError, Location, Problem, name_field};
+use super::instruction::{
+    Instruction, OriginalIds, check_formula_wrapper, normalize_reference, parse_text_id,
+};
+
+const FALSE_WORDS: &str = "false no n 0 nein falsch non faux falso nee";
+/// Words by which a title states that the amounts are not in major units.
+const SCALE_WORDS: &str = "thousands millions cents pence 000s '000 teur keur meur tausend \
+    tsd millionen mio milliers centimes miles millones migliaia milioni";
+
+pub fn read_csv(
+    input: impl BufRead,
+    header: &Header,
+    options: &ImportOptions,
+    now: Timestamp,
+    mut accept: impl FnMut(Instruction, Vec<AgentCheck>) -> Result<(), ImportError>,
+) -> Result<(), ImportError> {
+    let mut rows = RowReader::new(input, header.delimiter);
+    let mut detector = DamageDetector::default();
+    while let Some(row) = rows.read_row()? {
+        let locate = |problem: Problem| problem.at(Location::Row(row.number));
+        if row.number < header.row_number {
+            check_title(&row, header, options).map_err(locate)?;
+        } else if row.number > header.row_number && row.iter_cells().any(|cell| !cell.is_empty()) {
+            detector.check_shape(&row, header).map_err(locate)?;
+            let mut instruction = parse_payment(&row, header, options).map_err(locate)?;
+            let checks = read_other_cells(&row, header, now, &mut instruction).map_err(locate)?;
+            let end = detector.check_end(&row, header, instruction.currency);
+            end.map_err(locate)?;
+            accept(instruction, checks)?;
+        }
+    }
+    Ok(())
+}
+
+fn check_title(row: &Row<'_>, header: &Header, options: &ImportOptions) -> Result<(), Problem> {
+    // Sorting a sheet together with its header moves transfers above it.
+    if parse_payment(row, header, options).is_ok() {
+        return Err(Problem::TransferAboveHeader);
+    }
+    let is_other_currency = |word: &str| {
+        let currency = word.parse::<Currency>();
+        header.currency.is_none() && currency.is_ok_and(|it| Some(it) != options.currency)
+    };
+    for cell in row.iter_cells() {
+        let has_scale = (split_words(cell).iter()).any(|word| is_listed(SCALE_WORDS, word));
+        if has_scale || (cell.split(|it: char| !it.is_alphabetic())).any(is_other_currency) {
+            return Err(Problem::UnitInTitle(cell.to_owned()));
+        }
+    }
+    Ok(())
+}
+
+fn parse_payment(
+    row: &Row<'_>,
+    header: &Header,
+    options: &ImportOptions,
+) -> Result<Instruction, Problem> {
+    let get_optional = |column: Option<usize>| column.map_or("", |column| row.get_cell(column));
+    let get_required = |name, column| {
+        let cell = Some(get_optional(column)).filter(|cell| !cell.is_empty());
+        name_field(name, cell.ok_or(Problem::Missing))
+    };
+    let id_text = get_required("id", Some(header.id))?;
+    let id = name_field("id", parse_text_id(id_text))?;
+    let payee = name_field("payee", get_required("payee", Some(header.payee))?.parse())?;
+    let currency = match (get_required("currency", header.currency), options.currency) {
+        (Err(_), Some(default)) => default,
+        (cell, _) => name_field("currency", cell?.to_ascii_uppercase().parse())?,
+    };
+    let amount = get_required("amount", Some(header.amount))?;
+    let amount = parse_amount(
+        amount,
+        currency,
+        header.delimiter,
+        options.decimal_separator,
+    );
+    let reference = get_optional(header.reference);
+    name_field("reference", check_formula_wrapper(reference))?;
+    Ok(Instruction {
+        position: row.number,
+        id,
+        payee,
+        amount: name_field("amount", amount)?,
+        currency,
+        reference: name_field("reference", normalize_reference(reference))?,
+        dates: None,
+        original: OriginalIds {
+            instruction_id: id_text.to_owned(),
+            ..OriginalIds::default()
+        },
+    })
+}
+
+/// Adds the row's dates to `instruction`, and returns the checks of its other bank identifiers.
+fn read_other_cells(
+    row: &Row<'_>,
+    header: &Header,
+    now: Timestamp,
+    instruction: &mut Instruction,
+) -> Result<Vec<AgentCheck>, Problem> {
+    let mut checks = Vec::new();
+    for (index, column) in header.columns.iter().enumerate() {
+        let cell = row.get_cell(index);
+        let mut add_check = |field, party, kind| {
+            checks.push(AgentCheck {
+                party,
+                field,
+                kind,
+                alias: name_field(field, cell.parse())?,
+                is_required: true,
+            });
+            Ok::<_, Problem>(())
+        };
+        let is_row_index = || index == 0 && cell.bytes().all(|byte| byte.is_ascii_digit());
+        match column.kind {
+            _ if cell.is_empty() => {}
+            ColumnKind::Date(kind) => {
+                let range = name_field(&column.name, TimeRange::parse(cell, kind, now))?;
+                instruction.dates = TimeRange::find_earliest([instruction.dates, Some(range)]);
+            }
+            ColumnKind::Payer => add_check("payer", Party::Payer, AliasKind::Other)?,
+            ColumnKind::PayeeAlias(kind) => {
+                add_check("bank", Party::Payee(instruction.payee.clone()), kind)?;
+            }
+            ColumnKind::UnsupportedFlag if !is_listed(FALSE_WORDS, &cell.to_lowercase()) => {
+                return name_field(&column.name, Err(Problem::UnsupportedFlag(cell.to_owned())));
+            }
+            ColumnKind::Unknown if column.name.is_empty() && is_row_index() => {}
+            ColumnKind::Unknown if column.name.is_empty() => {
+                let (number, text) = (index + 1, cell.to_owned());
+                return Err(Problem::ExtraCell { number, text });
+            }
+            ColumnKind::Unknown => {
+                let (name, text) = (column.name.clone(), cell.to_owned());
+                return Err(Problem::UnknownColumn { name, text });
+            }
+            _ => {}
+        }
+    }
+    Ok(checks)
+}

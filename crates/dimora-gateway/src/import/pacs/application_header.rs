@@ -1,0 +1,65 @@
+//! The business application header, which can say that its message is no order to pay.
+
+use dimora_types::Timestamp;
+
+use super::fields::Fields;
+use crate::import::dates::{DateKind, TimeRange};
+use crate::import::error::{Problem, name_field};
+
+/// Words in `BizSvc`, as in `swift.cbprplus.adv.02`, for a message that must not settle at once.
+const REFUSED_SERVICE_WORDS: [&str; 6] = ["adv", "advice", "inst", "instant", "sctinst", "test"];
+
+/// The default stands for a message without a header.
+#[derive(Default)]
+pub struct ApplicationHeader {
+    pub fields: Fields,
+    pub dates: Option<TimeRange>,
+    /// The message may have been sent before, under another `MsgId`.
+    pub is_possible_duplicate: bool,
+}
+
+impl ApplicationHeader {
+    pub fn new(fields: Fields, now: Timestamp) -> Result<Self, Problem> {
+        let refuse = |path, reason| {
+            let code = fields.get_text(path).to_owned();
+            name_field(path, Err(Problem::RefusedCode { code, reason }))
+        };
+        let service = fields.get_text("BizSvc").to_ascii_lowercase();
+        let mut words = service.split(|it: char| !it.is_ascii_alphabetic());
+        if words.any(|word| REFUSED_SERVICE_WORDS.contains(&word)) {
+            return refuse("BizSvc", "it is an advice, a test or an instant payment");
+        }
+        let is_duplicate = match fields.get_text("CpyDplct") {
+            "" => false,
+            "DUPL" => true,
+            _ => return refuse("CpyDplct", "a copy informs, and is no order to pay"),
+        };
+        let dates = TimeRange::find_earliest([
+            fields.parse_date("CreDt", DateKind::Creation, now)?,
+            fields.parse_date("BizPrcgDt", DateKind::Settlement, now)?,
+        ]);
+        Ok(Self {
+            is_possible_duplicate: is_duplicate || is_set(fields.get_text("PssblDplct")),
+            dates,
+            fields,
+        })
+    }
+
+    /// `message_type` is `pacs.008` or `pacs.009`.
+    pub fn check_message_type(&self, message_type: &str) -> Result<(), Problem> {
+        let declared = self.fields.get_text("MsgDefIdr");
+        if declared.is_empty() || declared.contains(message_type) {
+            return Ok(());
+        }
+        let problem = Problem::RefusedCode {
+            code: declared.to_owned(),
+            reason: "the message below the header is of another type",
+        };
+        name_field("AppHdr/MsgDefIdr", Err(problem))
+    }
+}
+
+/// Reads an indicator. Any text that is not clearly false sets it.
+pub fn is_set(text: &str) -> bool {
+    !matches!(text.trim(), "" | "false" | "0")
+}

@@ -1,0 +1,118 @@
+//! Collects the obeyed values of one header or transaction, and refuses what its rules refuse.
+
+use std::io::BufRead;
+
+use dimora_types::Timestamp;
+
+use super::schema::{Block, Rule, get_rule};
+use super::xml_events::{XmlEvent, XmlEventReader};
+use crate::import::dates::{DateKind, TimeRange};
+use crate::import::error::{ImportError, Problem, name_field};
+
+const MAX_FIELD_BYTES: usize = 1024;
+/// One more than the longest path that a rule names.
+const MAX_RULE_DEPTH: usize = 7;
+
+pub struct Field {
+    /// Relative to the block.
+    path: String,
+    pub text: String,
+    /// The `Ccy` attribute.
+    pub currency: Option<String>,
+}
+
+#[derive(Default)]
+pub struct Fields(Vec<Field>);
+
+impl Fields {
+    pub fn get_field(&self, path: &str) -> Option<&Field> {
+        self.0.iter().find(|field| field.path == path)
+    }
+
+    /// Returns the empty string if the element is absent.
+    pub fn get_text(&self, path: &str) -> &str {
+        self.get_field(path).map_or("", |field| &field.text)
+    }
+
+    /// Returns the text of `child`, which starts with a slash, in the element `parent`.
+    pub fn get_child_text(&self, parent: &str, child: &str) -> &str {
+        let is_match = |field: &&Field| field.path.strip_prefix(parent) == Some(child);
+        self.0.iter().find(is_match).map_or("", |field| &field.text)
+    }
+
+    pub fn parse_date(
+        &self,
+        path: &str,
+        kind: DateKind,
+        now: Timestamp,
+    ) -> Result<Option<TimeRange>, Problem> {
+        match self.get_text(path) {
+            "" => Ok(None),
+            text => name_field(path, TimeRange::parse(text, kind, now)).map(Some),
+        }
+    }
+
+    /// `text` is `None` if the element has children.
+    fn add_element(
+        &mut self,
+        block: Block,
+        path: &str,
+        text: Option<&str>,
+        currency: Option<String>,
+    ) -> Result<(), Problem> {
+        let mut names = [""; MAX_RULE_DEPTH];
+        let slots = names.iter_mut().zip(path.split('/'));
+        let depth = slots.map(|(slot, name)| *slot = name).count();
+        let rule = get_rule(block, &names[..depth]);
+        let text = match (&rule, text.map(str::trim)) {
+            (Rule::Harmless, _) | (Rule::Container, None | Some("")) => return Ok(()),
+            (Rule::Refused(reason), _) => return Err(Problem::RefusedElement(reason)),
+            (Rule::Agent, None | Some("")) => "",
+            (Rule::Container | Rule::Agent, Some(_)) => return Err(Problem::UnexpectedText),
+            (_, None) => return Err(Problem::ChildElements),
+            (Rule::Code(codes, _), Some(code)) if codes.contains(&code) => return Ok(()),
+            (Rule::Code(_, reason), Some(code)) => {
+                let code = code.to_owned();
+                return Err(Problem::RefusedCode { code, reason });
+            }
+            (Rule::Value | Rule::JoinedValue, Some(text)) => text,
+        };
+        if self.get_text(path).len() + text.len() > MAX_FIELD_BYTES {
+            return Err(Problem::TextTooLong {
+                max_bytes: MAX_FIELD_BYTES,
+            });
+        }
+        match self.0.iter_mut().find(|field| field.path == path) {
+            Some(field) if matches!(rule, Rule::JoinedValue) => {
+                field.text = format!("{} {text}", field.text).trim().into()
+            }
+            Some(_) => return Err(Problem::UnexpectedElement),
+            None => self.0.push(Field {
+                path: path.to_owned(),
+                text: text.to_owned(),
+                currency,
+            }),
+        }
+        Ok(())
+    }
+}
+
+/// Reads from just after the start tag of `block` through its end tag.
+pub fn read_fields(
+    reader: &mut XmlEventReader<impl BufRead>,
+    block: Block,
+) -> Result<Fields, ImportError> {
+    let prefix_length = reader.get_path().len() + 1;
+    let mut fields = Fields::default();
+    while let Some(event) = reader.read_event()? {
+        let XmlEvent::End { text, currency } = event else {
+            continue;
+        };
+        let Some(path) = reader.get_path().get(prefix_length..) else {
+            break;
+        };
+        let result = fields.add_element(block, path, text.as_deref(), currency);
+        result.map_err(|problem| problem.at(reader.get_location()))?;
+    }
+    Ok(fields)
+}

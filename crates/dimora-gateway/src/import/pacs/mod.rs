@@ -1,0 +1,164 @@
+//! Finds the pacs.008 and pacs.009 messages in an XML file and reads their transactions.
+//!
+//! Elements are matched by local name below the message's root, so any version, namespace prefix
+//! and envelope works. A file may hold several messages; one of another type fails the import. A
+//! business application header applies to every message up to the next header.
+
+mod application_header;
+mod fields;
+mod message;
+mod parties;
+mod schema;
+mod xml_events;
+
+use std::io::BufRead;
+
+use dimora_types::Timestamp;
+
+use self::application_header::{ApplicationHeader, is_set};
+use self::fields::read_fields;
+use self::message::Message;
+use self::schema::{Block, UNKNOWN_ELEMENT};
+use self::xml_events::{XmlEvent, XmlEventReader};
+use super::agents::AgentCheck;
+use super::error::{ImportError, Location, Problem, name_field};
+use super::instruction::Instruction;
+
+const MESSAGE_ROOTS: [(&str, &str, Block); 3] = [
+    ("FIToFICstmrCdtTrf", "pacs.008", Block::Pacs008Transaction),
+    ("FICdtTrf", "pacs.009", Block::Pacs009Transaction),
+    // The root of pacs.009 up to version 03.
+    ("FinInstnCdtTrf", "pacs.009", Block::Pacs009Transaction),
+];
+/// How envelopes mark a copy or a repeat outside a business application header.
+const ENVELOPE_FLAGS: [&str; 5] = [
+    "CpyDplct",
+    "PssblDplct",
+    "PossibleDuplicate",
+    "IsPossibleDuplicate",
+    "PDE",
+];
+
+struct PacsReader<R, F> {
+    events: XmlEventReader<R>,
+    accept: F,
+    now: Timestamp,
+    header: ApplicationHeader,
+    /// Where `header` is, until a message follows it.
+    unused_header: Option<Location>,
+    transaction_count: u64,
+}
+
+pub fn read_pacs(
+    input: impl BufRead,
+    now: Timestamp,
+    accept: impl FnMut(Instruction, Vec<AgentCheck>) -> Result<(), ImportError>,
+) -> Result<(), ImportError> {
+    let mut reader = PacsReader {
+        events: XmlEventReader::new(input),
+        accept,
+        now,
+        header: ApplicationHeader::default(),
+        unused_header: None,
+        transaction_count: 0,
+    };
+    while let Some(event) = reader.events.read_event()? {
+        reader.handle_envelope_event(event)?;
+    }
+    if reader.transaction_count == 0 {
+        return Err(Problem::UnsupportedMessage("none".to_owned()).at(Location::File));
+    }
+    reader.check_header_use()
+}
+
+impl<R, F> PacsReader<R, F>
+where
+    R: BufRead,
+    F: FnMut(Instruction, Vec<AgentCheck>) -> Result<(), ImportError>,
+{
+    fn handle_envelope_event(&mut self, event: XmlEvent) -> Result<(), ImportError> {
+        let (parent, name) = self.events.get_path().rsplit_once('/').unwrap_or_default();
+        if let XmlEvent::End { text, .. } = event {
+            if ENVELOPE_FLAGS.contains(&name) && text.is_none_or(|text| is_set(&text)) {
+                let reason = "it marks a copy or a possible duplicate";
+                return Err(Problem::RefusedElement(reason).at(self.events.get_location()));
+            }
+            return Ok(());
+        }
+        let message_name = self.events.get_message_name();
+        let is_in_header_namespace = message_name.is_some_and(|it| it.starts_with("head.001."));
+        if let Some(&(_, message_type, block)) = MESSAGE_ROOTS.iter().find(|it| it.0 == name) {
+            self.read_message(message_type, block)
+        } else if name == "AppHdr" || (is_in_header_namespace && name != "Document") {
+            self.read_application_header()
+        } else if matches!(name, "GrpHdr" | "CdtTrfTxInf" | "SplmtryData")
+            || (parent.ends_with("/Document")
+                && message_name.is_some_and(is_other_business_message))
+        {
+            let found = message_name.unwrap_or(self.events.get_path()).to_owned();
+            Err(Problem::UnsupportedMessage(found).at(self.events.get_location()))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn read_application_header(&mut self) -> Result<(), ImportError> {
+        self.check_header_use()?;
+        let location = self.events.get_location();
+        let fields = read_fields(&mut self.events, Block::ApplicationHeader)?;
+        let header = ApplicationHeader::new(fields, self.now);
+        self.header = header.map_err(|problem| problem.at(location.clone()))?;
+        self.unused_header = Some(location);
+        Ok(())
+    }
+
+    /// A header that follows its message would otherwise be dropped.
+    fn check_header_use(&mut self) -> Result<(), ImportError> {
+        let problem = Problem::RefusedElement("no message follows this header");
+        (self.unused_header.take()).map_or(Ok(()), |location| Err(problem.at(location)))
+    }
+
+    /// Reads from just after the start tag of a message's root through its end tag.
+    fn read_message(&mut self, message_type: &str, block: Block) -> Result<(), ImportError> {
+        let events = &mut self.events;
+        let root_length = events.get_path().len();
+        self.unused_header = None;
+        let type_check = self.header.check_message_type(message_type);
+        type_check.map_err(|problem| problem.at(events.get_location()))?;
+        let mut message = None;
+        while let Some(XmlEvent::Start) = events.read_event()? {
+            match (&events.get_path()[root_length..], &mut message) {
+                ("/GrpHdr", None) => {
+                    let name =
+                        (events.get_message_name()).filter(|it| it.starts_with(message_type));
+                    let name = name.unwrap_or(message_type).to_owned();
+                    let location = events.get_location();
+                    let fields = read_fields(events, Block::GroupHeader)?;
+                    let result = Message::new(name, &self.header, fields, self.now);
+                    message = Some(result.map_err(|problem| problem.at(location))?);
+                }
+                ("/CdtTrfTxInf", Some(message)) => {
+                    self.transaction_count += 1;
+                    let position = self.transaction_count;
+                    let result = message.add_transaction(&read_fields(events, block)?, position);
+                    let (instruction, checks) =
+                        result.map_err(|problem| problem.at(Location::Transaction(position)))?;
+                    (self.accept)(instruction, checks)?;
+                }
+                ("/GrpHdr" | "/CdtTrfTxInf", _) => {
+                    return Err(Problem::UnexpectedElement.at(events.get_location()));
+                }
+                _ => return Err(Problem::RefusedElement(UNKNOWN_ELEMENT).at(events.get_location())),
+            }
+        }
+        name_field("GrpHdr", message.ok_or(Problem::Missing))
+            .map_err(|problem| problem.at(events.get_location()))?
+            .check_control_totals()
+    }
+}
+
+fn is_other_business_message(message_name: &str) -> bool {
+    !["head.", "pacs.008.", "pacs.009."]
+        .iter()
+        .any(|prefix| message_name.starts_with(prefix))
+}

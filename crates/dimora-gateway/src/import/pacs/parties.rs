@@ -1,0 +1,177 @@
+//! Finds the payee of a transaction, and the identifiers that must agree with payer and payee.
+
+use dimora_types::Label;
+
+use super::fields::Fields;
+use super::schema::CLEARING_SYSTEM;
+use crate::import::agents::{AgentCheck, AliasKind, Party};
+use crate::import::error::{Problem, name_field};
+
+/// An agent's identifiers in order of preference, each with the elements that name its issuer.
+const IDENTIFIERS: [(AliasKind, &str, &[&str]); 5] = [
+    (AliasKind::Bic, "/FinInstnId/BICFI", &[]),
+    (AliasKind::Bic, "/FinInstnId/BIC", &[]),
+    (
+        AliasKind::MemberId,
+        "/FinInstnId/ClrSysMmbId/MmbId",
+        &[
+            "/FinInstnId/ClrSysMmbId/ClrSysId/Cd",
+            "/FinInstnId/ClrSysMmbId/ClrSysId/Prtry",
+        ],
+    ),
+    (
+        AliasKind::Other,
+        "/FinInstnId/Othr/Id",
+        &[
+            "/FinInstnId/Othr/SchmeNm/Cd",
+            "/FinInstnId/Othr/SchmeNm/Prtry",
+            "/FinInstnId/Othr/Issr",
+        ],
+    ),
+    (AliasKind::Other, "/FinInstnId/Nm", &[]),
+];
+
+/// The three blocks in which a transaction's agents can be.
+pub struct Blocks<'a> {
+    pub application_header: &'a Fields,
+    pub group_header: &'a Fields,
+    pub transaction: &'a Fields,
+}
+
+#[derive(Clone, Copy)]
+struct Agent<'a> {
+    /// The name in errors.
+    name: &'static str,
+    path: &'static str,
+    fields: &'a Fields,
+}
+
+impl<'a> Blocks<'a> {
+    fn get_agent(&self, name: &'static str) -> Option<Agent<'a>> {
+        let (fields, path) = match name.split_once('/') {
+            Some(("AppHdr", path)) => (self.application_header, path),
+            Some((_, path)) => (self.group_header, path),
+            None => (self.transaction, name),
+        };
+        fields.get_field(path).map(|_| Agent { name, path, fields })
+    }
+
+    fn find_first_agent(&self, names: &[&'static str]) -> Option<Agent<'a>> {
+        names.iter().find_map(|name| self.get_agent(name))
+    }
+
+    /// The payee is the next agent in the chain. The first that is present decides, because
+    /// skipping one that cannot be identified would pay another bank than the message instructs.
+    pub fn find_parties(&self) -> Result<(Label, Vec<AgentCheck>), Problem> {
+        let next_agent = self.find_first_agent(&["InstdAgt", "GrpHdr/InstdAgt", "IntrmyAgt1"]);
+        if next_agent.is_none() && (self.find_first_agent(&["IntrmyAgt2", "IntrmyAgt3"])).is_some()
+        {
+            return name_field("IntrmyAgt1", Err(Problem::Missing));
+        }
+        let agent = next_agent.or_else(|| self.find_first_agent(&["CdtrAgt", "Cdtr"]));
+        let agent = name_field("InstdAgt or CdtrAgt", agent.ok_or(Problem::Missing))?;
+        let payee: Label = name_field(agent.name, agent.list_aliases()?[0].1.parse())?;
+
+        let mut checks = Vec::new();
+        let party = Party::Payee(payee.clone());
+        agent.add_required_checks(&party, &mut checks)?;
+        if agent.name == "InstdAgt"
+            && let Some(group_agent) = self.get_agent("GrpHdr/InstdAgt")
+        {
+            group_agent.add_optional_checks(&party, &mut checks);
+        }
+        // The receiver and the sender of a message may be a network or a service provider.
+        if let Some(receiver) = self.get_agent("AppHdr/To/FIId") {
+            receiver.add_optional_checks(&party, &mut checks);
+        }
+        if let Some(sender) = self.get_agent("AppHdr/Fr/FIId") {
+            sender.add_optional_checks(&Party::Payer, &mut checks);
+        }
+        self.add_payer_checks(&mut checks)?;
+        Ok((payee, checks))
+    }
+
+    fn add_payer_checks(&self, checks: &mut Vec<AgentCheck>) -> Result<(), Problem> {
+        let agents = ["InstgAgt", "GrpHdr/InstgAgt"].map(|name| self.get_agent(name));
+        for agent in agents.iter().flatten() {
+            agent.add_required_checks(&Party::Payer, checks)?;
+        }
+        let is_forwarded = (self.find_first_agent(&["PrvsInstgAgt1", "PrvsInstgAgt"])).is_some();
+        // A member may pay for a debtor agent that is none.
+        if agents.iter().all(Option::is_none)
+            && !is_forwarded
+            && let Some(agent) = self.find_first_agent(&["DbtrAgt", "Dbtr"])
+        {
+            agent.add_optional_checks(&Party::Payer, checks);
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Agent<'a> {
+    /// Returns at least one identifier. One that another system issued means nothing here, and
+    /// marks a bank that only its BIC can identify.
+    fn list_aliases(&self) -> Result<Vec<(AliasKind, &'a str)>, Problem> {
+        let get_text = |path: &str| self.fields.get_child_text(self.path, path);
+        let mut aliases = Vec::new();
+        for (kind, path, issuer_paths) in IDENTIFIERS {
+            let alias = get_text(path);
+            let mut issuers = issuer_paths.iter().map(|path| get_text(path));
+            match issuers.find(|it| !it.is_empty() && !it.eq_ignore_ascii_case(CLEARING_SYSTEM)) {
+                Some(issuer) if aliases.is_empty() => {
+                    let (alias, issuer) = (alias.to_owned(), issuer.to_owned());
+                    return name_field(self.name, Err(Problem::OtherIssuer { alias, issuer }));
+                }
+                None if !alias.is_empty() => aliases.push((kind, alias)),
+                _ => {}
+            }
+        }
+        if aliases.is_empty() {
+            let missing = name_field("BIC, member id or name", Err(Problem::Missing));
+            return name_field(self.name, missing);
+        }
+        Ok(aliases)
+    }
+
+    /// The agent must be `party`. A name beside an identifier may be spelt in any way.
+    fn add_required_checks(
+        &self,
+        party: &Party,
+        checks: &mut Vec<AgentCheck>,
+    ) -> Result<(), Problem> {
+        for (index, (kind, alias)) in self.list_aliases()?.into_iter().enumerate() {
+            let is_required = index == 0 || kind != AliasKind::Other;
+            match alias.parse() {
+                Ok(alias) => checks.push(self.build_check(party, kind, alias, is_required)),
+                Err(error) if is_required => return name_field(self.name, Err(error)),
+                // No member has a name that is not a label.
+                Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The agent must be `party` or no member.
+    fn add_optional_checks(&self, party: &Party, checks: &mut Vec<AgentCheck>) {
+        for (kind, alias) in self.list_aliases().unwrap_or_default() {
+            let alias = alias.parse().ok();
+            checks.extend(alias.map(|alias| self.build_check(party, kind, alias, false)));
+        }
+    }
+
+    fn build_check(
+        &self,
+        party: &Party,
+        kind: AliasKind,
+        alias: Label,
+        is_required: bool,
+    ) -> AgentCheck {
+        AgentCheck {
+            party: party.clone(),
+            field: self.name,
+            kind,
+            alias,
+            is_required,
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Decides for each element of a message whether it is obeyed, harmless or refused.
+//!
+//! An element that is not listed is refused, unless it is inside a harmless one. `docs/files.md`
+//! has the same table.
+
+/// The value of `ClrSys` and `ClrSysId` that names this ledger.
+pub const CLEARING_SYSTEM: &str = "DIMORA";
+
+const SERVICE_LEVELS: &[&str] = &[
+    "SEPA", "NURG", "URGP", "SDVA", "PRPT", "NPCA", "G001", "G003", "G004", "G007", "G009",
+];
+const LOCAL_INSTRUMENTS: &[&str] = &["TRF", "SCT", "CTRC", "BTRC", "COVC"];
+const OTHER_SETTLEMENT: &str = "it says that the amount settles outside this ledger";
+const OTHER_KIND: &str = "it may be an instant payment, an advice or another kind of payment that \
+    does not settle at once";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Block {
+    ApplicationHeader,
+    GroupHeader,
+    Pacs008Transaction,
+    Pacs009Transaction,
+}
+
+pub enum Rule {
+    /// Has child elements, each with its own rule.
+    Container,
+    /// A container whose presence matters.
+    Agent,
+    /// Text that occurs once.
+    Value,
+    /// Text whose repetitions are joined with a space.
+    JoinedValue,
+    /// Text that must be one of these codes. Any other is refused for this reason.
+    Code(&'static [&'static str], &'static str),
+    Harmless,
+    Refused(&'static str),
+}
+
+pub const UNKNOWN_ELEMENT: &str = "the element is not known, and could change the payment";
+
+/// `path` has the names of the elements below `block`.
+pub fn get_rule(block: Block, path: &[&str]) -> Rule {
+    let rule = match block {
+        Block::ApplicationHeader => get_application_header_rule(path),
+        Block::GroupHeader => get_group_rule(path).or_else(|| get_shared_rule(path)),
+        _ => get_transaction_rule(block, path).or_else(|| get_shared_rule(path)),
+    };
+    rule.unwrap_or(Rule::Refused(UNKNOWN_ELEMENT))
+}
+
+#[rustfmt::skip]
+fn get_application_header_rule(path: &[&str]) -> Option<Rule> {
+    Some(match path {
+        ["Fr" | "To"] => Rule::Container,
+        ["Fr" | "To", "FIId", rest @ ..] => return get_agent_rule(rest),
+        ["Fr" | "To", "OrgId", ..] => Rule::Harmless,
+        ["MsgDefIdr" | "BizSvc" | "CreDt" | "BizPrcgDt" | "CpyDplct" | "PssblDplct"] => Rule::Value,
+        ["CharSet" | "BizMsgIdr" | "MktPrctc" | "Prty" | "Sgntr" | "Rltd", ..] => Rule::Harmless,
+        _ => return None,
+    })
+}
+
+#[rustfmt::skip]
+fn get_group_rule(path: &[&str]) -> Option<Rule> {
+    Some(match path {
+        ["MsgId" | "CreDtTm" | "NbOfTxs" | "CtrlSum" | "TtlIntrBkSttlmAmt"] => Rule::Value,
+        ["BtchBookg"] => Rule::Harmless,
+        ["SttlmInf"] | ["SttlmInf", "ClrSys"] => Rule::Container,
+        ["SttlmInf", "SttlmMtd"] => Rule::Code(&["CLRG", "INDA"], OTHER_SETTLEMENT),
+        ["SttlmInf", "ClrSys", "Cd" | "Prtry"] => Rule::Code(&[CLEARING_SYSTEM], OTHER_SETTLEMENT),
+        // A settlement account, or a reimbursement agent.
+        ["SttlmInf", ..] => Rule::Refused(OTHER_SETTLEMENT),
+        _ => return None,
+    })
+}
+
+/// The elements that may be in the group header or in a transaction.
+#[rustfmt::skip]
+fn get_shared_rule(path: &[&str]) -> Option<Rule> {
+    Some(match path {
+        ["IntrBkSttlmDt"] => Rule::Value,
+        ["InstgAgt" | "InstdAgt", rest @ ..] => return get_agent_rule(rest),
+        ["PmtTpInf"] | ["PmtTpInf", "SvcLvl" | "LclInstrm"] => Rule::Container,
+        ["PmtTpInf", "InstrPrty" | "CtgyPurp", ..] => Rule::Harmless,
+        ["PmtTpInf", "ClrChanl"] => Rule::Code(&["RTGS"], OTHER_SETTLEMENT),
+        ["PmtTpInf", "SvcLvl", "Cd" | "Prtry"] => Rule::Code(SERVICE_LEVELS, OTHER_KIND),
+        ["PmtTpInf", "LclInstrm", "Cd" | "Prtry"] => Rule::Code(LOCAL_INSTRUMENTS, OTHER_KIND),
+        ["SttlmTmReq" | "XpryDtTm", ..] => {
+            Rule::Refused("a file settles now, and cannot keep a start time or a deadline")
+        }
+        _ => return None,
+    })
+}
+
+#[rustfmt::skip]
+fn get_transaction_rule(block: Block, path: &[&str]) -> Option<Rule> {
+    Some(match path {
+        ["PmtId" | "RmtInf" | "InstrForCdtrAgt"] => Rule::Container,
+        ["PmtId", "InstrId" | "EndToEndId" | "TxId" | "UETR"] | ["IntrBkSttlmAmt"] => Rule::Value,
+        ["RmtInf", "Ustrd"] | ["RmtInf", "Strd", "CdtrRefInf", "Ref"] => Rule::JoinedValue,
+        ["PmtId", "ClrSysRef"] | ["RmtInf", "Strd", ..] => Rule::Harmless,
+        [
+            "PrvsInstgAgt" | "PrvsInstgAgt1" | "IntrmyAgt1" | "IntrmyAgt2" | "IntrmyAgt3"
+            | "DbtrAgt" | "CdtrAgt",
+            rest @ ..,
+        ] => return get_agent_rule(rest),
+        ["Dbtr" | "Cdtr", rest @ ..] if block == Block::Pacs009Transaction => {
+            return get_agent_rule(rest);
+        }
+        ["InstrForCdtrAgt", "InstrInf"] => Rule::Harmless,
+        ["InstrForCdtrAgt", "Cd"] => {
+            Rule::Code(&["PHOB", "TELB"], "the payee would not learn how to pay the creditor")
+        }
+        ["InstrForNxtAgt", ..] => Rule::Refused("no agent would read the instruction"),
+        ["SttlmTmIndctn", ..] => Rule::Refused("it says that the amount has already settled"),
+        [
+            "SttlmPrty" | "AccptncDtTm" | "PoolgAdjstmntDt" | "InstdAmt" | "XchgRate" | "AgrdRate"
+            | "ChrgBr" | "ChrgsInf" | "MndtRltdInf" | "PmtSgntr" | "PrvsInstgAgt2" | "PrvsInstgAgt3"
+            | "PrvsInstgAgtAcct" | "PrvsInstgAgt1Acct" | "PrvsInstgAgt2Acct" | "PrvsInstgAgt3Acct"
+            | "IntrmyAgt1Acct" | "IntrmyAgt2Acct" | "IntrmyAgt3Acct" | "UltmtDbtr" | "InitgPty"
+            | "Dbtr" | "DbtrAcct" | "DbtrAgtAcct" | "CdtrAgtAcct" | "Cdtr" | "CdtrAcct"
+            | "UltmtCdtr" | "Purp" | "RgltryRptg" | "Tax" | "TaxRmt" | "RltdRmtInf"
+            | "UndrlygCstmrCdtTrf" | "UndrlygFICdtTrf" | "UndrlygAllcn",
+            ..,
+        ] => Rule::Harmless,
+        _ => return None,
+    })
+}
+
+#[rustfmt::skip]
+fn get_agent_rule(path: &[&str]) -> Option<Rule> {
+    Some(match path {
+        [] => Rule::Agent,
+        ["FinInstnId"]
+        | ["FinInstnId", "ClrSysMmbId" | "Othr"]
+        | ["FinInstnId", "ClrSysMmbId", "ClrSysId"]
+        | ["FinInstnId", "Othr", "SchmeNm"] => Rule::Container,
+        // `BIC` is the name in versions before 03.
+        ["FinInstnId", "BICFI" | "BIC" | "Nm"]
+        | ["FinInstnId", "ClrSysMmbId", "MmbId"]
+        | ["FinInstnId", "ClrSysMmbId", "ClrSysId", "Cd" | "Prtry"]
+        | ["FinInstnId", "Othr", "Id" | "Issr"]
+        | ["FinInstnId", "Othr", "SchmeNm", "Cd" | "Prtry"] => Rule::Value,
+        ["FinInstnId", "LEI" | "PstlAdr", ..] | ["BrnchId", ..] => Rule::Harmless,
+        _ => return None,
+    })
+}

@@ -1,0 +1,130 @@
+//! A column that could change a payment is obeyed or refused.
+
+use dimora_gateway::import::{ImportOptions, PaymentFile};
+
+use crate::support::*;
+
+fn build_file(column: &str, cell: &str) -> String {
+    format!("id;payee;amount;currency;{column}\nA;bank-2;7,00;EUR;{cell}\n")
+}
+
+#[test]
+fn currency_column_is_obeyed_under_its_other_names() {
+    for name in [
+        "CCY",
+        "Währung",
+        "Devise",
+        "currency_code",
+        "Moneda",
+        "Valuta",
+    ] {
+        let input = format!("id,payee,amount,{name}\nA,bank-2,7.00,USD\n");
+        let instructions = import_with_options(input, &build_euro_options()).unwrap();
+        assert_eq!(instructions[0].currency.as_str(), "USD", "{name}");
+        assert_refused(build_file(name, "USD"), "two `currency` columns");
+    }
+}
+
+#[test]
+fn unknown_column_is_refused_unless_it_is_empty_or_ignored_by_name() {
+    let names = [
+        "Debit/Credit",
+        "S/H",
+        "Sens",
+        "fee",
+        "Betrag",
+        "status",
+        "expires_at",
+        "Amount $",
+        "invoice amount",
+        "Customer currency",
+        "debtor",
+        "type",
+        "due date",
+        "金額",
+        "x",
+    ];
+    for name in names {
+        assert_refused(build_file(name, "1"), &format!("--ignore-column {name:?}"));
+        assert_eq!(import_file(build_file(name, "")).len(), 1);
+        let options = ImportOptions {
+            ignored_columns: vec![name.to_uppercase()],
+            ..ImportOptions::default()
+        };
+        import_with_options(build_file(name, "1"), &options).unwrap();
+    }
+    assert_refused(
+        "id,,payee,amount,currency\nA,USD,b,1,EUR\n",
+        "column 2 has no header",
+    );
+    assert_eq!(
+        import_file(",id,payee,amount,currency\n0,A,b,1,EUR\n").len(),
+        1
+    );
+}
+
+#[test]
+fn harmless_column_is_ignored_and_listed() {
+    let names = [
+        "Address",
+        "payee address line 2",
+        "NOTES",
+        "Cost Centre",
+        "invoiceNumber",
+        "E-Mail",
+        "Straße",
+        "Libellé",
+        "Invoice date",
+        "Beneficiary name",
+    ];
+    for name in names {
+        let input = build_file(name, "12 High Street");
+        let file = PaymentFile::read(input.as_bytes(), &ImportOptions::default()).unwrap();
+        assert_eq!(file.ignored_columns(), [name]);
+    }
+}
+
+#[test]
+fn two_phase_and_linked_flags_must_be_false() {
+    for name in ["is_two_phase", "Two-Phase", "isLinked"] {
+        assert_refused(build_file(name, "TRUE"), "settle at once");
+        assert_eq!(import_file(build_file(name, "FALSE")).len(), 1);
+    }
+}
+
+#[test]
+fn title_that_states_another_unit_is_refused() {
+    let import = |title| {
+        let input = format!("{title}\nid,payee,amount\nA,bank-2,7.00\n");
+        import_with_options(input, &build_euro_options()).map_err(|error| error.to_string())
+    };
+    for title in ["Currency: USD", "Amounts in thousands", "Zahlungen (TEUR)"] {
+        assert!(import(title).unwrap_err().starts_with("row 1: the title"));
+    }
+    import("Payments in EUR, January").unwrap();
+}
+
+#[test]
+fn currency_symbol_must_fit_the_currency() {
+    let build = |amount, currency| format!("id;payee;amount;currency\nA;b;{amount};{currency}\n");
+    for (amount, currency) in [
+        ("1 420,75 kr", "SEK"),
+        ("kr. 1.420,75", "DKK"),
+        ("1.420,75 kr.", "DKK"),
+        ("Fr. 1'420.75", "CHF"),
+        ("1420,75 zł", "PLN"),
+        ("R$ 1.420,75", "BRL"),
+        ("$1,420.75", "CAD"),
+        ("1420.75 eur", "EUR"),
+    ] {
+        let instruction = &import_file(build(amount, currency))[0];
+        assert_eq!(instruction.amount.0, 142_075, "{amount}");
+    }
+    for amount in ["5 kr", "£5", "5 USD", "5k", "5 CR", "5%", "−5"] {
+        assert_refused(build(amount, "EUR"), "is not a symbol of the currency");
+    }
+    for amount in ["(5)", "5-", "-€5", "€-5", "€5 USD"] {
+        assert_refused(build(amount, "EUR"), "is not a positive decimal");
+    }
+    assert_refused(build("US$5", "EUR"), "\"US$\" is not");
+}

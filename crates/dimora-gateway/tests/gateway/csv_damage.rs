@@ -1,0 +1,95 @@
+//! A damaged row is never read as another payment.
+
+use crate::support::*;
+
+fn import_in_euros(input: &str) -> Result<Vec<String>, String> {
+    let instructions = import_with_options(input, &build_euro_options());
+    (instructions.map(|it| list_payments(&it))).map_err(|error| error.to_string())
+}
+
+#[test]
+fn unquoted_delimiter_does_not_change_an_amount_or_an_id() {
+    for input in [
+        "id,payee,amount,reference\nA,b,1.00,x\nB,b,7,250.10,\n",
+        "id,payee,amount,reference\nB,b,7,250.10,\n",
+        "id,payee,amount,reference\nB,b,7,250.10\n",
+        "id,payee,amount,reference\nB,b,7,25,\n",
+        "id,payee,amount,reference,note\nB,b,1,250,000\n",
+        "id,payee,reference,amount,note\nB,b,Invoices 7,8,100.00,\n",
+        "payee,amount,reference,id,note\nb,1,x,A,\nb,5,Rent, May,B,\n",
+    ] {
+        let error = import_in_euros(input).unwrap_err();
+        assert!(error.contains("delimiter"), "{input}: {error}");
+    }
+    for input in [
+        "id,payee,amount,reference\nA,b,7,250\n",
+        "id,payee,amount,reference\nA,b,\"7\",250.10\n",
+        "id,payee,amount,reference\nA,b,7.00,Rent,\nB,b,8.00,,\n",
+    ] {
+        assert!(import_in_euros(input).unwrap()[0].contains("|7.00 EUR|"));
+    }
+}
+
+/// Cuts each file at every byte of its last row.
+#[test]
+fn truncated_file_is_refused_or_pays_the_same() {
+    for input in [
+        "id,payee,currency,amount\nA,b,EUR,1.00\nB,bank-12,EUR,34500.25\n",
+        "id,payee,currency,amount\nA,b,EUR,1.00\nB,bank-12,EUR,\"34,500.25\"\n",
+        "id;payee;amount\nA;b;1,00\nB;bank-12;3.450,25\n",
+        "id,payee,currency,amount\nB,bank-12,JPY,34500\n",
+        "id,payee,amount,currency\nB,bank-12,34500.25,USD\n",
+        "id,amount,payee\nB,34500.25,bank-12\n",
+        "amount,payee,id\n34500.25,bank-12,INV-1001\n",
+    ] {
+        let expected = import_in_euros(input).unwrap();
+        let row_start = input.trim_end().rfind('\n').unwrap() + 1;
+        for length in row_start + 1..input.len() {
+            if let Ok(actual) = import_in_euros(&input[..length]) {
+                assert_eq!(actual, expected, "{}", &input[..length]);
+            }
+        }
+    }
+}
+
+#[test]
+fn complete_last_row_needs_no_line_end() {
+    for input in [
+        "id,payee,amount\nA,b,125.00",
+        "id;payee;amount\nA;b;125,00",
+        "id,payee,amount\nA,b,\"125\"",
+        "id,payee,amount\nA,b,125 EUR",
+        "id,payee,amount,currency\nA,b,125,EUR",
+        "id,payee,amount,currency,reference\nA,b,125,EUR",
+    ] {
+        assert!(import_in_euros(input).unwrap()[0].contains("|125.00 EUR|"));
+    }
+}
+
+#[test]
+fn id_that_a_spreadsheet_has_altered_is_refused() {
+    for id in [
+        "=\"0815\"",
+        "'0815",
+        "815.0",
+        "8.15e+20",
+        "#REF!",
+        "A\u{200b}1",
+        "\u{feff}A",
+    ] {
+        let input = format!("id,payee,amount,currency\n{id},b,1,EUR\n");
+        assert_refused(input, "row 2: id: ");
+    }
+    assert_refused(
+        "id,payee,amount,currency,reference\nA,b,1,EUR,=\"07\"\n",
+        "formula",
+    );
+}
+
+#[test]
+fn quoted_reference_may_have_lines_with_delimiters() {
+    for (header, row) in [("amount,currency", "3.00,EUR"), ("amount", "3.00")] {
+        let input = format!("id,payee,{header},reference\nA,b,{row},\"Orders\n71, 72, 75\"\n");
+        assert!(import_in_euros(&input).unwrap()[0].ends_with("|3.00 EUR|Orders 71, 72, 75"));
+    }
+}

@@ -1,0 +1,94 @@
+//! Every date in the input dates its transfer.
+
+use std::time::Duration;
+
+use dimora_gateway::import::{TimeRange, choose_creation_time, generate_dated_id};
+use dimora_gateway::time::parse_time;
+use dimora_types::{Timestamp, TransferId};
+
+use crate::support::*;
+
+fn build_csv(column: &str, date: &str) -> String {
+    format!("id;payee;amount;currency;{column}\nA;b;1;EUR;{date}\n")
+}
+
+#[track_caller]
+fn assert_dated(input: &str, expected: &str) {
+    let actual = import_file(input)[0].dates.unwrap().start;
+    assert_eq!(actual, parse_time(expected).unwrap(), "{input}");
+}
+
+#[test]
+fn date_column_is_read_if_it_has_one_meaning() {
+    for date in [
+        "2021-03-25",
+        "20210325",
+        "25.03.2021",
+        "3/25/2021",
+        "25/03/2021",
+        "25-Mar-2021",
+    ] {
+        assert_dated(&build_csv("Value Date", date), "2021-03-25");
+    }
+    assert_dated(
+        &build_csv("date", "25.03.2021 09:30"),
+        "2021-03-25T09:30:00Z",
+    );
+    assert_dated(
+        &build_csv("created_at", "2021-03-25T09:30:00+01:00"),
+        "2021-03-25T08:30:00Z",
+    );
+    assert_dated(
+        &build_csv("created_at", "2021-03-25 15:00"),
+        "2021-03-25T01:00:00Z",
+    );
+    for date in ["3/4/2021", "25.03.21", "44280", "tomorrow"] {
+        assert_refused(build_csv("date", date), "is not a date with one meaning");
+    }
+    assert_refused(build_csv("Datum", "01.01.2999"), "DT04");
+    assert_refused(build_csv("created_at", "2999-01-01"), "DT01");
+}
+
+#[test]
+fn transaction_takes_the_earliest_date_of_its_message() {
+    let build = |header: &str, elements: &str| {
+        let header = format!("<CreDtTm>2021-03-25T09:00:00Z</CreDtTm>{header}");
+        build_pacs008(&header, &build_transaction("", "1", elements))
+    };
+    assert_dated(&build("", ""), "2021-03-25T09:00:00Z");
+    for date in ["2021-03-20", "2021-03-20Z", "2021-03-20+01:00"] {
+        let element = format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt>");
+        assert_dated(&build(&element, ""), "2021-03-20");
+        assert_dated(&build("", &element), "2021-03-20");
+    }
+    let header = "<AppHdr><CreDt>2021-03-24T00:00:00Z</CreDt></AppHdr>";
+    assert_dated(&format!("<E>{header}{}</E>", build("", "")), "2021-03-24");
+    let future = "<IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt>";
+    assert_refused(build(future, ""), "DT04");
+    assert_refused(build("", future), "DT04");
+}
+
+#[test]
+fn version_7_id_dates_its_transfer() {
+    let [early, late, now] = [1, 2, 3].map(|day| Timestamp(1_700_000_000_000 + day * 86_400_000));
+    let id = generate_dated_id(late);
+    assert_eq!(choose_creation_time(id, None, now), late);
+    assert_eq!(choose_creation_time(id, Some(now), now), late);
+    assert_eq!(choose_creation_time(id, Some(early), now), early);
+    for undated_id in [
+        TransferId::generate(),
+        generate_dated_id(Timestamp(1 << 47)),
+    ] {
+        assert_eq!(choose_creation_time(undated_id, None, now), now);
+    }
+}
+
+#[test]
+fn day_stands_for_its_start_unless_the_id_window_is_shorter() {
+    let [start, now, end] = [0, 12, 24].map(|hour| Timestamp(hour * 3_600_000));
+    let choose =
+        |now, hours| TimeRange { start, end }.choose_time(now, Duration::from_hours(hours));
+    assert_eq!(choose(now, 7 * 24), start);
+    assert_eq!(choose(now, 1), now);
+    assert_eq!(choose(Timestamp(end.0 * 2), 1), end);
+}

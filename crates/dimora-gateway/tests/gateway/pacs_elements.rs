@@ -1,0 +1,134 @@
+//! An element that could change a payment is obeyed or refused.
+
+use crate::support::*;
+
+/// Returns the elements of `path` around `text`.
+fn nest(path: &str, text: &str) -> String {
+    let wrap = |inner, name| format!("<{name}>{inner}</{name}>");
+    path.rsplit('/').fold(text.to_owned(), wrap)
+}
+
+fn build_message(header: &str, elements: &str) -> String {
+    build_pacs008(header, &build_transaction("", "1", elements))
+}
+
+#[test]
+fn element_that_changes_the_settlement_is_refused() {
+    let shared = [
+        ("PmtTpInf/LclInstrm/Cd", "INST"),
+        ("PmtTpInf/LclInstrm/Prtry", "ADV"),
+        ("PmtTpInf/LclInstrm", "INST"),
+        ("PmtTpInf/SvcLvl/Cd", "G005"),
+        ("PmtTpInf/ClrChanl", "BOOK"),
+        ("XpryDtTm", "2021-01-01T00:00:00Z"),
+        ("InstdAgt/FinInstnId/Route", "X"),
+        ("Hold", "true"),
+    ];
+    let group_only = [
+        ("SttlmInf/SttlmMtd", "COVE"),
+        ("SttlmInf/SttlmMtd", "INGA"),
+        ("SttlmInf/ClrSys/Cd", "TGT"),
+        ("SttlmInf/SttlmAcct/Id/IBAN", "X"),
+        ("SttlmInf/InstdRmbrsmntAgt/FinInstnId/BICFI", "AAAADEFF"),
+    ];
+    let transaction_only = [
+        ("SttlmTmReq/FrTm", "23:00:00"),
+        ("SttlmTmReq/RjctTm", "01:00:00"),
+        ("SttlmTmIndctn/CdtDtTm", "2021-01-01T00:00:00Z"),
+        ("InstrForNxtAgt/InstrInf", "wait for our call"),
+        ("InstrForCdtrAgt/Cd", "HOLD"),
+        ("SplmtryData/Envlp/Any", "X"),
+    ];
+    for (path, text) in shared.iter().chain(&group_only) {
+        assert_refused(build_message(&nest(path, text), ""), path);
+    }
+    for (path, text) in shared.iter().chain(&transaction_only) {
+        assert_refused(build_message("", &nest(path, text)), path);
+    }
+    let input = build_pacs008("", &(build_transaction("", "1", "") + "<SplmtryData/>"));
+    assert_refused(input, "SplmtryData");
+}
+
+#[test]
+fn harmless_elements_change_nothing() {
+    let header = nest("SttlmInf/SttlmMtd", "CLRG") + &nest("BtchBookg", "true");
+    let elements = [
+        ("PmtTpInf/SvcLvl/Cd", "SEPA"),
+        ("PmtTpInf/CtgyPurp/Cd", "SUPP"),
+        ("InstdAmt", "9"),
+        ("ChrgsInf/Amt", "8"),
+        ("Cdtr/PstlAdr/AnyNewElement", "X"),
+        ("CdtrAcct/Id/IBAN", "X"),
+        ("InstrForCdtrAgt/InstrInf", "X"),
+        ("RmtInf/Strd/RfrdDocInf/Nb", "7"),
+    ];
+    let elements = elements.map(|(path, text)| nest(path, text)).concat();
+    assert_eq!(
+        import_file(build_message(&header, &elements)),
+        import_file(build_message("", ""))
+    );
+}
+
+#[test]
+fn header_can_say_that_a_message_is_no_order() {
+    let message = build_message("", "");
+    let wrap = |path, text, message: &str| format!("<E>{}{message}</E>", nest(path, text));
+    for (path, text, cause) in [
+        ("AppHdr/CpyDplct", "COPY", "a copy"),
+        ("AppHdr/CpyDplct", "CODU", "a copy"),
+        ("AppHdr/BizSvc", "swift.cbprplus.adv.02", "an advice"),
+        ("AppHdr/MsgDefIdr", "pacs.004.001.09", "another type"),
+        ("AppHdr/BizPrcgDt", "2999-01-01T00:00:00Z", "DT04"),
+        ("AppHdr/Hold", "true", "not known"),
+        ("Header/PossibleDuplicate", "true", "possible duplicate"),
+    ] {
+        assert_refused(wrap(path, text, &message), cause);
+    }
+    let with_uetr = build_pacs008("", &build_transaction(&nest("UETR", UETR), "1", ""));
+    for (path, text) in [("AppHdr/PssblDplct", "1"), ("AppHdr/CpyDplct", "DUPL")] {
+        assert_refused(wrap(path, text, &message), "without a UETR");
+        assert_eq!(import_file(wrap(path, text, &with_uetr)).len(), 1);
+    }
+    assert_eq!(
+        import_file(wrap("AppHdr/Rltd/CpyDplct", "COPY", &message)).len(),
+        1
+    );
+    let late_header = format!("<E>{message}{}</E>", nest("AppHdr/PssblDplct", "true"));
+    assert_refused(late_header, "no message follows");
+}
+
+#[test]
+fn intermediary_agent_is_paid_unless_an_agent_is_instructed() {
+    let get_payee = |elements: &str| {
+        import_file(build_message("", elements))[0]
+            .payee
+            .to_string()
+    };
+    let intermediary = build_agent("IntrmyAgt1", "IIIIDEFF");
+    assert_eq!(get_payee(&intermediary), "IIIIDEFF");
+    assert_eq!(
+        get_payee(&(intermediary + &build_agent("InstdAgt", "NNNNDEFF"))),
+        "NNNNDEFF"
+    );
+    let second = build_agent("IntrmyAgt2", "IIIIDEFF");
+    assert_refused(
+        build_message("", &second),
+        "IntrmyAgt1: the value is missing",
+    );
+}
+
+#[test]
+fn identifier_of_another_system_names_no_member() {
+    let build = |other: &str, system| {
+        let id = nest(
+            "ClrSysMmbId",
+            &(nest("ClrSysId/Prtry", system) + &nest("MmbId", "3")),
+        );
+        build_message("", &nest("InstdAgt/FinInstnId", &format!("{other}{id}")))
+    };
+    assert_refused(build("", "GBDSC"), "\"3\" is an identifier of GBDSC");
+    assert_refused(build(&nest("Nm", "bank-2"), "GBDSC"), "of GBDSC");
+    assert_eq!(import_file(build("", "DIMORA"))[0].payee.as_str(), "3");
+    let with_bic = build(&nest("BICFI", "NNNNDEFF"), "GBDSC");
+    assert_eq!(import_file(with_bic)[0].payee.as_str(), "NNNNDEFF");
+}

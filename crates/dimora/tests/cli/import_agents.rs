@@ -1,0 +1,81 @@
+//! The identifiers in a payment file must agree on its payer and its payees.
+
+use crate::fixture::{Fixture, Run};
+
+const BIC_1: &str = "<BICFI>DIMOZZ01</BICFI>";
+const BIC_2: &str = "<BICFI>DIMOZZ02</BICFI>";
+const BIC_3: &str = "<BICFI>DIMOZZ03</BICFI>";
+const FOREIGN_BIC: &str = "<BICFI>FORNDEFF</BICFI>";
+
+fn build_agent(name: &str, identifiers: &str) -> String {
+    format!("<{name}><FinInstnId>{identifiers}</FinInstnId></{name}>")
+}
+
+fn build_member_id(id: u32) -> String {
+    format!("<ClrSysMmbId><MmbId>{id}</MmbId></ClrSysMmbId>")
+}
+
+/// Imports one transaction of 1 EUR as bank-1.
+fn import_message(fixture: &Fixture, header: &str, agents: &[(&str, &str)]) -> Run {
+    let agents: String = agents.iter().map(|it| build_agent(it.0, it.1)).collect();
+    let id = dimora_types::TransferId::generate();
+    let message = format!(
+        "<E>{header}<FIToFICstmrCdtTrf><GrpHdr><MsgId>M</MsgId></GrpHdr><CdtTrfTxInf>\
+         <PmtId><UETR>{id}</UETR></PmtId><IntrBkSttlmAmt Ccy='EUR'>1</IntrBkSttlmAmt>{agents}\
+         </CdtTrfTxInf></FIToFICstmrCdtTrf></E>"
+    );
+    fixture.write_file("message.xml", &message);
+    fixture.run_as_bank(1, "transfer import message.xml")
+}
+
+#[test]
+fn identifiers_that_disagree_pay_nothing() {
+    let fixture = Fixture::start_cluster(4);
+    let import = |agents: &[(&str, &str)]| import_message(&fixture, "", agents);
+    for other in [
+        build_member_id(3),
+        build_member_id(77),
+        "<Nm>bank-3</Nm>".into(),
+    ] {
+        import(&[("CdtrAgt", &format!("{BIC_2}{other}"))])
+            .expect_error(2, "does not identify the payee, which is bank-2");
+    }
+    import(&[("CdtrAgt", "<BICFI>bank-2</BICFI>")]).expect_error(2, "does not identify the payee");
+    for sender in [
+        ("InstgAgt", BIC_3),
+        ("InstgAgt", FOREIGN_BIC),
+        ("DbtrAgt", BIC_3),
+    ] {
+        import(&[sender, ("CdtrAgt", BIC_2)])
+            .expect_error(2, "does not identify the payer, which is bank-1");
+    }
+    for name in ["Fr", "To"] {
+        let header = format!(
+            "<AppHdr><{name}>{}</{name}></AppHdr>",
+            build_agent("FIId", BIC_3)
+        );
+        import_message(&fixture, &header, &[("CdtrAgt", BIC_2)]).expect_error(2, name);
+    }
+    for (column, cause) in [("payer", "the payer"), ("BIC", "the payee")] {
+        let rows = format!("id,payee,amount,currency,{column}\nA,bank-2,1,EUR,DIMOZZ03\n");
+        fixture.write_file("rows.csv", &rows);
+        (fixture.run_as_bank(1, "transfer import rows.csv")).expect_error(2, cause);
+    }
+    assert_eq!(fixture.get_balance(1), "1000000.00");
+
+    let payee = format!("{BIC_2}{}<Nm>Second Bank plc</Nm>", build_member_id(2));
+    import(&[("DbtrAgt", FOREIGN_BIC), ("CdtrAgt", &payee)]).expect_code(0);
+    import(&[("InstgAgt", BIC_1), ("DbtrAgt", BIC_3), ("CdtrAgt", BIC_2)]).expect_code(0);
+    assert_eq!(fixture.get_balance(2), "1000002.00");
+}
+
+#[test]
+fn every_unknown_payee_is_named() {
+    let fixture = Fixture::start_cluster(4);
+    let rows = "id,payee,amount,currency\nA,west,1,EUR\nB,bank-2,1,EUR\nC,east,1,EUR\n";
+    fixture.write_file("rows.csv", rows);
+    let run = (fixture.run_as_bank(1, "transfer import rows.csv")).expect_code(2);
+    for cause in ["row 2: payee \"west\"", "row 4: payee \"east\""] {
+        assert!(run.stderr.contains(cause), "{run:?}");
+    }
+}
