@@ -49,8 +49,17 @@ impl Clocks {
 
     /// Returns true if this node may be among the first f+1 to prepare a proposal with `time`.
     pub fn admits_time(&self, time: Timestamp) -> bool {
+        time.duration_since(self.own) <= MAX_SKEW && self.get_age(time) <= MAX_AGE
+    }
+
+    /// Returns true if a node whose clock agrees with this one may soon no longer admit `time`.
+    pub fn is_expiring(&self, time: Timestamp) -> bool {
+        self.get_age(time) > MAX_AGE - 2 * MAX_SKEW
+    }
+
+    fn get_age(&self, time: Timestamp) -> Duration {
         let latest = self.own.max(self.get_attested_time().unwrap_or(self.own));
-        time.duration_since(self.own) <= MAX_SKEW && latest.duration_since(time) <= MAX_AGE
+        latest.duration_since(time)
     }
 
     /// Returns the time for this node's next proposal, or `None` without 2f+1 clocks.

@@ -35,11 +35,12 @@ pub struct Config {
     pub heartbeat_interval: Duration,
     /// How far above its certified tip a lane is stored and acked.
     pub lane_window: Height,
-    /// How far above its last certified proposal an instance is voted on. At one proposal per
-    /// `proposal_interval` it must hold more than 5 s (W1).
+    /// How far above its last commit an instance is voted on. At one proposal per `proposal_interval`
+    /// it must hold more than 5 s (W1). The burst of accepted proposals is half of it, and a node
+    /// stops voting when its log is twice as far behind (W8).
     pub proposal_window: Height,
-    /// The bytes that a node admits to its own lane before they reach a block. Other nodes store
-    /// twice as much of that lane, and four times as much if it is certified.
+    /// The bytes that a node admits to its own lane before they are executed. Other nodes ack as
+    /// much, store twice as much of that lane, and four times as much if it is certified.
     pub lane_budget_bytes: usize,
     /// The bytes appended to the journal after which a checkpoint replaces it.
     pub checkpoint_bytes: usize,

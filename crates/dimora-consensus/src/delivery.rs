@@ -177,8 +177,7 @@ impl Delivery {
         let batches = (lanes.iter_mut().zip(&proposal.cut.0))
             .map(|(lane, tip)| {
                 let batches = lane.store.deliver(*tip, &mut writes.batches);
-                lane.unexecuted_bytes
-                    .push_back(batches.iter().map(|batch| batch.payload_bytes()).sum());
+                lane.pacing.unexecuted.push_back(batches.iter().collect());
                 batches
             })
             .collect();

@@ -10,6 +10,7 @@ mod chain;
 mod clocks;
 mod config;
 mod delivery;
+mod execution_share;
 mod flow_control;
 mod instance;
 mod journal;

@@ -15,7 +15,7 @@ use crate::committee::{MAX_INSTANCE_COUNT, MAX_NODE_COUNT};
 use crate::complaint::Complaint;
 use crate::encoding::decode_list;
 use crate::evidence::Evidence;
-use crate::hash::Tip;
+use crate::hash::{Digest, Tip};
 use crate::ids::{Height, InstanceId, InstanceView, NodeId, Timestamp};
 use crate::proposal::SignedProposal;
 use crate::service_status::ServiceStatus;
@@ -25,6 +25,9 @@ use crate::view_change::{NewView, ViewChange};
 
 /// The limit on one encoded [`PeerMessage`].
 pub const MAX_PEER_MESSAGE_BYTES: usize = 4 << 20;
+
+/// The limit on one [`Fetch::Tips`]. It covers a round trip of proposals in f lanes.
+pub const MAX_FETCHED_TIP_COUNT: usize = 64;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
@@ -134,6 +137,12 @@ pub struct InstanceProgress {
     pub view: InstanceView,
     /// The last proposal of the chain in `view`, or `None` while the new-view message is missing.
     pub proposed_height: Option<Height>,
+    /// The digest of that proposal. Equal heights do not show that two chains are equal.
+    pub proposed_digest: Digest,
+    /// The digest of the new-view message from which the chain starts, if the sender has one.
+    pub new_view_digest: Option<Digest>,
+    /// The height up to which the sender has found the chain valid.
+    pub accepted_height: Height,
     /// The height of the highest prepare certificate of `view`, or 0.
     pub prepared_height: Height,
     /// The height of the highest commit certificate, or 0.
@@ -172,6 +181,11 @@ pub enum Fetch {
         count: u16,
         filter: BatchFilter,
     },
+    /// Certificates for these heights of these lanes, which proposals name.
+    Tips(
+        #[borsh(deserialize_with = "decode_list::<MAX_FETCHED_TIP_COUNT, _>")]
+        Vec<(NodeId, Height)>,
+    ),
 }
 
 /// Numbers the bulk fetches to one peer from 1. The default is for a fetch whose end is not awaited.

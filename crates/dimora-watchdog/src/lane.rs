@@ -1,8 +1,8 @@
 //! What the watchdog knows about one lane: each batch's size, banks and clock.
 //!
 //! A batch's clock starts when the first backup commits it, when f+1 complaints name it (W5), or
-//! `CERTIFICATE_ALLOWANCE` after its certificate (W4), whichever is earliest. It never starts before
-//! the certificate, or before the current view's primary took over.
+//! `CERTIFICATE_ALLOWANCE` after its certificate (W4), whichever is earliest. It never starts within
+//! `FORWARDING_DELAY` of the certificate, or before the current view's primary took over.
 //! Each lane has its own share of the memory, so a hostile lane evicts only its own batches (L3).
 
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use std::time::Duration;
 use dimora_types::{BankId, Height, get_epoch_origin};
 
 use crate::config::WatchdogConfig;
-use crate::limits::CERTIFICATE_ALLOWANCE;
+use crate::limits::{CERTIFICATE_ALLOWANCE, FORWARDING_DELAY};
 use crate::timeline::Timeline;
 
 pub struct Lane {
@@ -128,18 +128,21 @@ impl Lane {
 
     /// Returns the time from the start of the clock of the batch at `height` until `time`.
     pub fn get_age(&self, height: Height, time: Duration) -> Duration {
-        let allowance_end = self
-            .certified
-            .get_time(height)
-            .map(|at| at + CERTIFICATE_ALLOWANCE);
+        let Some(certified_at) = self.certified.get_time(height) else {
+            return Duration::ZERO;
+        };
         let start = self
             .ordered_by_backup
             .get_time(height)
             .into_iter()
             .chain(self.named_by_peers.get_time(height))
-            .chain(allowance_end)
-            .min();
-        self.get_time_since(start, time)
+            .fold(certified_at + CERTIFICATE_ALLOWANCE, Duration::min);
+        self.get_time_since(Some(start.max(certified_at + FORWARDING_DELAY)), time)
+    }
+
+    /// Like [`Self::get_age`], but the clock starts with the certificate, as in W6.
+    pub fn get_age_since_certificate(&self, height: Height, time: Duration) -> Duration {
+        self.get_time_since(self.certified.get_time(height), time)
     }
 
     /// Like [`Self::get_age`], but only a backup's commit starts the clock, as in P3.

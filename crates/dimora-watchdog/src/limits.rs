@@ -31,9 +31,12 @@ pub const LAG_IN_COOLDOWN: LagLimits = LagLimits {
 /// The time between two replacements that may be mistaken (P4).
 pub const COOLDOWN: Duration = Duration::from_secs(600);
 
-/// The time from a certificate to the start of its batch's clock if no backup orders the batch
-/// (W4): 100 ms to forward the certificate to the master's primary and an allowance of 1 s.
-pub const CERTIFICATE_ALLOWANCE: Duration = Duration::from_millis(1100);
+/// The time from a certificate until this node forwards it to the master's primary. No clock starts
+/// earlier, since hostile nodes can reveal a certificate together with a backup's commit.
+pub const FORWARDING_DELAY: Duration = Duration::from_millis(100);
+
+/// The time from a certificate to the start of its batch's clock if no backup orders the batch (W4).
+pub const CERTIFICATE_ALLOWANCE: Duration = FORWARDING_DELAY.saturating_add(Duration::from_secs(1));
 
 /// `bank_latency`: an episode of a bank is late if one of its batches is overtaken by this much.
 pub const BANK_OVERTAKE: Duration = Duration::from_millis(200);
@@ -61,6 +64,8 @@ pub const REQUEST_AGE: Duration = Duration::from_secs(5);
 
 /// `deadline` (W6): a certified batch stays uncommitted for this long.
 pub const DEADLINE: Duration = Duration::from_secs(5);
+/// Hostile voters can make a correct master wait for one slow node, so the rule has a cooldown.
+pub const DEADLINE_IN_COOLDOWN: Duration = Duration::from_secs(15);
 
 /// `unreachable`: the connection to the primary stays closed for this long.
 pub const DISCONNECTION: Duration = Duration::from_millis(300);

@@ -15,7 +15,9 @@ use crate::clock::ObservationClock;
 use crate::config::WatchdogConfig;
 use crate::findings::{Findings, Violation};
 use crate::lane::Lane;
-use crate::limits::{LAG, LAG_IN_COOLDOWN, REQUEST_AGE, THROUGHPUT_WINDOW};
+use crate::limits::{
+    DEADLINE, DEADLINE_IN_COOLDOWN, LAG, LAG_IN_COOLDOWN, REQUEST_AGE, THROUGHPUT_WINDOW,
+};
 use crate::rules::lag::LagRule;
 use crate::rules::liveness::LivenessRules;
 use crate::rules::overtake::judge_proposal;
@@ -174,13 +176,6 @@ impl Watchdog {
         self.suspects = Suspects::default();
     }
 
-    /// Records that the primary has withdrawn its uncommitted proposals and stays in office.
-    pub fn record_renewal(&mut self) {
-        for (lane, height) in self.lanes.iter_mut().zip(&self.committed_heights[0]) {
-            lane.proposed_height = *height;
-        }
-    }
-
     /// Records that f+1 live complaints name the batch at `height` or a later one as held (W5).
     pub fn record_named_batch(&mut self, lane: NodeId, height: Height, now: Duration) {
         let time = self.clock.advance_to(now);
@@ -199,6 +194,7 @@ impl Watchdog {
             self.throughput_rule.record_sample(Duration::ZERO, time);
         } else {
             self.judge_lag(elapsed, time, now);
+            self.judge_deadline(time, now);
         }
         let mut lanes = self.lanes.iter().zip(&self.committed_heights[0]);
         let has_work = lanes.any(|(lane, committed)| lane.certified_height() > *committed);
@@ -298,9 +294,9 @@ impl Watchdog {
             let unproposed = lane.proposed_height.saturating_add(1);
             let uncommitted = committed.saturating_add(1);
             let proposal_delay = lane.get_age(unproposed, time);
-            let commit_delay = lane.get_age_since_backup(uncommitted, time);
+            commit_lag = commit_lag.max(lane.get_age_since_backup(uncommitted, time));
+            let commit_delay = lane.get_age(uncommitted, time);
             proposal_lag = proposal_lag.max(proposal_delay);
-            commit_lag = commit_lag.max(commit_delay);
             let (height, delay) = match (
                 proposal_delay > LAG.margin,
                 commit_delay > HELD_COMMIT_DELAY,
@@ -341,6 +337,23 @@ impl Watchdog {
         if commit_lag >= REQUEST_AGE {
             self.findings
                 .record_violation(Rule::RequestAge, commit_lag, now);
+        }
+    }
+
+    /// W6: only the master's commit of a batch's height ends its time, whatever is proposed.
+    fn judge_deadline(&mut self, time: Duration, now: Duration) {
+        let lanes = self.lanes.iter().zip(&self.committed_heights[0]);
+        let age = lanes
+            .map(|(lane, height)| lane.get_age_since_certificate(height.saturating_add(1), time))
+            .max()
+            .unwrap_or_default();
+        let deadline = if self.is_in_cooldown(now) {
+            DEADLINE_IN_COOLDOWN
+        } else {
+            DEADLINE
+        };
+        if age >= deadline {
+            self.findings.record_violation(Rule::Deadline, age, now);
         }
     }
 

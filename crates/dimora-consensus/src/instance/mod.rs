@@ -6,6 +6,7 @@
 //! next view extends a certificate that ranks no lower than the locks of 2f+1 nodes, and so
 //! contains every committed proposal in its slot (I3).
 
+mod acceptance;
 mod proposals;
 mod view;
 mod voting;
@@ -20,8 +21,10 @@ use dimora_types::{
 };
 
 use crate::chain::Chain;
+use crate::config::Config;
 use crate::journal::JournalRecord;
 use crate::tally::Tally;
+use acceptance::RateLimit;
 pub use proposals::ProposalStore;
 
 #[derive(Debug)]
@@ -35,6 +38,10 @@ pub struct Instance {
     chain: Option<Chain>,
     /// The height up to which the chain is valid, so that this node can vote for it.
     accepted_height: Height,
+    /// The height up to which accepted proposals are charged to `rate_limit`.
+    charged_height: Height,
+    rate_limit: RateLimit,
+    window: Height,
     pub proposals: ProposalStore,
     prepares: Tally,
     commits: Tally,
@@ -54,7 +61,7 @@ pub struct Instance {
 
 impl Instance {
     /// `votes` are those of this node's last durable statement.
-    pub fn new(id: InstanceId, committee: Arc<Committee>, votes: Votes) -> Self {
+    pub fn new(id: InstanceId, committee: Arc<Committee>, votes: Votes, config: &Config) -> Self {
         let node_count = committee.node_count();
         Self {
             id,
@@ -62,6 +69,9 @@ impl Instance {
             votes,
             chain: (votes.view == InstanceView::default()).then(|| Chain::new(Tip::GENESIS)),
             accepted_height: 0,
+            charged_height: 0,
+            rate_limit: RateLimit::new(config),
+            window: config.proposal_window,
             proposals: ProposalStore::new(node_count),
             prepares: Tally::new(node_count),
             commits: Tally::new(node_count),
@@ -113,9 +123,13 @@ impl Instance {
 
     pub fn get_progress(&self) -> InstanceProgress {
         let (lock_view, lock_height) = get_rank(self.lock());
+        let tip = self.chain.as_ref().map(Chain::tip);
         InstanceProgress {
             view: self.view(),
-            proposed_height: self.chain.as_ref().map(|chain| chain.tip().height),
+            proposed_height: tip.map(|tip| tip.height),
+            proposed_digest: tip.unwrap_or_default().digest,
+            new_view_digest: self.new_view.as_ref().map(|new_view| new_view.digest()),
+            accepted_height: self.accepted_height,
             prepared_height: if lock_view == self.view() {
                 lock_height
             } else {
@@ -131,10 +145,14 @@ impl Instance {
             .get_cut(self.chain.as_ref()?.get_tip(height)?)
     }
 
-    /// Returns the highest proposal of the chain that this node can vote for.
-    pub fn get_accepted(&self) -> Option<&Arc<SignedProposal>> {
-        self.proposals
-            .find(self.chain.as_ref()?.get_tip(self.accepted_height)?)
+    fn get_proposal(&self, height: Height) -> Option<&Arc<SignedProposal>> {
+        self.proposals.find(self.chain.as_ref()?.get_tip(height)?)
+    }
+
+    /// Returns the chain's proposal at the height of `tip`, if it is of this view and differs.
+    pub fn find_rival(&self, tip: Tip) -> Option<&Arc<SignedProposal>> {
+        self.get_proposal(tip.height)
+            .filter(|proposal| proposal.view == self.view() && proposal.tip() != tip)
     }
 
     /// Returns the proposals of the chain above `height`, in ascending order.

@@ -1,6 +1,6 @@
 //! The proposals of one instance that are in memory.
 //!
-//! A proposal that this node has voted for is kept across views, until its height is in a block:
+//! A proposal that this node has voted for is kept across views, until its height is in the log:
 //! a later view may extend it, and then its voters are the only source.
 
 use std::collections::BTreeMap;
@@ -76,10 +76,12 @@ impl ProposalStore {
         self.candidates.clear();
     }
 
-    /// Drops the proposals below `height`.
-    pub(super) fn prune(&mut self, height: Height) {
+    /// Drops the proposals below `height`, except the journaled ones from `logged_height` on.
+    pub(super) fn prune(&mut self, height: Height, logged_height: Height) {
         self.by_tip
-            .extract_if(..(height, Digest::default()), |_, _| true)
+            .extract_if(..(height, Digest::default()), |(height, _), stored| {
+                !stored.is_journaled || *height < logged_height
+            })
             .for_each(drop);
         self.candidates
             .extract_if(..height, |_, _| true)

@@ -1,6 +1,7 @@
 //! The view change of an instance.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dimora_types::{
     Height, InstanceView, NewView, Signed, ViewCertificate, ViewChange, Votes, get_rank,
@@ -24,15 +25,19 @@ impl Instance {
     }
 
     /// Votes to enter `view`, and returns whether the vote is new. The node keeps working in its
-    /// current view until 2f+1 nodes have voted (R2).
-    pub fn vote_for_view(&mut self, view: InstanceView) -> bool {
+    /// current view until 2f+1 nodes have voted (R2). The master has no rotations, so a vote for
+    /// one goes to the first view above it.
+    pub fn vote_for_view(&mut self, mut view: InstanceView) -> bool {
+        if self.id.is_master() && view.rotation > 0 {
+            view = view.master.next().into();
+        }
         let is_new = view > self.votes.voted_view;
         self.votes.voted_view = self.votes.voted_view.max(view);
         is_new
     }
 
     /// Leaves the current view for a later one. The lock stays.
-    pub fn enter_view(&mut self, view: InstanceView) {
+    pub fn enter_view(&mut self, view: InstanceView, uptime: Duration) {
         let voted_view = self.votes.voted_view.max(view);
         self.votes = Votes {
             view,
@@ -41,6 +46,8 @@ impl Instance {
         };
         self.chain = None;
         self.accepted_height = 0;
+        // Otherwise each primary in a row would get a burst of its own.
+        self.rate_limit.drain_tokens(Height::MAX, uptime);
         self.prepares = Tally::new(self.committee.node_count());
         self.commits = Tally::new(self.committee.node_count());
         self.view_certificate = None;
@@ -106,6 +113,7 @@ impl Instance {
     pub fn adopt_new_view(&mut self, new_view: Arc<Signed<NewView>>) {
         if new_view.view == self.view() && self.is_awaiting_new_view() {
             self.set_root(new_view.base.as_ref().map(|base| &base.proposal));
+            self.charged_height = self.accepted_height;
             self.journal.push(JournalRecord::NewView(new_view.clone()));
             self.new_view = Some(new_view);
         }

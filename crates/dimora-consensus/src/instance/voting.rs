@@ -3,48 +3,41 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    Cut, Height, Phase, ProposalCertificate, SignedProposal, Timestamp, Tip, are_contradictory,
-    get_rank,
+    Cut, Height, Phase, ProposalCertificate, SignedProposal, Tip, are_contradictory, get_rank,
 };
 
 use super::Instance;
 use crate::chain::Chain;
 use crate::journal::JournalRecord;
-use crate::lane::Lane;
 
 impl Instance {
-    /// Takes an authentic proposal. Returns two proposals that contradict each other, if it reveals
-    /// such a pair.
-    pub fn insert_proposal(
-        &mut self,
-        proposal: Arc<SignedProposal>,
-        window: Height,
-    ) -> Option<[Arc<SignedProposal>; 2]> {
-        let chain = self
-            .chain
-            .as_ref()
-            .filter(|_| proposal.view == self.votes.view)?;
-        let height = proposal.height();
-        let rival = self.proposals.get_candidate(height);
-        let earlier = rival
+    /// Returns a proposal of the current view that `proposal` contradicts.
+    pub fn find_contradicted(&self, proposal: &SignedProposal) -> Option<&Arc<SignedProposal>> {
+        let rival = self.proposals.get_candidate(proposal.height());
+        (rival
             .into_iter()
-            .chain(self.proposals.find(proposal.parent));
-        let contradiction = (earlier.into_iter())
-            .find(|earlier| are_contradictory(earlier, &proposal))
-            .map(|earlier| [earlier.clone(), proposal.clone()]);
-        let is_in_window = height > chain.tip().height && height <= chain.root().height + window;
-        if is_in_window && (rival.is_none() || proposal.parent == chain.tip()) {
+            .chain(self.proposals.find(proposal.parent)))
+        .find(|earlier| are_contradictory(earlier, proposal))
+    }
+
+    /// Takes an authentic proposal.
+    pub fn insert_proposal(&mut self, proposal: Arc<SignedProposal>) {
+        let height = proposal.height();
+        if let Some(chain) = &self.chain
+            && proposal.view == self.votes.view
+            && (chain.tip().height + 1..=chain.root().height + self.window).contains(&height)
+            && (self.proposals.get_candidate(height).is_none() || proposal.parent == chain.tip())
+        {
             self.proposals.set_candidate(proposal);
             self.extend_chain();
         }
-        contradiction
     }
 
     /// Appends a proposal that this node has just signed. It is journaled even if the node does not
     /// vote for it at once, so that a restart cannot sign another for its slot.
-    pub fn insert_own_proposal(&mut self, proposal: Arc<SignedProposal>, window: Height) {
+    pub fn insert_own_proposal(&mut self, proposal: Arc<SignedProposal>) {
         let tip = proposal.tip();
-        self.insert_proposal(proposal, window);
+        self.insert_proposal(proposal);
         self.journal.extend(
             self.proposals
                 .mark_journaled(tip)
@@ -98,48 +91,11 @@ impl Instance {
         self.extend_chain();
     }
 
-    /// Extends the accepted part of the chain over the proposals that are valid. A master proposal
-    /// of rule version 1 has no time, so it is accepted only on f+1 prepares.
-    pub fn validate_proposals(&mut self, lanes: &[Lane], admits_time: impl Fn(Timestamp) -> bool) {
-        let Some(chain) = &self.chain else { return };
-        if self.accepted_height == chain.tip().height {
-            return;
-        }
-        // One of f+1 voters is correct, and has done the validation.
-        let voter_count = self.committee.weak_quorum();
-        let vouched_height = self
-            .prepares
-            .find_height(chain, voter_count, |vote| vote.tip.height);
-        self.accepted_height = self.accepted_height.max(vouched_height.unwrap_or(0));
-        while let Some((parent, cut)) = self.get_unaccepted_cut()
-            && cut.extends(parent)
-            && self
-                .get_required_heights(self.accepted_height)
-                .is_none_or(|low| cut.covers(&low))
-            && (cut.0.iter().zip(&parent.0).zip(lanes))
-                .all(|((tip, parent_tip), lane)| tip == parent_tip || lane.is_certified(*tip))
-            && (!self.id.is_master() || self.get_unaccepted_time().is_some_and(&admits_time))
-        {
-            self.accepted_height += 1;
-        }
-    }
-
-    fn get_unaccepted_time(&self) -> Option<Timestamp> {
-        let tip = self.chain.as_ref()?.get_tip(self.accepted_height + 1)?;
-        self.proposals.find(tip)?.time
-    }
-
-    /// Returns the first cut of the chain that is not accepted, after that of its parent.
-    pub fn get_unaccepted_cut(&self) -> Option<(&Cut, &Cut)> {
-        let cut = self.get_cut(self.accepted_height + 1)?;
-        Some((self.get_cut(self.accepted_height)?, cut))
-    }
-
     /// Returns the tip that the primary's next proposal extends, with its cut, unless the window is
     /// full or the chain lacks a proposal that this node has voted for.
-    pub fn get_proposal_parent(&self, window: Height) -> Option<(Tip, &Cut)> {
+    pub fn get_proposal_parent(&self) -> Option<(Tip, &Cut)> {
         let chain = self.chain.as_ref()?;
-        let is_ready = chain.tip().height < chain.root().height + window
+        let is_ready = chain.tip().height < self.get_depth_limit()
             && chain.permits_vote_after(self.votes.prepare)
             && self.is_memory_complete();
         Some((
@@ -229,12 +185,13 @@ impl Instance {
         }
     }
 
-    /// Drops the proposals below `height` that the chain does not need.
-    pub fn prune_proposals(&mut self, height: Height) {
+    /// Drops the proposals below `height` that the chain does not need. Those that this node has
+    /// voted for stay from `logged_height` on.
+    pub fn prune_proposals(&mut self, height: Height, logged_height: Height) {
         let root_height = self
             .chain
             .as_ref()
             .map_or(height, |chain| chain.root().height);
-        self.proposals.prune(height.min(root_height));
+        self.proposals.prune(height.min(root_height), logged_height);
     }
 }

@@ -27,17 +27,6 @@ impl Lane {
         self.committed_height + get_uncommitted_limit(config)
     }
 
-    /// A correct owner stops admitting requests when execution falls behind. A hostile one does not,
-    /// so its lane waits here instead of filling the executor's queue (L3).
-    fn get_ack_limit(&self, config: &Config) -> Height {
-        let has_new_batches = self.tip().height > self.own_ack.stored.height;
-        if has_new_batches && self.unexecuted_bytes.iter().sum::<usize>() > config.lane_budget_bytes
-        {
-            return self.own_ack.stored.height;
-        }
-        self.tip().height.min(self.get_height_limit(config))
-    }
-
     fn may_ack_chain(&self) -> bool {
         self.certified().height >= self.ack_floor
             && self.chain.permits_vote_after(self.own_ack.stored)
@@ -50,12 +39,15 @@ impl Lane {
             return false;
         }
         let (root, previous) = (self.certified(), self.own_ack);
-        let last_height = self.get_ack_limit(config);
+        let last_height = self.tip().height.min(self.get_height_limit(config));
         for height in root.height.max(previous.stored.height) + 1..=last_height {
             let stored = self
                 .store
                 .get_pending_mut(height)
                 .expect("the chain is in the store");
+            if !self.pacing.try_charge_batch(&stored.batch) {
+                break;
+            }
             stored.persist(writes);
             self.own_ack.stored = stored.batch.tip();
         }

@@ -6,12 +6,13 @@
 
 mod acks;
 mod epoch;
+mod pacing;
 mod proof;
 mod store;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dimora_types::{Ack, Committee, Height, NodeId, SignedStatement, Tip, get_epoch_origin};
@@ -20,8 +21,10 @@ use crate::chain::Chain;
 use crate::config::Config;
 use crate::tally::{Tally, Vote};
 pub use acks::get_uncommitted_limit;
+pub use pacing::Load;
+use pacing::Pacing;
 use proof::Proof;
-pub use proof::{adopt_cut_certificate, build_cut_certificate};
+pub use proof::{adopt_cut_certificate, build_cut_certificate, build_tip_certificates};
 pub use store::{BatchStore, StoredBatch, Verification};
 
 #[derive(Debug)]
@@ -31,13 +34,9 @@ pub struct Lane {
     /// Rooted at the highest tip known to be certified.
     chain: Chain,
     acks: Tally,
-    /// The highest certificate, which is below the root if a committed cut moved the root.
-    proof: Option<Arc<Proof>>,
-    /// The last certificate of the previous epoch. An uncommitted proposal may still need it.
-    previous_epoch_proof: Option<Arc<Proof>>,
-    /// The certificates of the uncommitted tips that this node has proposed, in ascending order. A
-    /// higher certificate proves such a tip only if this node holds the links between them.
-    proposed_proofs: VecDeque<Arc<Proof>>,
+    /// By height, every certificate above `committed_height`, and always the highest one. That is
+    /// below the root if a committed cut moved the root.
+    proofs: BTreeMap<Height, Proof>,
     own_ack: Ack,
     /// After a loss of data, a height that no forgotten ack or batch of this node exceeds.
     pub ack_floor: Height,
@@ -45,8 +44,7 @@ pub struct Lane {
     committed_height: Height,
     /// The lane's height in the next block, whose batches are exempt from the byte budget.
     next_block_height: Height,
-    /// The bytes that the lane has in each delivered block that awaits execution.
-    pub unexecuted_bytes: VecDeque<usize>,
+    pub pacing: Pacing,
     /// The size of the batches whose signatures the driver has yet to answer for.
     verifying_bytes: usize,
 }
@@ -58,14 +56,12 @@ impl Lane {
             store: BatchStore::new(delivered),
             chain: Chain::new(delivered),
             acks: Tally::new(node_count),
-            proof: None,
-            previous_epoch_proof: None,
-            proposed_proofs: VecDeque::new(),
+            proofs: BTreeMap::new(),
             own_ack,
             ack_floor: 0,
             committed_height: delivered.height,
             next_block_height: 0,
-            unexecuted_bytes: VecDeque::new(),
+            pacing: Pacing::default(),
             verifying_bytes: 0,
         }
     }
@@ -148,8 +144,7 @@ impl Lane {
     /// Notes that a committed master proposal names `tip`.
     pub fn mark_committed(&mut self, tip: Tip) {
         self.committed_height = self.committed_height.max(tip.height);
-        self.proposed_proofs
-            .retain(|proof| proof.tip.height > tip.height);
+        self.prune_proofs();
         self.mark_certified(tip);
     }
 

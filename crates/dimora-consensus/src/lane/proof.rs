@@ -1,19 +1,20 @@
 //! Converts between the lanes' certificates and the [`CutCertificate`] that carries them (L2).
+//!
+//! Invariant (W7): a node can prove every tip that it has accepted, until the master commits it. So a
+//! lane keeps all of its certificates above the committed cut, which the limit on acks bounds. A
+//! higher certificate is no substitute, since the links between the two may be unknown.
 
 use std::sync::Arc;
 
 use dimora_types::{
-    Committee, CutCertificate, Height, LaneProof, Link, MAX_LINK_COUNT, SignedStatement, Tip,
-    get_epoch_origin,
+    Committee, CutCertificate, Height, LaneProof, Link, MAX_LINK_COUNT, NodeId, SignedStatement,
+    Tip,
 };
 
 use super::Lane;
 
 /// The most ancestors that one proof names. The other links are for the descendants of its tip.
 const MAX_ANCESTOR_COUNT: usize = MAX_LINK_COUNT / 3;
-
-/// The most superseded certificates of a lane in one answer. They cover a round trip of proposals.
-const MAX_UNLINKED_PROOF_COUNT: usize = 16;
 
 #[derive(Debug)]
 pub struct Proof {
@@ -26,78 +27,39 @@ pub struct Proof {
 impl Lane {
     /// The greatest height that this node can prove certified.
     pub fn proven_height(&self) -> Height {
-        self.proof.as_ref().map_or(0, |proof| proof.tip.height)
+        self.proofs.keys().next_back().copied().unwrap_or(0)
     }
 
-    /// Returns true if this node knows the batch at `height` to be certified, or a descendant of it.
-    /// A tip of a later epoch is higher, but no descendant.
-    pub fn has_certificate(&self, height: Height) -> bool {
-        let previous_tip = self.previous_epoch_proof.as_ref().map(|proof| proof.tip);
-        let covers_height =
-            |tip: Tip| (get_epoch_origin(tip.height).height..=tip.height).contains(&height);
-        height <= self.committed_height
-            || covers_height(self.certified())
-            || previous_tip.is_some_and(covers_height)
+    /// Returns true if `tip` is certified, and the committed cut or this node can show that to a peer.
+    pub fn can_prove(&self, tip: Tip) -> bool {
+        self.is_certified(tip)
+            && (tip.height <= self.committed_height || self.find_proof(tip.height).is_some())
     }
 
-    /// Keeps `proof`, which must be higher than the last one.
+    /// Returns the lowest certificate that one message can link to `height`.
+    fn find_proof(&self, height: Height) -> Option<&Proof> {
+        let last_height = height.saturating_add(MAX_ANCESTOR_COUNT as Height);
+        let (_, proof) = self.proofs.range(height..=last_height).next()?;
+        Some(proof)
+    }
+
     pub(super) fn record_proof(&mut self, proof: Proof) {
-        let origin_height = get_epoch_origin(proof.tip.height).height;
-        let previous = self.proof.replace(Arc::new(proof));
-        if let Some(previous) = previous.filter(|previous| previous.tip.height < origin_height) {
-            self.previous_epoch_proof = Some(previous);
+        self.proofs.insert(proof.tip.height, proof);
+        self.prune_proofs();
+    }
+
+    pub(super) fn prune_proofs(&mut self) {
+        while self.proofs.len() > 1
+            && let Some(entry) = self.proofs.first_entry()
+            && *entry.key() <= self.committed_height
+        {
+            entry.remove();
         }
     }
 
-    /// Keeps the current certificate until the master has committed its tip.
-    pub fn retain_proposed_proof(&mut self) {
-        let last_proof = self.proposed_proofs.back();
-        let height = last_proof.map_or(self.committed_height, |proof| proof.tip.height);
-        let proof = self.proof.iter().filter(|proof| proof.tip.height > height);
-        self.proposed_proofs.extend(proof.cloned());
-    }
-
-    /// Proves the proposed tips above `height` that [`build_cut_certificate`] does not identify.
-    pub fn build_unlinked_certificates(
-        &self,
-        height: Height,
-    ) -> impl Iterator<Item = Arc<CutCertificate>> {
-        let linked_heights: Vec<_> = (self.list_proofs(height))
-            .map(|proof| {
-                let link_count = self.collect_ancestor_links(proof.tip, height).len();
-                proof.tip.height - link_count as Height..=proof.tip.height
-            })
-            .collect();
-        let is_unlinked = move |proof: &&Arc<Proof>| {
-            let mut ranges = linked_heights.iter();
-            proof.tip.height > height && !ranges.any(|range| range.contains(&proof.tip.height))
-        };
-        let proofs = self.proposed_proofs.iter().filter(is_unlinked);
-        proofs.take(MAX_UNLINKED_PROOF_COUNT).map(|proof| {
-            Arc::new(CutCertificate {
-                statements: proof.statements.clone(),
-                lanes: vec![LaneProof {
-                    lane: self.id,
-                    tip: proof.tip,
-                    statement_indices: (0..proof.statements.len() as u16).collect(),
-                    links: proof.links.clone(),
-                }],
-            })
-        })
-    }
-
-    /// Returns the certificates above `height` that a peer may need, in ascending order.
-    fn list_proofs(&self, height: Height) -> impl Iterator<Item = &Proof> {
-        let is_epoch_delivered =
-            self.store.delivered().height >= get_epoch_origin(self.proven_height()).height;
-        let previous = self
-            .previous_epoch_proof
-            .iter()
-            .filter(move |_| !is_epoch_delivered);
-        previous
-            .chain(&self.proof)
-            .map(Arc::as_ref)
-            .filter(move |proof| proof.tip.height > height)
+    /// Returns the highest certificate if it is above `height`.
+    fn get_highest_proof(&self, height: Height) -> Option<&Proof> {
+        (self.proofs.values().next_back()).filter(|proof| proof.tip.height > height)
     }
 
     /// Returns the links that identify the ancestors of `tip` above `height`, in ascending order.
@@ -116,11 +78,49 @@ impl Lane {
 
 /// Proves each lane whose certificate is above its entry in `above_heights`.
 pub fn build_cut_certificate(lanes: &[Lane], above_heights: &[Height]) -> Arc<CutCertificate> {
+    let pairs = lanes.iter().zip(above_heights);
+    combine_proofs(
+        pairs.filter_map(|(lane, &height)| Some((lane, height, lane.get_highest_proof(height)?))),
+    )
+}
+
+/// Proves as many of `tips` as this node can. The highest certificates of their lanes usually link to
+/// them all. They come last, because the peer's budget may admit only the first messages.
+pub fn build_tip_certificates(
+    lanes: &[Lane],
+    tips: &[(NodeId, Height)],
+) -> Vec<Arc<CutCertificate>> {
+    let mut above_heights = vec![Height::MAX; lanes.len()];
+    let tips = tips.iter().filter(|(lane, _)| lane.index() < lanes.len());
+    for (lane, height) in tips.clone() {
+        let above_height = &mut above_heights[lane.index()];
+        *above_height = height.saturating_sub(1).min(*above_height);
+    }
+    let highest = build_cut_certificate(lanes, &above_heights);
+    let is_linked = |lane: NodeId, height: Height| {
+        let mut proofs = highest.lanes.iter().filter(|proof| proof.lane == lane);
+        proofs.any(|proof| {
+            let lowest = proof.links.first().map_or(proof.tip, |link| link.parent);
+            (lowest.height..=proof.tip.height).contains(&height)
+        })
+    };
+    let mut certificates: Vec<_> = tips
+        .filter(|(lane, height)| !is_linked(*lane, *height))
+        .filter_map(|(lane, height)| {
+            let lane = &lanes[lane.index()];
+            let proof = lane.find_proof(*height)?;
+            Some(combine_proofs([(lane, height.saturating_sub(1), proof)]))
+        })
+        .collect();
+    certificates.extend((!highest.lanes.is_empty()).then_some(highest));
+    certificates
+}
+
+/// Each proof comes with its lane, and with the height above which its ancestors are named.
+fn combine_proofs<'a>(
+    proofs: impl IntoIterator<Item = (&'a Lane, Height, &'a Proof)>,
+) -> Arc<CutCertificate> {
     let mut certificate = CutCertificate::default();
-    let proofs = lanes.iter().zip(above_heights).flat_map(|(lane, &height)| {
-        lane.list_proofs(height)
-            .map(move |proof| (lane, height, proof))
-    });
     for (lane, height, proof) in proofs {
         let mut add_statement = |statement: &Arc<SignedStatement>| {
             let statements = &mut certificate.statements;
@@ -158,21 +158,18 @@ pub fn adopt_cut_certificate(
         if proof.tip.height <= lane.store.delivered().height {
             continue;
         }
-        if !lane.is_certified(proof.tip) {
+        if !lane.can_prove(proof.tip) {
             let links = proof.get_descendant_links().to_vec();
             if links.len() > MAX_LINK_COUNT - MAX_ANCESTOR_COUNT
                 || !certificate.verify_lane(proof, committee)
             {
                 return Err("invalid cut certificate");
             }
-            if proof.tip.height > lane.proven_height() {
-                let statements = certificate.get_statements(proof).unwrap_or_default();
-                lane.record_proof(Proof {
-                    tip: proof.tip,
-                    statements,
-                    links,
-                });
-            }
+            lane.record_proof(Proof {
+                tip: proof.tip,
+                statements: certificate.get_statements(proof).unwrap_or_default(),
+                links,
+            });
             lane.mark_certified(proof.tip);
         }
         let mut ancestor = proof.tip;

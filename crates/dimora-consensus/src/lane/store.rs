@@ -96,6 +96,13 @@ impl BatchStore {
         self.pending_bytes
     }
 
+    /// Returns the undelivered batches up to `height`.
+    pub fn list_pending(&self, height: Height) -> impl Iterator<Item = &Arc<SignedBatch>> {
+        self.pending
+            .range(..=height)
+            .map(|(_, stored)| &stored.batch)
+    }
+
     pub fn get(&self, height: Height) -> Option<&Arc<SignedBatch>> {
         self.pending
             .get(&height)

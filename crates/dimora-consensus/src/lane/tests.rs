@@ -23,7 +23,12 @@ fn extend_lane(lane: &mut Lane, config: &Config) -> Height {
 }
 
 fn create_lane() -> Lane {
-    Lane::new(OWNER, 4, Tip::GENESIS, Ack::default())
+    let mut lane = Lane::new(OWNER, 4, Tip::GENESIS, Ack::default());
+    lane.pacing.limit = Load {
+        bytes: usize::MAX,
+        operation_count: 1000,
+    };
+    lane
 }
 
 /// The ack floors of a recovery are bounds only if this holds.
@@ -40,12 +45,18 @@ fn acks_stay_within_the_limit_above_the_committed_cut() {
 }
 
 #[test]
-fn acks_wait_while_more_than_the_budget_awaits_execution() {
+fn acks_wait_while_the_outstanding_bytes_reach_the_limit() {
     let (mut lane, config) = (create_lane(), Config::default());
-    lane.unexecuted_bytes.push_back(config.lane_budget_bytes);
     assert_eq!(extend_lane(&mut lane, &config), 1);
-    lane.unexecuted_bytes.push_back(1);
-    assert_eq!(extend_lane(&mut lane, &config), 1);
-    lane.unexecuted_bytes.pop_front();
-    assert_eq!(extend_lane(&mut lane, &config), 3);
+    lane.pacing.limit.bytes = 2 * lane.measure_outstanding_load().bytes;
+    assert_eq!(extend_lane(&mut lane, &config), 2);
+    assert_eq!(extend_lane(&mut lane, &config), 2);
+    lane.store.deliver(lane.certified(), &mut Vec::new());
+    lane.pacing.unexecuted.push_back(lane.pacing.limit);
+    lane.measure_outstanding_load();
+    assert_eq!(extend_lane(&mut lane, &config), 2);
+    lane.pacing.unexecuted.pop_front();
+    lane.store.deliver(lane.certified(), &mut Vec::new());
+    lane.measure_outstanding_load();
+    assert_eq!(extend_lane(&mut lane, &config), 5);
 }

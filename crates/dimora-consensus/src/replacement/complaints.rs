@@ -70,16 +70,20 @@ impl Replica {
         Ok(())
     }
 
-    fn record_complaint(&mut self, complaint: Arc<Signed<Complaint>>, issued_after: Duration) {
-        let signer = complaint.signer();
-        self.replacement.complaints[signer.index()] = Some((complaint, issued_after + LIFETIME));
+    pub(super) fn list_live_complaints(&self) -> Vec<Arc<Signed<Complaint>>> {
         let view = self.master().view().master;
-        let live: Vec<_> = (self.replacement.complaints.iter().flatten())
+        (self.replacement.complaints.iter().flatten())
             .filter(|(complaint, expires_at)| {
                 complaint.view == view && self.now.uptime < *expires_at
             })
             .map(|(complaint, _)| complaint.clone())
-            .collect();
+            .collect()
+    }
+
+    fn record_complaint(&mut self, complaint: Arc<Signed<Complaint>>, issued_after: Duration) {
+        let signer = complaint.signer();
+        self.replacement.complaints[signer.index()] = Some((complaint, issued_after + LIFETIME));
+        let (view, live) = (self.master().view().master, self.list_live_complaints());
         self.time_named_batches(&live);
         if live.len() >= self.committee.quorum() {
             self.vote_on_evidence(Evidence {

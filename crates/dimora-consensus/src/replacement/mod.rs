@@ -4,13 +4,14 @@
 mod backups;
 mod complaints;
 mod proofs;
-mod renewal;
+mod resignation;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Committee, Complaint, Evidence, Height, InstanceId, Role, Rule, Signed, convert_to_ms,
+    Committee, Complaint, Endorsement, Evidence, Height, InstanceId, Role, Rule, Signed,
+    convert_to_ms,
 };
 use dimora_watchdog::Conditions;
 
@@ -31,9 +32,12 @@ pub struct Replacement {
     own_complaint: Option<(Rule, Duration)>,
     /// For each backup, heights that the master has committed and the backup has not, and since when.
     backup_lags: Vec<Option<(Vec<Height>, Duration)>>,
-    renewal: renewal::Renewal,
+    /// Since when this node, as the master's primary, has lacked a certificate that its chain needs.
+    unproven_since: Option<Duration>,
     /// The proof on which this node has voted to end the view, and when it next sends it.
     proof: Option<(Arc<Evidence>, Duration)>,
+    /// The view and the cause of the last evidence that this node has put in its lane.
+    endorsement: Option<Endorsement>,
 }
 
 impl Replacement {
@@ -44,8 +48,9 @@ impl Replacement {
             complaints: vec![None; committee.node_count()],
             own_complaint: None,
             backup_lags: vec![None; committee.instance_count()],
-            renewal: Default::default(),
+            unproven_since: None,
             proof: None,
+            endorsement: None,
         }
     }
 
@@ -56,7 +61,7 @@ impl Replacement {
             self.is_master_stalled = false;
             self.uncommitted = None;
             self.own_complaint = None;
-            self.renewal.unproven_since = None;
+            self.unproven_since = None;
         }
     }
 }
@@ -86,7 +91,7 @@ impl Replica {
             None => self.replacement.own_complaint = None,
         }
         self.monitor_backups();
-        self.monitor_renewal();
+        self.resign_if_chain_is_unprovable();
         self.send_proof();
     }
 

@@ -1,12 +1,10 @@
-//! Votes on evidence, and the two kinds of evidence that need no complaints: a proof of
-//! misbehaviour and a resignation.
+//! Votes on evidence, spreads the kinds that need no complaints, and puts it in the ledger (R5).
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Evidence, InstanceId, Operation, PeerMessage, Proof, Resignation, SignedProposal,
-    SignedRequest, Submitter,
+    Cause, Evidence, InstanceId, Operation, PeerMessage, Proof, SignedRequest, Submitter,
 };
 use dimora_watchdog::verify_evidence;
 
@@ -17,32 +15,18 @@ use crate::replica::{MessageResult, Replica};
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Replica {
-    pub(crate) fn report_misbehavior(
-        &mut self,
-        first: Arc<SignedProposal>,
-        second: Arc<SignedProposal>,
-    ) {
-        let view = first.view.master;
-        self.vote_on_evidence(Evidence {
-            view,
-            proof: Proof::Misbehavior { first, second },
-        });
-    }
-
-    pub(crate) fn resign(&mut self) {
-        if self.master().primary() == self.node {
-            let view = self.master().view().master;
-            self.vote_on_evidence(Evidence {
-                view,
-                proof: Proof::Handover(self.sign(Resignation { view })),
-            });
-        }
+    pub(crate) fn report_misbehavior(&mut self, proof: Proof) {
+        let view = self.master().view().master;
+        self.vote_on_evidence(Evidence { view, proof });
     }
 
     pub(crate) fn handle_evidence(&mut self, evidence: Arc<Evidence>) -> MessageResult {
         // Complaints count only while they are live, which evidence cannot show.
-        if matches!(evidence.proof, Proof::Complaints(_)) {
-            return Err("relayed complaints");
+        if matches!(
+            evidence.proof,
+            Proof::Complaints(_) | Proof::Endorsed { .. }
+        ) {
+            return Err("relayed complaints or endorsements");
         }
         self.vote_on_evidence(Arc::unwrap_or_clone(evidence));
         Ok(())
@@ -52,10 +36,13 @@ impl Replica {
         self.replacement.proof = Some((evidence, self.now.uptime));
     }
 
-    pub(crate) fn build_proof_record(&self) -> Option<JournalRecord> {
+    fn get_current_proof(&self) -> Option<&Arc<Evidence>> {
         let (evidence, _) = self.replacement.proof.as_ref()?;
-        let is_current = evidence.view == self.master().view().master;
-        is_current.then(|| JournalRecord::Proof(evidence.clone()))
+        (evidence.view == self.master().view().master).then_some(evidence)
+    }
+
+    pub(crate) fn build_proof_record(&self) -> Option<JournalRecord> {
+        self.get_current_proof().cloned().map(JournalRecord::Proof)
     }
 
     /// Repeats the proof until the view ends. If it were lost, this node's vote would stand alone.
@@ -71,30 +58,59 @@ impl Replica {
         }
     }
 
-    /// If `evidence` is valid and concerns the current view, votes to end that view and puts the
-    /// evidence in the ledger (R5).
+    /// If `evidence` is valid and concerns the current view, votes to end that view. A node that has
+    /// voted already still takes a proof, since it may be the only one that can spread it.
     pub(super) fn vote_on_evidence(&mut self, evidence: Evidence) {
         let votes = self.master().votes();
-        if evidence.view != votes.view.master || votes.voted_view.master > votes.view.master {
+        let is_proof = evidence.proof.get_cause() != Cause::Complaints;
+        let is_redundant = if is_proof {
+            self.get_current_proof().is_some()
+        } else {
+            votes.voted_view.master > votes.view.master
+        };
+        if evidence.view != votes.view.master || is_redundant {
             return;
         }
         let Ok(verdict) = verify_evidence(&evidence, &self.committee) else {
             return;
         };
-        self.vote_for_view(InstanceId::MASTER, evidence.view.next().into());
-        self.outbox.report(Event::ReplacementVoted {
-            view: evidence.view,
-            rule: Some(verdict.rule),
-        });
-        if !matches!(evidence.proof, Proof::Complaints(_)) {
-            self.set_proof(Arc::new(evidence.clone()));
+        if self.vote_for_view(InstanceId::MASTER, evidence.view.next().into()) {
+            self.outbox.report(Event::ReplacementVoted {
+                view: evidence.view,
+                rule: Some(verdict.rule),
+            });
+        }
+        self.submit_evidence(&evidence);
+        if is_proof {
+            self.set_proof(Arc::new(evidence));
             let record = self.build_proof_record();
             self.instances[InstanceId::MASTER.index()]
                 .journal
                 .extend(record);
             self.send_proof();
         }
-        let evidence = evidence.with_endorsement(self.sign(evidence.build_endorsement()));
+    }
+
+    /// Records why this node leaves the view if it has only followed other votes. The nodes that
+    /// voted first may be hostile, and submit nothing.
+    pub(crate) fn submit_evidence_on_leaving(&mut self) {
+        if let Some(evidence) = self.get_current_proof().cloned() {
+            return self.submit_evidence(&evidence);
+        }
+        let complaints = self.list_live_complaints();
+        if complaints.iter().any(|it| it.signer() == self.node) {
+            let (view, proof) = (self.master().view().master, Proof::Complaints(complaints));
+            self.submit_evidence(&Evidence { view, proof });
+        }
+    }
+
+    fn submit_evidence(&mut self, evidence: &Evidence) {
+        let endorsement = evidence.build_endorsement();
+        if self.replacement.endorsement.as_ref() == Some(&endorsement) {
+            return;
+        }
+        self.replacement.endorsement = Some(endorsement.clone());
+        let evidence = evidence.with_endorsement(self.sign(endorsement));
         let (submitter, operation) = (
             Submitter::Node(self.node),
             Operation::RecordEvidence(evidence),

@@ -7,18 +7,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Batch, Height, MAX_BATCH_REQUEST_COUNT, PeerMessage, Role, SignedRequest};
+use dimora_types::{Batch, MAX_BATCH_REQUEST_COUNT, PeerMessage, Role, SignedRequest};
 
 use super::Replica;
 use super::resends::Stage;
 use crate::api::{Admission, Recipient};
-use crate::lane::{StoredBatch, Verification};
+use crate::lane::{Load, StoredBatch, Verification};
 
 /// A batch takes no further request beyond this size.
 const TARGET_BATCH_BYTES: usize = 256 << 10;
-
-/// Admission stops while execution is this many committed blocks behind.
-const MAX_EXECUTION_BACKLOG: Height = 128;
 
 #[derive(Debug, Default)]
 pub struct AdmissionQueue {
@@ -68,13 +65,14 @@ impl Replica {
             self.resends.await_request(&request);
             return Admission::AlreadyCertified;
         }
-        let lane_bytes = self.lanes[self.node.index()].store.pending_bytes();
-        let total_bytes = lane_bytes
+        // L5: only this node's own lane counts, so the other lanes cannot make it refuse a bank.
+        let lane = &self.lanes[self.node.index()];
+        let total_bytes = lane.store.pending_bytes()
+            + lane.pacing.count_unexecuted_bytes()
             + self.admission.queued_bytes
             + self.resends.held_bytes()
             + request.encoded_len();
-        let backlog = self.delivery.committed_height() - self.replies.executed_height();
-        if total_bytes > self.config.lane_budget_bytes || backlog > MAX_EXECUTION_BACKLOG {
+        if total_bytes > self.config.lane_budget_bytes {
             return Admission::Overloaded;
         }
         match stage {
@@ -86,6 +84,28 @@ impl Replica {
             None => self.queue_request(request),
         }
         Admission::Accepted
+    }
+
+    /// Sets how much of each lane this node acks until the next tick.
+    pub(super) fn pace_acks(&mut self) {
+        let loads = self
+            .lanes
+            .iter_mut()
+            .map(|lane| lane.measure_outstanding_load());
+        let greatest_count = loads.map(|load| load.operation_count).max().unwrap_or(0);
+        let durable_height = self.get_durable_height();
+        let limit = Load {
+            bytes: self.config.lane_budget_bytes,
+            operation_count: self.execution_share.update_share(
+                self.replies.executed_height(),
+                durable_height,
+                greatest_count,
+                self.now.uptime,
+            ),
+        };
+        for lane in &mut self.lanes {
+            lane.pacing.limit = limit;
+        }
     }
 
     pub(super) fn release_held_resends(&mut self) {

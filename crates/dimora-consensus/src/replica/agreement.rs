@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Cut, InstanceId, PeerMessage, Phase, Proposal, ProposalCertificate, Role, SignedProposal, Tip,
+    Cut, InstanceId, PeerMessage, Phase, Proof, Proposal, ProposalCertificate, Role,
+    SignedProposal, Tip,
 };
 
 use super::{MessageResult, Replica};
 use crate::api::{CutContext, CutPolicy, Recipient};
 use crate::instance::Instance;
-use crate::lane::Lane;
 
 pub struct Proposer {
     policy: Option<Box<dyn CutPolicy>>,
@@ -35,13 +35,16 @@ impl Replica {
         if !proposal.is_authentic(&self.committee) {
             return Err("invalid proposal");
         }
-        let id = proposal.instance;
-        let contradiction =
-            self.instances[id.index()].insert_proposal(proposal, self.config.proposal_window);
-        if let Some([first, second]) = contradiction.filter(|_| id.is_master()) {
-            self.report_misbehavior(first, second);
-        }
+        self.check_contradiction(&proposal);
+        self.instances[proposal.instance.index()].insert_proposal(proposal);
         Ok(())
+    }
+
+    fn check_contradiction(&mut self, proposal: &Arc<SignedProposal>) {
+        if let Some(first) = self.master().find_contradicted(proposal) {
+            let (first, second) = (first.clone(), proposal.clone());
+            self.report_misbehavior(Proof::Misbehavior { first, second });
+        }
     }
 
     pub(super) fn handle_certificate(
@@ -59,6 +62,7 @@ impl Replica {
         }
         // Correct nodes have voted in the certificate's view, so a quorum has voted to enter it.
         self.enter_view(id, view);
+        self.check_contradiction(&certificate.proposal);
         let was_awaiting = self.is_awaiting_new_view(id);
         self.adopt_certificate(phase, certificate);
         if was_awaiting {
@@ -77,7 +81,7 @@ impl Replica {
         if proposal.instance.is_master() {
             self.record_committed(&proposal);
         } else {
-            instance.prune_proposals(proposal.height());
+            instance.prune_proposals(proposal.height(), proposal.height());
             // The master is judged only on batches that this node could prove to its primary.
             let pairs = proposal.cut.0.iter().zip(&self.lanes);
             let heights: Vec<_> = pairs
@@ -95,7 +99,7 @@ impl Replica {
                     .read_clocks(&self.committee, self.now)
                     .admits_time(time)
             };
-            self.instances[id.index()].validate_proposals(&self.lanes, admits_time);
+            self.instances[id.index()].accept_proposals(&self.lanes, admits_time, self.now.uptime);
             if id.is_master() {
                 self.report_accepted_proposal();
             }
@@ -115,9 +119,13 @@ impl Replica {
     }
 
     /// W1: a master proposal counts once this node can vote for it and for every earlier slot.
+    /// The base of a view does not count, because only a proposal of that view can commit it.
     fn report_accepted_proposal(&mut self) {
-        if let Some(proposal) = self.instances[InstanceId::MASTER.index()].get_accepted()
+        let master = &self.instances[InstanceId::MASTER.index()];
+        if let Some(proposal) = master.get_accepted()
+            && proposal.view == master.view()
             && proposal.tip() != self.proposer.reported_tip
+            && !self.holds_expiring_proposal()
         {
             self.proposer.reported_tip = proposal.tip();
             self.watchdog
@@ -130,7 +138,7 @@ impl Replica {
         if self.role != Role::Voting || instance.primary() != self.node {
             return None;
         }
-        let (parent, cut) = instance.get_proposal_parent(self.config.proposal_window)?;
+        let (parent, cut) = instance.get_proposal_parent()?;
         let mut pairs = self.lanes.iter().zip(&cut.0);
         let has_work = pairs.any(|(lane, tip)| lane.certified().height > tip.height)
             || !self.unchecked_statements.is_empty()
@@ -147,10 +155,9 @@ impl Replica {
             }
             self.proposer.ready_at[id.index()] = self.now.uptime + self.config.proposal_interval;
             if let Some(proposal) = self.build_proposal(id) {
-                self.lanes.iter_mut().for_each(Lane::retain_proposed_proof);
                 let proposal = self.sign(proposal);
                 let instance = &mut self.instances[id.index()];
-                instance.insert_own_proposal(proposal.clone(), self.config.proposal_window);
+                instance.insert_own_proposal(proposal.clone());
                 self.outbox
                     .send_after_commit(Recipient::All, PeerMessage::Proposal(proposal));
             }
@@ -160,7 +167,7 @@ impl Replica {
     fn build_proposal(&mut self, id: InstanceId) -> Option<Proposal> {
         let time = self.read_clocks(self.now).choose_proposal_time()?;
         let instance = &self.instances[id.index()];
-        let (parent, parent_cut) = instance.get_proposal_parent(self.config.proposal_window)?;
+        let (parent, parent_cut) = instance.get_proposal_parent()?;
         let required_heights = instance.get_required_heights(parent.height);
         let mut heights = self.get_certified_heights();
         if let Some(policy) = &mut self.proposer.policy {

@@ -29,7 +29,8 @@ const TIMEOUT_PENALTY: Duration = Duration::from_millis(1600);
 
 #[derive(Debug)]
 pub struct BlockSync {
-    /// Set while the node is more than a window behind. It then neither acks nor votes.
+    /// Set while the node is more than two windows behind. It then neither acks nor votes. One
+    /// certificate can commit a whole window, which must not stop a correct node (W8).
     pub is_far_behind: bool,
     /// The last height and the source of each outstanding range, in ascending order.
     ranges: VecDeque<(Height, NodeId)>,
@@ -81,7 +82,7 @@ impl Replica {
             sync.wait_totals[peer.index()] += self.config.tick_interval;
         }
         sync.is_far_behind =
-            target.max(self.delivery.committed_height()) > height + self.config.proposal_window;
+            target.max(self.delivery.committed_height()) > height + 2 * self.config.proposal_window;
         let has_advanced = match sync.ranges.front() {
             Some((last_height, _)) => *last_height <= height,
             None => sync.waiting_since.0 < height,

@@ -23,15 +23,12 @@ impl Replica {
         self.prune_master_proposals();
     }
 
-    /// A proposal's voters are its only source until it is in their logs. A voter is never more than
-    /// a window behind, so f+1 correct nodes have logged whatever lies three windows back.
+    /// A proposal's voters are its only source until it is in their logs, however far behind those are.
     fn prune_master_proposals(&mut self) {
-        let logged_height = self
-            .delivery
-            .committed_height()
-            .saturating_sub(3 * self.config.proposal_window);
-        let height = self.delivery.height().max(logged_height);
-        self.instances[InstanceId::MASTER.index()].prune_proposals(height);
+        let logged_height = self.get_durable_height();
+        let height = (self.delivery.committed_height()).saturating_sub(self.config.proposal_window);
+        let master = &mut self.instances[InstanceId::MASTER.index()];
+        master.prune_proposals(height.max(logged_height), logged_height);
     }
 
     pub(super) fn handle_block(
@@ -94,7 +91,7 @@ impl Replica {
         self.announcements.ledger_time = header.time;
         self.resends.record_execution();
         for lane in &mut self.lanes {
-            lane.unexecuted_bytes.pop_front();
+            lane.pacing.unexecuted.pop_front();
         }
         // Peers may still need the reply for a recent block, even if its certificate is here.
         if self.replies.record_execution(header) || !self.block_sync.is_active() {

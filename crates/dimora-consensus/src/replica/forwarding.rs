@@ -1,14 +1,17 @@
 //! L2: proves to the master's primary each batch that it has neither proposed nor claimed to know.
 //!
 //! When the primary is merely late, every node has such a certificate. So the nodes take turns, or
-//! their certificates would make it later still.
+//! their certificates would make it later still. A lane in which the primary is much later than in the
+//! others does not wait for a turn: its owner may be keeping the certificate from the primary.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use dimora_types::{Committee, Height, NodeId, PeerMessage};
 
 use super::Replica;
 use crate::lane::build_cut_certificate;
+use crate::tally::find_nth_highest;
 
 /// A certified batch is due for forwarding between one and two of these later.
 const FORWARD_INTERVAL: Duration = Duration::from_millis(50);
@@ -17,10 +20,17 @@ const FORWARD_INTERVAL: Duration = Duration::from_millis(50);
 /// that it signs under load. Links do not count, since hostile signers could add some to delay a turn.
 const FORWARDED_STATEMENT_COUNT: f64 = 4.0;
 
+/// The greatest delay of the primary that is measured, in intervals.
+const SAMPLE_COUNT: usize = 8;
+
+/// A lane skips the turns if its delay exceeds that of all but f lanes by this many intervals.
+const URGENT_INTERVAL_COUNT: usize = 2;
+
 #[derive(Debug)]
 pub struct Forwarding {
-    /// The certified heights at the last check, and the uptime then.
-    sample: (Vec<Height>, Duration),
+    /// The certified heights at the last checks, newest first.
+    samples: VecDeque<Vec<Height>>,
+    sampled_at: Duration,
     /// The fraction of a certificate that this node's share of the rate has covered.
     credit: f64,
 }
@@ -28,35 +38,50 @@ pub struct Forwarding {
 impl Forwarding {
     pub fn new(committee: &Committee, node: NodeId) -> Self {
         Self {
-            sample: (vec![0; committee.node_count()], Duration::ZERO),
+            samples: VecDeque::new(),
+            sampled_at: Duration::ZERO,
             credit: node.index() as f64 / committee.node_count() as f64,
         }
+    }
+
+    /// Returns for how many intervals `lane` has been certified above `known_height`.
+    fn count_late_intervals(&self, lane: usize, known_height: Height) -> usize {
+        let earlier_samples = self.samples.iter().skip(1);
+        earlier_samples
+            .filter(|heights| heights[lane] > known_height)
+            .count()
     }
 }
 
 impl Replica {
     pub(super) fn forward_certificates(&mut self) {
         let uptime = self.now.uptime;
-        if uptime < self.forwarding.sample.1 + FORWARD_INTERVAL {
+        if uptime < self.forwarding.sampled_at + FORWARD_INTERVAL {
             return;
         }
-        let sample = (self.get_certified_heights(), uptime);
-        let (sampled_heights, _) = std::mem::replace(&mut self.forwarding.sample, sample);
-        let primary = self.master().primary();
-        let Some(progress) = self.peers[primary].get_progress(uptime) else {
+        self.forwarding.sampled_at = uptime;
+        self.forwarding.samples.truncate(SAMPLE_COUNT);
+        let heights = self.get_certified_heights();
+        self.forwarding.samples.push_front(heights);
+        let Some(known_heights) = self.get_primary_heights() else {
             return;
         };
-        let proposed = self.master().get_accepted().map(|proposal| &proposal.cut.0);
-        let heights = progress.certified_heights.iter().zip(sampled_heights);
-        let above_heights = heights.enumerate().map(|(index, (claimed, sampled))| {
-            let known_height = proposed.map_or(0, |cut| cut[index].height).max(*claimed);
-            if sampled > known_height {
-                known_height
-            } else {
-                Height::MAX
-            }
-        });
-        let certificate = build_cut_certificate(&self.lanes, &above_heights.collect::<Vec<_>>());
+        let delays: Vec<_> = (known_heights.iter().enumerate())
+            .map(|(lane, height)| self.forwarding.count_late_intervals(lane, *height))
+            .collect();
+        let build_certificate = |min_delay| {
+            let above_heights: Vec<_> = (known_heights.iter().zip(&delays))
+                .map(|(height, delay)| {
+                    if *delay >= min_delay {
+                        *height
+                    } else {
+                        Height::MAX
+                    }
+                })
+                .collect();
+            build_cut_certificate(&self.lanes, &above_heights)
+        };
+        let mut certificate = build_certificate(1);
         if certificate.lanes.is_empty() {
             return;
         }
@@ -64,7 +89,25 @@ impl Replica {
         self.forwarding.credit += share.min(1.0);
         if self.forwarding.credit >= 1.0 {
             self.forwarding.credit -= 1.0;
+        } else {
+            let common_delay =
+                find_nth_highest(delays.iter().copied(), self.committee.weak_quorum());
+            certificate = build_certificate(common_delay.unwrap_or(0) + URGENT_INTERVAL_COUNT);
+        }
+        if !certificate.lanes.is_empty() {
+            let primary = self.master().primary();
             self.serve_messages(primary, [PeerMessage::CutCertificate(certificate)]);
         }
+    }
+
+    /// Returns the heights that the master's primary has proposed or claims to know, if it is a
+    /// responsive peer.
+    fn get_primary_heights(&self) -> Option<Vec<Height>> {
+        let progress = self.peers[self.master().primary()].get_progress(self.now.uptime)?;
+        let proposed = self.master().get_accepted().map(|proposal| &proposal.cut.0);
+        let claims = progress.certified_heights.iter().enumerate();
+        let heights =
+            claims.map(|(lane, claim)| proposed.map_or(0, |cut| cut[lane].height).max(*claim));
+        Some(heights.collect())
     }
 }

@@ -9,6 +9,7 @@ mod agreement;
 mod batches;
 mod block_sync;
 mod congestion;
+mod consistency;
 mod diagnosis;
 mod epochs;
 mod execution;
@@ -42,6 +43,7 @@ use dimora_watchdog::Watchdog;
 use crate::api::{Admission, Core, CutPolicy, Effect, HaltReason, Input, Now};
 use crate::config::Config;
 use crate::delivery::Delivery;
+use crate::execution_share::ExecutionShare;
 use crate::instance::Instance;
 use crate::lane::Lane;
 use crate::outbox::Outbox;
@@ -84,6 +86,7 @@ pub struct Replica {
     congestion: congestion::CongestionMeter,
     resends: resends::Resends,
     verification: verification::VerificationDuty,
+    execution_share: ExecutionShare,
     fork_detector: epochs::ForkDetector,
     proposer: agreement::Proposer,
     view_changes: view_change::ViewChangeState,
@@ -151,6 +154,7 @@ impl Replica {
         self.advance_epochs();
         self.announce_progress();
         self.assign_verification();
+        self.pace_acks();
         self.release_held_resends();
         self.repeat_view_changes();
         self.sync_blocks();

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Height, InstanceStatus, NodeId, NodeStatus, PeerMessage, Progress, ReplicaStatus, Role,
-    Timestamp, convert_to_ms,
+    Height, InstanceId, InstanceStatus, NodeId, NodeStatus, PeerMessage, Progress, ReplicaStatus,
+    Role, Timestamp, convert_to_ms,
 };
 
 use super::{MessageResult, Replica};
@@ -48,6 +48,7 @@ impl Replica {
         {
             return Err("progress with the wrong number of lanes or instances");
         }
+        self.refute_master_progress(from, &progress.instances[InstanceId::MASTER.index()]);
         self.peers[from].record_progress(progress, self.now.uptime);
         Ok(())
     }

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dimora_types::{
-    Committee, Fetch, Height, InstanceId, InstanceProgress, InstanceView, NodeId, PeerMessage, Tip,
+    Committee, Fetch, Height, InstanceId, InstanceProgress, InstanceView, MAX_FETCHED_TIP_COUNT,
+    NodeId, PeerMessage, Tip,
 };
 
 use super::Replica;
@@ -47,9 +48,15 @@ pub struct Repair {
     certificates: Vec<RepairTimer<Height>>,
     instances: Vec<[RepairTimer<InstancePosition>; 3]>,
     ancestors: RepairTimer<Height>,
-    /// For each instance, the heights that its first unaccepted proposal lacked at the last tick, and
-    /// the earliest uptime for the next fetch.
-    unproven_heights: Vec<(Option<Vec<Height>>, Duration)>,
+    tip_fetches: Vec<Option<TipFetch>>,
+}
+
+/// The state of the search for the certificate of one tip, which blocks an instance's chain.
+#[derive(Clone, Copy, Debug)]
+struct TipFetch {
+    tip: (NodeId, Tip),
+    next_fetch_at: Duration,
+    has_asked_primary: bool,
 }
 
 impl Repair {
@@ -74,7 +81,7 @@ impl Repair {
             certificates: vec![RepairTimer::new(committee, node, WATCHDOG_ALLOWANCE); count],
             instances: committee.instances().map(build_timers).collect(),
             ancestors: RepairTimer::new(committee, node, Duration::ZERO).with_flow_control(),
-            unproven_heights: vec![Default::default(); committee.instance_count()],
+            tip_fetches: vec![None; committee.instance_count()],
         }
     }
 }
@@ -186,30 +193,41 @@ impl Replica {
         }
     }
 
-    /// Asks a primary to prove the tips that it has proposed. Hostile nodes may have sent their acks
-    /// to it alone.
+    /// Asks a primary to prove the tips that it has proposed, since hostile nodes may have sent their
+    /// acks to it alone. If that fails, asks every node that claims to have accepted them (W7). At
+    /// most 2f do, or their prepare votes would vouch for the proposal.
     fn fetch_proposal_certificates(&mut self) {
+        let uptime = self.now.uptime;
         for index in 0..self.instances.len() {
             let instance = &self.instances[index];
-            let unproven = instance.get_unaccepted_cut().map(|(parent, cut)| {
-                let tips = cut.0.iter().zip(&parent.0).zip(&self.lanes);
-                let heights = tips.map(|((tip, parent_tip), lane)| {
-                    if tip == parent_tip || lane.is_certified(*tip) {
-                        Height::MAX
-                    } else {
-                        parent_tip.height
-                    }
-                });
-                heights.collect::<Vec<_>>()
+            let tips: Vec<_> = instance
+                .list_unproven_tips_above(instance.accepted_height(), &self.lanes)
+                .take(MAX_FETCHED_TIP_COUNT)
+                .collect();
+            let state = &mut self.repair.tip_fetches[index];
+            state.take_if(|fetch| tips.first() != Some(&fetch.tip));
+            let Some(&tip) = tips.first() else { continue };
+            let fetch = state.get_or_insert(TipFetch {
+                tip,
+                next_fetch_at: uptime + self.config.tick_interval,
+                has_asked_primary: false,
             });
-            let (previous, next_fetch_at) = &mut self.repair.unproven_heights[index];
-            let previous = std::mem::replace(previous, unproven.clone());
-            if self.now.uptime >= *next_fetch_at
-                && let Some(above_heights) =
-                    unproven.filter(|heights| previous.as_ref() == Some(heights))
-            {
-                *next_fetch_at = self.now.uptime + RETRY_INTERVAL;
-                self.send_fetch(instance.primary(), Fetch::Certified { above_heights });
+            if uptime < fetch.next_fetch_at {
+                continue;
+            }
+            let mut sources = BTreeSet::from([instance.primary()]);
+            if fetch.has_asked_primary {
+                let acceptors = self.peers.get_responsive(uptime).filter(|(_, progress)| {
+                    let theirs = &progress.instances[index];
+                    theirs.view == instance.view()
+                        && theirs.accepted_height > instance.accepted_height()
+                });
+                sources.extend(acceptors.map(|(node, _)| node));
+            }
+            (fetch.next_fetch_at, fetch.has_asked_primary) = (uptime + RETRY_INTERVAL, true);
+            let heights: Vec<_> = tips.iter().map(|(lane, tip)| (*lane, tip.height)).collect();
+            for peer in sources {
+                self.send_fetch(peer, Fetch::Tips(heights.clone()));
             }
         }
     }

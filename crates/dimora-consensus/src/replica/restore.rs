@@ -11,6 +11,7 @@ use super::{
 };
 use crate::api::Now;
 use crate::delivery::Delivery;
+use crate::execution_share::ExecutionShare;
 use crate::instance::Instance;
 use crate::journal::JournalRecord;
 use crate::lane::{Lane, StoredBatch, Verification};
@@ -60,7 +61,7 @@ impl Replica {
         });
         let instances = committee.instances().map(|id| {
             let votes = own.as_ref().map(|statement| statement.votes[id.index()]);
-            Instance::new(id, committee.clone(), votes.unwrap_or_default())
+            Instance::new(id, committee.clone(), votes.unwrap_or_default(), &config)
         });
         let mut replica = Self {
             lanes: lanes.collect(),
@@ -80,6 +81,7 @@ impl Replica {
             congestion: Default::default(),
             resends: resends::Resends::new(node_count),
             verification: verification::VerificationDuty::new(node_count),
+            execution_share: ExecutionShare::new(config.lane_budget_bytes),
             fork_detector: Default::default(),
             proposer: agreement::Proposer::new(committee.instance_count(), cut_policy),
             view_changes: view_change::ViewChangeState::new(committee.instance_count()),
@@ -135,7 +137,7 @@ impl Replica {
                     let instance = &mut self.instances[lock.proposal.instance.index()];
                     // A node that signs no statements journals its locks without its view.
                     if lock.proposal.view > instance.view() {
-                        instance.enter_view(lock.proposal.view);
+                        instance.enter_view(lock.proposal.view, self.now.uptime);
                     }
                     if instance.is_new_certificate(Phase::Prepare, &lock.proposal) {
                         instance.adopt_certificate(Phase::Prepare, lock);

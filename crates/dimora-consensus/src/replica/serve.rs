@@ -5,7 +5,7 @@ use dimora_types::{Fetch, FetchId, Height, InstanceProgress, NodeId, PeerMessage
 use super::{MessageResult, Replica};
 use crate::api::{Effect, Recipient};
 use crate::instance::Instance;
-use crate::lane::build_cut_certificate;
+use crate::lane::{build_cut_certificate, build_tip_certificates};
 
 /// The most chain elements in one answer.
 const MAX_ELEMENT_COUNT: usize = 512;
@@ -22,7 +22,7 @@ impl Replica {
             Fetch::Batches { id, .. } | Fetch::Ancestors { id, .. } | Fetch::Blocks { id, .. } => {
                 Some(id)
             }
-            Fetch::Certified { .. } | Fetch::Instance { .. } => None,
+            Fetch::Certified { .. } | Fetch::Tips(_) | Fetch::Instance { .. } => None,
         };
         if !self.peers[from].has_fetch_budget(self.now.uptime) {
             self.end_answer(from, id);
@@ -47,13 +47,12 @@ impl Replica {
                     .collect()
             }
             Fetch::Certified { above_heights } => {
-                let unlinked = (self.lanes.iter().zip(&above_heights))
-                    .flat_map(|(lane, height)| lane.build_unlinked_certificates(*height));
-                // The budget may admit only the first message, so the oldest tips come first.
-                unlinked
-                    .chain([build_cut_certificate(&self.lanes, &above_heights)])
-                    .map(PeerMessage::CutCertificate)
-                    .collect()
+                let certificate = build_cut_certificate(&self.lanes, &above_heights);
+                vec![PeerMessage::CutCertificate(certificate)]
+            }
+            Fetch::Tips(tips) => {
+                let certificates = build_tip_certificates(&self.lanes, &tips).into_iter();
+                certificates.map(PeerMessage::CutCertificate).collect()
             }
             Fetch::Instance { instance, progress } => {
                 let instance = self

@@ -52,7 +52,7 @@ impl Replica {
                 .count()
                 >= self.committee.quorum()
         };
-        self.master().get_unaccepted_cut().is_some()
+        self.master().has_unaccepted_proposal()
             || has_quorum_above(Phase::Prepare, progress.prepared_height)
             || has_quorum_above(Phase::Commit, progress.committed_height)
     }

@@ -1,7 +1,9 @@
 //! Applies the clocks to the master's proposals. A backup's order is never executed, so nothing
 //! checks its times.
 
-use dimora_types::{Role, SignedProposal};
+use std::sync::Arc;
+
+use dimora_types::{ResignationReason, Role, SignedProposal};
 
 use super::Replica;
 use crate::api::Now;
@@ -20,12 +22,25 @@ impl Replica {
             return;
         }
         let clocks = self.read_clocks(self.now);
-        let is_stale = |proposal: &SignedProposal| {
-            (proposal.time).is_none_or(|time| clocks.is_proposed_time_stale(time))
+        let find_reason = |proposal: &Arc<SignedProposal>| match proposal.time {
+            None => Some(ResignationReason::OldRuleVersion),
+            Some(time) => {
+                (clocks.is_proposed_time_stale(time)).then_some(ResignationReason::StaleTime)
+            }
         };
         let prepared_height = master.get_progress().prepared_height;
-        if (master.get_proposals_above(prepared_height)).any(|proposal| is_stale(proposal)) {
-            self.resign();
+        let reason = (master.get_proposals_above(prepared_height)).find_map(find_reason);
+        if let Some(reason) = reason {
+            self.resign_with_reason(reason);
         }
+    }
+
+    /// W7: returns true if this node has accepted a master proposal that is not prepared, and that
+    /// the other nodes may find stale by the time they have fetched it.
+    pub(super) fn holds_expiring_proposal(&self) -> bool {
+        let (master, clocks) = (self.master(), self.read_clocks(self.now));
+        (master.get_proposals_above(master.get_progress().prepared_height))
+            .take_while(|proposal| proposal.height() <= master.accepted_height())
+            .any(|proposal| proposal.time.is_some_and(|time| clocks.is_expiring(time)))
     }
 }

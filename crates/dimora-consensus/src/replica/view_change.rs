@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    CutCertificate, InstanceId, InstanceView, NewView, NodeId, PeerMessage, Phase,
+    CutCertificate, InstanceId, InstanceView, NewView, NodeId, PeerMessage, Phase, Proof,
     ProposalCertificate, Signed, Tip, ViewCertificate, ViewChange, get_rank,
 };
 
@@ -68,12 +68,16 @@ impl Replica {
                 .peers
                 .get_statements()
                 .map(|s| s.votes[id.index()].voted_view);
-            find_nth_highest(votes, count).unwrap_or_default()
+            let view = find_nth_highest(votes, count).unwrap_or_default();
+            if id.is_master() {
+                view.master.into()
+            } else {
+                view
+            }
         };
         let current = self.instances[id.index()].view();
-        let voted_master = self.instances[id.index()].votes().voted_view.master;
         let view = find_view(self, self.committee.weak_quorum());
-        if self.vote_for_view(id, view) && id.is_master() && view.master > voted_master {
+        if self.vote_for_view(id, view) && id.is_master() {
             self.outbox.report(Event::ReplacementVoted {
                 view: current.master,
                 rule: None,
@@ -111,6 +115,10 @@ impl Replica {
         {
             return Ok(());
         }
+        // Votes for the next view would also prove every rotation of this one.
+        if id.is_master() && view.rotation > 0 {
+            return Ok(());
+        }
         if !certificate.verify(&self.committee) {
             return Err("invalid view certificate");
         }
@@ -120,14 +128,19 @@ impl Replica {
     }
 
     /// Enters `view` unless the instance is in it or beyond. A new master view moves every backup,
-    /// because their primaries depend on it.
+    /// because their primaries depend on it. The master has rotations only in data of format 1.
     pub(super) fn enter_view(&mut self, id: InstanceId, view: InstanceView) {
-        let instance = &mut self.instances[id.index()];
-        if view <= instance.view() {
+        let current = self.instances[id.index()].view();
+        if view <= current {
             return;
         }
-        let is_renewal = view.master == instance.view().master;
-        instance.enter_view(view);
+        if id.is_master() && view.master > current.master {
+            self.submit_evidence_on_leaving();
+            self.watchdog.record_view(view.master, self.now.uptime);
+            self.journal_cooldown();
+        }
+        let instance = &mut self.instances[id.index()];
+        instance.enter_view(view, self.now.uptime);
         self.commits.has_new_votes = true;
         self.replacement.reset_instance(id);
         self.outbox.report(Event::ViewEntered {
@@ -135,15 +148,6 @@ impl Replica {
             view,
             primary: instance.primary(),
         });
-        if id.is_master() {
-            if is_renewal {
-                self.watchdog.record_renewal();
-            } else {
-                self.watchdog.record_view(view.master, self.now.uptime);
-                self.journal_cooldown();
-            }
-            self.proposer.reported_tip = Tip::GENESIS;
-        }
         self.send_view_change(id);
         if id.is_master() {
             self.committee
@@ -232,6 +236,14 @@ impl Replica {
     pub(super) fn handle_new_view(&mut self, new_view: Arc<Signed<NewView>>) -> MessageResult {
         let (id, view) = (new_view.instance, new_view.view);
         let instance = self.instances.get(id.index()).ok_or("unknown instance")?;
+        if let Some(first) = instance.new_view().filter(|_| id.is_master())
+            && first.view == view
+            && first.digest() != new_view.digest()
+        {
+            let (first, second) = (first.clone(), new_view);
+            self.report_misbehavior(Proof::ConflictingNewViews { first, second });
+            return Ok(());
+        }
         // A node that has voted in this view and lost its root in a restart waits for a certificate:
         // a hostile primary could offer it a second new-view message with another base.
         let is_expected =

@@ -46,9 +46,9 @@ fn endless_heartbeat_requests_are_throttled() -> TestResult {
     Ok(())
 }
 
-struct RequestRenewals;
+struct RequestRotation;
 
-impl Behavior for RequestRenewals {
+impl Behavior for RequestRotation {
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
         let PeerMessage::Statement(statement) = message else {
             return Verdict::Pass;
@@ -61,18 +61,15 @@ impl Behavior for RequestRenewals {
 }
 
 #[test]
-fn primary_renews_its_view_only_once() -> TestResult {
+fn primary_gets_no_rotation_of_the_master() -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(2, 4))?;
     let primary = simulation.get_master_primary();
     simulation.mark_faulty(primary);
-    add_behavior(&simulation, primary, RequestRenewals);
+    add_behavior(&simulation, primary, RequestRotation);
     simulation.run_for(from_s(5))?;
     for node in simulation.get_correct_nodes() {
         let status = simulation.get_status(node).expect("the node runs");
-        assert_eq!(
-            status.instances[0].view,
-            InstanceView::from(View(0)).next_rotation()
-        );
+        assert_eq!(status.instances[0].view, InstanceView::from(View(0)));
     }
     simulation.check_progress(from_s(2))
 }

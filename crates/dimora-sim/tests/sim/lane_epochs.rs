@@ -242,7 +242,7 @@ impl Behavior for StallExecution {
 #[test]
 fn restart_before_the_origin_is_delivered_reports_no_loss() -> TestResult {
     let mut config = build_small_config(5, 4);
-    config.consensus.lane_budget_bytes = 4 << 10;
+    config.consensus.lane_budget_bytes = 32 << 10;
     let mut simulation = Simulation::new(config);
     simulation.check_progress(from_s(5))?;
     for _ in 0..3 {

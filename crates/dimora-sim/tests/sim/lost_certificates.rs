@@ -3,7 +3,7 @@
 use dimora_consensus::CutContext;
 use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{CrashKind, Simulation, Violation};
-use dimora_types::{Batch, InstanceId, NodeId, PeerMessage, View};
+use dimora_types::{Batch, InstanceId, NodeId, PeerMessage, Rule};
 
 use crate::lane_epochs::EndFirstEpoch;
 use crate::support::*;
@@ -84,17 +84,16 @@ impl ForkedCluster {
         Ok(())
     }
 
-    fn check_master_stays(&mut self) -> TestResult {
+    fn check_replacements(&mut self, expected_rules: &[Option<Rule>]) -> TestResult {
         let simulation = &mut self.simulation;
         simulation.run_for(from_s(2))?;
         let request = simulation.submit_probe(self.master);
         let is_answered = simulation.run_until(from_s(1), |s| !s.is_pending(&request))?;
         simulation.run_for(from_s(15))?;
-        assert!(
-            is_answered && simulation.get_view() == View(0),
-            "is_answered: {is_answered}, {:?}",
-            simulation.record().replacements
-        );
+        let replacements = &simulation.record().replacements;
+        let rules: Vec<_> = replacements.iter().map(|it| it.rule).collect();
+        assert!(is_answered, "{replacements:?}");
+        assert_eq!(rules, expected_rules);
         Ok(())
     }
 }
@@ -107,16 +106,16 @@ fn is_proposal_or_certificate(message: &PeerMessage) -> bool {
 }
 
 #[test]
-fn master_stays_although_its_last_proposal_has_lost_its_certificate() -> TestResult {
+fn primary_resigns_if_its_last_proposal_has_lost_its_certificate() -> TestResult {
     let mut cluster = ForkedCluster::start(1)?;
     let nodes: Vec<_> = cluster.simulation.committee().nodes().collect();
     cluster.cut_power(&nodes, is_proposal_or_certificate)?;
-    cluster.check_master_stays()
+    cluster.check_replacements(&[Some(Rule::Resignation)])
 }
 
 /// The origin of the next epoch is higher than the proposed tip, but does not prove it.
 #[test]
-fn master_stays_although_the_lane_of_its_unproven_proposal_starts_a_new_epoch() -> TestResult {
+fn primary_resigns_although_the_lane_of_its_unproven_proposal_starts_a_new_epoch() -> TestResult {
     let mut cluster = ForkedCluster::start(1)?;
     let nodes: Vec<_> = cluster.simulation.committee().nodes().collect();
     cluster.cut_power(&nodes, is_proposal_or_certificate)?;
@@ -127,7 +126,7 @@ fn master_stays_although_the_lane_of_its_unproven_proposal_starts_a_new_epoch() 
     add_behavior(simulation, owner, DropInputs(is_ack));
     simulation.run_for(from_ms(500))?;
     simulation.start_node(owner);
-    cluster.check_master_stays()
+    cluster.check_replacements(&[Some(Rule::Resignation)])
 }
 
 /// Proposes nothing, like a primary that has not yet seen the certificate.
@@ -149,5 +148,5 @@ fn master_stays_although_a_backup_has_committed_a_batch_that_has_lost_its_certif
         matches!(message, PeerMessage::CutCertificate(_))
     })?;
     handle.stop(behavior);
-    cluster.check_master_stays()
+    cluster.check_replacements(&[])
 }

@@ -1,0 +1,147 @@
+//! Decides how far the chain is accepted. A node votes for, and its watchdog counts, only that part.
+//!
+//! Two limits keep a primary from outrunning a correct node (W8). The depth above the last commit is
+//! one window, or one proposal above the view's base. The rate is 1.5 times that of a correct
+//! primary, with a burst of half a window.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{Cut, Height, NodeId, SignedProposal, Timestamp, Tip};
+
+use super::Instance;
+use crate::budget::Budget;
+use crate::config::Config;
+use crate::lane::Lane;
+
+/// A token bucket with one token per height.
+#[derive(Debug)]
+pub struct RateLimit {
+    budget: Budget,
+    cost: Duration,
+    burst: Duration,
+}
+
+impl RateLimit {
+    pub fn new(config: &Config) -> Self {
+        let cost = config.proposal_interval * 2 / 3;
+        Self {
+            budget: Budget::default(),
+            cost,
+            burst: cost * config.proposal_window.div_ceil(2) as u32,
+        }
+    }
+
+    fn try_take_token(&mut self, uptime: Duration) -> bool {
+        self.budget.try_charge_cost(self.cost, self.burst, uptime)
+    }
+
+    /// Takes up to `count` tokens, and incurs no debt for the rest.
+    pub(super) fn drain_tokens(&mut self, count: Height, uptime: Duration) {
+        for _ in 0..count {
+            if !self.try_take_token(uptime) {
+                break;
+            }
+        }
+    }
+}
+
+impl Instance {
+    /// Returns the greatest height that this node accepts or proposes. A view's base can be a window
+    /// above the last commit, and is committed only through a descendant in the new view.
+    pub(super) fn get_depth_limit(&self) -> Height {
+        let base_height = (self.new_view.as_ref()).map_or(0, |new_view| new_view.base_tip().height);
+        (self.committed_height() + self.window).max(base_height + 1)
+    }
+
+    /// Extends the accepted part of the chain over the proposals that are valid and within the limits.
+    pub fn accept_proposals(
+        &mut self,
+        lanes: &[Lane],
+        admits_time: impl Fn(Timestamp) -> bool,
+        uptime: Duration,
+    ) {
+        // A certificate or this node's own earlier vote has passed these heights without a token.
+        let passed_count = self.accepted_height.saturating_sub(self.charged_height);
+        self.rate_limit.drain_tokens(passed_count, uptime);
+        if let Some(chain) = &self.chain
+            && self.accepted_height < chain.tip().height
+        {
+            // One of f+1 voters is correct, and has done the validation.
+            let voter_count = self.committee.weak_quorum();
+            let vouched_height = (self.prepares)
+                .find_height(chain, voter_count, |vote| vote.tip.height)
+                .unwrap_or(0);
+            let last_height = chain.tip().height.min(self.get_depth_limit());
+            while self.accepted_height < last_height
+                && (self.accepted_height < vouched_height
+                    || self.is_next_proposal_valid(lanes, &admits_time))
+                && self.rate_limit.try_take_token(uptime)
+            {
+                self.accepted_height += 1;
+            }
+        }
+        self.charged_height = self.accepted_height;
+    }
+
+    /// A master proposal of rule version 1 has no time, so it is accepted only on f+1 prepares. So is
+    /// a new tip at a delivered height, since a block's replies are no reason to sign.
+    fn is_next_proposal_valid(
+        &self,
+        lanes: &[Lane],
+        admits_time: impl Fn(Timestamp) -> bool,
+    ) -> bool {
+        let height = self.accepted_height;
+        let (Some(parent), Some(proposal)) = (self.get_cut(height), self.get_proposal(height + 1))
+        else {
+            return false;
+        };
+        let mut tips = proposal.cut.0.iter().zip(&parent.0).zip(lanes);
+        let adds_delivered_tip = tips
+            .any(|((tip, old), lane)| tip != old && tip.height <= lane.store.delivered().height);
+        proposal.cut.extends(parent)
+            && (self.get_required_heights(height)).is_none_or(|low| proposal.cut.covers(&low))
+            && list_unproven_tips(parent, &proposal.cut, lanes)
+                .next()
+                .is_none()
+            && (!self.id.is_master()
+                || (!adds_delivered_tip && proposal.time.is_some_and(admits_time)))
+    }
+
+    pub fn accepted_height(&self) -> Height {
+        self.accepted_height
+    }
+
+    /// Returns the highest proposal of the chain that this node can vote for.
+    pub fn get_accepted(&self) -> Option<&Arc<SignedProposal>> {
+        self.get_proposal(self.accepted_height)
+    }
+
+    pub fn has_unaccepted_proposal(&self) -> bool {
+        (self.chain.as_ref()).is_some_and(|chain| chain.tip().height > self.accepted_height)
+    }
+
+    /// Returns the tips that the chain adds above `height` and that this node cannot prove, in the
+    /// order of their proposals.
+    pub fn list_unproven_tips_above(
+        &self,
+        height: Height,
+        lanes: &[Lane],
+    ) -> impl Iterator<Item = (NodeId, Tip)> {
+        self.get_proposals_above(height).flat_map(|proposal| {
+            let parent = self.proposals.get_cut(proposal.parent).into_iter();
+            parent.flat_map(|parent| list_unproven_tips(parent, &proposal.cut, lanes))
+        })
+    }
+}
+
+fn list_unproven_tips(
+    parent: &Cut,
+    cut: &Cut,
+    lanes: &[Lane],
+) -> impl Iterator<Item = (NodeId, Tip)> {
+    let tips = (0..).map(NodeId).zip(cut.0.iter().copied());
+    tips.filter(|(lane, tip)| {
+        *tip != parent.0[lane.index()] && !lanes[lane.index()].can_prove(*tip)
+    })
+}

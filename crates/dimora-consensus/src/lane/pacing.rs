@@ -1,0 +1,72 @@
+//! L5: limits what a lane has between this node's ack and its execution. A correct owner stays within
+//! the byte limit by itself. A hostile one waits here instead of filling the executor's queue.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use dimora_types::SignedBatch;
+
+use super::Lane;
+use super::store::compute_batch_size;
+
+/// What batches cost in memory and in execution.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    pub bytes: usize,
+    pub operation_count: usize,
+}
+
+impl Load {
+    fn add_load(self, other: Self) -> Self {
+        Self {
+            bytes: self.bytes + other.bytes,
+            operation_count: self.operation_count + other.operation_count,
+        }
+    }
+}
+
+impl<'a> FromIterator<&'a Arc<SignedBatch>> for Load {
+    fn from_iter<T: IntoIterator<Item = &'a Arc<SignedBatch>>>(batches: T) -> Self {
+        let loads = batches.into_iter().map(|batch| Self {
+            bytes: compute_batch_size(batch),
+            operation_count: batch.transfer_count().max(batch.requests().len()),
+        });
+        loads.fold(Self::default(), Self::add_load)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Pacing {
+    /// The lane's load in each delivered block that awaits execution.
+    pub unexecuted: VecDeque<Load>,
+    /// The load as last measured, and that of the batches acked since.
+    outstanding: Load,
+    pub limit: Load,
+}
+
+impl Pacing {
+    /// A batch passes if the lane is below both limits, so that no size of batch is blocked for good.
+    pub(super) fn try_charge_batch(&mut self, batch: &Arc<SignedBatch>) -> bool {
+        let has_room = self.outstanding.bytes < self.limit.bytes
+            && self.outstanding.operation_count < self.limit.operation_count;
+        if has_room {
+            self.outstanding = self.outstanding.add_load([batch].into_iter().collect());
+        }
+        has_room
+    }
+
+    pub fn count_unexecuted_bytes(&self) -> usize {
+        self.unexecuted.iter().map(|load| load.bytes).sum()
+    }
+}
+
+impl Lane {
+    /// Measures the unexecuted batches that this node has acked or that others have certified.
+    pub fn measure_outstanding_load(&mut self) -> Load {
+        let height = self.own_ack.stored.height.max(self.certified().height);
+        let pending = self.store.list_pending(height).collect();
+        let unexecuted = self.pacing.unexecuted.iter().copied();
+        self.pacing.outstanding = unexecuted.fold(pending, Load::add_load);
+        self.pacing.outstanding
+    }
+}
