@@ -83,7 +83,7 @@ impl Client {
         let key = signer.public_key();
         let submitter = config
             .submitter
-            .or_else(|| context.cluster().directory().identify(&key));
+            .or_else(|| context.cluster().claimed_directory().identify(&key));
         let submitter = submitter.ok_or(ClientError::UnknownKey(key))?;
         Ok(Self::start(
             context,

@@ -4,12 +4,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use dimora_transport::{Channel, Connection, FrameReader, FrameWriter, TransportError};
-use dimora_types::{ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeId, NodeMessage};
+use dimora_transport::{Connection, FrameReader, FrameWriter, TransportError};
+use dimora_types::{ClientMessage, ClusterFile, NodeId, NodeMessage};
 use tokio::sync::mpsc;
 
 use crate::error::NodeFailure;
 use crate::session::Session;
+use crate::updates::{adopt_page, connect_to_node};
 
 /// The size at which queued frames are written, even if more are waiting.
 const MAX_WRITE_BYTES: usize = 64 << 10;
@@ -38,19 +39,24 @@ async fn serve_connection(
     id: ConnectionId,
     messages: mpsc::Receiver<ClientMessage>,
 ) -> Result<Infallible, NodeFailure> {
-    let endpoint = session.context.get_endpoint(id.node);
     // The handshake's state is large and short-lived, so it stays out of the task's allocation.
-    let handshake = session
-        .dialer
-        .connect(endpoint, Channel::Client, MAX_CLIENT_MESSAGE_BYTES);
-    let Connection { reader, writer, .. } = Box::pin(handshake).await?;
+    let (connection, node_key) = Box::pin(connect_to_node(session, id.node)).await?;
+    let Connection {
+        reader, mut writer, ..
+    } = connection;
+    let after_sequence = session.context.cluster().chain().last_sequence();
+    (writer.write_message(&ClientMessage::FollowUpdates { after_sequence })).await?;
     session.update_from(id, |dispatcher, now| {
         dispatcher.handle_connected(id.node, now)
     });
     let sent_count = AtomicUsize::new(0);
+    let is_key_replaced = |it: &ClusterFile| it.committee().get_key(id.node) != Some(&node_key);
     tokio::select! {
-        result = read_messages(session, id, reader, &sent_count) => result,
+        result = read_messages(session, id, reader, &sent_count, after_sequence) => result,
         result = write_messages(writer, messages, &sent_count) => result,
+        () = session.context.wait_for_cluster(is_key_replaced) => {
+            Err(NodeFailure::Unreachable("the operators have replaced its key".to_owned()))
+        }
     }
 }
 
@@ -78,6 +84,7 @@ async fn read_messages(
     id: ConnectionId,
     mut reader: FrameReader,
     sent_count: &AtomicUsize,
+    mut update_sequence: u64,
 ) -> Result<Infallible, NodeFailure> {
     let node = id.node;
     let mut answer_count = 0;
@@ -85,7 +92,7 @@ async fn read_messages(
         let message = reader.read_message().await?;
         answer_count += match &message {
             NodeMessage::Receipts { proofs, .. } => proofs.len().max(1),
-            NodeMessage::ProtocolError { .. } => 0,
+            NodeMessage::ProtocolError { .. } | NodeMessage::Updates(_) => 0,
             _ => 1,
         };
         // Otherwise a node could keep the client busy with valid receipts that it never asked for.
@@ -123,6 +130,9 @@ async fn read_messages(
             }
             NodeMessage::Pong { refusal } => {
                 session.update_from(id, |state, now| state.handle_pong(node, refusal, now));
+            }
+            NodeMessage::Updates(updates) => {
+                update_sequence = adopt_page(&session.context, update_sequence, &updates)?;
             }
             NodeMessage::ProtocolError { cause } => {
                 let cause = format!("it closed the connection: {}", sanitize_text(&cause));

@@ -1,12 +1,14 @@
 //! What the clients of one process share: the cluster file and the verified block certificates.
+//!
+//! The cluster file only grows, by updates whose receipts verify.
 
 use std::sync::{Arc, Mutex, PoisonError};
 
-use dimora_transport::Endpoint;
 use dimora_types::{
-    BlockCertificate, ClusterFile, Committee, NodeId, OutcomeProof, PublicKey, Receipt,
-    ReceiptError, hash_value,
+    BlockCertificate, ClusterFile, ClusterFileError, ClusterUpdate, Height, NodeId, OutcomeProof,
+    PublicKey, Receipt, ReceiptError, hash_value,
 };
+use tokio::sync::watch;
 
 use crate::config::ClientConfig;
 
@@ -16,51 +18,81 @@ const CACHED_BLOCK_COUNT: usize = 1024;
 /// A cluster file with a cache, so that a block's f+1 signatures are checked once per process,
 /// however many receipts and clients refer to it.
 pub struct ClusterContext {
-    cluster: Arc<ClusterFile>,
-    /// Lacks the revoked keys, which could otherwise answer a new request at an old height.
-    committee: Committee,
-    endpoints: Vec<Endpoint>,
-    /// Verified certificates, indexed by height modulo the length.
-    certificates: Box<[Mutex<Option<Arc<BlockCertificate>>>]>,
+    cluster: watch::Sender<Arc<ClusterFile>>,
+    on_update: Box<dyn Fn(&ClusterFile) + Send + Sync>,
+    /// Indexed by height modulo the length.
+    certificates: Box<[Mutex<Option<CachedCertificate>>]>,
+}
+
+struct CachedCertificate {
+    certificate: Arc<BlockCertificate>,
+    /// The last update of the file under which it was verified.
+    update_sequence: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum NewReceiptError {
+    #[error(transparent)]
+    Invalid(#[from] ReceiptError),
+    #[error("block {0} is not after the last block of a revoked key, so it answers no new request")]
+    BeforeRevocation(Height),
 }
 
 impl ClusterContext {
     pub fn new(cluster: ClusterFile) -> Arc<Self> {
-        let committee = cluster.committee();
-        let endpoints = committee
-            .nodes()
-            .zip(cluster.nodes())
-            .map(|(node, spec)| Endpoint {
-                node,
-                address: spec.address.clone(),
-                key: spec.public_key,
-            });
+        Self::with_update_callback(cluster, |_| {})
+    }
+
+    /// `on_update` gets the file whenever the nodes have supplied updates. It should store
+    /// [`ClusterFile::to_toml`], so that the next start trusts no key that was revoked since.
+    pub fn with_update_callback(
+        cluster: ClusterFile,
+        on_update: impl Fn(&ClusterFile) + Send + Sync + 'static,
+    ) -> Arc<Self> {
         Arc::new(Self {
-            committee: committee.without_revoked_keys(),
-            endpoints: endpoints.collect(),
+            cluster: watch::Sender::new(Arc::new(cluster)),
+            on_update: Box::new(on_update),
             certificates: (0..CACHED_BLOCK_COUNT).map(|_| Mutex::default()).collect(),
-            cluster: Arc::new(cluster),
         })
     }
 
+    /// The cluster file with the updates that the nodes have supplied so far.
     pub fn cluster(&self) -> Arc<ClusterFile> {
-        self.cluster.clone()
+        self.cluster.borrow().clone()
     }
 
-    pub fn committee(&self) -> &Committee {
-        &self.committee
+    /// Completes once `is_reached` holds for the cluster file.
+    pub(crate) async fn wait_for_cluster(&self, is_reached: impl Fn(&ClusterFile) -> bool) {
+        // The sender is a field of `self`, so the channel is open.
+        let _ = self.cluster.subscribe().wait_for(|it| is_reached(it)).await;
     }
 
-    pub(crate) fn get_endpoint(&self, node: NodeId) -> &Endpoint {
-        &self.endpoints[node.index()]
+    /// Verifies and adopts those of `updates` that the file lacks.
+    pub(crate) fn adopt_updates(&self, updates: &[ClusterUpdate]) -> Result<(), ClusterFileError> {
+        let mut result = Ok(());
+        // The lock is held during the check, so clients that get an update together check it once.
+        let is_extended = self.cluster.send_if_modified(|cluster| {
+            let new_updates = cluster.skip_known_updates(updates);
+            if !new_updates.is_empty() {
+                result = cluster
+                    .extend(new_updates)
+                    .map(|it| *cluster = Arc::new(it));
+            }
+            !new_updates.is_empty() && result.is_ok()
+        });
+        if is_extended {
+            (self.on_update)(&self.cluster());
+        }
+        result
     }
 
     /// Ranks the configured entry node first and the bank's region next. Ties are broken by a hash
     /// of `key`, which spreads the banks evenly over the nodes and is stable across restarts.
     pub(crate) fn rank_nodes(&self, config: &ClientConfig, key: &PublicKey) -> Vec<NodeId> {
-        let mut ranking: Vec<_> = self.committee().nodes().collect();
+        let cluster = self.cluster();
+        let mut ranking: Vec<_> = cluster.committee().nodes().collect();
         ranking.sort_by_cached_key(|&node| {
-            let region = &self.cluster.nodes()[node.index()].region;
+            let region = &cluster.nodes()[node.index()].region;
             let tie_breaker = hash_value("dimora/ranking/1", &(key, node));
             (
                 config.entry_node != Some(node),
@@ -75,7 +107,7 @@ impl ClusterContext {
         &self,
         certificate: Arc<BlockCertificate>,
         proofs: Vec<OutcomeProof>,
-    ) -> Result<Vec<Receipt>, ReceiptError> {
+    ) -> Result<Vec<Receipt>, NewReceiptError> {
         let certificate = self.verify_certificate(certificate)?;
         let verify_proof = |proof: OutcomeProof| {
             proof.verify(&certificate.header)?;
@@ -92,19 +124,28 @@ impl ClusterContext {
     fn verify_certificate(
         &self,
         certificate: Arc<BlockCertificate>,
-    ) -> Result<Arc<BlockCertificate>, ReceiptError> {
-        let index = (certificate.header.height % CACHED_BLOCK_COUNT as u64) as usize;
+    ) -> Result<Arc<BlockCertificate>, NewReceiptError> {
+        let (cluster, height) = (self.cluster(), certificate.header.height);
+        let update_sequence = cluster.chain().last_sequence();
         // The lock is held during the check, so clients that get a block together check it once.
-        let mut slot = self.certificates[index]
+        let mut slot = self.certificates[(height % CACHED_BLOCK_COUNT as u64) as usize]
             .lock()
             .unwrap_or_else(PoisonError::into_inner);
-        if let Some(cached) = slot
-            .as_ref()
-            .filter(|cached| cached.header == certificate.header)
+        if let Some(cached) = slot.as_ref()
+            && cached.certificate.header == certificate.header
+            && cached.update_sequence == update_sequence
         {
-            return Ok(cached.clone());
+            return Ok(cached.certificate.clone());
         }
-        certificate.verify(self.committee())?;
-        Ok(slot.insert(certificate).clone())
+        // A correct node that missed the revocation may have signed a forged block of that range.
+        if height <= cluster.committee().last_revoked_height() {
+            return Err(NewReceiptError::BeforeRevocation(height));
+        }
+        (certificate.verify(cluster.committee())).map_err(ReceiptError::from)?;
+        *slot = Some(CachedCertificate {
+            certificate: certificate.clone(),
+            update_sequence,
+        });
+        Ok(certificate)
     }
 }

@@ -39,10 +39,12 @@ mod error;
 mod feed;
 mod node_queries;
 mod operations;
+mod renewal;
 mod session;
 mod signer;
 mod statement;
 mod statistics;
+mod updates;
 
 pub use client::{Client, Verified, read_wall_clock};
 pub use config::ClientConfig;

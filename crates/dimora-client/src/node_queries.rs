@@ -71,7 +71,11 @@ impl Client {
         }
     }
 
-    async fn query_node(&self, node: NodeId, query: NodeQuery) -> Result<Answer, NodeFailure> {
+    pub(crate) async fn query_node(
+        &self,
+        node: NodeId,
+        query: NodeQuery,
+    ) -> Result<Answer, NodeFailure> {
         let (sender, receiver) = oneshot::channel();
         let callback = Box::new(move |result| drop(sender.send(result)));
         self.session()
@@ -165,6 +169,6 @@ fn find_final_refusal(failures: &NodeFailures) -> Option<Refusal> {
     crate::error::find_most_common(&refusals)
 }
 
-fn build_answer_failure() -> NodeFailure {
+pub(crate) fn build_answer_failure() -> NodeFailure {
     NodeFailure::Misbehaving("the answer does not fit the query".to_owned())
 }

@@ -56,7 +56,8 @@ impl Drop for ConnectionHandle {
 
 impl Session {
     pub fn new(context: Arc<ClusterContext>, identity: Identity, config: ClientConfig) -> Self {
-        let committee = context.committee();
+        let cluster = context.cluster();
+        let committee = cluster.committee();
         let ranking = context.rank_nodes(&config, &identity.public_key);
         let connector = config.connector.clone();
         Self {

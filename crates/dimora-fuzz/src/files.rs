@@ -48,7 +48,7 @@ fn build_cluster_seeds() -> Vec<Vec<u8>> {
                 _ => None,
             });
     let spec = ClusterSpec {
-        updates: updates.collect(),
+        updates: updates.map(Into::into).collect(),
         ..CLUSTER.file.spec().clone()
     };
     [&CLUSTER.file, &TestCluster::from_spec(spec).file]

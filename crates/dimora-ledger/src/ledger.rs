@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dimora_types::{
-    AccountState, Balance, BankId, Block, ClusterFile, Currency, Digest, Directory, Hasher, Height,
-    Outcome, Timestamp,
+    AccountState, Balance, BankId, Block, ClusterFile, Currency, Digest, Directory,
+    ExecutedCommand, Hasher, Height, Outcome, Timestamp,
 };
 
 use crate::books::{BookContent, Books};
@@ -155,6 +155,18 @@ impl Ledger {
 
     pub fn id_log(&self) -> &IdLog {
         &self.id_log
+    }
+
+    /// The commands after `sequence` that were executed with success, in order.
+    pub fn list_executed_commands(&self, sequence: u64) -> impl Iterator<Item = ExecutedCommand> {
+        let records = (1..).zip(&self.registry.commands).skip(sequence as usize);
+        records.filter_map(|(sequence, record)| {
+            Some(ExecutedCommand {
+                sequence,
+                digest: record.digest,
+                height: *record.result.as_ref().ok()?,
+            })
+        })
     }
 
     /// The current members. The pointer changes when an administration command changes them.

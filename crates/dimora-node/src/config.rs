@@ -1,5 +1,6 @@
 //! Everything that a node needs to start, with the files already read.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_storage::{Retention, StoreOptions};
-use dimora_types::{ClusterFile, NodeId, SecretKey};
+use dimora_types::{ClusterFile, NodeId, SecretKey, Submitter};
 use serde::{Deserialize, Serialize};
 
 use crate::config_file::ConfigError;
@@ -21,6 +22,8 @@ pub struct NodeConfig {
     pub data_directory: PathBuf,
     /// Where nodes and banks connect, as `host:port`.
     pub listen_address: String,
+    /// Dialled before the addresses that the cluster file and the ledger give.
+    pub peer_addresses: BTreeMap<NodeId, String>,
     /// Where metrics, health checks and the status page are served, if anywhere.
     pub http_address: Option<SocketAddr>,
     pub log_format: LogFormat,
@@ -51,11 +54,16 @@ impl NodeConfig {
         data_directory: PathBuf,
     ) -> Result<Self, ConfigError> {
         let public_key = key.public_key();
-        let node = cluster.committee().find_node(&public_key);
-        let node = node.ok_or(ConfigError::UnknownKey(public_key))?;
+        let owner = cluster.claimed_directory().identify(&public_key);
+        let Some(Submitter::Node(node)) = owner.or(cluster.directory().identify(&public_key))
+        else {
+            return Err(ConfigError::UnknownKey(public_key));
+        };
+        let claimed = cluster.with_newer_nodes(cluster.claimed_directory().nodes());
         let node_count = cluster.committee().node_count();
         Ok(Self {
-            listen_address: cluster.nodes()[node.index()].address.clone(),
+            listen_address: claimed.nodes()[node.index()].address.clone(),
+            peer_addresses: BTreeMap::new(),
             cluster,
             node,
             key,

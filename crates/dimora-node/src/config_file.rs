@@ -1,5 +1,6 @@
 //! `node.toml`. Relative paths start at the file's directory, and an unknown key is an error.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::os::unix::fs::PermissionsExt;
@@ -9,7 +10,8 @@ use std::{fs, io};
 
 use dimora_storage::Retention;
 use dimora_types::{
-    ClusterFile, ClusterFileError, KeyError, PublicKey, SecretKey, TomlError, parse_toml,
+    ClusterFile, ClusterFileError, KeyError, NodeId, PublicKey, SecretKey, TomlError,
+    is_socket_address, parse_toml,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +42,8 @@ pub enum ConfigError {
     UnknownKey(PublicKey),
     #[error("[storage] takes either `archive_directory`, or `prune = true` with `local_log_mib`")]
     Retention,
+    #[error("[peer_addresses] {node} = {address:?} needs the index of another node, and host:port")]
+    PeerAddress { node: NodeId, address: String },
 }
 
 /// The content of `node.toml`. An absent value keeps the default of [`NodeConfig::new`].
@@ -56,6 +60,9 @@ pub struct NodeFile {
     pub log_format: Option<LogFormat>,
     pub verifier_thread_count: Option<NonZeroUsize>,
     pub catch_up_mib_per_s: Option<NonZeroU32>,
+    /// By node index: an address to dial before those of the cluster file and the ledger.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub peer_addresses: BTreeMap<u8, String>,
     pub bank_limits: Option<BankLimits>,
     pub storage: Option<StorageTable>,
 }
@@ -120,6 +127,14 @@ impl NodeFile {
         config.listen_address = self.listen_address.unwrap_or(config.listen_address);
         config.log_format = self.log_format.unwrap_or(config.log_format);
         config.bank_limits = self.bank_limits.unwrap_or(config.bank_limits);
+        for (index, address) in self.peer_addresses {
+            let node = NodeId(index);
+            let is_peer = node != config.node && config.cluster.committee().get_key(node).is_some();
+            if !is_peer || !is_socket_address(&address) {
+                return Err(ConfigError::PeerAddress { node, address });
+            }
+            config.peer_addresses.insert(node, address);
+        }
         if let Some(thread_count) = self.verifier_thread_count {
             config.verifier_thread_count = thread_count;
         }

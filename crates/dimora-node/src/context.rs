@@ -1,5 +1,6 @@
 //! The state that all of a node's threads share.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dimora_consensus::Input;
@@ -14,6 +15,7 @@ use crate::error::NodeError;
 use crate::maintenance::RepairInbox;
 use crate::monitor::metrics::Metrics;
 use crate::pipeline::CoreEvent;
+use crate::updates::{CommandInbox, KnownUpdates};
 
 pub struct Context {
     pub cluster: Arc<ClusterFile>,
@@ -23,6 +25,11 @@ pub struct Context {
     pub directory: RwLock<Arc<Directory>>,
     /// `cluster` with the nodes' current keys and addresses.
     pub current_nodes: watch::Sender<ClusterFile>,
+    /// The addresses from `node.toml`, which are dialled first.
+    pub peer_addresses: BTreeMap<NodeId, String>,
+    /// Receivers are notified only of a new proven update.
+    pub updates: watch::Sender<KnownUpdates>,
+    pub command_inbox: CommandInbox,
     /// The core's most recent status.
     pub status: watch::Sender<Arc<ReplicaStatus>>,
     pub repair_inbox: RepairInbox,
@@ -42,29 +49,47 @@ impl Context {
 
     /// Adopts the members after a block. It must precede the core's notice of that block.
     pub fn update_directory(&self, directory: &Arc<Directory>) -> Result<(), NodeError> {
-        let previous = std::mem::replace(&mut *self.directory.write(), directory.clone());
-        if previous.nodes() == directory.nodes() {
-            return Ok(());
-        }
-        let own_key = self.get_endpoint(self.node).key;
-        let cluster = merge_nodes(&self.cluster, directory, self.node, &own_key)?;
-        tracing::info!(
-            revision = directory.nodes().revision(),
-            "a node's key or address has changed"
-        );
-        self.send_input(Input::KeysChanged(Arc::new(cluster.committee().clone())));
-        self.current_nodes.send_replace(cluster);
-        Ok(())
+        *self.directory.write() = directory.clone();
+        self.refresh_nodes()
+    }
+
+    /// Takes the nodes' keys and addresses from the ledger or the updates, whichever is newer.
+    pub fn refresh_nodes(&self) -> Result<(), NodeError> {
+        let mut result = Ok(());
+        // Two threads call this, so the sources are read under the lock of the result.
+        self.current_nodes.send_if_modified(|current| {
+            let own_key = current.nodes()[self.node.index()].public_key;
+            let (known, directory) = (self.updates.borrow(), self.directory.read());
+            let merged = merge_nodes(&known.cluster, &directory, self.node, &own_key);
+            let Ok(cluster) = merged.map_err(|error| result = Err(error)) else {
+                return false;
+            };
+            let has_new_keys = cluster.committee() != current.committee();
+            if has_new_keys {
+                self.send_input(Input::KeysChanged(Arc::new(cluster.committee().clone())));
+            }
+            let is_changed = has_new_keys || cluster.nodes() != current.nodes();
+            if is_changed {
+                tracing::info!("a node's key or address has changed");
+            }
+            *current = cluster;
+            is_changed
+        });
+        result
     }
 
     pub fn get_endpoint(&self, node: NodeId) -> Endpoint {
-        let cluster = self.current_nodes.borrow();
-        let spec = &cluster.nodes()[node.index()];
-        Endpoint {
-            node,
-            address: spec.address.clone(),
-            key: spec.public_key,
+        self.list_endpoints(node).swap_remove(0)
+    }
+
+    /// Returns the node's current key with each address to dial, best first.
+    pub fn list_endpoints(&self, node: NodeId) -> Vec<Endpoint> {
+        let mut endpoints = Endpoint::list_for_node(&self.current_nodes.borrow(), node);
+        if let Some(address) = self.peer_addresses.get(&node).cloned() {
+            let key = endpoints[0].key;
+            endpoints.insert(0, Endpoint { node, address, key });
         }
+        endpoints
     }
 
     /// Completes once `is_changed` holds for the entry of `node`.
@@ -88,7 +113,8 @@ impl Context {
 }
 
 /// Takes the nodes' keys and addresses from the ledger's `directory`, unless the cluster file is
-/// newer, as it is on a node that has not yet executed the change of its own key.
+/// newer, as it is on a node that has not yet executed the change of its own key. Updates without
+/// receipts count only as far as the ledger has executed them.
 pub fn merge_nodes(
     cluster: &ClusterFile,
     directory: &Directory,
@@ -96,8 +122,13 @@ pub fn merge_nodes(
     own_key: &PublicKey,
 ) -> Result<ClusterFile, NodeError> {
     let merged = cluster.with_newer_nodes(directory.nodes());
+    let claimed = cluster.claimed_directory().nodes();
+    let is_own_key_claimed = claimed.entries()[node.index()].key == *own_key;
     match merged.nodes()[node.index()].public_key {
         key if key == *own_key => Ok(merged),
+        _ if is_own_key_claimed && claimed.revision() > directory.nodes().revision() => {
+            Err(NodeError::UnprovenKey)
+        }
         key => Err(NodeError::KeyReplaced(key)),
     }
 }

@@ -21,6 +21,11 @@ pub enum NodeError {
     Halted(HaltReason),
     #[error("the operators have replaced this node's key with {0}; start it with that key")]
     KeyReplaced(PublicKey),
+    #[error(
+        "this node's key is from an update that has no receipt and that its ledger has not \
+         executed; run `dimora cluster update` on its cluster file while the other nodes run"
+    )]
+    UnprovenKey,
     #[error("thread `{0}` panicked")]
     Panicked(&'static str),
     #[error("cannot start a thread or a signal handler: {0}")]

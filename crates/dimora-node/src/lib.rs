@@ -29,6 +29,7 @@ mod peers;
 mod pipeline;
 mod process;
 mod token_bucket;
+mod updates;
 
 pub use config::{BankLimits, LogFormat, NodeConfig};
 pub use config_file::{ConfigError, NodeFile, StorageTable};

@@ -23,6 +23,7 @@ use crate::maintenance::spawn_maintenance;
 use crate::monitor::{self, metrics::Metrics};
 use crate::peers::{BlockServer, InboundLinks, OutboundLinks};
 use crate::pipeline::{Clock, Driver, Verifier, spawn_committer, spawn_executor};
+use crate::updates::{KnownUpdates, UpdateService, load_updates};
 
 /// A running node. It owns its threads, and dropping it stops them.
 pub struct Node {
@@ -62,7 +63,8 @@ impl Node {
         );
 
         let directory = store.executor.ledger().directory().clone();
-        let current_nodes = merge_nodes(&cluster, &directory, node, &config.key.public_key())?;
+        let updated = load_updates(&cluster, &config.data_directory);
+        let current_nodes = merge_nodes(&updated, &directory, node, &config.key.public_key())?;
         let clock = Clock::start(hooks.wall_clock.clone());
         let options = ReplicaOptions {
             config: config.consensus.clone(),
@@ -82,6 +84,12 @@ impl Node {
             metrics: Metrics::new(),
             directory: directory.into(),
             current_nodes: watch::Sender::new(current_nodes),
+            peer_addresses: config.peer_addresses.clone(),
+            updates: watch::Sender::new(KnownUpdates {
+                cluster: updated,
+                pending: Vec::new(),
+            }),
+            command_inbox: Default::default(),
             status: watch::Sender::new(Arc::new(core.get_status(clock.read()))),
             repair_inbox: Default::default(),
             core_events,
@@ -129,9 +137,11 @@ impl Node {
             outbound.clone(),
         )?;
 
-        let signer = Arc::new(config.key);
+        let signer = Arc::new(config.key.clone());
         let dialer = Dialer::new(*cluster.cluster_id(), signer.clone(), hooks.connector);
         outbound.spawn_senders(&dialer, &peer_runtime, &bank_runtime);
+        let updates = UpdateService::new(&context, &config, store.reader.clone(), dialer);
+        threads.spawn_runtime("updates", Duration::ZERO, updates.run())?;
         let listener = Listener {
             context: context.clone(),
             acceptor: Acceptor::new(*cluster.cluster_id(), signer),

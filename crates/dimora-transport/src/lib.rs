@@ -11,12 +11,14 @@
 //! From then on both sides exchange length-prefixed frames of bounded size.
 
 mod acceptor;
+mod addresses;
 mod connector;
 mod dialer;
 mod error;
 mod frame;
 mod hello;
 mod tls;
+mod updates;
 
 pub use acceptor::{Acceptor, Incoming};
 pub use connector::{BoxedStream, ByteStream, ConnectFuture, Connector, TcpConnector};
@@ -25,3 +27,4 @@ pub use error::TransportError;
 pub use frame::{Connection, FrameReader, FrameWriter};
 pub use hello::{Channel, Refusal, VersionRange};
 pub use tls::HandshakeSigner;
+pub use updates::UpdateSource;

@@ -102,6 +102,13 @@ pub struct BlockHeader {
     pub outcome_root: Digest,
 }
 
+impl BlockHeader {
+    /// Returns the 32 bytes that a node's reply signs.
+    pub fn compute_signing_digest(&self, cluster_id: &Digest) -> Digest {
+        compute_signing_digest(cluster_id, &self.compute_digest())
+    }
+}
+
 impl Signable for BlockHeader {
     const DOMAIN: &'static str = "dimora/reply/1";
 }
@@ -163,7 +170,7 @@ impl BlockCertificate {
         if !has_distinct_signers(self.replies.iter().map(|reply| reply.node), required) {
             return Err(BlockCertificateError::TooFewReplies { height, required });
         }
-        let message = compute_signing_digest(committee.cluster_id(), &self.header.compute_digest());
+        let message = self.header.compute_signing_digest(committee.cluster_id());
         let mut revoked_nodes = Vec::new();
         for reply in &self.replies {
             if reply.verify(&message, committee) {

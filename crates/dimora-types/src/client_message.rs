@@ -8,12 +8,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::account::AccountEntry;
-use crate::block::BlockCertificate;
+use crate::block::{BlockCertificate, Reply};
+use crate::cluster_update::ClusterUpdate;
 use crate::currency::Currency;
 use crate::encoding::decode_list;
 use crate::evidence::Evidence;
 use crate::hash::Digest;
-use crate::ids::{BankId, View};
+use crate::ids::{BankId, Height, View};
 use crate::receipt::OutcomeProof;
 use crate::request::SignedRequest;
 use crate::status::ReplicaStatus;
@@ -26,6 +27,8 @@ pub const MAX_PROOF_COUNT: usize = 1024;
 pub const MAX_PAGE_ENTRY_COUNT: usize = 1000;
 /// The limit on the items in one [`Answer::Evidence`].
 pub const MAX_PAGE_EVIDENCE_COUNT: usize = 4;
+/// The limit on the updates in one message. The largest update has about 6 KiB.
+pub const MAX_PAGE_UPDATE_COUNT: usize = 256;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ClientMessage {
@@ -38,6 +41,9 @@ pub enum ClientMessage {
     Query { id: u64, query: NodeQuery },
     /// Asks whether the node is alive and could order a request now.
     Ping,
+    /// Asks for the cluster file's later updates, now and whenever there are more. The node sends
+    /// those that it has before any other message.
+    FollowUpdates { after_sequence: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,6 +56,14 @@ pub enum NodeQuery {
     Evidence { first_view: View },
     /// Open only to the node's own key: resign if the node is the master's primary.
     Handover,
+    /// Open to any key: a page of the cluster file's later updates. Nodes also ask each other for
+    /// the pending ones, whose receipts still have too few signatures.
+    Updates {
+        after_sequence: u64,
+        includes_pending: bool,
+    },
+    /// Open to any key: the header of an executed block, signed with the node's current key.
+    Reply { height: Height },
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
@@ -84,6 +98,10 @@ pub enum NodeMessage {
     Pong { refusal: Option<Refusal> },
     /// The node could not decode a frame, and closes the connection after this message.
     ProtocolError { cause: String },
+    /// The next updates for [`ClientMessage::FollowUpdates`]. There is at least one.
+    Updates(
+        #[borsh(deserialize_with = "decode_list::<MAX_PAGE_UPDATE_COUNT, _>")] Vec<ClusterUpdate>,
+    ),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -97,6 +115,10 @@ pub enum Answer {
     ),
     /// The node has taken the request. Its status shows the effect.
     Handover,
+    Updates(
+        #[borsh(deserialize_with = "decode_list::<MAX_PAGE_UPDATE_COUNT, _>")] Vec<ClusterUpdate>,
+    ),
+    Reply(Box<Reply>),
 }
 
 /// Why one node does not serve a submission or a query. It is never an outcome of the ledger.

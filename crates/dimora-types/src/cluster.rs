@@ -2,21 +2,26 @@
 //!
 //! The cluster id is the hash of the genesis content and every signature covers it, so parties
 //! whose files differ in more than addresses and updates cannot talk to each other.
+//!
+//! Only an update with a receipt counts. An *unproven* one, from a file that was written before
+//! updates had receipts, grants nothing, but a node key that it revokes is not trusted either.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Deserialize;
 
-use crate::admin::AdminError;
-use crate::bank::{Bank, Label};
-use crate::cluster_spec::{BankSpec, CLUSTER_FORMAT_VERSION, ClusterSpec, NodeSpec};
+use crate::admin::{AdminAction, AdminError};
+use crate::bank::Label;
+use crate::cluster_chain::UpdateChain;
+use crate::cluster_genesis::{build_genesis_directory, check_amounts};
+use crate::cluster_spec::{CLUSTER_FORMAT_VERSION, ClusterSpec, NodeSpec};
+use crate::cluster_update::{ClusterUpdate, UpdateError};
 use crate::committee::{Committee, CommitteeError};
 use crate::directory::Directory;
-use crate::hash::Digest;
+use crate::hash::{Digest, hash_value};
 use crate::ids::NodeId;
-use crate::money::{Amount, Money};
+use crate::money::Money;
 use crate::node_table::{NodeTable, is_socket_address};
 use crate::outcome::MAX_CURRENCY_COUNT;
 
@@ -24,8 +29,10 @@ use crate::outcome::MAX_CURRENCY_COUNT;
 pub enum ClusterFileError {
     #[error("{0}")]
     Syntax(String),
-    #[error("format_version is {0}, and this program reads version {CLUSTER_FORMAT_VERSION}")]
+    #[error("format_version is {0}, and this program reads versions 1 to {CLUSTER_FORMAT_VERSION}")]
     UnknownVersion(u32),
+    #[error("format_version 2 needs a nonce, and format_version 1 has none")]
+    Nonce,
     #[error("id_window_s must be at least 1")]
     EmptyIdWindow,
     #[error(transparent)]
@@ -41,7 +48,7 @@ pub enum ClusterFileError {
     #[error("the banks use {0} currencies, and the limit is {MAX_CURRENCY_COUNT}")]
     TooManyCurrencies(usize),
     #[error("update {sequence}: {cause}")]
-    Update { sequence: u64, cause: AdminError },
+    Update { sequence: u64, cause: UpdateError },
 }
 
 /// Cloning is cheap.
@@ -51,12 +58,17 @@ pub struct ClusterFile {
     committee: Committee,
     nodes: Arc<[NodeSpec]>,
     genesis_directory: Arc<Directory>,
-    directory: Arc<Directory>,
+    proven: UpdateChain,
+    /// `proven` with the unproven updates.
+    claimed: UpdateChain,
 }
 
 impl ClusterFile {
     pub fn new(spec: ClusterSpec) -> Result<Self, ClusterFileError> {
         check_version(spec.format_version)?;
+        if spec.nonce.is_some() != (spec.format_version >= 2) {
+            return Err(ClusterFileError::Nonce);
+        }
         if spec.id_window_s == 0 {
             return Err(ClusterFileError::EmptyIdWindow);
         }
@@ -76,14 +88,84 @@ impl ClusterFile {
         }
         check_amounts(&spec.banks)?;
         let genesis_directory = Arc::new(build_genesis_directory(&spec)?);
-        let directory = apply_updates(&spec, committee.cluster_id(), genesis_directory.clone())?;
-        Ok(Self {
-            committee: committee.with_keys(directory.nodes()),
-            nodes: apply_node_table(&spec, directory.nodes()).into(),
+        let mut proven = UpdateChain::new(*committee.cluster_id(), genesis_directory.clone());
+        let (proven_updates, unproven_updates) = spec.split_updates();
+        for update in proven_updates {
+            proven.apply_update(update, &[])?;
+        }
+        let mut claimed = proven.clone();
+        for update in unproven_updates {
+            claimed.apply_unproven(update)?;
+        }
+        Ok(Self::assemble(
+            spec,
+            &committee,
+            genesis_directory,
+            proven,
+            claimed,
+        ))
+    }
+
+    fn assemble(
+        spec: ClusterSpec,
+        committee: &Committee,
+        genesis_directory: Arc<Directory>,
+        proven: UpdateChain,
+        claimed: UpdateChain,
+    ) -> Self {
+        let table = proven.directory().nodes();
+        Self {
+            committee: (committee.with_keys(table)).with_revocations(claimed.directory().nodes()),
+            nodes: apply_node_table(&spec, table).into(),
             spec: Arc::new(spec),
             genesis_directory,
-            directory,
-        })
+            proven,
+            claimed,
+        }
+    }
+
+    /// Returns this file with `updates`, which must continue its proven ones. It drops the
+    /// unproven updates that they supersede or contradict.
+    pub fn extend(&self, updates: &[ClusterUpdate]) -> Result<Self, ClusterFileError> {
+        // A stolen key must not help to skip the unproven update that replaces it.
+        let replaced_keys = self.claimed_directory().nodes().former_keys();
+        let replaced_keys: Vec<_> = replaced_keys.iter().map(|former| former.key).collect();
+        let mut proven = self.proven.clone();
+        for update in updates {
+            proven.apply_update(update, &replaced_keys)?;
+        }
+        let mut claimed = proven.clone();
+        let unproven_updates = self.unproven_updates().iter();
+        let remaining = unproven_updates.filter(|update| claimed.apply_unproven(update).is_ok());
+        let all_updates = self.updates().iter().chain(updates).chain(remaining);
+        let spec = ClusterSpec {
+            updates: all_updates.cloned().collect(),
+            ..self.spec().clone()
+        };
+        let genesis_directory = self.genesis_directory.clone();
+        Ok(Self::assemble(
+            spec,
+            &self.committee,
+            genesis_directory,
+            proven,
+            claimed,
+        ))
+    }
+
+    /// Returns `updates` from the first one that is later than this file's proven ones.
+    pub fn skip_known_updates<'a>(&self, updates: &'a [ClusterUpdate]) -> &'a [ClusterUpdate] {
+        let last_sequence = self.proven.last_sequence();
+        let is_known = |update: &&ClusterUpdate| update.command.sequence <= last_sequence;
+        &updates[updates.iter().take_while(is_known).count()..]
+    }
+
+    /// Returns true if `spec` is of this cluster, and this file has each of its proven updates.
+    pub fn is_extension_of(&self, spec: &ClusterSpec) -> bool {
+        let get_digest = |update: &ClusterUpdate| update.command.compute_digest();
+        let (earlier, _) = spec.split_updates();
+        let own_digests = self.updates().iter().take(earlier.len()).map(get_digest);
+        spec.compute_cluster_id() == *self.cluster_id()
+            && own_digests.eq(earlier.iter().map(get_digest))
     }
 
     pub fn from_toml(text: &str) -> Result<Self, ClusterFileError> {
@@ -125,17 +207,66 @@ impl ClusterFile {
         &self.nodes
     }
 
-    /// Returns this file as it would be with the keys and addresses of `table`, if `table` is newer
-    /// than the file's updates. The directory and the text of the file stay as they are.
+    /// The node's address, then each other one that it has had, newest first. Any of them may be
+    /// dialled, because the node proves its key.
+    pub fn list_addresses(&self, node: NodeId) -> Vec<&str> {
+        let updates = self.spec.updates.iter().rev();
+        let assigned = updates.filter_map(|update| match &update.command.action {
+            AdminAction::SetNodeAddress {
+                node: moved,
+                address,
+            } if *moved == node => Some(address.as_str()),
+            _ => None,
+        });
+        let mut addresses = vec![self.nodes[node.index()].address.as_str()];
+        for address in assigned.chain([self.spec.nodes[node.index()].address.as_str()]) {
+            if !addresses.contains(&address) {
+                addresses.push(address);
+            }
+        }
+        addresses
+    }
+
+    /// Returns this file as it would be with the keys and addresses of a ledger's `table`, unless
+    /// the file's proven updates are newer. The directory and the text of the file stay as they are.
     pub fn with_newer_nodes(&self, table: &NodeTable) -> Self {
-        if table.revision() <= self.directory.nodes().revision() {
+        if table.revision() < self.directory().nodes().revision() {
             return self.clone();
         }
+        let (mut committee, claimed) = (self.committee.with_keys(table), self.claimed_directory());
+        if table.revision() < claimed.nodes().revision() {
+            committee = committee.with_revocations(claimed.nodes());
+        }
         Self {
-            committee: self.committee.with_keys(table),
+            committee,
             nodes: apply_node_table(&self.spec, table).into(),
             ..self.clone()
         }
+    }
+
+    /// The updates that count.
+    pub fn updates(&self) -> &[ClusterUpdate] {
+        self.spec.split_updates().0
+    }
+
+    /// The updates that do not count, because they have no receipt.
+    pub fn unproven_updates(&self) -> &[ClusterUpdate] {
+        self.spec.split_updates().1
+    }
+
+    /// The state after [`Self::updates`].
+    pub fn chain(&self) -> &UpdateChain {
+        &self.proven
+    }
+
+    /// Covers the cluster id, the last update and all members, for people to compare.
+    pub fn compute_update_digest(&self) -> Digest {
+        let content = (
+            self.cluster_id(),
+            self.proven.last_digest(),
+            self.directory(),
+        );
+        hash_value("dimora/members/1", &content)
     }
 
     pub fn id_window(&self) -> Duration {
@@ -144,7 +275,13 @@ impl ClusterFile {
 
     /// The members after the file's updates. The ledger may know of later changes.
     pub fn directory(&self) -> &Arc<Directory> {
-        &self.directory
+        self.proven.directory()
+    }
+
+    /// The members if the unproven updates are true. It only serves to find the owner of one's own
+    /// key, which the nodes then check.
+    pub fn claimed_directory(&self) -> &Arc<Directory> {
+        self.claimed.directory()
     }
 
     pub fn genesis_directory(&self) -> &Arc<Directory> {
@@ -154,7 +291,7 @@ impl ClusterFile {
 
 fn check_version(version: u32) -> Result<(), ClusterFileError> {
     match version {
-        CLUSTER_FORMAT_VERSION => Ok(()),
+        1..=CLUSTER_FORMAT_VERSION => Ok(()),
         _ => Err(ClusterFileError::UnknownVersion(version)),
     }
 }
@@ -172,76 +309,4 @@ fn apply_node_table(spec: &ClusterSpec, table: &NodeTable) -> Vec<NodeSpec> {
             region: genesis.region.clone(),
         })
         .collect()
-}
-
-fn check_amounts(banks: &[BankSpec]) -> Result<(), ClusterFileError> {
-    let mut currencies = BTreeSet::new();
-    for bank in banks {
-        for amounts in [&bank.balances, &bank.credit_limits] {
-            let mut listed = BTreeSet::new();
-            for &amount in amounts {
-                if !listed.insert(amount.currency) || amount.amount > Amount::MAX {
-                    return Err(ClusterFileError::InvalidAmount {
-                        name: bank.name.clone(),
-                        amount,
-                    });
-                }
-            }
-            currencies.extend(listed);
-        }
-    }
-    match currencies.len() {
-        0..=MAX_CURRENCY_COUNT => Ok(()),
-        count => Err(ClusterFileError::TooManyCurrencies(count)),
-    }
-}
-
-fn build_genesis_directory(spec: &ClusterSpec) -> Result<Directory, ClusterFileError> {
-    let nodes = NodeTable::new(spec.nodes.iter().map(|node| node.public_key));
-    let mut directory =
-        Directory::new(nodes, &spec.operators).map_err(ClusterFileError::Operators)?;
-    for bank in &spec.banks {
-        let member = Bank {
-            id: directory.next_bank_id(),
-            name: bank.name.clone(),
-            bic: bank.bic.clone(),
-            member_id: bank.member_id.clone(),
-            public_key: bank.public_key,
-            is_suspended: false,
-        };
-        directory
-            .register_bank(member)
-            .map_err(|cause| ClusterFileError::Bank {
-                name: bank.name.clone(),
-                cause,
-            })?;
-    }
-    Ok(directory)
-}
-
-fn apply_updates(
-    spec: &ClusterSpec,
-    cluster_id: &Digest,
-    mut directory: Arc<Directory>,
-) -> Result<Arc<Directory>, ClusterFileError> {
-    let mut expected = 1;
-    for update in &spec.updates {
-        let sequence = update.sequence;
-        let add_context = |cause| ClusterFileError::Update { sequence, cause };
-        // Commands on accounts are not listed, so the sequence numbers may have gaps.
-        if sequence < expected {
-            return Err(add_context(AdminError::WrongSequence {
-                actual: sequence,
-                expected,
-            }));
-        }
-        update
-            .verify(cluster_id, directory.operators())
-            .map_err(add_context)?;
-        Arc::make_mut(&mut directory)
-            .apply_action(&update.action)
-            .map_err(add_context)?;
-        expected = sequence.saturating_add(1);
-    }
-    Ok(directory)
 }

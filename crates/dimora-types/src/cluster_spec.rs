@@ -5,22 +5,29 @@ use std::time::Duration;
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
-use crate::admin::{OperatorSet, SignedCommand};
+use crate::admin::OperatorSet;
 use crate::bank::Label;
+use crate::cluster_update::ClusterUpdate;
 use crate::hash::{Digest, hash_value};
 use crate::keys::PublicKey;
 use crate::money::Money;
 
-pub const CLUSTER_FORMAT_VERSION: u32 = 1;
+/// Version 2 adds the nonce. A cluster keeps its version, since its id covers it.
+pub const CLUSTER_FORMAT_VERSION: u32 = 2;
 pub const DEFAULT_ID_WINDOW: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
-/// The encoding is the genesis content: everything but the addresses and the updates.
+/// The encoding is the genesis content of version 1: everything but the nonce, the addresses and the
+/// updates.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterSpec {
     pub format_version: u32,
     /// Distinguishes clusters that have the same members, such as test and production.
     pub name: String,
+    /// Random, so that no signature from a rehearsal with the same name and keys is valid here.
+    /// Version 1 has none.
+    #[borsh(skip)]
+    pub nonce: Option<Digest>,
     /// How long a transfer's id is remembered.
     pub id_window_s: u64,
     pub operators: OperatorSet,
@@ -30,11 +37,11 @@ pub struct ClusterSpec {
     /// A bank's id is its index plus 1.
     #[serde(rename = "bank", default, skip_serializing_if = "Vec::is_empty")]
     pub banks: Vec<BankSpec>,
-    /// The commands that have changed the directory since genesis, in order. They carry the
-    /// operators' signatures, so the file certifies itself under an unchanged cluster id.
+    /// The commands that have changed the directory since genesis, in order. They carry their
+    /// receipts, so the file certifies itself under an unchanged cluster id.
     #[borsh(skip)]
     #[serde(rename = "update", default, skip_serializing_if = "Vec::is_empty")]
-    pub updates: Vec<SignedCommand>,
+    pub updates: Vec<ClusterUpdate>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -62,7 +69,8 @@ pub struct BankSpec {
 }
 
 impl ClusterSpec {
-    /// Returns a specification with the default id window.
+    /// Returns a specification with the default id window. A real cluster also needs
+    /// [`Self::with_random_nonce`].
     pub fn new(
         name: &str,
         nodes: Vec<NodeSpec>,
@@ -70,7 +78,8 @@ impl ClusterSpec {
         operators: OperatorSet,
     ) -> Self {
         Self {
-            format_version: CLUSTER_FORMAT_VERSION,
+            format_version: 1,
+            nonce: None,
             name: name.to_owned(),
             id_window_s: DEFAULT_ID_WINDOW.as_secs(),
             operators,
@@ -80,8 +89,26 @@ impl ClusterSpec {
         }
     }
 
-    pub(crate) fn compute_cluster_id(&self) -> Digest {
-        hash_value("dimora/cluster/1", self)
+    /// Returns the same genesis under a cluster id that no other cluster has.
+    pub fn with_random_nonce(self) -> Self {
+        Self {
+            format_version: CLUSTER_FORMAT_VERSION,
+            nonce: Some(Digest(rand::random())),
+            ..self
+        }
+    }
+
+    /// The updates up to the first one without a receipt, and the rest.
+    pub fn split_updates(&self) -> (&[ClusterUpdate], &[ClusterUpdate]) {
+        let proven = self.updates.iter().take_while(|it| it.receipt.is_some());
+        self.updates.split_at(proven.count())
+    }
+
+    pub fn compute_cluster_id(&self) -> Digest {
+        match self.nonce {
+            None => hash_value("dimora/cluster/1", self),
+            Some(nonce) => hash_value("dimora/cluster/2", &(self, nonce)),
+        }
     }
 }
 

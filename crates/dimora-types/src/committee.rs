@@ -122,7 +122,13 @@ impl Committee {
             .iter()
             .filter(is_retiring)
             .map(|former| &former.key);
-        self.get_key(node).into_iter().chain(retiring)
+        let current = self.get_key(node).filter(|key| !self.is_revoked(key));
+        current.into_iter().chain(retiring)
+    }
+
+    pub fn is_revoked(&self, key: &PublicKey) -> bool {
+        let mut former_keys = self.former_keys.iter();
+        former_keys.any(|former| former.revocation.is_some() && former.key == *key)
     }
 
     pub fn has_retiring_key(&self, node: NodeId) -> bool {
@@ -143,13 +149,31 @@ impl Committee {
         committee
     }
 
+    /// Also revokes each of these keys that `table` has revoked, but takes no new key from it.
+    pub(crate) fn with_revocations(mut self, table: &NodeTable) -> Self {
+        for revoked in table
+            .former_keys()
+            .iter()
+            .filter(|it| it.revocation.is_some())
+        {
+            let former = self.former_keys.iter_mut().find(|it| it.key == revoked.key);
+            if let Some(former) = former {
+                *former = *revoked;
+            } else if self.keys.contains(&revoked.key) {
+                self.former_keys.push(*revoked);
+            }
+        }
+        self
+    }
+
     /// Returns the committee for what must have been signed just now, whichever height or view it
     /// claims to be from.
     pub fn without_revoked_keys(&self) -> Self {
         let mut committee = self.clone();
+        // The entry of a key that is still listed as current is what keeps it from counting.
         committee
             .former_keys
-            .retain(|former| former.revocation.is_none());
+            .retain(|former| former.revocation.is_none() || self.keys.contains(&former.key));
         committee
     }
 

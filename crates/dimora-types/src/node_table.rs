@@ -136,7 +136,7 @@ impl NodeTable {
     }
 }
 
-pub(crate) fn is_socket_address(address: &str) -> bool {
+pub fn is_socket_address(address: &str) -> bool {
     address
         .rsplit_once(':')
         .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::block::BlockCertificate;
+use crate::block::{BlockCertificate, BlockCertificateError};
 use crate::cluster::ClusterFile;
 use crate::currency::Currency;
 use crate::encoding::{DecodeError, decode, encode};
@@ -108,11 +108,24 @@ impl ReceiptFile {
             certificate: self.certificate.clone(),
             proof,
         };
-        receipt.verify(cluster.committee())?;
+        receipt.proof.verify(&self.certificate.header)?;
         if self.transfers != summarize_transfers(&self.request, receipt.outcome()) {
             return Err(ReceiptFileError::AlteredSummary);
         }
+        // This comes last, so that an altered file never passes for one that needs only a renewal.
+        (self.certificate.verify(cluster.committee())).map_err(ReceiptError::from)?;
         Ok(receipt)
+    }
+}
+
+impl ReceiptFileError {
+    /// Returns true if the only fault is a signature under a key that has been revoked.
+    pub fn is_revoked_key(&self) -> bool {
+        use BlockCertificateError::RevokedKey;
+        matches!(
+            self,
+            Self::Receipt(ReceiptError::Certificate(RevokedKey { .. }))
+        )
     }
 }
 

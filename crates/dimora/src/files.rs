@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{Read as _, Write as _};
-use std::os::unix::fs::{DirBuilderExt as _, PermissionsExt as _};
+use std::os::unix::fs::{DirBuilderExt as _, MetadataExt as _, PermissionsExt as _};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
@@ -138,6 +138,18 @@ impl OutputFile {
             temporary,
             on_existing: OnExisting::Replace,
         })
+    }
+
+    /// Creates a file with the owner, the group and the mode of the one at `path`, which it replaces.
+    pub fn create_replacement(path: &Path) -> Result<Self> {
+        let context = || format!("cannot replace {}", path.display());
+        let metadata = fs::metadata(path).with_context(context)?;
+        let output = Self::create_with_mode(path, 0o600)?;
+        let file = output.temporary.as_file();
+        std::os::unix::fs::fchown(file, Some(metadata.uid()), Some(metadata.gid()))
+            .and_then(|()| file.set_permissions(metadata.permissions()))
+            .with_context(context)?;
+        Ok(output)
     }
 
     /// Writes a part of the content, which appears only on commit.

@@ -12,6 +12,7 @@ mod local;
 mod node;
 mod options;
 mod output;
+mod receipt;
 mod signals;
 mod statement;
 mod status;
@@ -72,6 +73,9 @@ enum Command {
     /// Check a file offline, against the cluster file
     #[command(subcommand, after_help = verify::RECEIPT_EXAMPLE)]
     Verify(verify::Command),
+    /// Renew receipts after the revocation of a node's key
+    #[command(subcommand, after_help = receipt::RENEW_EXAMPLE)]
+    Receipt(receipt::Command),
     /// Register, fund and re-key banks, under the signatures of m of the k operators
     #[command(subcommand, after_help = admin::EXAMPLE)]
     Admin(admin::Command),
@@ -98,9 +102,10 @@ impl Command {
             Self::Watchdog(command) => command.run(output).await,
             Self::Verify(command) => command.run(output),
             Self::Backup(command) => command.run(output),
+            Self::Receipt(command) => command.run(output).await,
             Self::Admin(command) => command.run(output).await,
             Self::Keygen(command) => command.run(output),
-            Self::Cluster(command) => command.run(output),
+            Self::Cluster(command) => command.run(output).await,
             Self::Node(command) => command.run(output).await,
         }
     }

@@ -83,7 +83,8 @@ impl Command {
 
 fn find_node(cluster: &ClusterFile, key: &SecretKey, key_path: &Path) -> Result<NodeId> {
     let (public_key, key_path) = (key.public_key(), key_path.display());
-    (cluster.committee().find_node(&public_key)).with_context(|| {
+    let claimed = cluster.with_newer_nodes(cluster.claimed_directory().nodes());
+    (claimed.committee().find_node(&public_key)).with_context(|| {
         format!("{key_path}: the cluster file has no node with the public key {public_key}")
     })
 }

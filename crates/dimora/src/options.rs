@@ -1,6 +1,7 @@
 //! The options that several commands share, and the client that they describe.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
@@ -8,7 +9,9 @@ use clap::Args;
 use dimora_client::{Client, ClientConfig, ClusterContext};
 use dimora_types::{Bank, BankId, ClusterFile, Submitter};
 
+use crate::cluster::follow_cluster_file;
 use crate::files::{read_cluster_file, read_key_file};
+use crate::output::print_diagnostic;
 
 const MAX_DURATION: Duration = Duration::from_secs(366 * 24 * 60 * 60);
 
@@ -20,8 +23,26 @@ pub struct ClusterOptions {
 }
 
 impl ClusterOptions {
+    /// Reads the file for a command that cannot fetch its updates.
     pub fn load(&self) -> Result<ClusterFile> {
-        read_cluster_file(&self.cluster)
+        let cluster = read_cluster_file(&self.cluster)?;
+        if let Some(first) = cluster.unproven_updates().first() {
+            print_diagnostic(format_args!(
+                "warning: the updates of {} from command {} on have no receipts and do not count; \
+                 run `dimora cluster update` while the nodes run",
+                self.cluster.display(),
+                first.command.sequence
+            ));
+        }
+        Ok(cluster)
+    }
+
+    /// Reads the file for a client, which adds the nodes' updates to it.
+    pub fn create_context(&self) -> Result<Arc<ClusterContext>> {
+        Ok(follow_cluster_file(
+            read_cluster_file(&self.cluster)?,
+            &self.cluster,
+        ))
     }
 }
 
@@ -52,7 +73,24 @@ pub struct ClientOptions {
 
 impl ClientOptions {
     pub fn create_client(&self) -> Result<Client> {
-        let (cluster, key) = (self.cluster.load()?, read_key_file(&self.key)?);
+        self.create_client_in(self.cluster.create_context()?)
+    }
+
+    /// Fetches the updates of `cluster` first, since they can change the key's role. It writes no file.
+    pub async fn create_current_client(&self, cluster: ClusterFile) -> Result<Client> {
+        let context = ClusterContext::new(cluster);
+        let config = ClientConfig {
+            timeout: self.timeout,
+            ..ClientConfig::default()
+        };
+        Client::new_observer(context.clone(), config)
+            .update_cluster()
+            .await?;
+        self.create_client_in(context)
+    }
+
+    fn create_client_in(&self, context: Arc<ClusterContext>) -> Result<Client> {
+        let (cluster, key) = (context.cluster(), read_key_file(&self.key)?);
         if let Some(region) = &self.region {
             let is_known = cluster.nodes().iter().any(|node| node.region == *region);
             ensure!(
@@ -66,8 +104,12 @@ impl ClientOptions {
             timeout: self.timeout,
             ..ClientConfig::default()
         };
-        Client::new(ClusterContext::new(cluster), key, config)
-            .with_context(|| format!("unknown key {}", self.key.display()))
+        Client::new(context, key, config).with_context(|| {
+            format!(
+                "unknown key {} (for a new key, run `dimora cluster update`)",
+                self.key.display()
+            )
+        })
     }
 
     /// Returns a client whose key belongs to a bank, and that bank.

@@ -1,11 +1,10 @@
 //! `dimora verify`: offline checks that need nothing but the cluster file.
 
-use std::fmt::Write as _;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
 use clap::{Args, Subcommand};
-use dimora_types::{Outcome, ReceiptFile};
+use dimora_types::{ReceiptError, ReceiptFile, ReceiptFileError};
 use dimora_watchdog::EvidenceFile;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -13,7 +12,8 @@ use serde_json::json;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::read_text_file;
 use crate::options::ClusterOptions;
-use crate::output::{Output, format_bank, format_time};
+use crate::output::{Output, format_time};
+use crate::receipt::describe_receipt;
 use crate::watchdog::format_verdict;
 
 pub const RECEIPT_EXAMPLE: &str =
@@ -84,14 +84,29 @@ fn verify_file<File: DeserializeOwned, Proven>(
     let file = serde_json::from_str::<File>(&text).map_err(anyhow::Error::from);
     file.and_then(|file| Ok((verify(&file)?, file)))
         .or_else(|error| {
+            let (reason, advice) = classify_error(&error);
             if output.is_json {
-                output.print(
-                    &json!({ "is_valid": false, "error": error.to_string() }),
-                    "",
-                )?;
+                let report =
+                    json!({ "is_valid": false, "reason": reason, "error": error.to_string() });
+                output.print(&report, "")?;
             }
-            Err(ExitStatus::Rejected.into_error(format!("invalid {name} {path}: {error}")))
+            Err(ExitStatus::Rejected.into_error(format!("invalid {name} {path}: {error}{advice}")))
         })
+}
+
+/// Returns the `reason` of a failed verification, and the end of its message.
+fn classify_error(error: &anyhow::Error) -> (&'static str, &'static str) {
+    match error.downcast_ref::<ReceiptFileError>() {
+        Some(error) if error.is_revoked_key() => (
+            "revoked_key",
+            " (revoked_key); it proves nothing until `dimora receipt renew` has renewed it",
+        ),
+        Some(ReceiptFileError::Receipt(ReceiptError::Certificate(_))) => (
+            "invalid",
+            "; if a node's key has changed, run `dimora cluster update` first",
+        ),
+        _ => ("invalid", ""),
+    }
 }
 
 fn verify_evidence(options: &EvidenceOptions, output: Output) -> CommandResult {
@@ -124,46 +139,18 @@ fn verify_receipt(options: &ReceiptOptions, output: Output) -> CommandResult {
         .map(|reply| reply.node.0)
         .collect();
     let (height, time) = (receipt.height(), format_time(receipt.time()));
-    let mut text = format!("Valid receipt: block {height} at {time}, signed by nodes {signers:?}");
-    for transfer in &file.transfers {
-        let [payer, payee] = [transfer.payer, transfer.payee].map(|id| format_bank(&cluster, id));
-        let (id, amount, currency) = (transfer.id, &transfer.amount, transfer.currency);
-        write!(
-            text,
-            "\n{id}: {amount} {currency} from {payer} to {payee}, {}",
-            transfer.status
-        )?;
-        if let Some(reason) = &transfer.reason {
-            write!(text, " ({reason})")?;
-        }
-        if transfer.is_duplicate {
-            let height = transfer.height;
-            write!(
-                text,
-                " in block {height}; this request is a duplicate and moved no money"
-            )?;
-        }
-    }
-    if let Outcome::Failed(failure) = receipt.outcome() {
-        write!(
-            text,
-            "\nThe ledger ignored the request: {}",
-            failure.description()
-        )?;
-    } else if file.transfers.is_empty() {
-        write!(
-            text,
-            "\n{:?}\n{:?}",
-            file.request.decode_operation(),
-            receipt.outcome()
-        )?;
-    }
+    let description = describe_receipt(&file, &receipt, &cluster);
+    let text = format!(
+        "Valid receipt: block {height} at {time}, signed by nodes {signers:?}\n{}",
+        description.lines.join("\n")
+    );
     let report = json!({
         "is_valid": true,
         "height": height,
         "time": time,
         "signers": signers,
         "transfers": file.transfers,
+        "outcome": description.json,
     });
     output.print(&report, text)?;
     Ok(ExitStatus::Success)

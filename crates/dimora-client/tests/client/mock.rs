@@ -99,6 +99,7 @@ impl MockCluster {
                     id,
                     result: self.read_history(node, range),
                 },
+                ClientMessage::FollowUpdates { .. } => continue,
                 _ => NodeMessage::Pong { refusal: None },
             };
             connection.writer.write_message(&response).await?;

@@ -78,7 +78,7 @@ impl BankService {
             context: context.clone(),
             verifier,
             pending: Arc::new(PendingTable::new(pending_bytes, &context.metrics).into()),
-            queries: Arc::new(QueryService::new(context, reader)),
+            queries: Arc::new(QueryService::new(context, config.key.clone(), reader)),
             response_filter,
             members: Mutex::default(),
             anonymous_member: Arc::new(Member::new_anonymous(limits, &member_limits)),

@@ -6,7 +6,7 @@ use dimora_consensus::Input;
 use dimora_storage::{HistoryPage, Reader, StorageError};
 use dimora_types::{
     Answer, MAX_PAGE_ENTRY_COUNT, MAX_PAGE_EVIDENCE_COUNT, NodeMessage, NodeQuery, PublicKey,
-    Refusal, Submitter,
+    Refusal, Reply, SecretKey, Submitter,
 };
 use tokio::sync::Semaphore;
 
@@ -26,6 +26,7 @@ type DiskResult = Result<Result<Answer, Refusal>, StorageError>;
 
 pub struct QueryService {
     context: Arc<Context>,
+    node_key: SecretKey,
     reader: Reader,
     reader_threads: Semaphore,
     queue_slots: Arc<Semaphore>,
@@ -41,8 +42,9 @@ pub struct QuerySession {
 }
 
 impl QueryService {
-    pub fn new(context: &Arc<Context>, reader: Reader) -> Self {
+    pub fn new(context: &Arc<Context>, node_key: SecretKey, reader: Reader) -> Self {
         Self {
+            node_key,
             context: context.clone(),
             reader,
             reader_threads: Semaphore::new(READER_THREAD_COUNT),
@@ -117,6 +119,29 @@ impl QuerySession {
                         HistoryPage::NotReady => Err(Refusal::NotReady),
                         HistoryPage::Unavailable => Err(Refusal::Pruned),
                     })
+                });
+            }
+            NodeQuery::Updates {
+                after_sequence,
+                includes_pending,
+            } => Answer::Updates(
+                context
+                    .updates
+                    .borrow()
+                    .read_page(after_sequence, includes_pending),
+            ),
+            NodeQuery::Reply { height } => {
+                let (context, key) = (context.clone(), self.service.node_key.clone());
+                return self.start_disk_query(id, move |reader| {
+                    if height > context.get_status().agreed_height {
+                        return Ok(Err(Refusal::NotReady));
+                    }
+                    let Some(certificate) = reader.read_certificate(height)? else {
+                        return Ok(Err(Refusal::Pruned));
+                    };
+                    let cluster_id = context.cluster.cluster_id();
+                    let reply = Reply::sign(certificate.header, context.node, &key, cluster_id);
+                    Ok(Ok(Answer::Reply(reply.into())))
                 });
             }
             NodeQuery::Evidence { first_view } => {

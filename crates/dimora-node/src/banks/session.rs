@@ -13,6 +13,7 @@ use dimora_transport::{Connection, FrameReader, FrameWriter, Incoming, Transport
 use dimora_types::{
     ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeMessage, PublicKey, Refusal, SignedRequest, decode,
 };
+use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::member::Member;
@@ -20,6 +21,7 @@ use super::outbox::Outbox;
 use super::pending::Registration;
 use super::queries::QuerySession;
 use super::{BankService, Submission};
+use crate::updates::KnownUpdates;
 
 /// A client that takes longer to accept one write is disconnected.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -67,6 +69,9 @@ struct Session<'a> {
     outbox: Outbox,
     queries: QuerySession,
     writer: FrameWriter,
+    updates: watch::Receiver<KnownUpdates>,
+    /// The last update that the client has, if it follows them.
+    update_sequence: Option<u64>,
 }
 
 /// Serves the connection until it fails. Its traffic is charged to `member`.
@@ -93,6 +98,8 @@ pub async fn run(
         outbox,
         queries,
         writer,
+        updates: service.context.updates.subscribe(),
+        update_sequence: None,
     };
     // A new connection inherits the member's debt, so reconnecting does not reset the limit.
     let mut resume_at = member.charge_bytes(0, Instant::now());
@@ -102,6 +109,9 @@ pub async fn run(
         tokio::select! {
             // Nothing is read while responses wait, which is what bounds the outbox.
             biased;
+            Ok(()) = session.updates.changed(), if session.update_sequence.is_some() => {
+                resume_at = member.charge_bytes(session.send_updates().await?, Instant::now());
+            }
             Some(response) = responses.recv() => session.queue_response(response),
             first_message = read_message(&mut reader, resume_at) => {
                 let byte_count = session.handle_messages(first_message, &mut reader).await?;
@@ -149,7 +159,11 @@ impl Session<'_> {
                 Ok(message) => message,
                 Err(error) => return Err(self.report_error(error.into()).await),
             };
+            let is_follow = matches!(message, ClientMessage::FollowUpdates { .. });
             self.handle_message(message);
+            if is_follow {
+                turn_bytes += self.send_updates().await?;
+            }
             turn_bytes += byte_count;
             if turn_bytes >= TARGET_TURN_BYTES || !reader.has_buffered_frame() {
                 return Ok(turn_bytes);
@@ -188,11 +202,29 @@ impl Session<'_> {
                     }
                 }
             }
+            ClientMessage::FollowUpdates { after_sequence } => {
+                self.update_sequence.get_or_insert(after_sequence);
+                return;
+            }
             ClientMessage::Ping => NodeMessage::Pong {
                 refusal: context.check_availability().err(),
             },
         };
         self.queue_response(response);
+    }
+
+    /// Writes the updates that the client lacks, and returns their size.
+    async fn send_updates(&mut self) -> Result<usize, SessionError> {
+        let mut byte_count = 0;
+        while let Some(sequence) = self.update_sequence {
+            let page = self.updates.borrow_and_update().read_page(sequence, false);
+            let Some(last) = page.last() else { break };
+            self.update_sequence = Some(last.command.sequence);
+            self.queue_response(NodeMessage::Updates(page));
+            byte_count += self.writer.queued_bytes();
+            self.flush().await?;
+        }
+        Ok(byte_count)
     }
 
     fn admit_request(&self, request: Arc<SignedRequest>, is_resend: bool) -> Result<(), Refusal> {

@@ -107,15 +107,16 @@ impl OutboundLink {
         let mut reconnect_delay = MIN_RECONNECT_DELAY;
         let mut logged_cause = String::new();
         loop {
-            let endpoint = self.context.get_endpoint(peer);
+            let endpoints = self.context.list_endpoints(peer);
+            let endpoint = &endpoints[0];
             // The peer sends only empty frames, so the frame limit is 0.
-            let connect = dialer.connect(&endpoint, self.channel, 0);
+            let connect = dialer.connect_any(&endpoints, self.channel, 0);
             let error = match timeout(CONNECT_TIMEOUT, connect).await {
                 Err(_) => LinkError::Silent(CONNECT_TIMEOUT),
                 Ok(Err(error)) => error.into(),
                 Ok(Ok(connection)) => {
                     let connected_at = Instant::now();
-                    let Err(error) = self.use_connection(connection, &endpoint).await;
+                    let Err(error) = self.use_connection(connection, endpoint).await;
                     if connected_at.elapsed() > MAX_RECONNECT_DELAY {
                         reconnect_delay = MIN_RECONNECT_DELAY;
                         logged_cause.clear();
@@ -143,8 +144,8 @@ impl OutboundLink {
         connection: Connection,
         endpoint: &Endpoint,
     ) -> Result<Infallible, LinkError> {
-        let is_changed =
-            |spec: &NodeSpec| (&spec.address, spec.public_key) != (&endpoint.address, endpoint.key);
+        // A link that works outlives a new address, which may be mistyped.
+        let is_changed = |spec: &NodeSpec| spec.public_key != endpoint.key;
         let silence = SilenceTimer::default();
         tokio::select! {
             result = self.write_frames(connection.writer) => result,

@@ -31,6 +31,7 @@ pub fn spawn_executor(
     let context = context.clone();
     threads.spawn("execute", move || {
         let metrics = &context.metrics;
+        context.command_inbox.record_ledger(&executor, Vec::new());
         let mut next = None;
         while let Some((block, queued_at)) = next.take().or_else(|| blocks.recv().ok()) {
             next = blocks.try_recv().ok();
@@ -58,6 +59,7 @@ pub fn spawn_executor(
                 context.update_directory(directory)?;
             }
             context.send_to_core(CoreEvent::Executed(executed));
+            context.command_inbox.record_block(&executor, &block);
             executor.finish_block()?;
         }
         Ok(executor.write_checkpoint()?)

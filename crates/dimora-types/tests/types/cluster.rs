@@ -10,13 +10,13 @@ fn build_changed(change: SpecChange) -> Result<ClusterFile, ClusterFileError> {
     ClusterFile::new(spec)
 }
 
-fn sign_update(sequence: u64, action: AdminAction, seed: u8) -> SignedCommand {
+fn sign_update(sequence: u64, action: AdminAction, seed: u8) -> ClusterUpdate {
     let mut command = SignedCommand::new(sequence, action);
     command.add_signature(&compute_cluster_id(), &derive_key(seed));
-    command
+    command.into()
 }
 
-fn build_suspension(sequence: u64, seed: u8) -> SignedCommand {
+fn build_suspension(sequence: u64, seed: u8) -> ClusterUpdate {
     sign_update(sequence, AdminAction::SuspendBank { bank: BankId(1) }, seed)
 }
 
@@ -86,8 +86,8 @@ fn an_invalid_file_is_refused_with_its_cause() {
     let cases = [
         (format!("colour = 1\n{text}"), "unknown field `colour`"),
         (
-            "format_version = 2\ncolour = 1".to_owned(),
-            "format_version is 2",
+            "format_version = 3\ncolour = 1".to_owned(),
+            "format_version is 3",
         ),
         (text.replace("1000.00", "1000.001"), "too many decimals"),
     ];
@@ -95,28 +95,6 @@ fn an_invalid_file_is_refused_with_its_cause() {
         let message = ClusterFile::from_toml(&text).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
-}
-
-#[test]
-fn signed_updates_change_the_directory_and_survive_toml() {
-    let (bank, public_key) = (BankId(1), derive_key(9).public_key());
-    let mut spec = build_spec();
-    spec.updates.push(sign_update(
-        4,
-        AdminAction::SetBankKey { bank, public_key },
-        OPERATOR_SEED,
-    ));
-    let file = ClusterFile::from_toml(&ClusterFile::new(spec.clone()).unwrap().to_toml()).unwrap();
-    assert_eq!(
-        (file.spec(), *file.cluster_id()),
-        (&spec, compute_cluster_id())
-    );
-    assert_eq!(
-        file.directory().identify(&public_key),
-        Some(Submitter::Bank(bank))
-    );
-    assert_eq!(file.directory().identify(&derive_key(1).public_key()), None);
-    assert_eq!(file.genesis_directory().identify(&public_key), None);
 }
 
 #[test]

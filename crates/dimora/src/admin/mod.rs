@@ -3,6 +3,7 @@
 //! A command travels between the operators as a file. Only `sequence` and `submit` need the network.
 
 mod action;
+mod checks;
 mod command_file;
 mod submit;
 
@@ -10,15 +11,18 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
 use clap::{Args, Subcommand};
-use dimora_types::{Outcome, Query, SignedCommand};
+use dimora_client::{Client, ClientError};
+use dimora_types::{AdminAction, Outcome, Query, SignedCommand};
 use serde_json::json;
 
 use self::action::ActionOptions;
+pub use self::action::describe_action;
 use self::command_file::{encode_command_file, print_command, read_command_file};
+use crate::cluster::store_updates;
 use crate::exit::{CommandResult, ExitStatus};
-use crate::files::{OutputFile, read_key_file};
+use crate::files::{OutputFile, read_cluster_file, read_key_file};
 use crate::options::{ClientOptions, ClusterOptions};
-use crate::output::Output;
+use crate::output::{Output, print_diagnostic};
 
 pub const EXAMPLE: &str = "\
 Example:
@@ -96,19 +100,36 @@ impl Command {
 }
 
 async fn print_sequence(options: &ClientOptions, output: Output) -> anyhow::Result<()> {
-    let client = options.create_client()?;
+    // The next command is created offline, from a file that should be current.
+    let path = &options.cluster.cluster;
+    let client = options
+        .create_current_client(read_cluster_file(path)?)
+        .await?;
+    if let Err(error) = store_updates(&client.cluster(), path) {
+        print_diagnostic(format_args!("warning: {error:#}"));
+    }
+    let sequence = fetch_next_sequence(&client).await?;
+    output.print(&json!({ "sequence": sequence }), sequence)
+}
+
+async fn fetch_next_sequence(client: &Client) -> Result<u64, ClientError> {
     let answer = client.read(Query::AdminSequence, |outcome| match outcome {
         Outcome::AdminSequence(sequence) => Some(*sequence),
         _ => None,
     });
-    let sequence = answer.await?.value;
-    output.print(&json!({ "sequence": sequence }), sequence)
+    Ok(answer.await?.value)
 }
 
 impl CreateOptions {
     fn create_command(self, output: Output) -> anyhow::Result<()> {
         let cluster = self.cluster.load()?;
         let action = self.action.build_action(cluster.directory())?;
+        let last_sequence = cluster.chain().last_sequence();
+        ensure!(
+            self.sequence > last_sequence,
+            "the command would fail: command {last_sequence} has been executed, so number {} is used up",
+            self.sequence
+        );
         // A mistake is cheaper to find now than after the signatures have been collected.
         let mut directory = cluster.directory().as_ref().clone();
         directory
@@ -127,11 +148,14 @@ impl SignOptions {
             read_command_file(path, &cluster)?,
             read_key_file(&self.key)?,
         );
-        let is_operator = cluster
-            .directory()
-            .operators()
-            .keys
-            .contains(&key.public_key());
+        let is_incoming = matches!(&command.action,
+            AdminAction::SetOperators(operators) if operators.keys.contains(&key.public_key()));
+        let is_operator = is_incoming
+            || cluster
+                .directory()
+                .operators()
+                .keys
+                .contains(&key.public_key());
         ensure!(
             is_operator,
             "{} is not the key of an operator",

@@ -1,17 +1,21 @@
 //! `dimora admin submit`: executes a command, and records a change of members in the cluster file.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
-use dimora_types::{ClusterFile, Operation, Outcome, SignedCommand, Submitter};
+use dimora_client::Client;
+use dimora_types::{ClusterFile, Operation, Outcome, ReceiptFile, SignedCommand, Submitter};
 use serde_json::json;
 
 use super::action::describe_action;
+use super::checks::check_command;
 use super::command_file::read_command_file;
+use super::fetch_next_sequence;
+use crate::cluster::store_updates;
 use crate::exit::{CommandResult, ExitStatus};
-use crate::files::OutputFile;
+use crate::files::{OutputFile, read_cluster_file};
 use crate::options::ClientOptions;
 use crate::output::{Output, print_diagnostic};
 
@@ -32,7 +36,9 @@ pub struct SubmitOptions {
 
 impl SubmitOptions {
     pub async fn submit_command(self, output: Output) -> CommandResult {
-        let client = self.client.create_client()?;
+        let stored = read_cluster_file(&self.client.cluster.cluster)?;
+        let copies = read_copies(&self.files, &stored)?;
+        let client = self.client.create_current_client(stored).await?;
         let is_operator = matches!(client.submitter(), Some(Submitter::Operator(_)));
         ensure!(
             is_operator,
@@ -40,26 +46,28 @@ impl SubmitOptions {
             self.client.key.display()
         );
         let cluster = &client.cluster();
-        let command = merge_copies(&self.files, cluster)?;
-        let is_recorded = cluster
-            .spec()
-            .updates
-            .iter()
-            .any(|each| each.compute_digest() == command.compute_digest());
-        // A recorded command may have been signed by operators that have been replaced since.
-        if !is_recorded {
-            let verification =
-                command.verify(cluster.cluster_id(), cluster.directory().operators());
-            verification.map_err(|error| ExitStatus::Rejected.into_error(error))?;
+        let mut command = copies[0].clone();
+        // An earlier number is decided, perhaps under operators that have been replaced since.
+        if command.sequence >= fetch_next_sequence(&client).await? {
+            command = merge_copies(&copies, cluster);
+            (command.verify(cluster.cluster_id(), cluster.directory().operators())).map_err(
+                |error| {
+                    ExitStatus::Rejected.into_error(format!("the command was not sent: {error}"))
+                },
+            )?;
+            (check_command(&copies, &client).await).context("the command was not sent")?;
         }
         let receipt_file = self
             .receipt
             .as_deref()
-            .map(OutputFile::create)
+            .map(|path| OutputFile::create_private_successor(path, is_command_receipt))
             .transpose()?;
 
         let answer = client.execute(&Operation::Admin(command.clone())).await;
-        let answer = answer.context("the command has no receipt; it is safe to submit it again")?;
+        let answer = answer.context(
+            "the command has no receipt and may have executed; submit the same file again, and do \
+             not sign it under another number",
+        )?;
         let Outcome::Admin(result) = &answer.value else {
             bail!(
                 "the ledger's outcome is not that of a command: {:?}",
@@ -88,19 +96,29 @@ impl SubmitOptions {
         if let Some(file) = receipt_file {
             warn_on_failure(file.commit(&serde_json::to_vec_pretty(&answer.to_receipt_file())?));
         }
-        if result.is_ok()
-            && command.action.changes_directory()
-            && !is_recorded
-            && !self.keep_cluster_file
-        {
-            warn_on_failure(record_update(
-                &self.client.cluster.cluster,
-                cluster,
-                command,
-            ));
+        if !self.keep_cluster_file {
+            let is_update = result.is_ok() && command.action.changes_directory();
+            warn_on_failure(
+                self.record_updates(&client, is_update.then_some(sequence))
+                    .await,
+            );
         }
         Ok(status)
     }
+
+    /// Stores all updates that the nodes have supplied, so the file can have no gap.
+    async fn record_updates(&self, client: &Client, awaited_sequence: Option<u64>) -> Result<()> {
+        if let Some(sequence) = awaited_sequence {
+            let arrival = client.wait_for_update(sequence).await;
+            arrival.context("the nodes have not supplied the update of the cluster file")?;
+        }
+        store_updates(&client.cluster(), &self.client.cluster.cluster)
+    }
+}
+
+fn is_command_receipt(text: &str) -> bool {
+    let file = serde_json::from_str::<ReceiptFile>(text);
+    file.is_ok_and(|file| matches!(file.request.decode_operation(), Operation::Admin(_)))
 }
 
 fn warn_on_failure(result: Result<()>) {
@@ -109,43 +127,31 @@ fn warn_on_failure(result: Result<()>) {
     }
 }
 
-/// Returns the command of `paths`, with each valid signature that any of them has.
-fn merge_copies(paths: &[PathBuf], cluster: &ClusterFile) -> Result<SignedCommand> {
-    let mut merged = read_command_file(&paths[0], cluster)?;
-    let mut signatures = BTreeMap::new();
-    for path in paths {
-        let copy = read_command_file(path, cluster)?;
-        let is_same = copy.compute_digest() == merged.compute_digest();
+fn read_copies(paths: &[PathBuf], cluster: &ClusterFile) -> Result<Vec<SignedCommand>> {
+    let copies = paths.iter().map(|path| read_command_file(path, cluster));
+    let copies = copies.collect::<Result<Vec<_>>>()?;
+    for (path, copy) in paths.iter().zip(&copies) {
         ensure!(
-            is_same,
+            copy.compute_digest() == copies[0].compute_digest(),
             "{} and {} hold different commands",
             paths[0].display(),
             path.display()
         );
-        let valid =
-            copy.find_valid_signatures(cluster.cluster_id(), cluster.directory().operators());
-        signatures.extend(valid.map(|entry| (entry.public_key, entry.clone())));
     }
-    merged.signatures = signatures.into_values().collect();
-    Ok(merged)
+    Ok(copies)
 }
 
-fn record_update(path: &Path, cluster: &ClusterFile, command: SignedCommand) -> Result<()> {
-    let mut spec = cluster.spec().clone();
-    let index = spec
-        .updates
-        .partition_point(|update| update.sequence < command.sequence);
-    spec.updates.insert(index, command);
-    let updated = ClusterFile::new(spec).with_context(|| {
-        format!(
-            "{} is not updated, because it lacks an earlier command",
-            path.display()
-        )
-    })?;
-    OutputFile::create(&path.canonicalize()?)?.commit(updated.to_toml().as_bytes())?;
-    print_diagnostic(format_args!(
-        "Updated {}; give the members a copy.",
-        path.display()
-    ));
-    Ok(())
+/// Returns the command with each valid signature of a current operator that any copy has.
+fn merge_copies(copies: &[SignedCommand], cluster: &ClusterFile) -> SignedCommand {
+    let (cluster_id, operators) = (cluster.cluster_id(), cluster.directory().operators());
+    let valid = copies
+        .iter()
+        .flat_map(|copy| copy.find_valid_signatures(cluster_id, operators));
+    let signatures: BTreeMap<_, _> = valid
+        .map(|entry| (entry.public_key, entry.clone()))
+        .collect();
+    SignedCommand {
+        signatures: signatures.into_values().collect(),
+        ..copies[0].clone()
+    }
 }

@@ -97,7 +97,9 @@ impl Layout {
             threshold: 2,
             keys: operator_keys.collect(),
         };
-        let cluster = ClusterFile::new(ClusterSpec::new("local", nodes, banks, operators))?;
+        let cluster = ClusterFile::new(
+            ClusterSpec::new("local", nodes, banks, operators).with_random_nonce(),
+        )?;
 
         for (path, key) in &keys {
             create_directory(path.parent().unwrap_or(&self.0))?;

@@ -160,11 +160,10 @@ fn new_operators_replace_the_old_ones() {
         .run("keygen --output operators/operator-4.key")
         .expect_code(0);
     let old_file = cluster.read_file("cluster.toml");
-    execute_command(
-        &cluster,
-        "set-operators --threshold 1 --operator operators/operator-4.key.pub",
-    )
-    .expect_code(0);
+    let action = "set-operators --threshold 1 --operator operators/operator-4.key.pub";
+    execute_command(&cluster, action).expect_error(2, "0 of the new operators have signed");
+    run_as_operator(&cluster, 4, "sign command-1.json").expect_code(0);
+    run_as_operator(&cluster, 1, "submit command-1.json").expect_code(0);
 
     let create =
         format!("admin create {CLUSTER} --sequence 2 -o suspend.json suspend-bank --bank 2");
@@ -175,5 +174,6 @@ fn new_operators_replace_the_old_ones() {
     assert_eq!(send_from_bank(&cluster, 2, "1"), "payer_suspended");
 
     cluster.write_file("cluster.toml", &old_file);
-    run_as_operator(&cluster, 1, "sequence").expect_error(2, "not the current key");
+    run_as_operator(&cluster, 1, "sequence")
+        .expect_error(2, "belongs to no bank, operator or node");
 }

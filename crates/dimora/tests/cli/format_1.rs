@@ -37,6 +37,7 @@ fn copy_fixture() -> Fixture {
 fn start_fixture() -> Fixture {
     let fixture = copy_fixture();
     fixture.run("local start --dir .").expect_code(0);
+    run_with_cluster(&fixture, "cluster update --timeout 60s").expect_code(0);
     fixture
 }
 
@@ -61,6 +62,7 @@ fn assert_statements_unchanged(fixture: &Fixture) {
 #[test]
 fn ledgers_and_backups_replay_to_their_certified_hashes() {
     let fixture = copy_fixture();
+    fixture.write_file("cluster.toml", &start_fixture().read_file("cluster.toml"));
     for (directory, min_transfer_count) in [
         ("node-0/data", TRANSFER_COUNT_AT_BACKUP),
         ("node-1/data", TRANSFER_COUNT_AT_BACKUP),
@@ -90,6 +92,7 @@ fn receipts_and_evidence_verify() {
         )
         .expect_code(0);
     }
+    run_with_cluster(&fixture, "receipt renew receipts").expect_code(0);
     let receipts: Vec<_> = fs::read_dir(fixture.get_path("receipts"))
         .unwrap()
         .collect();

@@ -1,0 +1,123 @@
+//! Keeps the cluster file current.
+//!
+//! Every connection follows the node's updates, which arrive before the receipts that need them.
+//! A node can withhold an update, but can neither forge nor skip one.
+
+use std::time::Duration;
+
+use dimora_transport::{Channel, Connection, Endpoint, TransportError, UpdateSource};
+use dimora_types::{ClusterUpdate, MAX_CLIENT_MESSAGE_BYTES, NodeId, PublicKey};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{sleep, timeout};
+
+use crate::client::Client;
+use crate::context::ClusterContext;
+use crate::error::{ClientError, NodeFailure, NodeFailures};
+use crate::session::Session;
+
+/// Nodes need about a round trip to collect the signatures of an update's receipt.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Client {
+    /// Makes [`Self::cluster`] as current as one correct node's file, by asking at least f+1 nodes.
+    pub async fn update_cluster(&self) -> Result<(), ClientError> {
+        let cluster = self.cluster();
+        let committee = cluster.committee();
+        // A node sends its updates before any answer.
+        let ask_node = async |node| (node, self.get_status(node).await);
+        let mut answers: FuturesUnordered<_> = committee.nodes().map(ask_node).collect();
+        let (mut answer_count, mut failures) = (0, NodeFailures::default());
+        while answer_count < committee.quorum()
+            && let Some((node, result)) = answers.next().await
+        {
+            match result {
+                Ok(_) => answer_count += 1,
+                Err(failure) => failures.0.push((node, failure)),
+            }
+        }
+        if answer_count < committee.weak_quorum() {
+            return Err(failures.into_outage_error(committee.weak_quorum()));
+        }
+        Ok(())
+    }
+
+    /// Waits until [`Self::cluster`] has every update up to command `sequence`.
+    pub async fn wait_for_update(&self, sequence: u64) -> Result<(), ClientError> {
+        let mut failures = NodeFailures::default();
+        let poll_nodes = async {
+            loop {
+                if let Err(ClientError::NoQuorum { failures: latest }) = self.update_cluster().await
+                {
+                    failures = latest;
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let context = &self.session().context;
+        let arrival = context.wait_for_cluster(|it| it.chain().last_sequence() >= sequence);
+        tokio::select! {
+            result = timeout(self.timeout(), arrival) => result,
+            () = poll_nodes => Ok(()),
+        }
+        .map_err(|_| ClientError::Timeout {
+            timeout: self.timeout(),
+            failures,
+        })
+    }
+}
+
+/// Returns a connection and the key that the node has proved. If that is not the key of the
+/// cluster file, the node is first asked for the updates that explain it.
+pub(crate) async fn connect_to_node(
+    session: &Session,
+    node: NodeId,
+) -> Result<(Connection, PublicKey), NodeFailure> {
+    loop {
+        let cluster = session.context.cluster();
+        let endpoints = Endpoint::list_for_node(&cluster, node);
+        let key = endpoints[0].key;
+        let dialer = &session.dialer;
+        let failure = match dialer
+            .connect_any(&endpoints, Channel::Client, MAX_CLIENT_MESSAGE_BYTES)
+            .await
+        {
+            Ok(_) if cluster.committee().is_revoked(&key) => {
+                NodeFailure::Incompatible("it has a key that the cluster file revokes".to_owned())
+            }
+            Ok(connection) => return Ok((connection, key)),
+            Err(error @ TransportError::KeyMismatch { .. }) => error.into(),
+            Err(error) => return Err(error.into()),
+        };
+        fetch_updates(session, &endpoints).await?;
+        if session.context.cluster().committee().get_key(node) == Some(&key) {
+            return Err(failure);
+        }
+    }
+}
+
+async fn fetch_updates(session: &Session, endpoints: &[Endpoint]) -> Result<(), NodeFailure> {
+    let mut source = UpdateSource::connect(&session.dialer, endpoints).await?;
+    let mut sequence = session.context.cluster().chain().last_sequence();
+    loop {
+        let updates = source.fetch_page(sequence, false).await?;
+        if updates.is_empty() {
+            return Ok(());
+        }
+        sequence = adopt_page(&session.context, sequence, &updates)?;
+    }
+}
+
+/// Adopts a node's page of the updates after `sequence`, and returns the last one's number. Each
+/// page must advance, so a node can send only as many as there are updates.
+pub(crate) fn adopt_page(
+    context: &ClusterContext,
+    sequence: u64,
+    updates: &[ClusterUpdate],
+) -> Result<u64, NodeFailure> {
+    (context.adopt_updates(updates))
+        .map_err(|error| NodeFailure::Misbehaving(error.to_string()))?;
+    let last_sequence = updates.last().map(|update| update.command.sequence);
+    (last_sequence.filter(|last| *last > sequence))
+        .ok_or_else(|| NodeFailure::Misbehaving("updates that it has sent before".to_owned()))
+}

@@ -1,0 +1,269 @@
+//! Collects the receipts of the cluster file's updates, which the node serves to its clients.
+//!
+//! Nodes exchange updates as each other's clients, outside agreement. So a node also learns of a
+//! key change that it has not executed yet.
+
+mod file;
+mod log;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_storage::{Executor, Reader};
+use dimora_transport::{Dialer, TransportError, UpdateSource};
+use dimora_types::{
+    Block, ClusterFile, ClusterUpdate, Height, MAX_PAGE_UPDATE_COUNT, NodeId, Operation,
+    SignedCommand, Submitter,
+};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+pub use self::file::load_updates;
+use self::log::{LedgerReport, UpdateLog};
+use crate::config::NodeConfig;
+use crate::context::Context;
+use crate::error::NodeError;
+
+/// The delay between two exchanges with a peer doubles from the first to the second while an update
+/// lacks its receipt, and is the third otherwise.
+const MIN_POLL_DELAY: Duration = Duration::from_millis(20);
+const MAX_POLL_DELAY: Duration = Duration::from_secs(2);
+const IDLE_POLL_DELAY: Duration = Duration::from_secs(60);
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What the node serves.
+#[derive(Clone)]
+pub struct KnownUpdates {
+    /// The node's cluster file with every proven update.
+    pub cluster: ClusterFile,
+    pub pending: Vec<ClusterUpdate>,
+}
+
+impl KnownUpdates {
+    pub fn read_page(&self, after_sequence: u64, includes_pending: bool) -> Vec<ClusterUpdate> {
+        let proven = self.cluster.updates();
+        let start = proven.partition_point(|update| update.command.sequence <= after_sequence);
+        let pending = (self.pending.iter())
+            .filter(|update| includes_pending && update.command.sequence > after_sequence);
+        let updates = proven[start..].iter().chain(pending);
+        updates.take(MAX_PAGE_UPDATE_COUNT).cloned().collect()
+    }
+}
+
+/// Passes executed commands from the executor to the [`UpdateService`].
+#[derive(Default)]
+pub struct CommandInbox {
+    /// The last executed sequence number that was reported, and what has not been taken yet.
+    state: Mutex<(u64, Option<LedgerReport>)>,
+    signal: Notify,
+}
+
+impl CommandInbox {
+    /// `executor` has just executed `block`.
+    pub fn record_block(&self, executor: &Executor, block: &Block) {
+        let commands = list_commands(block);
+        if !commands.is_empty() {
+            self.record_ledger(executor, commands);
+        }
+    }
+
+    pub fn record_ledger(&self, executor: &Executor, commands: Vec<SignedCommand>) {
+        let (ledger, (last_sequence, report)) = (executor.ledger(), &mut *self.state.lock());
+        let report = report.get_or_insert_with(|| LedgerReport {
+            directory: ledger.directory().clone(),
+            executed: Vec::new(),
+            submitted: Default::default(),
+        });
+        report.directory = ledger.directory().clone();
+        (report.executed).extend(ledger.list_executed_commands(*last_sequence));
+        *last_sequence = report
+            .executed
+            .last()
+            .map_or(*last_sequence, |it| it.sequence);
+        let submitted = commands
+            .into_iter()
+            .filter(|it| it.sequence <= *last_sequence);
+        report
+            .submitted
+            .extend(submitted.map(|it| (it.sequence, it)));
+        self.signal.notify_one();
+    }
+
+    async fn take_report(&self) -> LedgerReport {
+        loop {
+            if let Some(report) = self.state.lock().1.take() {
+                return report;
+            }
+            self.signal.notified().await;
+        }
+    }
+}
+
+/// Returns the block's commands that change the members, executed or not.
+fn list_commands(block: &Block) -> Vec<SignedCommand> {
+    let requests = block.requests();
+    requests
+        .filter(|request| matches!(request.submitter(), Submitter::Operator(_)))
+        .filter_map(|request| match request.decode_operation() {
+            Operation::Admin(command) if command.action.changes_directory() => Some(command),
+            _ => None,
+        })
+        .collect()
+}
+
+/// It runs on a thread of its own, so it may block on the disk.
+pub struct UpdateService {
+    context: Arc<Context>,
+    reader: Reader,
+    dialer: Dialer,
+    data_directory: PathBuf,
+    log: Mutex<UpdateLog>,
+    /// Changes when the ledger has executed a command that has no receipt yet.
+    poll_signal: watch::Sender<()>,
+}
+
+impl UpdateService {
+    pub fn new(
+        context: &Arc<Context>,
+        config: &NodeConfig,
+        reader: Reader,
+        dialer: Dialer,
+    ) -> Arc<Self> {
+        let cluster = context.updates.borrow().cluster.clone();
+        Arc::new(Self {
+            context: context.clone(),
+            reader,
+            dialer,
+            data_directory: config.data_directory.clone(),
+            log: UpdateLog::new(context.node, config.key.clone(), cluster).into(),
+            poll_signal: watch::Sender::new(()),
+        })
+    }
+
+    /// Returns only if a proven update replaces this node's own key.
+    pub async fn run(self: Arc<Self>) -> Result<(), NodeError> {
+        let mut tasks = JoinSet::new();
+        tasks.spawn(self.clone().follow_ledger());
+        let nodes = self.context.cluster.committee().nodes();
+        for peer in nodes.filter(|peer| *peer != self.context.node) {
+            tasks.spawn(self.clone().poll_peer(peer));
+        }
+        let result = tasks.join_next().await.and_then(Result::ok);
+        result.unwrap_or(Err(NodeError::Panicked("updates")))
+    }
+
+    async fn follow_ledger(self: Arc<Self>) -> Result<(), NodeError> {
+        loop {
+            let report = self.context.command_inbox.take_report().await;
+            let last_sequence = self.log.lock().cluster().chain().last_sequence();
+            let executed = report
+                .executed
+                .iter()
+                .filter(|it| it.sequence > last_sequence);
+            let heights: BTreeSet<Height> = executed.map(|command| command.height).collect();
+            let mut logged = Vec::new();
+            for height in heights {
+                // A block that is pruned or unreadable leaves a gap, which other sources fill.
+                if let Ok(Some(block)) = self.reader.read_block(height) {
+                    logged.extend(list_commands(&block));
+                }
+                tokio::task::yield_now().await;
+            }
+            self.log.lock().record_report(report, logged);
+            if self.log.lock().has_gap() {
+                tracing::warn!(
+                    last_sequence,
+                    "a command that changed the members is in no block of this node; unless a peer \
+                     has it, start a node with the operators' cluster file, or submit it again"
+                );
+            }
+            self.publish_updates()?;
+            if self.is_waiting() {
+                self.poll_signal.send_replace(());
+            }
+        }
+    }
+
+    fn is_waiting(&self) -> bool {
+        let log = self.log.lock();
+        log.has_gap() || !log.pending().is_empty()
+    }
+
+    async fn poll_peer(self: Arc<Self>, peer: NodeId) -> Result<(), NodeError> {
+        let mut signal = self.poll_signal.subscribe();
+        let mut delay = MIN_POLL_DELAY;
+        loop {
+            let result = timeout(EXCHANGE_TIMEOUT, self.fetch_updates(peer)).await;
+            self.publish_updates()?;
+            let has_answered = matches!(result, Ok(Ok(())));
+            let max_delay = match self.is_waiting() {
+                true => MAX_POLL_DELAY,
+                false => IDLE_POLL_DELAY,
+            };
+            if has_answered && !self.is_waiting() {
+                delay = IDLE_POLL_DELAY;
+            }
+            delay = match timeout(delay, signal.changed()).await {
+                Ok(_) => MIN_POLL_DELAY,
+                Err(_) => max_delay.min(2 * delay),
+            };
+        }
+    }
+
+    async fn fetch_updates(&self, peer: NodeId) -> Result<(), TransportError> {
+        let endpoints = self.context.list_endpoints(peer);
+        let mut source = UpdateSource::connect(&self.dialer, &endpoints).await?;
+        let mut sequence = self.log.lock().cluster().chain().last_sequence();
+        let mut awaited = Vec::new();
+        loop {
+            let page = source.fetch_page(sequence, true).await?;
+            let mut log = self.log.lock();
+            log.adopt_proven(&page);
+            // Only a proven or an executed update advances the cursor, which bounds the exchange.
+            let first_sequence = sequence;
+            sequence = sequence.max(log.cluster().chain().last_sequence());
+            let is_full = page.len() == MAX_PAGE_UPDATE_COUNT;
+            for update in page {
+                if update.command.sequence > sequence && log.is_awaited(&update.command) {
+                    sequence = update.command.sequence;
+                    awaited.push(update);
+                }
+            }
+            if !is_full || sequence == first_sequence {
+                log.merge_pending(&awaited);
+                return Ok(());
+            }
+        }
+    }
+
+    fn publish_updates(&self) -> Result<(), NodeError> {
+        let log = self.log.lock();
+        let (cluster, pending) = (log.cluster(), log.pending());
+        let sequence = cluster.chain().last_sequence();
+        let is_extended = sequence
+            > self
+                .context
+                .updates
+                .borrow()
+                .cluster
+                .chain()
+                .last_sequence();
+        if is_extended {
+            tracing::info!(sequence, "the cluster file has a new update");
+            if let Err(error) = file::store_updates(cluster, &self.data_directory) {
+                tracing::warn!(%error, "cannot store the cluster file's updates");
+            }
+        }
+        self.context.updates.send_if_modified(|known| {
+            (known.cluster, known.pending) = (cluster.clone(), pending.to_vec());
+            is_extended
+        });
+        self.context.refresh_nodes()
+    }
+}

@@ -1,0 +1,61 @@
+//! Reaches a node that has several addresses, of which the newest may be mistyped.
+
+use std::time::Duration;
+
+use dimora_types::{ClusterFile, NodeId};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::timeout;
+
+use crate::dialer::{Dialer, Endpoint};
+use crate::error::TransportError;
+use crate::frame::Connection;
+use crate::hello::Channel;
+
+/// The time after which the next address is dialled beside the unanswered ones, as in RFC 8305.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+
+impl Endpoint {
+    /// Returns the node's current key with each address that it has had, newest first.
+    pub fn list_for_node(cluster: &ClusterFile, node: NodeId) -> Vec<Self> {
+        let key = cluster.nodes()[node.index()].public_key;
+        let create_endpoint = |address: &str| Self {
+            node,
+            address: address.to_owned(),
+            key,
+        };
+        let addresses = cluster.list_addresses(node);
+        addresses.into_iter().map(create_endpoint).collect()
+    }
+}
+
+impl Dialer {
+    /// Like [`Self::connect`], to the first of `endpoints` that completes the handshake.
+    pub async fn connect_any(
+        &self,
+        endpoints: &[Endpoint],
+        channel: Channel,
+        max_frame_bytes: usize,
+    ) -> Result<Connection, TransportError> {
+        let connect = |endpoint| self.connect(endpoint, channel, max_frame_bytes);
+        race_attempts(endpoints.iter().map(connect).collect()).await
+    }
+}
+
+/// Starts `attempts` in order, and returns the first success, or else the last error.
+pub(crate) async fn race_attempts(
+    attempts: Vec<impl Future<Output = Result<Connection, TransportError>>>,
+) -> Result<Connection, TransportError> {
+    let mut waiting = attempts.into_iter();
+    let mut running = FuturesUnordered::new();
+    let mut last_error = TransportError::Closed;
+    loop {
+        running.extend(waiting.next());
+        match timeout(ATTEMPT_DELAY, running.next()).await {
+            Ok(Some(Ok(connection))) => return Ok(connection),
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
+        }
+    }
+}

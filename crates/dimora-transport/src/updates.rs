@@ -1,0 +1,61 @@
+//! Fetches the updates of a cluster file from a node, even if the file lacks that node's new key.
+
+use dimora_types::{
+    Answer, ClientMessage, ClusterUpdate, MAX_CLIENT_MESSAGE_BYTES, NodeMessage, NodeQuery,
+};
+
+use crate::addresses::race_attempts;
+use crate::dialer::{Dialer, Endpoint};
+use crate::error::TransportError;
+use crate::frame::Connection;
+use crate::hello::Channel;
+
+/// A connection to a server whose key is not checked. That is safe for updates, which the caller
+/// verifies by their receipts, and the connection serves nothing else.
+pub struct UpdateSource(Connection);
+
+impl UpdateSource {
+    /// The caller applies a timeout.
+    pub async fn connect(dialer: &Dialer, endpoints: &[Endpoint]) -> Result<Self, TransportError> {
+        let attempts = endpoints.iter().map(|it| connect_with_any_key(dialer, it));
+        race_attempts(attempts.collect()).await.map(Self)
+    }
+
+    /// Returns the next page of unverified updates. It is empty if the server has none or refuses.
+    pub async fn fetch_page(
+        &mut self,
+        after_sequence: u64,
+        includes_pending: bool,
+    ) -> Result<Vec<ClusterUpdate>, TransportError> {
+        let query = NodeQuery::Updates {
+            after_sequence,
+            includes_pending,
+        };
+        let message = ClientMessage::Query { id: 0, query };
+        self.0.writer.write_message(&message).await?;
+        Ok(match self.0.reader.read_message().await? {
+            NodeMessage::Answer {
+                result: Ok(Answer::Updates(updates)),
+                ..
+            } => updates,
+            _ => Vec::new(),
+        })
+    }
+}
+
+async fn connect_with_any_key(
+    dialer: &Dialer,
+    endpoint: &Endpoint,
+) -> Result<Connection, TransportError> {
+    let mut endpoint = endpoint.clone();
+    match dialer
+        .connect(&endpoint, Channel::Client, MAX_CLIENT_MESSAGE_BYTES)
+        .await
+    {
+        Err(TransportError::KeyMismatch { actual, .. }) => endpoint.key = actual,
+        result => return result,
+    }
+    dialer
+        .connect(&endpoint, Channel::Client, MAX_CLIENT_MESSAGE_BYTES)
+        .await
+}

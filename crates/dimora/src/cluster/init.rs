@@ -1,0 +1,181 @@
+//! `dimora cluster init`: assembles the cluster file from the members' public keys.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, bail};
+use clap::Args;
+use dimora_gateway::import::{TableRow, read_table};
+use dimora_types::{
+    BankSpec, ClusterFile, ClusterSpec, Money, NodeSpec, OperatorSet, PublicKey, SecretKey,
+};
+
+use crate::files::{OutputFile, get_parent_directory, read_text_file};
+use crate::options::parse_duration;
+
+const NODE_COLUMNS: &[&str] = &["public_key", "address", "region"];
+const BANK_COLUMNS: &[&str] = &[
+    "name",
+    "public_key",
+    "bic",
+    "member_id",
+    "balances",
+    "credit_limits",
+];
+
+pub const INIT_EXAMPLE: &str = "\
+Example:
+  dimora cluster init --name production --nodes nodes.csv --banks banks.csv \\
+    --operator ann.key.pub --operator ben.key.pub --operator cy.key.pub --threshold 2
+
+nodes.csv:
+  public_key,address,region
+  node-0.key.pub,ledger.bank-a.example:7400,frankfurt
+
+banks.csv (only name and public_key are required):
+  name,public_key,bic,member_id,balances,credit_limits
+  Bank A,bank-a.key.pub,AAAADEFF,1001,1000000.00 EUR;5000.00 USD,
+
+A public key is 64 hexadecimal digits, or the path of a .pub file relative to the CSV file.";
+
+#[derive(Args)]
+pub struct InitOptions {
+    /// A name that tells this cluster from others with the same members
+    #[arg(long)]
+    name: String,
+    /// A CSV file with one row for each of the 3f+1 nodes
+    #[arg(long, value_name = "FILE")]
+    nodes: PathBuf,
+    /// A CSV file with one row per founding bank
+    #[arg(long, value_name = "FILE")]
+    banks: Option<PathBuf>,
+    /// An operator's public key or .pub file; repeat it for each operator
+    #[arg(long = "operator", value_name = "KEY", required = true)]
+    operators: Vec<String>,
+    /// The number of operators that must sign a command [default: a majority]
+    #[arg(long)]
+    threshold: Option<u8>,
+    /// How long a transfer's id is remembered; it cannot be changed later
+    #[arg(long, value_name = "DURATION", default_value = "7days", value_parser = parse_duration)]
+    id_window: Duration,
+    /// The cluster file to create
+    #[arg(
+        long,
+        short,
+        visible_alias = "out",
+        value_name = "FILE",
+        default_value = "cluster.toml"
+    )]
+    output: PathBuf,
+}
+
+impl InitOptions {
+    pub fn create_cluster_file(self) -> Result<ClusterFile> {
+        let nodes = read_rows(&self.nodes, NODE_COLUMNS, convert_node_row)?;
+        let banks = self
+            .banks
+            .map(|path| read_rows(&path, BANK_COLUMNS, convert_bank_row));
+        let banks = banks.transpose()?.unwrap_or_default();
+        let keys = self
+            .operators
+            .iter()
+            .map(|key| read_public_key(key, Path::new("")));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let majority = u8::try_from(keys.len() / 2 + 1).unwrap_or(u8::MAX);
+        let operators = OperatorSet {
+            threshold: self.threshold.unwrap_or(majority),
+            keys,
+        };
+        let cluster = ClusterFile::new(ClusterSpec {
+            id_window_s: self.id_window.as_secs(),
+            ..ClusterSpec::new(&self.name, nodes, banks, operators).with_random_nonce()
+        })?;
+        OutputFile::create(&self.output)?.commit_new(cluster.to_toml().as_bytes())?;
+        Ok(cluster)
+    }
+}
+
+/// Converts each row of a CSV file. `convert` also gets the directory of the file.
+fn read_rows<T>(
+    path: &Path,
+    columns: &'static [&'static str],
+    convert: fn(&TableRow, &Path) -> Result<T>,
+) -> Result<Vec<T>> {
+    let context = || format!("cannot read CSV file {}", path.display());
+    let rows =
+        read_table(File::open(path).with_context(context)?, columns).with_context(context)?;
+    let convert_row = |row: &TableRow| {
+        convert(row, get_parent_directory(path))
+            .with_context(|| format!("{}, row {}", path.display(), row.number))
+    };
+    rows.iter().map(convert_row).collect()
+}
+
+fn parse_cell<T: FromStr<Err: Into<anyhow::Error>>>(
+    row: &TableRow,
+    column: &str,
+) -> Result<Option<T>> {
+    let value = row.get_cell(column).map(str::parse).transpose();
+    value.map_err(Into::into).context(column.to_owned())
+}
+
+fn parse_required_cell<T: FromStr<Err: Into<anyhow::Error>>>(
+    row: &TableRow,
+    column: &str,
+) -> Result<T> {
+    parse_cell(row, column)?.with_context(|| format!("{column} is missing"))
+}
+
+fn read_key_cell(row: &TableRow, directory: &Path) -> Result<PublicKey> {
+    read_public_key(
+        &parse_required_cell::<String>(row, "public_key")?,
+        directory,
+    )
+}
+
+fn convert_node_row(row: &TableRow, directory: &Path) -> Result<NodeSpec> {
+    Ok(NodeSpec {
+        public_key: read_key_cell(row, directory)?,
+        address: parse_required_cell(row, "address")?,
+        region: parse_required_cell(row, "region")?,
+    })
+}
+
+fn convert_bank_row(row: &TableRow, directory: &Path) -> Result<BankSpec> {
+    let parse_amounts = |column: &'static str| -> Result<Vec<Money>> {
+        let amounts = row
+            .get_cell(column)
+            .into_iter()
+            .flat_map(|list| list.split(';'));
+        amounts
+            .map(|text| text.trim().parse().context(column))
+            .collect()
+    };
+    Ok(BankSpec {
+        name: parse_required_cell(row, "name")?,
+        bic: parse_cell(row, "bic")?,
+        member_id: parse_cell(row, "member_id")?,
+        public_key: read_key_cell(row, directory)?,
+        balances: parse_amounts("balances")?,
+        credit_limits: parse_amounts("credit_limits")?,
+    })
+}
+
+/// `source` is a key in hexadecimal, or the path of a file that holds one, relative to `directory`.
+pub fn read_public_key(source: &str, directory: &Path) -> Result<PublicKey> {
+    if let Ok(key) = source.parse() {
+        return Ok(key);
+    }
+    let path = directory.join(source);
+    let text = read_text_file(&path, "public key file")?;
+    if SecretKey::from_text(&text).is_ok() {
+        bail!(
+            "{} is a secret key; its owner must share only the .pub file",
+            path.display()
+        );
+    }
+    let key = text.trim().parse().ok();
+    key.with_context(|| format!("{} does not hold 64 hexadecimal digits", path.display()))
+}

@@ -1,0 +1,132 @@
+//! `dimora cluster`: assembles the cluster file, describes it and brings it up to date.
+
+mod init;
+mod store;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use dimora_types::ClusterFile;
+use serde_json::json;
+
+pub use self::init::{INIT_EXAMPLE, read_public_key};
+pub use self::store::{follow_cluster_file, store_updates};
+use crate::exit::{CommandResult, ExitStatus};
+use crate::files::read_cluster_file;
+use crate::options::{ClusterOptions, parse_duration};
+use crate::output::{Output, print_diagnostic};
+use crate::status::create_observer;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Assemble a cluster file from public keys
+    #[command(after_help = INIT_EXAMPLE)]
+    Init(init::InitOptions),
+    /// Check a cluster file, and print its id and last update, which every member should compare
+    #[command(after_help = "Example:\n  dimora cluster show --cluster cluster.toml")]
+    Show(ClusterOptions),
+    /// Add the nodes' verified updates to a cluster file
+    #[command(after_help = "Example:\n  dimora cluster update --cluster cluster.toml")]
+    Update(UpdateOptions),
+}
+
+#[derive(Args)]
+pub struct UpdateOptions {
+    #[command(flatten)]
+    cluster: ClusterOptions,
+    /// The longest wait for the nodes
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration)]
+    timeout: Duration,
+}
+
+impl Command {
+    pub async fn run(self, output: Output) -> CommandResult {
+        let cluster = match self {
+            Self::Init(options) => options.create_cluster_file()?,
+            Self::Show(options) => options.load()?,
+            Self::Update(options) => options.update_cluster_file().await?,
+        };
+        warn_about_regions(&cluster);
+        print_cluster(&cluster, output)?;
+        Ok(ExitStatus::Success)
+    }
+}
+
+impl UpdateOptions {
+    async fn update_cluster_file(self) -> Result<ClusterFile> {
+        let path = &self.cluster.cluster;
+        let client = create_observer(read_cluster_file(path)?, self.timeout);
+        client.update_cluster().await?;
+        if let Some(last) = client.cluster().unproven_updates().last() {
+            // The error below says more than this timeout does.
+            let _ = client.wait_for_update(last.command.sequence).await;
+        }
+        let cluster = ClusterFile::clone(&client.cluster());
+        store_updates(&cluster, path)?;
+        if let Some(first) = cluster.unproven_updates().first() {
+            return Err(ExitStatus::Unknown.into_error(format!(
+                "the nodes have supplied no receipt for command {}, so its update does not count; \
+                 if it was cancelled, remove its [[update]] table, and otherwise see the nodes' logs",
+                first.command.sequence
+            )));
+        }
+        Ok(cluster)
+    }
+}
+
+fn print_cluster(cluster: &ClusterFile, output: Output) -> Result<()> {
+    let (committee, directory) = (cluster.committee(), cluster.directory());
+    let (name, id) = (&cluster.spec().name, cluster.cluster_id());
+    let (node_count, max_faulty) = (committee.node_count(), committee.max_faulty());
+    let (bank_count, operators) = (directory.banks().len(), directory.operators());
+    let (threshold, operator_count) = (operators.threshold, operators.keys.len());
+    let (sequence, digest) = (
+        cluster.chain().last_sequence(),
+        cluster.compute_update_digest(),
+    );
+    let unproven_count = cluster.unproven_updates().len();
+    let report = json!({
+        "name": name,
+        "cluster_id": id,
+        "node_count": node_count,
+        "max_faulty": max_faulty,
+        "bank_count": bank_count,
+        "operator_count": operator_count,
+        "operator_threshold": threshold,
+        "id_window_s": cluster.id_window().as_secs(),
+        "update_sequence": sequence,
+        "update_digest": digest,
+        "unproven_update_count": unproven_count,
+    });
+    let mut text = format!(
+        "Cluster    {name}\nId         {id}\nUpdate     {sequence}, with digest {digest}\n\
+         Nodes      {node_count}, of which {max_faulty} may fail\nBanks      {bank_count}\n\
+         Operators  {threshold} of {operator_count} must sign\nId window  {}",
+        humantime::format_duration(cluster.id_window())
+    );
+    if unproven_count > 0 {
+        text += &format!("\nIgnored    {unproven_count} updates without a receipt");
+    }
+    output.print(&report, text)
+}
+
+/// Warns about each region whose loss would stop the ledger.
+pub fn warn_about_regions(cluster: &ClusterFile) {
+    let max_faulty = cluster.committee().max_faulty();
+    let mut node_counts = BTreeMap::<&str, usize>::new();
+    cluster
+        .nodes()
+        .iter()
+        .for_each(|node| *node_counts.entry(&node.region).or_default() += 1);
+    for (region, count) in node_counts
+        .into_iter()
+        .filter(|(_, count)| *count > max_faulty)
+    {
+        print_diagnostic(format_args!(
+            "warning: region {region:?} has {count} nodes and only {max_faulty} may fail, so its \
+             outage stops the ledger"
+        ));
+    }
+}
