@@ -3,7 +3,7 @@
 //! Agreement does not wait for data. A node can know a proposal to be committed while it still
 //! lacks the proposal's ancestors or batches, and this module holds it until they arrive.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use dimora_types::{
@@ -11,11 +11,14 @@ use dimora_types::{
 };
 
 use crate::api::HaltReason;
+use crate::committed::{CommitProof, CommittedProposals};
+use crate::config::Config;
 use crate::instance::ProposalStore;
 use crate::lane::Lane;
 
-/// Committed proposals are kept this far above the last block and below the newest one.
-pub const KEPT_PROPOSAL_COUNT: Height = 1024;
+/// Committed proposals are kept for two windows above the last block and below the newest one, and
+/// for at least the ranges that a node fetches at once.
+const MIN_KEPT_PROPOSAL_COUNT: Height = 256;
 
 /// The limits on the delivered blocks that stay in memory for peers that are slightly behind.
 const RECENT_BLOCK_COUNT: usize = 192;
@@ -28,18 +31,22 @@ pub struct Delivery {
     /// The highest rule version of a committed proposal.
     rule_version: RuleVersion,
     /// Committed proposals above `tip`.
-    committed: BTreeMap<Height, Arc<SignedProposal>>,
+    committed: CommittedProposals,
+    /// The highest delivered block that a commit certificate is known to cover.
+    agreed_height: Height,
     /// The proposal and the size of each recent block.
     recent: VecDeque<(Arc<SignedProposal>, usize)>,
     recent_bytes: usize,
 }
 
 impl Delivery {
-    pub fn new(last_proposal: Option<&SignedProposal>) -> Self {
+    pub fn new(last_proposal: Option<&SignedProposal>, config: &Config) -> Self {
+        let kept_count = MIN_KEPT_PROPOSAL_COUNT.max(2 * config.proposal_window);
         Self {
             tip: last_proposal.map_or(Tip::GENESIS, SignedProposal::tip),
             rule_version: last_proposal.map_or(RuleVersion::V1, |last| last.rule_version()),
-            committed: BTreeMap::new(),
+            committed: CommittedProposals::new(kept_count),
+            agreed_height: 0,
             recent: VecDeque::new(),
             recent_bytes: 0,
         }
@@ -49,15 +56,17 @@ impl Delivery {
         self.tip.height
     }
 
+    pub fn agreed_height(&self) -> Height {
+        self.agreed_height
+    }
+
     pub fn rule_version(&self) -> RuleVersion {
         self.rule_version
     }
 
     /// The greatest height known to be committed.
     pub fn committed_height(&self) -> Height {
-        self.committed
-            .last_key_value()
-            .map_or(self.tip.height, |(height, _)| *height)
+        self.committed.get_last_height().unwrap_or(self.tip.height)
     }
 
     /// Returns true if the peers may still hold the next block in memory.
@@ -70,27 +79,27 @@ impl Delivery {
     }
 
     pub fn find_proposal(&self, tip: Tip) -> Option<&Arc<SignedProposal>> {
-        let recent = self.tip.height.checked_sub(tip.height).and_then(|depth| {
-            self.recent
-                .iter()
-                .rev()
-                .nth(usize::try_from(depth).ok()?)
-                .map(|(proposal, _)| proposal)
-        });
-        recent
-            .or_else(|| self.committed.get(&tip.height))
+        self.get_proposal(tip.height)
             .filter(|found| found.tip() == tip)
+    }
+
+    fn get_proposal(&self, height: Height) -> Option<&Arc<SignedProposal>> {
+        let Some(depth) = self.tip.height.checked_sub(height) else {
+            return self.committed.get(height);
+        };
+        let (proposal, _) = self.recent.iter().rev().nth(usize::try_from(depth).ok()?)?;
+        Some(proposal)
     }
 
     /// Returns the tip of `lane` in each committed proposal above the last block, in ascending order.
     pub fn list_committed_tips(&self, lane: NodeId) -> impl Iterator<Item = Tip> {
-        let proposals = self.committed.values();
+        let proposals = self.committed.iter();
         proposals.map(move |proposal| proposal.cut.0[lane.index()])
     }
 
     /// Returns true if the block at `height` lacks no batch of its own or of an earlier block.
     pub fn has_data(&self, height: Height, lanes: &[Lane]) -> bool {
-        self.committed.get(&height).is_some_and(|proposal| {
+        self.committed.get(height).is_some_and(|proposal| {
             let mut pairs = lanes.iter().zip(&proposal.cut.0);
             pairs.all(|(lane, tip)| lane.store.find_complete_height() >= tip.height)
         })
@@ -99,7 +108,7 @@ impl Delivery {
     /// Selects, in each lane, the lowest to the highest batch that the blocks up to `height` may lack.
     pub fn build_batch_filter(&self, height: Height, lanes: &[Lane]) -> BatchFilter {
         let ranges = lanes.iter().enumerate().map(|(index, lane)| {
-            let end = self.committed.get(&height).map_or(Height::MAX, |proposal| {
+            let end = self.committed.get(height).map_or(Height::MAX, |proposal| {
                 lane.store.find_chain_end(proposal.cut.0[index]).height + 1
             });
             lane.store.find_complete_height() + 1..end
@@ -107,50 +116,59 @@ impl Delivery {
         BatchFilter(ranges.collect())
     }
 
-    /// Returns true if a committed proposal names `tip` as its parent.
-    pub fn has_child(&self, tip: Tip) -> bool {
-        let child = tip
-            .height
-            .checked_add(1)
-            .and_then(|height| self.committed.get(&height));
-        child.is_some_and(|child| child.parent == tip)
+    /// Returns the proof that `tip` has as the ancestor of a committed proposal.
+    pub fn find_inherited_proof(&self, tip: Tip) -> Option<CommitProof> {
+        self.committed.find_proof(tip)
     }
 
     /// Returns true if the block at `height` is neither delivered nor known to be committed.
     pub fn is_missing(&self, height: Height) -> bool {
-        height > self.tip.height && !self.committed.contains_key(&height)
+        height > self.tip.height && self.committed.get(height).is_none()
     }
 
-    /// Returns the highest proposal of the gap above the last block, if there is a gap.
+    /// Returns the proposal from which the gap above the last block can be filled, if there is a gap.
     pub fn find_missing_ancestor(&self) -> Option<Tip> {
-        let (_, lowest) = self.committed.first_key_value()?;
-        (lowest.parent.height > self.tip.height).then_some(lowest.parent)
+        self.committed.find_missing_ancestor(self.tip.height)
     }
 
     /// Records a committed proposal, and those of its ancestors that `store` holds.
     pub fn record_committed(
         &mut self,
         proposal: &Arc<SignedProposal>,
+        proof: CommitProof,
         store: &ProposalStore,
         lanes: &mut [Lane],
-    ) {
+    ) -> Result<(), HaltReason> {
         self.rule_version = self.rule_version.max(proposal.rule_version());
-        for proposal in std::iter::successors(Some(proposal), |child| store.find(child.parent)) {
-            if !self.is_missing(proposal.height()) {
-                break;
-            }
-            self.committed.insert(proposal.height(), proposal.clone());
-            for (lane, tip) in lanes.iter_mut().zip(&proposal.cut.0) {
-                lane.mark_committed(*tip);
-            }
+        let (mut tip, mut next) = (proposal.tip(), Some(proposal));
+        while let Some(proposal) = next.filter(|_| self.is_missing(tip.height)) {
+            self.committed.insert(proposal.clone(), proof);
+            mark_cut(lanes, proposal, proof);
+            (tip, next) = (proposal.parent, store.find(proposal.parent));
         }
-        let start = self.tip.height + KEPT_PROPOSAL_COUNT;
-        let end = self.committed_height().saturating_sub(KEPT_PROPOSAL_COUNT);
-        if start < end {
-            self.committed
-                .extract_if(start..end, |_, _| true)
-                .for_each(drop);
+        if proof == CommitProof::Votes {
+            self.confirm_tip(tip, lanes)?;
         }
+        self.committed.prune(self.tip.height);
+        Ok(())
+    }
+
+    /// Compares a tip that a commit certificate covers with what the log or replies have supplied.
+    fn confirm_tip(&mut self, tip: Tip, lanes: &mut [Lane]) -> Result<(), HaltReason> {
+        let (height, known) = (tip.height, self.get_proposal(tip.height).cloned());
+        let known_tip = known.as_ref().map(|proposal| proposal.tip());
+        match known_tip.or((height == self.tip.height).then_some(self.tip)) {
+            None => return Ok(()),
+            Some(known_tip) if known_tip != tip => return Err(HaltReason::Forked { height }),
+            Some(_) => {}
+        }
+        if height <= self.tip.height {
+            self.agreed_height = self.agreed_height.max(height);
+        } else if let Some(proposal) = known {
+            mark_cut(lanes, &proposal, CommitProof::Votes);
+            self.committed.insert(proposal, CommitProof::Votes);
+        }
+        Ok(())
     }
 
     /// Returns the next block if its proposal and batches are in memory, and adds it to `writes`.
@@ -160,7 +178,7 @@ impl Delivery {
         writes: &mut GroupCommit,
     ) -> Result<Option<Arc<Block>>, HaltReason> {
         let height = self.tip.height + 1;
-        let Some(proposal) = self.committed.get(&height).cloned() else {
+        let Some(proposal) = self.committed.get(height).cloned() else {
             return Ok(None);
         };
         let mut is_complete = true;
@@ -182,7 +200,9 @@ impl Delivery {
             })
             .collect();
         let block = Arc::new(Block::assemble(proposal, batches));
-        self.committed.remove(&height);
+        if self.committed.remove(height) == Some(CommitProof::Votes) {
+            self.agreed_height = height;
+        }
         self.tip = block.proposal.tip();
         self.retain_recent(&block, lanes);
         writes.blocks.push(block.clone());
@@ -204,6 +224,15 @@ impl Delivery {
             for (lane, tip) in lanes.iter_mut().zip(&proposal.cut.0) {
                 lane.store.drop_recent(tip.height);
             }
+        }
+    }
+}
+
+fn mark_cut(lanes: &mut [Lane], proposal: &SignedProposal, proof: CommitProof) {
+    for (lane, tip) in lanes.iter_mut().zip(&proposal.cut.0) {
+        match proof {
+            CommitProof::Replies => lane.mark_attested(*tip),
+            CommitProof::Votes => lane.mark_committed(*tip),
         }
     }
 }

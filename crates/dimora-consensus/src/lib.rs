@@ -8,6 +8,7 @@ mod api;
 mod budget;
 mod chain;
 mod clocks;
+mod committed;
 mod config;
 mod delivery;
 mod execution_share;

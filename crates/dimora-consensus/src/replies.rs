@@ -2,7 +2,7 @@
 //!
 //! Signatures are checked only once this node has executed the block, and only as many as needed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use dimora_types::{
@@ -59,6 +59,8 @@ impl Collection {
 pub struct ReplyCollector {
     executed_height: Height,
     collections: BTreeMap<Height, Collection>,
+    /// The headers that this node has yet to sign, in ascending order.
+    unsigned_headers: VecDeque<BlockHeader>,
 }
 
 impl ReplyCollector {
@@ -66,6 +68,7 @@ impl ReplyCollector {
         Self {
             executed_height,
             collections: BTreeMap::new(),
+            unsigned_headers: VecDeque::new(),
         }
     }
 
@@ -102,6 +105,18 @@ impl ReplyCollector {
         let collection = self.collections.entry(header.height).or_default();
         collection.own_header = Some(header);
         collection.supplied.is_none()
+    }
+
+    pub fn queue_own_reply(&mut self, header: BlockHeader) {
+        if self.unsigned_headers.len() as Height == WINDOW {
+            self.unsigned_headers.pop_front();
+        }
+        self.unsigned_headers.push_back(header);
+    }
+
+    /// Returns the next queued header, unless it is above `agreed_height`.
+    pub fn pop_own_reply(&mut self, agreed_height: Height) -> Option<BlockHeader> {
+        (self.unsigned_headers).pop_front_if(|header| header.height <= agreed_height)
     }
 
     /// Returns the certificate of `height` once, when it is complete and the block is executed.

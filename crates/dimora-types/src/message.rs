@@ -199,6 +199,10 @@ pub struct BatchFilter(
 );
 
 impl BatchFilter {
+    pub fn selects_no_batch(&self, lane_count: usize) -> bool {
+        self.0.len() >= lane_count && self.0.iter().all(Range::is_empty)
+    }
+
     pub fn contains(&self, batch: &SignedBatch) -> bool {
         (self.0.get(batch.lane().index())).is_none_or(|heights| heights.contains(&batch.height()))
     }
@@ -207,11 +211,10 @@ impl BatchFilter {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ProbeResponse {
     pub nonce: u128,
-    /// The newest statement of the asking node that the responder holds.
+    /// The newest statement of the asking node that the responder holds, alone or in a certificate.
     pub newest_statement: Option<Arc<SignedStatement>>,
     /// The responder's own newest statement, unless it is recovering too.
     pub own_statement: Option<Arc<SignedStatement>>,
-    pub certified: Arc<CutCertificate>,
     /// The responder's highest prepare certificate of each instance that has one.
     #[borsh(deserialize_with = "decode_list::<MAX_INSTANCE_COUNT, _>")]
     pub locks: Vec<Arc<ProposalCertificate>>,

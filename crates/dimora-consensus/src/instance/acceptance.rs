@@ -85,7 +85,7 @@ impl Instance {
     }
 
     /// A master proposal of rule version 1 has no time, so it is accepted only on f+1 prepares. So is
-    /// a new tip at a delivered height, since a block's replies are no reason to sign.
+    /// a new tip at the height of a block, since a block's replies are no reason to sign.
     fn is_next_proposal_valid(
         &self,
         lanes: &[Lane],
@@ -97,15 +97,15 @@ impl Instance {
             return false;
         };
         let mut tips = proposal.cut.0.iter().zip(&parent.0).zip(lanes);
-        let adds_delivered_tip = tips
-            .any(|((tip, old), lane)| tip != old && tip.height <= lane.store.delivered().height);
+        let adds_attested_tip =
+            tips.any(|((tip, old), lane)| tip != old && !lane.is_above_blocks(*tip));
         proposal.cut.extends(parent)
             && (self.get_required_heights(height)).is_none_or(|low| proposal.cut.covers(&low))
             && list_unproven_tips(parent, &proposal.cut, lanes)
                 .next()
                 .is_none()
             && (!self.id.is_master()
-                || (!adds_delivered_tip && proposal.time.is_some_and(admits_time)))
+                || (!adds_attested_tip && proposal.time.is_some_and(admits_time)))
     }
 
     pub fn accepted_height(&self) -> Height {

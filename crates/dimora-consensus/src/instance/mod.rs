@@ -116,9 +116,15 @@ impl Instance {
     }
 
     /// Returns true unless this node may have forgotten a vote that still matters.
+    ///
+    /// A backup's order is never executed, so only the votes of its current view matter. If it too
+    /// waited for a lock, f+1 repaired nodes could leave it without a quorum in every later view.
     pub fn is_memory_complete(&self) -> bool {
-        self.vote_floor
-            .is_none_or(|floor| get_rank(self.lock()) > floor)
+        let is_in_later_view = self.vote_floor.is_some_and(|floor| floor.0 < self.view());
+        (is_in_later_view && !self.id.is_master())
+            || self
+                .vote_floor
+                .is_none_or(|floor| get_rank(self.lock()) > floor)
     }
 
     pub fn get_progress(&self) -> InstanceProgress {

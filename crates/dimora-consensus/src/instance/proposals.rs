@@ -76,6 +76,12 @@ impl ProposalStore {
         self.candidates.clear();
     }
 
+    /// Drops every proposal except the journaled ones that `is_needed` selects.
+    pub(super) fn retain_journaled(&mut self, is_needed: impl Fn(&SignedProposal) -> bool) {
+        self.by_tip
+            .retain(|_, stored| stored.is_journaled && is_needed(&stored.proposal));
+    }
+
     /// Drops the proposals below `height`, except the journaled ones from `logged_height` on.
     pub(super) fn prune(&mut self, height: Height, logged_height: Height) {
         self.by_tip

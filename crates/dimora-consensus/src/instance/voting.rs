@@ -77,6 +77,14 @@ impl Instance {
     /// Roots the chain at a certified proposal, or at genesis.
     pub(super) fn set_root(&mut self, root: Option<&Arc<SignedProposal>>) {
         let tip = root.map_or(Tip::GENESIS, |proposal| proposal.tip());
+        // T4: a branch that is left behind must not wait for a commit, which its primary can prevent.
+        // A backup never needs the ancestors of its root, since they become no blocks.
+        if !(self.chain.as_ref()).is_some_and(|chain| chain.contains(tip)) {
+            self.proposals.retain_journaled(|proposal| {
+                self.id.is_master()
+                    || (proposal.view, proposal.height()) > (self.votes.view, tip.height)
+            });
+        }
         if let Some(proposal) = root {
             self.proposals.insert(proposal);
         }

@@ -28,7 +28,8 @@ impl Lane {
     }
 
     fn may_ack_chain(&self) -> bool {
-        self.certified().height >= self.ack_floor
+        self.is_root_proven
+            && self.certified().height >= self.ack_floor
             && self.chain.permits_vote_after(self.own_ack.stored)
     }
 

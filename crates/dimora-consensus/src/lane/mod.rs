@@ -5,6 +5,7 @@
 //! within this lane's window and byte budget (L3).
 
 mod acks;
+mod attested;
 mod epoch;
 mod pacing;
 mod proof;
@@ -37,6 +38,10 @@ pub struct Lane {
     /// By height, every certificate above `committed_height`, and always the highest one. That is
     /// below the root if a committed cut moved the root.
     proofs: BTreeMap<Height, Proof>,
+    /// The highest tip that this node has taken from its log or from f+1 replies.
+    attested_height: Height,
+    /// Unset while only the log or replies show that the root is certified.
+    is_root_proven: bool,
     own_ack: Ack,
     /// After a loss of data, a height that no forgotten ack or batch of this node exceeds.
     pub ack_floor: Height,
@@ -58,6 +63,8 @@ impl Lane {
             acks: Tally::new(node_count),
             proofs: BTreeMap::new(),
             own_ack,
+            attested_height: delivered.height,
+            is_root_proven: delivered == Tip::GENESIS,
             ack_floor: 0,
             committed_height: delivered.height,
             next_block_height: 0,
@@ -131,14 +138,21 @@ impl Lane {
     }
 
     pub fn mark_certified(&mut self, tip: Tip) {
-        self.store.mark_certified(tip, None);
+        self.confirm_root(tip);
         if tip.height > self.certified().height {
             self.abandon_fork(tip);
+        }
+        self.record_tip(tip);
+    }
 
+    fn record_tip(&mut self, tip: Tip) {
+        self.store.mark_certified(tip, None);
+        if tip.height > self.certified().height {
             self.chain.advance_root(tip);
             self.extend_chain();
-            self.store.prune_digests(self.next_block_height, tip.height);
         }
+        self.store
+            .prune_digests(self.next_block_height, self.certified().height);
     }
 
     /// Notes that a committed master proposal names `tip`.

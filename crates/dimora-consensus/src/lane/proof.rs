@@ -7,14 +7,18 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    Committee, CutCertificate, Height, LaneProof, Link, MAX_LINK_COUNT, NodeId, SignedStatement,
-    Tip,
+    Committee, CutCertificate, Height, LaneProof, Link, MAX_LINK_COUNT, MAX_PEER_MESSAGE_BYTES,
+    NodeId, SignedStatement, Tip,
 };
 
 use super::Lane;
 
 /// The most ancestors that one proof names. The other links are for the descendants of its tip.
 const MAX_ANCESTOR_COUNT: usize = MAX_LINK_COUNT / 3;
+
+/// A certificate takes no further lane beyond this size. A hostile signer can lengthen every proof, and
+/// a message over the limit could not be sent. The peer's next fetch asks for the other lanes.
+const TARGET_CERTIFICATE_BYTES: usize = MAX_PEER_MESSAGE_BYTES / 2;
 
 #[derive(Debug)]
 pub struct Proof {
@@ -121,13 +125,18 @@ fn combine_proofs<'a>(
     proofs: impl IntoIterator<Item = (&'a Lane, Height, &'a Proof)>,
 ) -> Arc<CutCertificate> {
     let mut certificate = CutCertificate::default();
+    let mut size_bytes = 0;
     for (lane, height, proof) in proofs {
+        if size_bytes > TARGET_CERTIFICATE_BYTES {
+            break;
+        }
         let mut add_statement = |statement: &Arc<SignedStatement>| {
             let statements = &mut certificate.statements;
             let index = statements
                 .iter()
                 .position(|other| Arc::ptr_eq(other, statement));
             index.unwrap_or_else(|| {
+                size_bytes += borsh::object_length(statement).unwrap_or(0);
                 statements.push(statement.clone());
                 statements.len() - 1
             }) as u16
@@ -135,6 +144,7 @@ fn combine_proofs<'a>(
         let statement_indices = proof.statements.iter().map(&mut add_statement).collect();
         let mut links = lane.collect_ancestor_links(proof.tip, height);
         links.extend(&proof.links);
+        size_bytes += size_of_val(links.as_slice());
         certificate.lanes.push(LaneProof {
             lane: lane.id,
             tip: proof.tip,
@@ -160,9 +170,14 @@ pub fn adopt_cut_certificate(
         }
         if !lane.can_prove(proof.tip) {
             let links = proof.get_descendant_links().to_vec();
-            if links.len() > MAX_LINK_COUNT - MAX_ANCESTOR_COUNT
-                || !certificate.verify_lane(proof, committee)
-            {
+            if links.len() > MAX_LINK_COUNT - MAX_ANCESTOR_COUNT {
+                return Err("cut certificate with too many links");
+            }
+            if !certificate.verify_lane(proof, committee) {
+                // A correct peer's proof may be older than a revocation. The other lanes still count.
+                if certificate.verify_lane(proof, &committee.with_all_keys()) {
+                    continue;
+                }
                 return Err("invalid cut certificate");
             }
             lane.record_proof(Proof {

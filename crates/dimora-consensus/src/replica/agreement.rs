@@ -10,6 +10,7 @@ use dimora_types::{
 
 use super::{MessageResult, Replica};
 use crate::api::{CutContext, CutPolicy, Recipient};
+use crate::committed::CommitProof;
 use crate::instance::Instance;
 
 pub struct Proposer {
@@ -79,7 +80,7 @@ impl Replica {
             return;
         }
         if proposal.instance.is_master() {
-            self.record_committed(&proposal);
+            self.record_committed(&proposal, CommitProof::Votes);
         } else {
             instance.prune_proposals(proposal.height(), proposal.height());
             // The master is judged only on batches that this node could prove to its primary.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dimora_types::{CutCertificate, NodeId, Role, SignedBatch, admit_batch};
+use dimora_types::{CutCertificate, InstanceId, NodeId, Role, SignedBatch, admit_batch};
 
 use super::{MessageResult, Replica};
 use crate::api::Effect;
@@ -67,6 +67,11 @@ impl Replica {
     }
 
     pub(super) fn advance_lanes(&mut self) {
+        if let Some(lock) = self.instances[InstanceId::MASTER.index()].lock() {
+            for (lane, tip) in self.lanes.iter_mut().zip(&lock.proposal.cut.0) {
+                lane.confirm_root(*tip);
+            }
+        }
         let mut has_certified = false;
         for (lane, duty) in self.lanes.iter_mut().zip(&self.verification.lanes) {
             has_certified |= lane.certify(&self.committee);

@@ -7,11 +7,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use dimora_types::{BatchFilter, Fetch, FetchId, Height, NodeId};
+use dimora_types::{Fetch, Height, NodeId};
 
 use super::Replica;
+use super::proposal_search::WalkStep;
 use super::serve::MAX_BLOCK_FETCH_COUNT;
-use crate::delivery::KEPT_PROPOSAL_COUNT;
 use crate::tally::find_nth_highest;
 
 /// Ranges are fetched in parallel when f+1 peers are this many blocks ahead. Smaller gaps are filled
@@ -22,7 +22,7 @@ const MAX_RANGE_COUNT: usize = 8;
 const TARGET_RANGE_BYTES: usize = 2 << 20;
 
 /// How long the oldest range, or without one the next block, may take.
-const RANGE_TIMEOUT: Duration = Duration::from_millis(400);
+pub const RANGE_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// Added to the wait for a source that has timed out.
 const TIMEOUT_PENALTY: Duration = Duration::from_millis(1600);
@@ -40,6 +40,7 @@ pub struct BlockSync {
     wait_totals: Vec<Duration>,
     /// The timeouts since the node last advanced.
     stall_count: Height,
+    pub walk: Option<WalkStep>,
 }
 
 impl BlockSync {
@@ -50,11 +51,24 @@ impl BlockSync {
             waiting_since: (0, Duration::ZERO),
             wait_totals: vec![Duration::ZERO; node_count],
             stall_count: 0,
+            walk: None,
         }
     }
 
     pub fn is_active(&self) -> bool {
         !self.ranges.is_empty()
+    }
+
+    pub fn cancel_ranges(&mut self) {
+        self.ranges.clear();
+    }
+
+    pub fn charge_wait(&mut self, peer: NodeId, duration: Duration) {
+        self.wait_totals[peer.index()] += duration;
+    }
+
+    pub fn charge_timeout(&mut self, peer: NodeId) {
+        self.charge_wait(peer, TIMEOUT_PENALTY);
     }
 
     /// Returns true if the next block has timed out once for each node.
@@ -78,8 +92,8 @@ impl Replica {
         let sync = &mut self.block_sync;
         if !is_behind {
             sync.wait_totals.fill(Duration::ZERO);
-        } else if is_waiting && let Some((_, peer)) = sync.ranges.front() {
-            sync.wait_totals[peer.index()] += self.config.tick_interval;
+        } else if is_waiting && let Some(&(_, peer)) = sync.ranges.front() {
+            sync.charge_wait(peer, self.config.tick_interval);
         }
         sync.is_far_behind =
             target.max(self.delivery.committed_height()) > height + 2 * self.config.proposal_window;
@@ -93,14 +107,21 @@ impl Replica {
         }
         if has_advanced || !is_waiting {
             sync.waiting_since = (height, uptime);
+            self.walk_proposals(false);
         } else if uptime >= sync.waiting_since.1 + RANGE_TIMEOUT {
             sync.waiting_since = (height, uptime);
-            if let Some((_, slow_peer)) = sync.ranges.front() {
-                sync.wait_totals[slow_peer.index()] += TIMEOUT_PENALTY;
+            if let Some(&(_, slow_peer)) = sync.ranges.front() {
+                sync.charge_timeout(slow_peer);
             }
-            // The search comes first, because the retry may occupy the only idle peer.
-            self.search_certificate();
+            let timeout_count = sync.stall_count;
+            sync.stall_count += 1;
+            // These come first, because the retry may occupy the only idle peer.
+            self.search_certificate(timeout_count);
+            self.walk_proposals(timeout_count > 0);
             self.retry_oldest_range();
+        } else {
+            let is_stalled = sync.stall_count > 1;
+            self.walk_proposals(is_stalled);
         }
         if target > height + START_DISTANCE.min(self.config.proposal_window) {
             self.request_ranges(target);
@@ -142,30 +163,6 @@ impl Replica {
         }
     }
 
-    /// The next blocks may have a certificate on no peer, so that only a descendant vouches for
-    /// them. Looks further ahead at each timeout, and then works down from the first one found.
-    fn search_certificate(&mut self) {
-        let (height, count) = (self.delivery.height(), Height::from(MAX_BLOCK_FETCH_COUNT));
-        let distance = self.block_sync.stall_count * count % KEPT_PROPOSAL_COUNT;
-        self.block_sync.stall_count += 1;
-        let last_height = match self.delivery.find_missing_ancestor() {
-            Some(tip) if tip.height < height + KEPT_PROPOSAL_COUNT => tip.height,
-            _ => height + count + distance,
-        };
-        if self.block_sync.stall_count > 1
-            && last_height > height + count
-            && let Some(peer) = self.select_idle_source(last_height - count + 1)
-        {
-            let fetch = Fetch::Blocks {
-                id: FetchId::default(),
-                first_height: last_height - count + 1,
-                count: MAX_BLOCK_FETCH_COUNT,
-                filter: BatchFilter(vec![0..0; self.lanes.len()]),
-            };
-            self.send_fetch(peer, fetch);
-        }
-    }
-
     fn request_ranges(&mut self, target: Height) {
         while self.block_sync.ranges.len() < MAX_RANGE_COUNT {
             let requested_height = self
@@ -187,7 +184,7 @@ impl Replica {
     }
 
     /// Skips the peers whose last range is on its way.
-    fn select_idle_source(&self, required_height: Height) -> Option<NodeId> {
+    pub(super) fn select_idle_source(&self, required_height: Height) -> Option<NodeId> {
         self.select_block_source(required_height, |peer| {
             !self.peers[peer].flow_control.is_awaiting_blocks()
         })

@@ -2,7 +2,8 @@
 //!
 //! After a loss of data a peer may hold a batch that the owner has forgotten, so the owner never
 //! continues the old epoch. If the loss went unnoticed and the lane has forked, the owner sees it
-//! from the conflicting acks.
+//! from the conflicting acks. An epoch also frees a lane that too many repaired nodes do not ack
+//! yet, since its origin is above all their floors.
 
 use std::time::Duration;
 
@@ -10,8 +11,8 @@ use dimora_types::{Height, Role};
 
 use super::Replica;
 
-/// How long conflicting acks may block the owner's lane before it asks for a new epoch. One branch
-/// may still be certified, and a hostile peer can claim a conflict at any time.
+/// How long conflicting or withheld acks may block the owner's lane before it asks for a new epoch.
+/// The lane may still advance, and a hostile peer can claim either cause at any time.
 const FORK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
@@ -46,10 +47,13 @@ impl Replica {
     fn check_own_epoch(&mut self) -> bool {
         let (lane, uptime) = (&self.lanes[self.node.index()], self.now.uptime);
         let certified_height = lane.certified().height;
+        let has_conflict = (self.peers.get_statements())
+            .any(|statement| lane.conflicts_with(statement.acks[self.node.index()].stored));
+        let has_floor_ahead = (self.peers.get_responsive(uptime))
+            .any(|(_, progress)| progress.heartbeat_lanes.contains(&self.node));
         let is_blocked = self.has_quorum()
             && lane.own_ack().stored.height > certified_height
-            && (self.peers.get_statements())
-                .any(|statement| lane.conflicts_with(statement.acks[self.node.index()].stored));
+            && (has_conflict || has_floor_ahead);
         let blocked = &mut self.fork_detector.blocked;
         *blocked = (blocked.filter(|(height, _)| *height == certified_height))
             .or(Some((certified_height, uptime)))

@@ -3,20 +3,26 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    BlockCertificate, BlockHeader, Height, InstanceId, NodeId, PeerMessage, Reply, SignedProposal,
+    BlockCertificate, BlockHeader, Committee, Height, InstanceId, NodeId, PeerMessage, Reply,
+    SignedProposal, admit_certificate, admit_proposal,
 };
 
 use super::{MessageResult, Replica};
 use crate::api::{Effect, Recipient};
+use crate::committed::CommitProof;
 
-/// The most blocks that are on their way to the disk or in the executor's queue.
-const MAX_UNEXECUTED_BLOCK_COUNT: Height = 64;
+/// Half a window of blocks, and at least this many, may be on their way to the disk or in the
+/// executor's queue. With fewer, a node with slow syncs logs less than a quorum may commit (W8).
+const MIN_UNEXECUTED_BLOCK_LIMIT: Height = 64;
 
 impl Replica {
-    pub(super) fn record_committed(&mut self, proposal: &Arc<SignedProposal>) {
+    pub(super) fn record_committed(&mut self, proposal: &Arc<SignedProposal>, proof: CommitProof) {
         let store = &self.instances[InstanceId::MASTER.index()].proposals;
-        self.delivery
-            .record_committed(proposal, store, &mut self.lanes);
+        if let Err(reason) =
+            (self.delivery).record_committed(proposal, proof, store, &mut self.lanes)
+        {
+            return self.halt(reason);
+        }
         self.report_certified_heights();
         self.watchdog
             .record_commit(InstanceId::MASTER, &proposal.cut.heights(), self.now.uptime);
@@ -34,39 +40,51 @@ impl Replica {
     pub(super) fn handle_block(
         &mut self,
         proposal: &Arc<SignedProposal>,
-        certificate: Option<Arc<BlockCertificate>>,
+        offered: Option<Arc<BlockCertificate>>,
     ) -> MessageResult {
         if !self.delivery.is_missing(proposal.height()) {
             return Ok(());
         }
-        if let Some(certificate) = &certificate {
-            let header = &certificate.header;
-            if (header.height, header.chain_hash) != (proposal.height(), proposal.digest())
-                || certificate
-                    .verify(&self.committee.at_height(certificate.header.height))
-                    .is_err()
-            {
-                return Err("invalid block certificate");
-            }
-        } else if !self.delivery.has_child(proposal.tip()) {
-            return Ok(());
-        }
-        if !proposal.is_authentic(&self.committee.with_all_keys()) {
-            return Err("block without its primary's signature");
-        }
+        let admit =
+            |committee: &Committee| admit_certificate(committee, proposal, offered.clone()?);
+        let certificate = admit(&self.committee);
+        let inherited = self.delivery.find_inherited_proof(proposal.tip());
+        let Some(proof) = inherited.or(certificate.as_ref().map(|_| CommitProof::Replies)) else {
+            // A correct peer's certificate may be older than a revocation.
+            let is_forged = offered.is_some() && admit(&self.committee.with_all_keys()).is_none();
+            return if is_forged {
+                Err("invalid block certificate")
+            } else {
+                Ok(())
+            };
+        };
+        admit_proposal(&self.committee, proposal)
+            .map_err(|_| "block without its primary's signature")?;
         if let Some(certificate) = certificate {
             self.replies.record_certificate(certificate);
         }
-        self.record_committed(proposal);
+        self.record_committed(proposal, proof);
         Ok(())
     }
 
+    /// A voter holds the proposals that are not in its log, even those that `delivery` has dropped.
+    fn record_stored_ancestors(&mut self) {
+        if let Some(tip) = self.delivery.find_missing_ancestor()
+            && let Some(proof) = self.delivery.find_inherited_proof(tip)
+            && let Some(proposal) = self.master().proposals.find(tip).cloned()
+        {
+            self.record_committed(&proposal, proof);
+        }
+    }
+
     pub(super) fn is_execution_busy(&self) -> bool {
-        self.delivery.height() >= self.replies.executed_height() + MAX_UNEXECUTED_BLOCK_COUNT
+        let limit = MIN_UNEXECUTED_BLOCK_LIMIT.max(self.config.proposal_window / 2);
+        self.delivery.height() >= self.replies.executed_height() + limit
     }
 
     pub(super) fn deliver_blocks(&mut self) {
-        while !self.is_execution_busy() {
+        self.record_stored_ancestors();
+        while !self.is_halted && !self.is_execution_busy() {
             match self
                 .delivery
                 .deliver_block(&mut self.lanes, &mut self.outbox.writes)
@@ -75,7 +93,7 @@ impl Replica {
                     self.admission.delivered_at = self.now.uptime;
                     self.resends.record_block(block);
                 }
-                Ok(None) => return,
+                Ok(None) => break,
                 Err(reason) => return self.halt(reason),
             }
             for index in 0..self.lanes.len() {
@@ -85,6 +103,7 @@ impl Replica {
             }
             self.prune_master_proposals();
         }
+        self.send_replies();
     }
 
     pub(super) fn handle_executed(&mut self, header: BlockHeader) {
@@ -95,12 +114,23 @@ impl Replica {
         }
         // Peers may still need the reply for a recent block, even if its certificate is here.
         if self.replies.record_execution(header) || !self.block_sync.is_active() {
+            self.replies.queue_own_reply(header);
+        }
+        self.send_replies();
+        self.certify_block(header.height);
+    }
+
+    /// T1: signs the headers of the executed blocks that a commit certificate covers.
+    fn send_replies(&mut self) {
+        while !self.is_halted
+            && let Some(header) = self.replies.pop_own_reply(self.delivery.agreed_height())
+        {
             let reply = self.sign(header);
             self.replies.record_reply(reply.clone());
             self.outbox
                 .send_now(Recipient::All, PeerMessage::Reply(reply));
+            self.certify_block(header.height);
         }
-        self.certify_block(header.height);
     }
 
     pub(super) fn handle_reply(&mut self, from: NodeId, reply: Arc<Reply>) -> MessageResult {

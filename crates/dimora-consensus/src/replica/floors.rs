@@ -3,6 +3,8 @@
 //! The answers of 2f+1 other nodes give the bounds. The node acks a lane or votes in an instance
 //! only once that has passed its floor.
 
+use std::time::Duration;
+
 use dimora_types::{Height, InstanceView, NodeId, Rank, get_next_epoch_origin, get_rank};
 
 use super::Replica;
@@ -13,6 +15,9 @@ use crate::tally::find_nth_highest;
 
 /// The height of a floor until this node holds a lock of the floor's view.
 const UNKNOWN_HEIGHT: Height = Height::MAX;
+
+/// How long a recovery waits for the last f lanes, whose owners may be hostile.
+const LAST_LANES_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Replica {
     pub(super) fn update_floors(&mut self) {
@@ -41,12 +46,25 @@ impl Replica {
                 instance.vote_floor = Some((view, UNKNOWN_HEIGHT));
             }
         }
-        if self.master().is_memory_complete() {
+        if self.master().is_memory_complete() && self.check_lane_floors() {
             self.recovery.has_lost_data = false;
-
             self.resume_statements();
             self.commits.request_checkpoint();
         }
+    }
+
+    /// Returns true if the lanes of the voting peers have passed their floors. A node that votes
+    /// counts towards the quorum margin, so it must be able to stand in for any other node.
+    fn check_lane_floors(&mut self) -> bool {
+        let uptime = self.now.uptime;
+        let lanes = self.list_recovering_lanes().into_iter();
+        let lane_count = lanes
+            .filter(|owner| self.peers[*owner].is_voting(uptime))
+            .count();
+        lane_count == 0
+            || (lane_count <= self.committee.max_faulty()
+                && uptime
+                    >= *self.recovery.last_lanes_since.get_or_insert(uptime) + LAST_LANES_TIMEOUT)
     }
 
     /// The master's highest lock covers every cut that this node can have known to be committed.
@@ -57,11 +75,19 @@ impl Replica {
                 .as_ref()
                 .map_or(0, |heights| heights[owner.index()]);
             lane.ack_floor = if owner == self.node {
-                get_next_epoch_origin(locked_height).map_or(Height::MAX, |origin| origin.height)
+                get_own_floor(locked_height)
             } else {
                 locked_height + get_uncommitted_limit(&self.config)
             };
         }
+    }
+
+    /// After damage to the log alone the votes are intact, but a peer may hold a batch that this node
+    /// has lost. It has signed batches only in the epoch of `lane_height` or an earlier one, because
+    /// it acks the origin of each of its epochs.
+    pub(super) fn end_own_epoch(&mut self, lane_height: Height) {
+        let lane = &mut self.lanes[self.node.index()];
+        lane.ack_floor = lane.ack_floor.max(get_own_floor(lane_height));
     }
 
     /// Only a lock of the floor's own view bounds the votes of that view. Its base may be higher
@@ -142,4 +168,9 @@ impl Replica {
             instance.vote_floor = floor;
         }
     }
+}
+
+/// Returns the height of the origin that follows `lane_height`.
+fn get_own_floor(lane_height: Height) -> Height {
+    get_next_epoch_origin(lane_height).map_or(Height::MAX, |origin| origin.height)
 }

@@ -17,7 +17,9 @@ mod floors;
 mod forwarding;
 mod group_commit;
 mod messages;
+mod probe;
 mod progress;
+mod proposal_search;
 mod recovery;
 mod repair;
 mod resends;
@@ -101,6 +103,8 @@ pub struct Replica {
     /// Set when something was recorded that [`Replica::advance`] has not yet seen.
     needs_advance: bool,
     is_halted: bool,
+    /// Present from the halt until the driver has been told.
+    halt_reason: Option<HaltReason>,
 }
 
 impl Replica {
@@ -135,8 +139,7 @@ impl Replica {
 
     fn halt(&mut self, reason: HaltReason) {
         self.is_halted = true;
-        self.outbox.effects.clear();
-        self.outbox.effects.push_back(Effect::Halt(reason));
+        self.halt_reason.get_or_insert(reason);
     }
 
     fn advance(&mut self) {
@@ -162,7 +165,6 @@ impl Replica {
         self.forward_certificates();
         self.monitor_primaries();
         self.resign_if_proposal_is_stale();
-        // It may halt the node, after which nothing must be emitted.
         self.update_diagnosis();
         self.needs_advance = true;
     }
@@ -222,6 +224,9 @@ impl Core for Replica {
             } else {
                 self.start_group_commit();
             }
+        }
+        if self.is_halted {
+            return self.halt_reason.take().map(Effect::Halt);
         }
         self.outbox.effects.pop_front()
     }

@@ -158,7 +158,7 @@ impl Replica {
             view: self.master().view().master,
             master_primary: self.master().primary(),
             block_height: self.replies.executed_height(),
-            agreed_height: self.master().committed_height().min(self.delivery.height()),
+            agreed_height: self.delivery.agreed_height(),
 
             ledger_time: self.announcements.ledger_time,
             voting_node_count: self.count_voting_nodes(now.uptime) as u32,

@@ -8,12 +8,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Height, NodeId, PeerMessage, Phase, ProbeResponse, Role, SignedStatement};
+use dimora_types::{Height, NodeId, PeerMessage, Role, SignedStatement};
 
-use super::{MessageResult, Replica};
+use super::Replica;
 use crate::api::{Event, Recipient};
 use crate::journal::JournalRecord;
-use crate::lane::build_cut_certificate;
 use crate::tally::find_nth_highest;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -30,22 +29,24 @@ const FORGOTTEN_SEQUENCE_COUNT: u64 = 1 << 14;
 
 #[derive(Debug, Default)]
 pub struct Recovery {
-    nonce: u128,
+    pub nonce: u128,
     is_damaged: bool,
     pub has_lost_data: bool,
     is_probe_complete: bool,
-    /// Each peer that has answered, with its own statement unless it is recovering too.
+    /// Each peer that has answered, with its own statement if the answer bounds the floors.
     pub responses: BTreeMap<NodeId, Option<Arc<SignedStatement>>>,
     /// The highest sequence number of this node that a peer has shown.
-    peer_sequence: u64,
+    pub peer_sequence: u64,
     /// The same under the current key alone. The thief of a former key may have signed any number.
-    current_key_sequence: u64,
+    pub current_key_sequence: u64,
     /// The height of this node's own lane on its disk, at the start.
     pub stored_lane_height: Height,
     next_probe_at: Duration,
     enough_responses_at: Option<Duration>,
     /// Set when 2f+1 peers have answered.
     pub has_floors: bool,
+    /// Since when only the floors of at most f other lanes have kept the node from voting.
+    pub last_lanes_since: Option<Duration>,
     /// Set once this node has voted for the view of its master floor. Its statements then carry
     /// that vote, and no new ack or vote on a proposal.
     pub has_voted_for_floor: bool,
@@ -76,73 +77,6 @@ impl Recovery {
 }
 
 impl Replica {
-    pub(super) fn handle_probe(&mut self, from: NodeId, nonce: u128) -> MessageResult {
-        if !self.peers[from].has_fetch_budget(self.now.uptime) {
-            return Ok(());
-        }
-        let own_statement = self.peers[self.node].statement.clone();
-        let response = ProbeResponse {
-            nonce,
-            newest_statement: self.peers[from].statement.clone(),
-            own_statement: own_statement.filter(|_| !self.recovery.has_lost_data),
-            certified: build_cut_certificate(&self.lanes, &vec![0; self.lanes.len()]),
-            locks: self
-                .instances
-                .iter()
-                .filter_map(|instance| instance.lock().cloned())
-                .collect(),
-        };
-        self.serve_messages(from, [PeerMessage::ProbeResponse(Arc::new(response))]);
-        Ok(())
-    }
-
-    pub(super) fn handle_probe_response(
-        &mut self,
-        from: NodeId,
-        response: &ProbeResponse,
-    ) -> MessageResult {
-        if response.nonce != self.recovery.nonce || self.recovery.get_role().is_none() {
-            return Ok(());
-        }
-        for (statement, signer) in [
-            (&response.newest_statement, self.node),
-            (&response.own_statement, from),
-        ] {
-            if statement.as_ref().is_some_and(|s| {
-                s.signer() != signer || !s.is_authentic(&self.committee.with_all_keys())
-            }) {
-                return Err("probe response with an invalid statement");
-            }
-        }
-        self.handle_cut_certificate(&response.certified)?;
-        for lock in &response.locks {
-            self.handle_certificate(Phase::Prepare, lock.clone())?;
-        }
-        // A peer journals its locks at once, but the newest statements only at a checkpoint, so
-        // after a restart its certificates may show more.
-        let statements = (response.newest_statement.iter())
-            .chain(&response.certified.statements)
-            .chain(response.locks.iter().flat_map(|lock| &lock.statements));
-        for statement in statements.filter(|statement| statement.signer() == self.node) {
-            let (recovery, sequence) = (&mut self.recovery, statement.sequence);
-            if sequence > recovery.current_key_sequence && statement.verify(&self.committee) {
-                recovery.peer_sequence = recovery.peer_sequence.max(sequence);
-                if statement.verify_under_current_key(&self.committee) {
-                    recovery.current_key_sequence = sequence;
-                }
-            }
-        }
-        // The peer may have forgotten that statement by the next start.
-        if self.recovery.peer_sequence > self.commits.sequence
-            && !std::mem::replace(&mut self.recovery.has_lost_data, true)
-        {
-            self.commits.request_checkpoint();
-        }
-        let statement = self.recovery.responses.entry(from).or_default();
-        *statement = statement.take().or(response.own_statement.clone());
-        Ok(())
-    }
-
     pub(super) fn advance_recovery(&mut self) {
         if !self.recovery.is_probe_complete {
             self.complete_probe();
@@ -192,7 +126,9 @@ impl Replica {
         let ack_heights =
             statements.map(|statement| statement.acks[self.node.index()].stored.height);
         let acked_height = find_nth_highest(ack_heights, self.committee.weak_quorum()).unwrap_or(0);
-        recovery.has_lost_data |= acked_height > recovery.stored_lane_height;
+        // Below its floor the lane is known to lack batches, which says nothing about the votes.
+        recovery.has_lost_data |= acked_height > recovery.stored_lane_height
+            && acked_height >= self.lanes[self.node.index()].ack_floor;
         if recovery.has_lost_data {
             let is_damaged = recovery.is_damaged;
             self.outbox.report(Event::DiskOutdated {

@@ -75,7 +75,7 @@ impl Replica {
             replacement: Replacement::new(&committee),
             outbox: Outbox::default(),
             unchecked_statements: Default::default(),
-            delivery: Delivery::new(recovered.last_proposal.as_deref()),
+            delivery: Delivery::new(recovered.last_proposal.as_deref(), &config),
             replies: ReplyCollector::new(tip.height),
             admission: admission::AdmissionQueue::default(),
             congestion: Default::default(),
@@ -95,6 +95,7 @@ impl Replica {
             next_tick_at: now.uptime,
             needs_advance: true,
             is_halted: false,
+            halt_reason: None,
             role: Role::Starting,
             config,
             committee,
@@ -104,16 +105,19 @@ impl Replica {
             peers,
         };
         let own_lane = &replica.lanes[node.index()];
-        let mut lane_height = own_lane.tip().height.max(own_lane.own_ack().stored.height);
+        let (acked, mut logged_height) = (own_lane.own_ack().stored, own_lane.tip().height);
         for batch in recovered.pending_batches {
             // The lane's chain does not reach the batches of an epoch whose origin is undelivered.
             if batch.lane() == node {
-                lane_height = lane_height.max(batch.height());
+                logged_height = logged_height.max(batch.height());
             }
             replica.store_batch(StoredBatch::new(batch, true, Verification::NotStarted));
         }
-        replica.recovery.stored_lane_height = lane_height;
+        replica.recovery.stored_lane_height = logged_height.max(acked.height);
         replica.restore_records(records);
+        if recovered.is_log_damaged || (acked.height > logged_height && !acked.is_epoch_origin()) {
+            replica.end_own_epoch(logged_height.max(acked.height));
+        }
         // The driver may pass in blocks before its first poll. They must not share a group commit
         // with `UnconfirmedStart`, since a crash can leave a group commit in the log only.
         replica.start_group_commit();

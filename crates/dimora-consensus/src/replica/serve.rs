@@ -16,6 +16,9 @@ const CONTROL_BYTE_WEIGHT: usize = 4;
 
 pub const MAX_BLOCK_FETCH_COUNT: u16 = 32;
 
+/// The same for a fetch that selects no batch.
+pub const MAX_PROPOSAL_FETCH_COUNT: u16 = 256;
+
 impl Replica {
     pub(super) fn handle_fetch(&mut self, from: NodeId, fetch: Fetch) -> MessageResult {
         let id = match fetch {
@@ -70,7 +73,12 @@ impl Replica {
                 count,
                 filter,
             } => {
-                if count > MAX_BLOCK_FETCH_COUNT {
+                let max_count = if filter.selects_no_batch(self.lanes.len()) {
+                    MAX_PROPOSAL_FETCH_COUNT
+                } else {
+                    MAX_BLOCK_FETCH_COUNT
+                };
+                if count > max_count {
                     return Err("fetch for too many blocks");
                 }
                 let available = self

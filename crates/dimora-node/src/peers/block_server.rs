@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_consensus::build_block_messages;
+use dimora_consensus::{Input, build_block_messages};
 use dimora_storage::{Reader, StorageError};
 use dimora_transport::Channel;
 use dimora_types::{BatchFilter, FetchId, Height, NodeId, PeerMessage, encode};
@@ -32,6 +32,8 @@ const BLOCK_OVERHEAD_BYTES: usize = 2 << 10;
 /// How often, and how long, a range waits for space in the peer's send queue.
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+
+const FIRST_HEIGHT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct BlockServer {
     /// One per node. This node's own entry is closed.
@@ -66,6 +68,7 @@ impl BlockServer {
             bytes_per_s: config.catch_up_bytes_per_s.max(1) as f64,
             next_turn_at: Instant::now().into(),
         });
+        runtime.spawn(source.clone().report_first_height());
         let create_queue = |peer| {
             let (sender, ranges) = mpsc::channel(MAX_QUEUED_RANGE_COUNT);
             let limits = &context.metrics.limits;
@@ -115,6 +118,15 @@ impl BlockServer {
 }
 
 impl BlockSource {
+    /// The core announces the height, so that a peer can tell pruned blocks from a slow source.
+    async fn report_first_height(self: Arc<Self>) {
+        loop {
+            let height = self.reader.get_first_height();
+            self.context.send_input(Input::FirstBlockHeight(height));
+            sleep(FIRST_HEIGHT_INTERVAL).await;
+        }
+    }
+
     async fn serve_peer(
         self: Arc<Self>,
         link: Arc<OutboundLink>,
@@ -179,7 +191,11 @@ impl BlockSource {
                 continue;
             };
             let certificate = self.reader.read_certificate(height)?;
-            for message in build_block_messages(&block, certificate, &turn.remainder.filter) {
+            // A batch that the filter omits has been read all the same.
+            let filter = &turn.remainder.filter;
+            let omitted = block.batches.iter().filter(|batch| !filter.contains(batch));
+            turn.cost_bytes += omitted.map(|batch| batch.payload_bytes()).sum::<usize>();
+            for message in build_block_messages(&block, certificate, filter) {
                 let frame = encode(&message);
                 turn.cost_bytes += frame.len();
                 turn.frames.push(Arc::new(frame));

@@ -49,6 +49,10 @@ impl SendQueue {
 
     pub fn push(&self, frame: Frame) {
         let mut frames = self.frames.lock();
+        // A keep-alive counts no bytes, so they would pile up behind a peer that does not read.
+        if frame.is_empty() && !frames.queue.is_empty() {
+            return;
+        }
         frames.byte_count += frame.len();
         frames.queue.push_back(frame);
         while frames.byte_count > self.limit.capacity() && frames.pop().is_some() {
@@ -101,5 +105,12 @@ mod tests {
             .map(|frame| frame[0])
             .collect();
         assert_eq!((remaining, queue.limit.usage()), (vec![3, 4], 0));
+    }
+
+    #[test]
+    fn at_most_one_keep_alive_waits() {
+        let queue = SendQueue::new(Limits::default().create("test", 25));
+        (0..3).for_each(|_| queue.push(Frame::default()));
+        assert_eq!(std::iter::from_fn(|| queue.pop()).count(), 1);
     }
 }

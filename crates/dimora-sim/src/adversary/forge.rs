@@ -128,7 +128,6 @@ impl Behavior for Forge {
                     nonce: response.nonce,
                     newest_statement: None,
                     own_statement: None,
-                    certified: Arc::default(),
                     locks: Vec::new(),
                 }))
             }

@@ -58,6 +58,8 @@ impl SignedMessages {
                 let voted = self.commit_ranks.get(&view_change.instance).copied();
                 let voted = voted
                     .filter(|rank| rank.0 < view_change.view)
+                    // A backup's order is never executed, so a repaired node may forget its lock.
+                    .filter(|_| view_change.instance.is_master())
                     .unwrap_or_default();
                 require!(
                     CorrectMessages,

@@ -1,8 +1,10 @@
 //! Scripted scenarios and fixed seeds, on the simulator.
 
 mod backups;
+mod bounded_state;
 mod catch_up;
 mod complaints;
+mod diagnosis;
 mod disk_faults;
 mod fetch_preemption;
 mod hostile_nodes;
@@ -15,8 +17,10 @@ mod lost_certificates;
 mod regressions;
 mod rejoining;
 mod repair_traffic;
+mod repairs_in_turn;
 mod seeds;
 mod support;
 mod unconfirmed_start;
 mod unlinked_certificates;
+mod unproven_blocks;
 mod view_changes;

@@ -121,13 +121,17 @@ fn node_replies_to_a_recent_block_that_arrives_with_its_certificate() -> TestRes
             PeerMessage::Statement(_) | PeerMessage::CommitCertificate(_)
         )
     });
-    add_behavior(&simulation, NODE, filter);
-    simulation.run_for(from_ms(200))?;
+    let filter = simulation
+        .get_adversary(NODE)
+        .start_custom(Box::new(filter));
     let height = get_block_height(&simulation, NODE);
     let observations = observe_node(&simulation);
     simulation.run_for(from_s(1))?;
+    assert!(get_block_height(&simulation, NODE) > height + 10);
+    // It signs them all once it holds a commit certificate.
+    simulation.get_adversary(NODE).stop(filter);
+    simulation.run_for(from_s(1))?;
     let block_count = (get_block_height(&simulation, NODE) - height) as usize;
-    assert!(block_count > 0);
     assert_eq!(observations.lock().unwrap().reply_count, 3 * block_count);
     Ok(())
 }

@@ -128,3 +128,14 @@ pub fn deliver_complaints(
     let complaints = signers.map(|node| simulation.get_identity(node).sign(complaint.clone()));
     add_behavior(simulation, receiver, HearComplaints(complaints.collect()));
 }
+
+/// Passes the inputs to the core at the next tick.
+pub struct InjectInputs(pub Vec<Input>);
+
+impl Behavior for InjectInputs {
+    fn handle_tick(&mut self, context: &mut Context) {
+        self.0
+            .drain(..)
+            .for_each(|input| context.inject_input(input));
+    }
+}
