@@ -124,7 +124,8 @@ class Bank:
         )
         report = response if isinstance(response, dict) else {"error": response}
         call = self.record_call(transfer, "submit", start_s, report)
-        if exit_code != {"settled": 0, "rejected": 1, "unknown": 3}[call.status]:
+        exit_codes = {"settled": 0, "rejected": 1, "unknown": 3, "conflict": 3}
+        if exit_code != exit_codes[call.status]:
             raise RuntimeError(f"`transfer send` exited with {exit_code}: {response}")
 
     async def resolve_transfer(self, transfer: Transfer, decision: str) -> None:

@@ -20,7 +20,7 @@ MAX_ATTEMPT_COUNT = 10
 RETRY_DELAY_S = 1
 # Longer than the gateway's own timeout, so that its answer arrives first.
 REQUEST_TIMEOUT_S = 30
-EXIT_CODES = {"settled": 0, "rejected": 1, "invalid": 2, "unknown": 3}
+EXIT_CODES = {"settled": 0, "rejected": 1, "invalid": 2, "unknown": 3, "conflict": 3}
 
 
 @dataclass(frozen=True)

@@ -1,17 +1,20 @@
 //! What the bank is told about one transfer.
 //!
-//! Invariant: `settled`, `pending` and `rejected` come only from a verified receipt. Every failure
+//! Invariant: `settled`, `pending`, `rejected` and `conflict` come only from a verified receipt. Every failure
 //! to obtain one is `unknown`, because the transfer may have settled, now or earlier.
 
 use std::sync::Arc;
 
-use dimora_client::{Client, Verified};
-use dimora_types::{Transfer, TransferId, TransferResult, TransferStatus};
+use dimora_client::{Client, ClientError, ClientErrorKind, Verified};
+use dimora_types::{
+    FirstStatus, RejectReason, Transfer, TransferId, TransferResult, TransferStatus, UnknownReason,
+};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 /// `settled` and `rejected` are final. `pending` is a two-phase transfer that awaits its payee.
-/// `unknown` is not an outcome: send the same transfer again, with the same id.
+/// `unknown` is not an outcome: send the same transfer again, with the same id. `conflict` means
+/// that the id belongs to a transfer with other details, which has `first_status`: do not pay again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
@@ -19,6 +22,7 @@ pub enum Status {
     Pending,
     Rejected,
     Unknown,
+    Conflict,
 }
 
 impl Status {
@@ -28,6 +32,19 @@ impl Status {
             Self::Pending => "pending",
             Self::Rejected => "rejected",
             Self::Unknown => "unknown",
+            Self::Conflict => "conflict",
+        }
+    }
+}
+
+impl From<TransferStatus> for Status {
+    fn from(status: TransferStatus) -> Self {
+        match status {
+            TransferStatus::Settled => Self::Settled,
+            TransferStatus::Pending => Self::Pending,
+            TransferStatus::Rejected(_) => Self::Rejected,
+            TransferStatus::Unknown(_) => Self::Unknown,
+            TransferStatus::Conflict(_) => Self::Conflict,
         }
     }
 }
@@ -37,40 +54,33 @@ pub struct TransferReport {
     #[schema(value_type = String, format = "uuid")]
     pub id: TransferId,
     pub status: Status,
-    /// The stable result code of a `rejected` or `unknown` transfer.
+    /// The stable result code of a `rejected`, `unknown` or `conflict` transfer.
     pub reason: Option<&'static str>,
     /// The ISO 20022 status reason code for `reason`.
     pub iso_reason: Option<&'static str>,
     /// An explanation of `reason`, for people.
     #[schema(value_type = Option<String>)]
     pub message: Option<Arc<str>>,
-    /// The block in which the transfer reached `status`.
+    /// The block in which the transfer reached `status`, or `first_status` in a conflict.
     pub height: Option<u64>,
     /// True if an earlier submission decided `status`, so that this one moved no money.
     pub is_duplicate: bool,
+    /// In a conflict, the status of the first transfer under this id.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_status: Option<Status>,
+    /// In a conflict, why the first transfer was rejected.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_reason: Option<&'static str>,
+    /// Why there is no receipt.
+    #[serde(skip)]
+    pub failure: Option<ClientErrorKind>,
 }
 
 impl TransferReport {
     pub fn from_result(id: TransferId, result: &TransferResult) -> Self {
-        let (status, code) = match result.status {
-            TransferStatus::Settled => (Status::Settled, None),
-            TransferStatus::Pending => (Status::Pending, None),
-            TransferStatus::Rejected(reason) => (
-                Status::Rejected,
-                Some((reason.iso_code(), reason.description())),
-            ),
-            TransferStatus::Unknown(reason) => (
-                Status::Unknown,
-                Some((reason.iso_code(), reason.description())),
-            ),
-            TransferStatus::Conflict(_) => {
-                let reason = dimora_types::RejectReason::IdConflict;
-                (
-                    Status::Unknown,
-                    Some((reason.iso_code(), reason.description())),
-                )
-            }
-        };
+        let status = Status::from(result.status);
+        let first_status = result.status.first_status();
+        let code = describe_status(result.status);
         Self {
             id,
             status,
@@ -79,10 +89,13 @@ impl TransferReport {
             message: code.map(|(_, description)| description.into()),
             height: (status != Status::Unknown).then_some(result.height),
             is_duplicate: result.is_duplicate,
+            first_status: first_status.map(Status::from),
+            first_reason: first_status.and_then(TransferStatus::reason),
+            failure: None,
         }
     }
 
-    /// Reports a transfer for which there is no receipt.
+    /// Reports a transfer for which there is no receipt, and which a retry may resolve.
     pub fn from_failure(id: TransferId, reason: &'static str, message: Arc<str>) -> Self {
         Self {
             id,
@@ -92,8 +105,48 @@ impl TransferReport {
             message: Some(message),
             height: None,
             is_duplicate: false,
+            first_status: None,
+            first_reason: None,
+            failure: Some(ClientErrorKind::Retryable),
         }
     }
+
+    /// Reports a transfer whose call has ended with `error`.
+    pub fn from_error(id: TransferId, error: &ClientError) -> Self {
+        let message = format!("{}: {error}", error.advice());
+        Self {
+            failure: Some(error.kind()),
+            ..Self::from_failure(id, error.reason(), message.into())
+        }
+    }
+}
+
+/// Returns the ISO 20022 reason code and the explanation of `status`. Each explanation fits the 105
+/// characters of pacs.002.
+pub fn describe_status(status: TransferStatus) -> Option<(&'static str, &'static str)> {
+    Some(match status {
+        TransferStatus::Settled | TransferStatus::Pending => return None,
+        TransferStatus::Rejected(reason) => (reason.iso_code(), reason.description()),
+        TransferStatus::Unknown(reason @ UnknownReason::CreatedTooLongAgo) => (
+            reason.iso_code(),
+            "it is dated before the id window and may have settled; do not pay again if the statement shows it",
+        ),
+        TransferStatus::Unknown(reason) => (reason.iso_code(), reason.description()),
+        TransferStatus::Conflict(first_status) => (
+            RejectReason::IdConflict.iso_code(),
+            match first_status {
+                FirstStatus::Settled => {
+                    "a transfer with this id and other details has settled; do not pay again"
+                }
+                FirstStatus::Pending => {
+                    "a transfer with this id and other details is pending and may settle; do not pay again"
+                }
+                FirstStatus::Rejected(_) => {
+                    "a transfer with this id and other details was rejected, so neither has moved money"
+                }
+            },
+        ),
+    })
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
@@ -102,6 +155,7 @@ pub struct StatusCounts {
     pub pending: u64,
     pub rejected: u64,
     pub unknown: u64,
+    pub conflict: u64,
     /// How many of the above an earlier submission decided.
     pub duplicate: u64,
 }
@@ -113,6 +167,7 @@ impl StatusCounts {
             Status::Pending => &mut self.pending,
             Status::Rejected => &mut self.rejected,
             Status::Unknown => &mut self.unknown,
+            Status::Conflict => &mut self.conflict,
         } += 1;
         self.duplicate += u64::from(report.is_duplicate);
     }
@@ -131,8 +186,11 @@ pub(crate) async fn send_and_report(
             (reports.collect(), Some(answer))
         }
         Err(error) => {
-            let message: Arc<str> = error.to_string().into();
-            let report = |id| TransferReport::from_failure(id, error.reason(), message.clone());
+            let report = TransferReport::from_error(TransferId::default(), &error);
+            let report = |id| TransferReport {
+                id,
+                ..report.clone()
+            };
             (ids.into_iter().map(report).collect(), None)
         }
     }

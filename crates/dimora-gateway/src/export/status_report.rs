@@ -7,7 +7,7 @@ use super::xml::{XmlBuilder, format_compact_id};
 use crate::import::{FileFormat, Instruction};
 use crate::report::{Status, StatusCounts, TransferReport};
 
-const CSV_COLUMNS: [&str; 9] = [
+const CSV_COLUMNS: [&str; 11] = [
     "row",
     "original_id",
     "id",
@@ -17,9 +17,12 @@ const CSV_COLUMNS: [&str; 9] = [
     "status",
     "reason",
     "is_duplicate",
+    "first_status",
+    "message",
 ];
 /// The length of the schema type `Max105Text`.
 const MAX_INFORMATION_CHARACTERS: usize = 105;
+const DUPLICATE_MESSAGE: &str = "this id was submitted before, and this submission moved no money, even if its creditor differs";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReportFormat {
@@ -41,7 +44,7 @@ impl From<FileFormat> for ReportFormat {
 
 /// Returns true if `text` is the start of a CSV or pacs.002 report that includes `id`.
 pub fn is_status_report(text: &str, id: TransferId) -> bool {
-    if text.starts_with(&CSV_COLUMNS.join(",")) {
+    if text.starts_with(&CSV_COLUMNS[..3].join(",")) {
         return text.contains(&id.to_string());
     }
     text.contains("<FIToFIPmtStsRpt>") && text.contains(&format_compact_id(id))
@@ -113,7 +116,7 @@ fn format_json(value: &impl serde::Serialize) -> String {
 }
 
 fn add_csv_row(text: &mut String, instruction: &Instruction, report: &TransferReport) {
-    let cells = [
+    let cells: [&str; CSV_COLUMNS.len()] = [
         &instruction.position.to_string(),
         &*escape_formula(&instruction.original.instruction_id),
         &instruction.id.to_string(),
@@ -123,6 +126,8 @@ fn add_csv_row(text: &mut String, instruction: &Instruction, report: &TransferRe
         report.status.as_str(),
         report.reason.unwrap_or_default(),
         &report.is_duplicate.to_string(),
+        report.first_status.map_or("", Status::as_str),
+        &escape_formula(report.message.as_deref().unwrap_or_default()),
     ];
     append_row(text, &cells);
 }
@@ -143,11 +148,12 @@ fn add_transaction_status(
     if original.has_uetr {
         xml.add_uetr("OrgnlUETR", instruction.id);
     }
-    let status_code = match report.status {
-        Status::Settled => "ACSC",
-        Status::Pending => "ACSP",
-        Status::Rejected => "RJCT",
-        Status::Unknown => "PDNG",
+    let status_code = match (report.status, report.first_status) {
+        (Status::Settled, _) => "ACSC",
+        (Status::Pending, _) => "ACSP",
+        (Status::Rejected, _) | (_, Some(Status::Rejected)) => "RJCT",
+        // In a conflict, a reader would book these details after ACSC, and pay again after RJCT.
+        (Status::Unknown | Status::Conflict, _) => "PDNG",
     };
     xml.add_text("TxSts", status_code);
     if let (Some(reason), Some(message)) = (report.reason, &report.message) {
@@ -155,6 +161,16 @@ fn add_transaction_status(
             xml.add_text("Rsn/Cd", report.iso_reason.unwrap_or("NARR"));
             xml.add_text("AddtlInf", reason);
             xml.add_limited_text("AddtlInf", message, MAX_INFORMATION_CHARACTERS);
+            if let Some(status) = report.first_status {
+                xml.add_text("AddtlInf", &format!("first_status={}", status.as_str()));
+            }
+        });
+    }
+    if report.is_duplicate && report.status != Status::Conflict {
+        xml.add_element("StsRsnInf", |xml| {
+            xml.add_text("Rsn/Cd", "DUPL");
+            xml.add_text("AddtlInf", "duplicate");
+            xml.add_text("AddtlInf", DUPLICATE_MESSAGE);
         });
     }
     xml.add_text("ClrSysRef", &format_compact_id(instruction.id));

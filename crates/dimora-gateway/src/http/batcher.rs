@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use dimora_client::Client;
-use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, Transfer};
+use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, Transfer, count_fitting_transfers};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
 
@@ -58,7 +58,7 @@ impl Batcher {
 }
 
 async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<QueuedTransfer>) {
-    let mut batch = Vec::new();
+    let mut batch: Vec<QueuedTransfer> = Vec::new();
     // Unlike a sleep, an interval does not round each wait up to a second timer tick.
     let mut interval = tokio::time::interval(BATCH_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -67,7 +67,12 @@ async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<QueuedTr
         .await
         > 0
     {
-        tokio::spawn(send_batch(client.clone(), std::mem::take(&mut batch)));
+        while !batch.is_empty() {
+            let count = count_fitting_transfers(batch.iter().map(|queued| &queued.transfer));
+            let rest = batch.split_off(count);
+            tokio::spawn(send_batch(client.clone(), batch));
+            batch = rest;
+        }
         interval.tick().await;
     }
 }

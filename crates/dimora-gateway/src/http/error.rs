@@ -7,7 +7,8 @@ use axum::Json;
 use axum::extract::rejection::BytesRejection;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use dimora_client::ClientError;
+use dimora_client::{ClientError, ClientErrorKind};
+use dimora_types::Refusal;
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -64,6 +65,8 @@ impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
         let status = match error {
             ClientError::CursorBeyondEnd { .. } => StatusCode::BAD_REQUEST,
+            ClientError::Refused(Refusal::Pruned) => StatusCode::SERVICE_UNAVAILABLE,
+            _ if error.kind() == ClientErrorKind::Refused => StatusCode::FORBIDDEN,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self::new(status, error.reason(), error)

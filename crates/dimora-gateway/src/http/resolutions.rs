@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use super::error::ApiError;
 use super::extract::{JsonBody, Query};
-use super::response::{ReceiptOption, TransferResponse, build_timed_response};
+use super::response::{ReceiptOption, TransferResponse, build_timed_response, get_failure_status};
 use super::state::SharedGateway;
 use super::transfer_body::parse_id;
 use crate::report::{Status, TransferReport};
@@ -39,6 +39,7 @@ pub struct ResolutionBody {
 /// The response has the transfer's status after the decision.
 #[utoipa::path(post, path = "/v1/resolutions", params(ReceiptOption), request_body = ResolutionBody, responses(
     (status = 200, description = "`settled` after `accept`, or `rejected` after `reject`", body = TransferResponse),
+    (status = 403, description = "`unknown`: the nodes refuse this key or cluster file; remove the cause, then send it again", body = TransferResponse),
     (status = 409, description = "The transfer has another status, or was not found", body = TransferResponse),
     (status = 504, description = "`unknown`: no receipt yet, so send it again", body = TransferResponse),
 ))]
@@ -60,12 +61,12 @@ pub async fn resolve_transfer(
     let answer = gateway.client().resolve_transfer(key, decision).await;
     let report = match &answer {
         Ok(answer) => TransferReport::from_result(id, &answer.value),
-        Err(error) => TransferReport::from_failure(id, error.reason(), error.to_string().into()),
+        Err(error) => TransferReport::from_error(id, error),
     };
-    let status = match answer {
+    let status = match &answer {
         Ok(_) if report.status == expected_status => StatusCode::OK,
         Ok(_) => StatusCode::CONFLICT,
-        Err(_) => StatusCode::GATEWAY_TIMEOUT,
+        Err(error) => get_failure_status(error.kind()),
     };
     let receipt = option.select_receipt(answer.as_ref().ok());
     Ok(build_timed_response(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use dimora_client::Verified;
+use dimora_client::{ClientErrorKind, Verified};
 use dimora_types::ReceiptFile;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -40,6 +40,15 @@ pub struct TransferResponse {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub receipt: Option<ReceiptFile>,
+}
+
+/// Returns the HTTP status of a call that has ended without a receipt.
+pub fn get_failure_status(kind: ClientErrorKind) -> StatusCode {
+    match kind {
+        ClientErrorKind::Retryable => StatusCode::GATEWAY_TIMEOUT,
+        ClientErrorKind::Refused => StatusCode::FORBIDDEN,
+        ClientErrorKind::NotSent => StatusCode::INTERNAL_SERVER_ERROR,
+    }
 }
 
 /// `Server-Timing` lets a caller separate the ledger's latency from the gateway's.

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use super::error::ApiError;
 use super::extract::parse_optional_time;
 use super::state::Gateway;
-use crate::import::{choose_creation_time, derive_text_id, normalize_reference};
+use crate::import::{choose_creation_time, derive_text_id, normalize_reference, parse_text_id};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -58,7 +58,7 @@ impl TransferBody {
         let amount = Amount::parse_positive(&self.amount, self.currency);
         let created_at = parse_optional_time("created_at", self.created_at.as_deref())?;
         let reference = normalize_reference(&self.reference);
-        let id = parse_id(&self.id)?;
+        let id = parse_text_id(&self.id).map_err(|cause| ApiError::from_field("id", cause))?;
         Ok(Transfer {
             id,
             amount: amount.map_err(|cause| ApiError::from_field("amount", cause))?,
@@ -73,7 +73,7 @@ impl TransferBody {
     }
 }
 
-/// Maps text to an id exactly as the `id` column of a CSV file does.
+/// Maps the text of an existing transfer's id to that id.
 pub fn parse_id(text: &str) -> Result<TransferId, ApiError> {
     match text.trim() {
         "" => Err(ApiError::from_field("id", "the value is empty")),

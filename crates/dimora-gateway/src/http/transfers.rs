@@ -5,13 +5,13 @@ use std::time::Instant;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, ReceiptFile};
+use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, ReceiptFile, count_fitting_transfers};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::error::ApiError;
 use super::extract::{JsonBody, Query};
-use super::response::{ReceiptOption, TransferResponse, build_timed_response};
+use super::response::{ReceiptOption, TransferResponse, build_timed_response, get_failure_status};
 use super::state::SharedGateway;
 use super::transfer_body::TransferBody;
 use crate::report::{Status, StatusCounts, TransferReport, send_and_report};
@@ -40,7 +40,8 @@ pub struct BulkResponse {
 #[utoipa::path(post, path = "/v1/transfers", params(ReceiptOption), request_body = TransferBody, responses(
     (status = 200, description = "`settled`", body = TransferResponse),
     (status = 202, description = "`pending`: reserved until the payee decides", body = TransferResponse),
-    (status = 409, description = "`unknown`: `created_at` is outside the id window", body = TransferResponse),
+    (status = 403, description = "`unknown`: the nodes refuse this key or cluster file; remove the cause, then send it again", body = TransferResponse),
+    (status = 409, description = "`conflict`: the id was used with other details; or `unknown`: it is dated outside the id window. Do not pay again", body = TransferResponse),
     (status = 422, description = "`rejected`: final, and no money has moved", body = TransferResponse),
     (status = 504, description = "`unknown`: no receipt yet, so send it again", body = TransferResponse),
 ))]
@@ -77,6 +78,7 @@ pub async fn send_transfer(
 /// none is sent.
 #[utoipa::path(post, path = "/v1/bulk-transfers", params(ReceiptOption), request_body = BulkBody, responses(
     (status = 200, description = "A receipt has arrived; check each `status`", body = BulkResponse),
+    (status = 403, description = "`unknown`: the nodes refuse this key or cluster file; remove the cause, then send it again", body = BulkResponse),
     (status = 504, description = "All are `unknown`: no receipt yet, so send them again", body = BulkResponse),
 ))]
 pub async fn send_bulk_transfers(
@@ -96,6 +98,15 @@ pub async fn send_bulk_transfers(
         transfers
             .push(transfer.map_err(|error| error.prefix_path(format_args!("transfers[{index}]")))?);
     }
+    let fitting_count = count_fitting_transfers(&transfers);
+    if fitting_count < count {
+        let message = format!("with these references, a request holds {fitting_count} transfers");
+        return Err(ApiError::new(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            "invalid_body",
+            message,
+        ));
+    }
     let start = Instant::now();
     let (transfers, answer) = send_and_report(gateway.client(), transfers).await;
     let ledger_time = start.elapsed();
@@ -103,11 +114,7 @@ pub async fn send_bulk_transfers(
     transfers
         .iter()
         .for_each(|report| counts.add_report(report));
-    let status = if answer.is_some() {
-        StatusCode::OK
-    } else {
-        StatusCode::GATEWAY_TIMEOUT
-    };
+    let status = (transfers[0].failure).map_or(StatusCode::OK, get_failure_status);
     let receipt = option.select_receipt(answer.as_ref());
     Ok(build_timed_response(
         status,
@@ -125,8 +132,8 @@ fn get_status_code(report: &TransferReport) -> StatusCode {
         Status::Settled => StatusCode::OK,
         Status::Pending => StatusCode::ACCEPTED,
         Status::Rejected => StatusCode::UNPROCESSABLE_ENTITY,
-        // Only the ledger's own answers have an ISO code, and a retry would not change them.
-        Status::Unknown if report.iso_reason.is_some() => StatusCode::CONFLICT,
-        Status::Unknown => StatusCode::GATEWAY_TIMEOUT,
+        Status::Unknown | Status::Conflict => {
+            (report.failure).map_or(StatusCode::CONFLICT, get_failure_status)
+        }
     }
 }

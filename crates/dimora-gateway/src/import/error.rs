@@ -89,6 +89,8 @@ pub enum Problem {
     Field { field: String, cause: Box<Problem> },
     #[error("the value is missing")]
     Missing,
+    #[error("the value is empty")]
+    EmptyText,
     #[error("{text:?} {cause}")]
     Number { text: String, cause: NumberError },
     #[error("{unit:?} is not a symbol of the currency, which is {currency}")]

@@ -73,7 +73,7 @@ pub fn parse_text_id(text: &str) -> Result<TransferId, Problem> {
             || matches!(it, '\u{2060}'..='\u{2069}' | '\u{feff}' | '\u{fffd}')
     };
     let cause = match text {
-        "" => return Err(Problem::Missing),
+        "" => return Err(Problem::EmptyText),
         _ if is_rounded => "is a number that a spreadsheet has rounded; format the column as text",
         _ if has_zero_decimals => "is a number with added decimals; format the column as text",
         _ if is_error_value => "is a spreadsheet's error value",

@@ -19,6 +19,7 @@ use super::payment_file::PaymentFile;
 use crate::banks::BankResolver;
 use crate::report::{StatusCounts, TransferReport, send_and_report};
 
+/// This many fit in a request, even with the longest references.
 const REQUEST_TRANSFER_COUNT: usize = 1000;
 const MAX_PENDING_REQUEST_COUNT: usize = 8;
 

@@ -66,7 +66,7 @@ fn csv_report_escapes_formulas() {
         None,
     );
     let expected = format!(
-        "2,'=1+1,{},'@b,1.00,EUR,unknown,timeout,false",
+        "2,'=1+1,{},'@b,1.00,EUR,unknown,timeout,false,,no receipt",
         derive_text_id("=1+1")
     );
     assert_eq!(report.lines().nth(1), Some(expected.as_str()));

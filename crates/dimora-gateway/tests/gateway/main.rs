@@ -1,3 +1,4 @@
+mod conflicts;
 mod csv_columns;
 mod csv_damage;
 mod csv_import;

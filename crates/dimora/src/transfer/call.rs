@@ -4,10 +4,12 @@ use std::fmt;
 
 use anyhow::Result;
 use dimora_client::{Client, ClientError, Verified};
+use dimora_gateway::report::describe_status;
 use dimora_types::{
     BankId, Currency, Height, Money, ReceiptFile, TransferId, TransferResult, TransferStatus,
 };
 use serde::Serialize;
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::CommonOptions;
 use crate::exit::{CommandResult, ExitStatus};
@@ -33,6 +35,11 @@ struct Report {
     /// The block in which the transfer reached `status`.
     height: Option<Height>,
     is_duplicate: bool,
+    /// In a conflict, the status of the first transfer under the id, and why it was rejected.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_status: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_reason: Option<&'static str>,
     #[serde(flatten)]
     details: Option<Details>,
 }
@@ -80,8 +87,10 @@ impl Call {
         &self,
         answer: impl Future<Output = Result<T, ClientError>>,
     ) -> Result<T, ClientError> {
+        let wait_for_hangup = async { signal(SignalKind::hangup()).ok()?.recv().await };
         tokio::select! {
             biased;
+            Some(()) = wait_for_hangup => Err(ClientError::Closed),
             Ok(()) = wait_for_termination() => Err(ClientError::Closed),
             answer = answer => answer,
         }
@@ -103,9 +112,14 @@ impl Call {
             Err(error) => {
                 (report.status, report.reason) = ("unknown", Some(error.reason()));
                 report.message = output.is_json.then(|| error.to_string());
-                output.print(&report, &report)?;
+                let printed = output.print(&report, &report);
                 print_diagnostic(format_args!("error: {error}"));
-                return Ok((&error).into());
+                printed.map_err(|error| ExitStatus::Unknown.into_error(error))?;
+                return Ok(if error.is_outcome_unknown() {
+                    ExitStatus::Unknown
+                } else {
+                    ExitStatus::BadInput
+                });
             }
         };
         let TransferResult {
@@ -115,15 +129,9 @@ impl Call {
         } = get_result(&verified.value);
         (report.status, report.reason) = (status.as_str(), status.reason());
         (report.height, report.is_duplicate) = (Some(height), is_duplicate);
-        report.message = match status {
-            TransferStatus::Settled | TransferStatus::Pending => None,
-            TransferStatus::Rejected(reason) => Some(reason.description().to_owned()),
-            TransferStatus::Unknown(reason) => Some(reason.description().to_owned()),
-            TransferStatus::Conflict(first) => Some(format!(
-                "this id belongs to a transfer with other payment details, which is {}; do not pay again",
-                TransferStatus::from(first).as_str()
-            )),
-        };
+        report.message = describe_status(status).map(|(_, message)| message.to_owned());
+        report.first_status = status.first_status().map(TransferStatus::as_str);
+        report.first_reason = status.first_status().and_then(TransferStatus::reason);
         let receipt = serde_json::to_string_pretty(&verified.to_receipt_file())? + "\n";
         let saved = receipt_file
             .map(|file| file.commit(receipt.as_bytes()))

@@ -1,6 +1,7 @@
 //! Writes the results of an import to the report file, standard output and standard error.
 
 use anyhow::Result;
+use dimora_client::ClientErrorKind;
 use dimora_gateway::export::{ReportBuilder, ReportFormat};
 use dimora_gateway::import::{FileFormat, Instruction};
 use dimora_gateway::report::{StatusCounts, TransferReport};
@@ -23,6 +24,7 @@ pub struct Reporter {
     diagnostic_count: usize,
     /// The unknown outcomes that no retry resolves, because they are dated before the id window.
     old_transfer_count: u64,
+    is_refused: bool,
 }
 
 impl Reporter {
@@ -39,6 +41,7 @@ impl Reporter {
             stdout: stdout_format.map(start_report),
             diagnostic_count: 0,
             old_transfer_count: 0,
+            is_refused: false,
         }
     }
 
@@ -46,6 +49,7 @@ impl Reporter {
         for (instruction, report) in results {
             let is_old = report.reason == Some(UnknownReason::CreatedTooLongAgo.as_str());
             self.old_transfer_count += u64::from(is_old);
+            self.is_refused |= report.failure == Some(ClientErrorKind::Refused);
             if let (Some(reason), Some(message)) = (report.reason, &report.message)
                 && self.diagnostic_count < MAX_DIAGNOSTIC_COUNT
             {
@@ -75,10 +79,14 @@ impl Reporter {
             settled,
             rejected,
             unknown,
+            conflict,
             duplicate,
             ..
         } = *counts;
         let mut summary = format!("{settled} settled, {rejected} rejected, {unknown} unknown");
+        if conflict > 0 {
+            summary += &format!(", {conflict} in conflict");
+        }
         if duplicate > 0 {
             summary += &format!("; {duplicate} had been submitted before and were not paid again");
         }
@@ -93,6 +101,12 @@ impl Reporter {
                  Keep the ids of all others.",
             );
         }
+        if conflict > 0 {
+            print_diagnostic(
+                "An id in conflict belongs to an earlier transfer with other details. Do not pay \
+                 it again: `dimora transfer show ID` prints that transfer.",
+            );
+        }
         if self.old_transfer_count > 0 {
             print_diagnostic(format_args!(
                 "Transfers dated before the id window: {}. They were not paid now, and may have \
@@ -100,10 +114,13 @@ impl Reporter {
                 self.old_transfer_count
             ));
         }
+        if self.is_refused {
+            print_diagnostic("A retry fails until the cause of the refusal is removed.");
+        }
         if unknown > self.old_transfer_count {
             print_retry_advice(retry_deadline);
         }
-        Ok(match (rejected, unknown) {
+        Ok(match (rejected, unknown + conflict) {
             (0, 0) => ExitStatus::Success,
             (_, 0) => ExitStatus::Rejected,
             _ => ExitStatus::Unknown,

@@ -7,22 +7,23 @@ mod call;
 mod dry_run;
 mod import;
 mod import_report;
+mod send;
 
 use std::path::PathBuf;
-use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use dimora_client::{Verified, read_wall_clock};
+use dimora_client::Verified;
+use dimora_gateway::import::derive_text_id;
 use dimora_types::{
-    Amount, Currency, Decision, Money, Reference, Transfer, TransferId, TransferKey,
-    TransferResult, TransferStatus, UnknownReason,
+    Decision, Money, TransferId, TransferKey, TransferResult, TransferStatus, UnknownReason,
 };
 
 use self::call::Call;
+use self::send::{SendOptions, send_transfer};
 use crate::exit::{CommandResult, ExitStatus};
-use crate::options::{ClientOptions, parse_duration, resolve_bank};
-use crate::output::{Output, print_diagnostic};
+use crate::options::{ClientOptions, resolve_bank};
+use crate::output::Output;
 
 pub const SEND_EXAMPLE: &str = "Example:
   dimora transfer send --cluster demo/cluster.toml --key demo/banks/bank-1.key \\
@@ -52,34 +53,9 @@ pub enum Command {
 }
 
 #[derive(Args)]
-pub struct SendOptions {
-    /// The payee's name, BIC or member id
-    #[arg(long, value_name = "BANK")]
-    to: String,
-    /// In major units, such as 12.50
-    #[arg(long, allow_hyphen_values = true)]
-    amount: String,
-    /// An ISO 4217 code
-    #[arg(long, default_value = "EUR")]
-    currency: Currency,
-    /// Sending the same id again pays once [default: a new random id]
-    #[arg(long, value_name = "UUID")]
-    id: Option<TransferId>,
-    /// Text for the payee, up to 140 bytes
-    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
-    reference: Option<Reference>,
-    /// Only reserve the amount, until the payee accepts or rejects it or it expires
-    #[arg(long, requires = "expires_in")]
-    two_phase: bool,
-    /// Do not settle after this time from now
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
-    expires_in: Option<Duration>,
-    #[command(flatten)]
-    common: CommonOptions,
-}
-
-#[derive(Args)]
 pub struct ShowOptions {
+    /// A UUID, or the text that was sent as the id
+    #[arg(value_parser = parse_existing_id)]
     id: TransferId,
     /// The payer, for a transfer to this bank [default: this bank]
     #[arg(long, value_name = "BANK")]
@@ -90,6 +66,8 @@ pub struct ShowOptions {
 
 #[derive(Args)]
 pub struct ResolveOptions {
+    /// A UUID, or the text that was sent as the id
+    #[arg(value_parser = parse_existing_id)]
     id: TransferId,
     /// The payer
     #[arg(long, value_name = "BANK")]
@@ -119,39 +97,9 @@ impl Command {
     }
 }
 
-async fn send_transfer(options: SendOptions, output: Output) -> CommandResult {
-    let (id, currency) = (
-        options.id.unwrap_or_else(TransferId::generate),
-        options.currency,
-    );
-    let amount = Amount::parse_positive(&options.amount, currency)?;
-    let mut call = Call::prepare(&options.common, id)?;
-    let payee = resolve_bank(&call.client, &options.to).await?.id;
-    ensure!(
-        payee != call.bank,
-        "{} is the payer, and cannot pay itself",
-        options.to
-    );
-    call.describe(call.bank, payee, Money { amount, currency });
-
-    let now = read_wall_clock();
-    let transfer = Transfer {
-        expires_at: options
-            .expires_in
-            .map(|duration| now.saturating_add(duration)),
-        reference: options.reference.unwrap_or_default(),
-        is_two_phase: options.two_phase,
-        ..Transfer::new(id, payee, amount, currency, now)
-    };
-    let answer = call.wait_for(call.client.send_transfer(transfer)).await;
-    let status = call.finish(answer, |result| *result, output)?;
-    if status == ExitStatus::Unknown {
-        print_diagnostic(format_args!(
-            "The transfer may have settled or may still settle. To find out, run the same command \
-             with --id {id}: it pays at most once."
-        ));
-    }
-    Ok(status)
+fn parse_existing_id(text: &str) -> Result<TransferId> {
+    ensure!(!text.trim().is_empty(), "the id is empty");
+    Ok(derive_text_id(text.trim()))
 }
 
 async fn show_transfer(options: ShowOptions, output: Output) -> CommandResult {

@@ -25,7 +25,10 @@ fn bad_arguments_and_files_exit_with_2() {
         ("--to bank-2 --amount 1.005", "too many decimals"),
         ("--to bank-2 --amount 99999999999999999999999", "too large"),
         ("--to bank-2 --amount 1 --currency EURO", "EURO"),
-        ("--to bank-2 --amount 1 --id 17", "--id"),
+        (
+            "--to bank-2 --amount 1 --id 0b1c7a52-6f0e-4d4b-9a55-3d6f",
+            "--id",
+        ),
         ("--to bank-2 --amount 1 --timeout 0s", "--timeout"),
         ("--to bank-2 --amount 1 --two-phase", "--expires-in"),
         ("--to bank-2 --amount 1 --region moon", "moon"),

@@ -107,7 +107,7 @@ fn files_pay_once_and_appear_in_statements() {
     assert!(
         fixture
             .read_file("status.csv")
-            .ends_with(",bank-2,1.00,EUR,settled,,false\n")
+            .ends_with(",bank-2,1.00,EUR,settled,,false,,\n")
     );
 }
 

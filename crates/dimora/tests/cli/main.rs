@@ -14,6 +14,7 @@ mod import_agents;
 mod node_replacement;
 mod outages;
 mod payments;
+mod repeats;
 mod secrets;
 mod statements;
 mod storage;

@@ -1,0 +1,59 @@
+//! Every report of a conflict has the first outcome, and none invites a second payment.
+
+use dimora_gateway::export::{ReportBuilder, ReportFormat};
+use dimora_gateway::report::TransferReport;
+use dimora_types::{FirstStatus, RejectReason, Timestamp, TransferResult, TransferStatus};
+
+use crate::support::*;
+
+fn build_report(format: ReportFormat, first_status: FirstStatus) -> String {
+    let instruction = &import_file(build_pacs008("", &build_transaction("", "1", "")))[0];
+    let result = TransferResult {
+        status: TransferStatus::Conflict(first_status),
+        height: 7,
+        is_duplicate: true,
+    };
+    let mut builder = ReportBuilder::new(format, Timestamp(0));
+    builder.add_transfer(
+        instruction,
+        &TransferReport::from_result(instruction.id, &result),
+    );
+    builder.take_output()
+}
+
+#[test]
+fn conflict_with_a_live_transfer_is_neither_rejected_nor_accepted() {
+    for (first_status, name) in [
+        (FirstStatus::Settled, "settled"),
+        (FirstStatus::Pending, "pending"),
+    ] {
+        for (format, expected) in [
+            (
+                ReportFormat::Csv,
+                format!(",conflict,id_conflict,true,{name},"),
+            ),
+            (ReportFormat::Json, format!("\"first_status\":\"{name}\"")),
+            (ReportFormat::Pacs002, format!(">first_status={name}<")),
+        ] {
+            let report = build_report(format, first_status);
+            assert!(
+                report.contains(&expected) && report.contains("do not pay again"),
+                "{report}"
+            );
+            assert!(
+                !["rejected", "RJCT", "ACSC"]
+                    .iter()
+                    .any(|it| report.contains(it)),
+                "{report}"
+            );
+        }
+    }
+}
+
+#[test]
+fn conflict_with_a_rejected_transfer_names_its_reason() {
+    let first_status = FirstStatus::Rejected(RejectReason::InsufficientFunds);
+    assert!(build_report(ReportFormat::Pacs002, first_status).contains("<TxSts>RJCT<"));
+    let report = build_report(ReportFormat::Json, first_status);
+    assert!(report.contains("\"first_reason\":\"insufficient_funds\""));
+}

@@ -1,0 +1,130 @@
+//! `dimora transfer send`: pays one transfer, and says how to repeat it without paying twice.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use dimora_client::{ClientErrorKind, read_wall_clock};
+use dimora_gateway::import::{
+    choose_creation_time, generate_dated_id, normalize_reference, parse_text_id,
+};
+use dimora_gateway::time::parse_time;
+use dimora_types::{
+    Amount, Currency, Money, Reference, Timestamp, Transfer, TransferId, TransferStatus,
+    UnknownReason,
+};
+
+use super::CommonOptions;
+use super::call::Call;
+use crate::exit::CommandResult;
+use crate::options::{parse_duration, resolve_bank};
+use crate::output::{Output, format_time, print_diagnostic};
+
+/// The lengths of the first groups of a UUID's text.
+const UUID_GROUP_LENGTHS: [usize; 3] = [8, 4, 4];
+const UUID_TEXT_LENGTH: usize = 36;
+
+#[derive(Args)]
+pub struct SendOptions {
+    /// The payee's name, BIC or member id
+    #[arg(long, value_name = "BANK")]
+    to: String,
+    /// In major units, such as 12.50
+    #[arg(long, allow_hyphen_values = true)]
+    amount: String,
+    /// An ISO 4217 code
+    #[arg(long, default_value = "EUR")]
+    currency: Currency,
+    /// Sending the same id again pays once. A UUID, or text that maps to one [default: a new id]
+    #[arg(long, value_parser = parse_new_id)]
+    id: Option<TransferId>,
+    /// When the transfer was first sent, so that a repeat after the id window pays nothing
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    created_at: Option<Timestamp>,
+    /// Text for the payee, up to 140 characters
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true, value_parser = normalize_reference)]
+    reference: Option<Reference>,
+    /// Only reserve the amount, until the payee accepts or rejects it or it expires
+    #[arg(long, requires = "expires_in")]
+    two_phase: bool,
+    /// Do not settle after this time from now
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    expires_in: Option<Duration>,
+    #[command(flatten)]
+    common: CommonOptions,
+}
+
+/// Refuses a UUID that was copied in part, which would be a new id and pay again.
+fn parse_new_id(text: &str) -> Result<TransferId> {
+    let text = text.trim();
+    let groups: Vec<_> = text.split('-').collect();
+    let resembles_uuid = groups.len() > UUID_GROUP_LENGTHS.len()
+        && (groups.iter().zip(UUID_GROUP_LENGTHS)).all(|(group, length)| {
+            group.len() == length && group.bytes().all(|byte| byte.is_ascii_hexdigit())
+        })
+        && text.len() <= UUID_TEXT_LENGTH + 1;
+    ensure!(
+        !resembles_uuid || text.parse::<TransferId>().is_ok(),
+        "it starts like a UUID, but is not one"
+    );
+    Ok(parse_text_id(text)?)
+}
+
+pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResult {
+    let id = (options.id).unwrap_or_else(|| generate_dated_id(read_wall_clock()));
+    let currency = options.currency;
+    let amount = Amount::parse_positive(&options.amount, currency)?;
+    let mut call = Call::prepare(&options.common, id)?;
+    let payee = resolve_bank(&call.client, &options.to).await?.id;
+    ensure!(
+        payee != call.bank,
+        "{} is the payer, and cannot pay itself",
+        options.to
+    );
+    call.describe(call.bank, payee, Money { amount, currency });
+
+    let now = read_wall_clock();
+    let created_at = choose_creation_time(id, options.created_at, now);
+    let retry = match (options.id, options.created_at) {
+        (None, _) => format!("run the same command with --id {id}"),
+        (_, None) if created_at == now => {
+            format!(
+                "run the same command with --created-at {}",
+                format_time(now)
+            )
+        }
+        _ => "run the same command again".to_owned(),
+    };
+    let transfer = Transfer {
+        expires_at: (options.expires_in).map(|duration| now.saturating_add(duration)),
+        reference: options.reference.unwrap_or_default(),
+        is_two_phase: options.two_phase,
+        ..Transfer::new(id, payee, amount, currency, created_at)
+    };
+    let send = async {
+        if options.id.is_none() {
+            print_diagnostic(format_args!("Sending {id}. If no status follows, {retry}"));
+        }
+        call.client.send_transfer(transfer).await
+    };
+    let answer = call.wait_for(send).await;
+    let precondition = match answer.as_ref().map(|answer| answer.value.status) {
+        Ok(TransferStatus::Unknown(UnknownReason::CreatedInFuture)) => {
+            Some("once its creation time has passed, ")
+        }
+        Ok(_) => None,
+        Err(error) => match error.kind() {
+            ClientErrorKind::Retryable => Some(""),
+            ClientErrorKind::Refused => Some("remove the cause, and then "),
+            ClientErrorKind::NotSent => None,
+        },
+    };
+    let result = call.finish(answer, |result| *result, output);
+    if let Some(precondition) = precondition {
+        print_diagnostic(format_args!(
+            "The transfer may have settled or may still settle. To find out, {precondition}{retry} \
+             (it pays at most once). Never use another id."
+        ));
+    }
+    result
+}
