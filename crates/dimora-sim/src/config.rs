@@ -20,8 +20,12 @@ pub struct SimulationConfig {
     pub disk_latency: Duration,
     /// Verifying a batch, or executing a block, takes up to this long.
     pub processing_latency: Duration,
+    /// Added to the execution of a block for each of its transfers.
+    pub execution_time_per_transfer: Duration,
     /// How long a node collects inputs before it polls its core.
     pub poll_delay: Duration,
+    /// If false, the nodes' states are not compared at each tick.
+    pub has_tick_checks: bool,
     /// Prints what the nodes report, and every fault, to standard error.
     pub is_traced: bool,
 }
@@ -41,7 +45,9 @@ impl SimulationConfig {
             },
             disk_latency: Duration::from_millis(1),
             processing_latency: Duration::from_millis(1),
+            execution_time_per_transfer: Duration::ZERO,
             poll_delay: Duration::ZERO,
+            has_tick_checks: true,
             is_traced: std::env::var_os("DIMORA_SIM_TRACE").is_some(),
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use dimora_types::NodeId;
 
 use crate::adversary::BehaviorSpec;
+use crate::adversary::coalition::Strategy;
 use crate::network::LinkConditions;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +35,11 @@ pub enum Fault {
     Hostile {
         node: NodeId,
         behavior: BehaviorSpec,
+    },
+    /// The members follow `strategy` together, and count as faulty from then on.
+    Coalition {
+        members: Vec<NodeId>,
+        strategy: Strategy,
     },
     /// A second process runs with the node's key and a copy of its disk. It exchanges data and
     /// votes with the nodes in `side`, and the first process with the others. The node counts as

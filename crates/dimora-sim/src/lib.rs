@@ -25,6 +25,7 @@ mod network;
 mod queue;
 mod random;
 mod record;
+mod search;
 mod simulation;
 mod violation;
 
@@ -37,5 +38,6 @@ pub use fault::{CrashKind, DiskDamage, Fault, FaultId};
 pub use network::{LinkConditions, Topology};
 pub use random::Random;
 pub use record::{Completion, Record, Replacement};
+pub use search::{Candidate, Search, Trial, TrialRun};
 pub use simulation::Simulation;
 pub use violation::{Property, Violation};

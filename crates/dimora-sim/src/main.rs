@@ -1,4 +1,6 @@
-//! Runs ranges of seeds on many cores, or replays one seed with a trace.
+//! Runs ranges of seeds on many cores, replays one seed with a trace, or runs a coalition.
+
+mod attack_commands;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -23,6 +25,10 @@ enum Command {
     Run(RunArguments),
     /// Runs one seed and prints its faults and the nodes' events.
     Replay { seed: u64 },
+    /// Runs one strategy of a coalition against a healthy cluster.
+    Attack(attack_commands::AttackArguments),
+    /// Searches for the coalition that does the most harm, and prints its trial as JSON.
+    Search(attack_commands::SearchArguments),
 }
 
 #[derive(Args)]
@@ -140,14 +146,16 @@ fn replay_seed(seed: u64) -> bool {
     run.result.is_ok()
 }
 
-fn main() -> ExitCode {
+fn main() -> anyhow::Result<ExitCode> {
     let has_passed = match Command::parse() {
         Command::Run(arguments) => run_range(&arguments),
         Command::Replay { seed } => replay_seed(seed),
+        Command::Attack(arguments) => attack_commands::run_attack(&arguments)?,
+        Command::Search(arguments) => attack_commands::run_search(&arguments)?,
     };
-    if has_passed {
+    Ok(if has_passed {
         ExitCode::SUCCESS
     } else {
         ExitCode::FAILURE
-    }
+    })
 }

@@ -1,5 +1,6 @@
 //! What a simulation has observed, for tests to assert on.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dimora_consensus::Event;
@@ -21,6 +22,10 @@ pub struct Record {
     /// The number of crashes at a disk operation.
     pub write_crash_count: u64,
     pub repaired_segment_count: u64,
+    /// Under the attack checks: each view in which all correct nodes but this one complained for 1 s.
+    pub vetoes: BTreeMap<View, NodeId>,
+    /// Under the attack checks: the most correct nodes that complained about a correct primary at once.
+    pub max_accuser_count: usize,
     pub step_count: u64,
     /// A hash of the times of all steps. Two runs of one seed have the same.
     pub fingerprint: u64,

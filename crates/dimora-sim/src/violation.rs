@@ -1,6 +1,9 @@
 //! A broken promise. The first one ends a simulation.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
+
+use crate::Simulation;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Property {
@@ -20,6 +23,22 @@ pub enum Property {
     NoHalt,
     /// Once faults have healed, every request gets a receipt and every correct node takes part.
     Progress,
+    /// f+1 correct nodes hold each height up to the highest lock.
+    Retention,
+    /// A lock is at most a window, and one height per view, above the highest commit.
+    Depth,
+    /// What a correct node holds in memory is within its limits (T4).
+    Memory,
+    /// Under attack, what one correct node accepts, all accept or refute (W7).
+    OneChain,
+    /// Under attack, every correct node complains about an overdue batch (W6).
+    Complaints,
+    /// Under attack, every correct node votes and sees a quorum (W8).
+    Participation,
+    /// Under attack, no request waits longer than its bound.
+    Wait,
+    /// Under attack, no correct primary is replaced (P4).
+    CorrectPrimary,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -28,6 +47,22 @@ pub struct Violation {
     pub property: Property,
     pub at: Duration,
     pub detail: String,
+}
+
+/// Runs `run`, and reports a panic in it as a violation.
+pub(crate) fn catch_panic(
+    simulation: &mut Simulation,
+    run: impl FnOnce(&mut Simulation) -> Result<(), Violation>,
+) -> Result<(), Violation> {
+    catch_unwind(AssertUnwindSafe(|| run(simulation))).unwrap_or_else(|payload| {
+        let literal = payload.downcast_ref::<&str>().copied();
+        let text = literal.or(payload.downcast_ref::<String>().map(String::as_str));
+        Err(Violation {
+            property: Property::NoHalt,
+            at: simulation.now(),
+            detail: format!("panic: {}", text.unwrap_or_default()),
+        })
+    })
 }
 
 /// A violation before the simulation has added the time.

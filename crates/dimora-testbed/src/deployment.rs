@@ -66,6 +66,10 @@ fn create_key(path: &Path) -> Result<PublicKey> {
     Ok(key.public_key())
 }
 
+fn read_key(path: &Path) -> Result<SecretKey> {
+    SecretKey::from_text(&read_text(path)?).with_context(|| format!("invalid {}", path.display()))
+}
+
 fn get_bank_key_path(directory: &Path, bank: BankId) -> PathBuf {
     directory.join(format!("banks/bank-{bank}.key"))
 }
@@ -190,8 +194,13 @@ impl Deployment {
     }
 
     pub fn read_bank_key(&self, rank: BankId) -> Result<SecretKey> {
-        let path = get_bank_key_path(&self.directory, self.bank_offset.convert_to_id(rank));
-        SecretKey::from_text(&read_text(&path)?)
-            .with_context(|| format!("invalid {}", path.display()))
+        read_key(&get_bank_key_path(
+            &self.directory,
+            self.bank_offset.convert_to_id(rank),
+        ))
+    }
+
+    pub fn read_node_key(&self, index: usize) -> Result<SecretKey> {
+        read_key(&self.get_node_path(index, "node.key"))
     }
 }

@@ -16,6 +16,7 @@ mod execution;
 mod floors;
 mod forwarding;
 mod group_commit;
+mod inspection;
 mod messages;
 mod probe;
 mod progress;
@@ -30,6 +31,7 @@ mod time;
 mod verification;
 mod view_change;
 
+pub use inspection::Inspection;
 pub use serve::MAX_BLOCK_FETCH_COUNT;
 
 use std::collections::BTreeMap;

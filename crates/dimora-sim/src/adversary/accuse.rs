@@ -36,22 +36,24 @@ fn sign_false_complaint(context: &Context) -> Arc<Signed<Complaint>> {
     })
 }
 
-impl Behavior for Accuse {
-    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
-        match &input {
-            Input::Message {
-                from,
-                message: PeerMessage::Progress(progress),
-            } => {
-                self.peer_uptimes_ms.insert(*from, progress.uptime_ms);
+impl Accuse {
+    pub fn record_message(&mut self, from: NodeId, message: &PeerMessage) {
+        match message {
+            PeerMessage::Progress(progress) => {
+                self.peer_uptimes_ms.insert(from, progress.uptime_ms);
             }
-            Input::Message {
-                from,
-                message: PeerMessage::Complaint { complaint, .. },
-            } if complaint.signer() == *from => {
-                self.complaints.insert(*from, complaint.clone());
+            PeerMessage::Complaint { complaint, .. } if complaint.signer() == from => {
+                self.complaints.insert(from, complaint.clone());
             }
             _ => {}
+        }
+    }
+}
+
+impl Behavior for Accuse {
+    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
+        if let Input::Message { from, message } = &input {
+            self.record_message(*from, message);
         }
         Some(input)
     }

@@ -44,6 +44,10 @@ impl<C: Core> Adversary<C> {
         }
     }
 
+    pub fn core(&self) -> &C {
+        &self.core
+    }
+
     fn is_active(&self) -> bool {
         !self.handle.lock_active_set().behaviors.is_empty()
     }

@@ -10,6 +10,7 @@ mod backlog;
 mod behavior;
 mod censor;
 mod censor_entry;
+pub mod coalition;
 mod delay;
 mod equivocate;
 mod favor_backups;

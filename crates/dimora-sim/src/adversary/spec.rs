@@ -10,6 +10,7 @@ use super::abandon_epochs::AbandonEpochs;
 use super::accuse::Accuse;
 use super::censor::{Censor, Targets};
 use super::censor_entry::CensorEntry;
+use super::coalition::{Coalition, CoalitionSpec};
 use super::delay::Delay;
 use super::equivocate::Equivocate;
 use super::favor_backups::FavorBackups;
@@ -67,6 +68,8 @@ pub enum BehaviorSpec {
     Rewind,
     /// Asks for a new epoch of its lane several times a second.
     AbandonEpochs,
+    /// Follows a strategy together with the other members.
+    Coalition(CoalitionSpec),
 }
 
 impl BehaviorSpec {
@@ -93,6 +96,7 @@ impl BehaviorSpec {
             Self::Equivocate => Box::<Equivocate>::default(),
             Self::Rewind => Box::<Rewind>::default(),
             Self::AbandonEpochs => Box::<AbandonEpochs>::default(),
+            Self::Coalition(spec) => Box::new(Coalition::new(spec)),
             Self::Forge => Box::<Forge>::default(),
             Self::Flood { messages_per_s } => Box::new(Flood::new(messages_per_s)),
             Self::Mutate { probability } => Box::new(Mutate { probability }),

@@ -8,11 +8,11 @@ mod configuration;
 mod hostility;
 mod injector;
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use self::injector::Injector;
-use crate::{CrashKind, Load, Mix, Property, Random, Simulation, Violation};
+use crate::violation::catch_panic;
+use crate::{CrashKind, Load, Mix, Random, Simulation, Violation};
 
 /// The simulated time within which a healed cluster must make progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
@@ -31,21 +31,8 @@ pub fn run_seed(seed: u64, is_traced: bool) -> SeedRun {
         eprintln!("{:?}\n{:?}", config.topology, config.consensus);
     }
     let mut simulation = Simulation::new(config);
-    let result = catch_unwind(AssertUnwindSafe(|| {
-        run_stages(&mut simulation, &mut random)
-    }));
-    let result = result.unwrap_or_else(|payload| {
-        let text = payload
-            .downcast_ref::<&str>()
-            .map(|text| (*text).to_owned());
-        let text = text
-            .or_else(|| payload.downcast_ref::<String>().cloned())
-            .unwrap_or_default();
-        Err(Violation {
-            property: Property::NoHalt,
-            at: simulation.now(),
-            detail: format!("panic: {text}"),
-        })
+    let result = catch_panic(&mut simulation, |simulation| {
+        run_stages(simulation, &mut random)
     });
     SeedRun { simulation, result }
 }

@@ -60,17 +60,17 @@ impl Simulation {
 
     /// Returns the longest wait of any request, answered or not.
     pub fn get_longest_wait(&self) -> Duration {
-        let pending = self
-            .pending_requests
-            .values()
-            .map(|pending| self.now - pending.submitted_at);
-        self.record
-            .completions
-            .iter()
-            .map(Completion::wait)
-            .chain(pending)
-            .max()
-            .unwrap_or_default()
+        self.get_longest_wait_since(Duration::ZERO)
+    }
+
+    /// Like [`Self::get_longest_wait`], for the requests that were first sent at `start` or later.
+    pub fn get_longest_wait_since(&self, start: Duration) -> Duration {
+        let pending = (self.pending_requests.values()).map(|it| (it.submitted_at, self.now));
+        let answered =
+            (self.record.completions.iter()).map(|it| (it.submitted_at, it.completed_at));
+        let periods = answered.chain(pending).filter(|period| period.0 >= start);
+        let waits = periods.map(|(submitted_at, end)| end - submitted_at);
+        waits.max().unwrap_or_default()
     }
 
     pub(super) fn generate_request(&mut self, id: LoadId) {

@@ -139,8 +139,9 @@ impl Simulation {
             Effect::VerifyBatch(batch) => self.verify_batch(host, batch),
             Effect::Execute(block) => {
                 let finish_time = self.draw_finish_time(host);
+                let cost = self.config.execution_time_per_transfer * block.transfer_count() as u32;
                 let process = self.get_process(host);
-                process.executor_busy_until = process.executor_busy_until.max(finish_time);
+                process.executor_busy_until = process.executor_busy_until.max(finish_time) + cost;
                 let time = process.executor_busy_until;
                 self.schedule_task(host, time, Task::Execute(block));
             }

@@ -3,18 +3,20 @@
 use std::time::Duration;
 
 use dimora_consensus::Input;
-use dimora_types::{NodeId, Timestamp};
+use dimora_ledger::testing::derive_test_key;
+use dimora_types::{BankId, NodeId, Submitter, Timestamp};
 
 use super::Simulation;
 use super::host::{Host, HostConditions, Task};
 use super::messaging::CONNECTION_TIMEOUT;
-use crate::adversary::BehaviorId;
+use crate::adversary::coalition::{CoalitionSpec, Strategy};
+use crate::adversary::{BehaviorId, BehaviorSpec};
 use crate::fault::{CrashKind, Fault, FaultId};
 use crate::network::LinkConditions;
 
 pub(super) struct ActiveFault {
     fault: Fault,
-    behavior: Option<BehaviorId>,
+    behaviors: Vec<(NodeId, BehaviorId)>,
     twin_host: Option<usize>,
 }
 
@@ -23,14 +25,19 @@ impl Simulation {
         self.last_id += 1;
         let id = FaultId(self.last_id);
         self.print_trace(format_args!("{id:?} starts: {fault:?}"));
-        let (mut behavior, mut twin_host) = (None, None);
+        let (mut behaviors, mut twin_host) = (Vec::new(), None);
         match &fault {
             Fault::Hostile {
                 node,
                 behavior: spec,
-            } => {
-                self.mark_faulty(*node);
-                behavior = Some(self.get_adversary(*node).start(spec.clone()));
+            } => behaviors.push(self.start_behavior(*node, spec.clone())),
+            Fault::Coalition { members, strategy } => {
+                let spec = self.build_coalition_spec(members, strategy.clone());
+                behaviors.extend(
+                    members
+                        .iter()
+                        .map(|it| self.start_behavior(*it, spec.clone())),
+                );
             }
             Fault::Twin { node, .. } => twin_host = Some(self.add_twin(*node)),
             _ => {}
@@ -39,7 +46,7 @@ impl Simulation {
             id,
             ActiveFault {
                 fault,
-                behavior,
+                behaviors,
                 twin_host,
             },
         );
@@ -47,12 +54,26 @@ impl Simulation {
         id
     }
 
+    fn start_behavior(&mut self, node: NodeId, spec: BehaviorSpec) -> (NodeId, BehaviorId) {
+        self.mark_faulty(node);
+        (node, self.get_adversary(node).start(spec))
+    }
+
+    /// The last bank colludes.
+    fn build_coalition_spec(&self, members: &[NodeId], strategy: Strategy) -> BehaviorSpec {
+        let keys = members.iter().map(|it| (*it, self.get_identity(*it).key));
+        let bank = BankId(self.config.bank_count);
+        let bank_key = derive_test_key(Submitter::Bank(bank));
+        let spec = CoalitionSpec::new(strategy, keys, (bank, bank_key), &self.config.consensus);
+        BehaviorSpec::Coalition(spec)
+    }
+
     pub fn stop_fault(&mut self, id: FaultId) {
         let Some(active) = self.faults.remove(&id) else {
             return;
         };
         self.print_trace(format_args!("{id:?} stops"));
-        if let (Fault::Hostile { node, .. }, Some(behavior)) = (active.fault, active.behavior) {
+        for (node, behavior) in active.behaviors {
             self.get_adversary(node).stop(behavior);
         }
         if let Some(host) = active.twin_host {
@@ -64,7 +85,7 @@ impl Simulation {
     /// Stops every fault except hostile behaviours and twins, and starts every node that is down.
     pub fn heal_benign_faults(&mut self) {
         let is_benign =
-            |active: &ActiveFault| active.behavior.is_none() && active.twin_host.is_none();
+            |active: &ActiveFault| active.behaviors.is_empty() && active.twin_host.is_none();
         let benign = self
             .faults
             .iter()
@@ -192,7 +213,7 @@ impl Simulation {
                     hosts[twin].conditions.twin_side = Some(side.clone());
                 }
             }
-            Fault::Hostile { .. } => {}
+            Fault::Hostile { .. } | Fault::Coalition { .. } => {}
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use dimora_consensus::{Envelope, Input, Now, Replica};
 use dimora_storage::{ExecutedBlock, Executor, LogWriter, Maintenance, Reader};
-use dimora_types::{Block, Digest, GroupCommit, Height, NodeId, SignedRequest, Timestamp};
+use dimora_types::{Block, Digest, GroupCommit, Height, NodeId, SignedRequest, Timestamp, View};
 
 use crate::adversary::{Adversary, AdversaryHandle};
 use crate::checker::{SignedMessages, UnnoticedLoss};
@@ -70,6 +70,8 @@ pub struct Host {
     /// The height of the last block that the store has reported durable.
     pub durable_height: Height,
     pub signed_messages: SignedMessages,
+    /// The view and the time of the last complaint that the node has sent.
+    pub last_complaint: Option<(View, Duration)>,
 }
 
 pub struct Process {

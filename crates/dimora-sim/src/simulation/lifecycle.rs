@@ -91,6 +91,7 @@ impl Simulation {
     pub(super) fn crash_host(&mut self, index: usize, kind: CrashKind) {
         self.print_trace(format_args!("node {}: {kind:?}", self.hosts[index].node));
         let host = &mut self.hosts[index];
+        self.committed_height = self.committed_height.max(host.get_committed_height());
         host.incarnation += 1;
         let was_running = host.process.take().is_some();
         if kind == CrashKind::PowerLoss {

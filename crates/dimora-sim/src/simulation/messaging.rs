@@ -37,6 +37,9 @@ impl Simulation {
                 "node {node} sent the undecodable {message:?}"
             );
         }
+        if let PeerMessage::Complaint { complaint, .. } = &message {
+            self.hosts[host].last_complaint = Some((complaint.view, self.now));
+        }
         for target in 0..self.hosts.len() {
             let peer = self.hosts[target].node;
             let is_addressed = recipient == Recipient::All || recipient == Recipient::Node(peer);

@@ -14,6 +14,7 @@ mod lifecycle;
 mod maintenance;
 mod messaging;
 mod progress;
+mod ticks;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -54,6 +55,7 @@ enum Step {
         incarnation: u64,
     },
     UpdateConnections,
+    CheckTick,
     GenerateRequest(LoadId),
     /// The bank's attempt number `attempt_count` has timed out or was refused.
     Resend {
@@ -84,6 +86,9 @@ pub struct Simulation {
     saved_height: u64,
     /// The highest reading that the wall clock of a correct node had before a clock step.
     latest_clock: Timestamp,
+    /// The highest master commit that any process has known of.
+    committed_height: u64,
+    attack_checks: Option<ticks::AttackChecks>,
     replacement_rules: BTreeMap<View, Rule>,
     history: History,
     record: Record,
@@ -119,6 +124,8 @@ impl Simulation {
             entry_nodes: BTreeMap::new(),
             saved_height: 0,
             latest_clock: Timestamp::default(),
+            committed_height: 0,
+            attack_checks: None,
             replacement_rules: BTreeMap::new(),
             history: History::new(&cluster),
             record: Record::default(),
@@ -131,6 +138,9 @@ impl Simulation {
             .committee
             .nodes()
             .for_each(|node| simulation.start_node(node));
+        if simulation.config.has_tick_checks {
+            simulation.queue.push(Duration::ZERO, Step::CheckTick);
+        }
         simulation
     }
 
@@ -181,6 +191,7 @@ impl Simulation {
                 }
             }
             Step::UpdateConnections => self.update_connections(),
+            Step::CheckTick => self.check_tick()?,
             Step::GenerateRequest(load) => self.generate_request(load),
             Step::Resend {
                 request,

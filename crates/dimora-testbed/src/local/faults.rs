@@ -2,6 +2,8 @@
 //! overlap in any way, and a restarted node gets the faults that are still in force.
 
 use anyhow::Result;
+use dimora_consensus::Config;
+use dimora_sim::adversary::coalition::{Attack, CoalitionSpec};
 use dimora_sim::adversary::{BehaviorSpec, Targets};
 use dimora_types::{BankId, NodeId};
 
@@ -129,6 +131,18 @@ impl LocalCluster {
             .collect()
     }
 
+    /// Gives each member every member's key, and that of the quietest bank.
+    fn build_coalition(&self, attack: Attack, nodes: &[usize]) -> Result<BehaviorSpec> {
+        let read_key =
+            |node: &usize| Ok((NodeId(*node as u8), self.deployment.read_node_key(*node)?));
+        let members = nodes.iter().map(read_key).collect::<Result<Vec<_>>>()?;
+        let bank = BankId(*self.scenario.banks.all_ranks().to_range().end());
+        let bank_key = self.deployment.read_bank_key(bank)?;
+        let (strategy, config) = (attack.build_strategy(), Config::default());
+        let spec = CoalitionSpec::new(strategy, members, (bank, bank_key), &config);
+        Ok(BehaviorSpec::Coalition(spec))
+    }
+
     fn build_node_faults(&self, node: usize) -> Result<NodeFaults> {
         let mut faults = NodeFaults::default();
         for (id, event) in self
@@ -144,7 +158,11 @@ impl LocalCluster {
                 Action::ClockStep { step_s } => faults.clock_offset_ms += (step_s * 1000.0) as i64,
                 _ => {}
             }
-            if let Some(behavior) = event.build_behavior(self.scenario.banks.all_ranks()) {
+            let behavior = match event.action.get_attack() {
+                Some(attack) => Some(self.build_coalition(attack, &event.nodes)?),
+                None => event.build_behavior(self.scenario.banks.all_ranks()),
+            };
+            if let Some(behavior) = behavior {
                 faults
                     .behaviors
                     .insert(*id, serde_json::to_string(&behavior)?);

@@ -3,6 +3,7 @@
 use std::num::NonZeroU64;
 
 use anyhow::{Result, ensure};
+use dimora_sim::adversary::coalition::Attack;
 use serde::Deserialize;
 
 use super::banks::validate_request_size;
@@ -80,6 +81,13 @@ pub enum Action {
     Equivocate {},
     Forge {},
     Flood {},
+    StackRenewals {},
+    SplitView {},
+    FloodBlocks {},
+    HideCertificates {},
+    ForkEvenly {},
+    DelaySuccessors {},
+    FillLane {},
     Traffic(Traffic),
     BankFault {
         payers: Option<Interval>,
@@ -110,24 +118,39 @@ pub enum BankFaultMode {
 }
 
 impl Action {
+    /// Returns the attack that the event's nodes carry out as one coalition.
+    pub fn get_attack(&self) -> Option<Attack> {
+        Some(match self {
+            Self::StackRenewals {} => Attack::StackRenewals,
+            Self::SplitView {} => Attack::SplitView,
+            Self::FloodBlocks {} => Attack::FloodBlocks,
+            Self::HideCertificates {} => Attack::HideCertificates,
+            Self::ForkEvenly {} => Attack::ForkEvenly,
+            Self::DelaySuccessors {} => Attack::DelaySuccessors,
+            Self::FillLane {} => Attack::FillLane,
+            _ => return None,
+        })
+    }
+
     /// Returns true if the event makes its nodes Byzantine.
     pub fn is_hostile(&self) -> bool {
-        matches!(
-            self,
-            Self::Throttle { .. }
-                | Self::Delay { .. }
-                | Self::Censor { .. }
-                | Self::CensorEntry { .. }
-                | Self::Stall { .. }
-                | Self::Starve { .. }
-                | Self::Unvotable {}
-                | Self::Accuse {}
-                | Self::FavorBackups {}
-                | Self::Withhold { .. }
-                | Self::Equivocate {}
-                | Self::Forge {}
-                | Self::Flood {}
-        )
+        self.get_attack().is_some()
+            || matches!(
+                self,
+                Self::Throttle { .. }
+                    | Self::Delay { .. }
+                    | Self::Censor { .. }
+                    | Self::CensorEntry { .. }
+                    | Self::Stall { .. }
+                    | Self::Starve { .. }
+                    | Self::Unvotable {}
+                    | Self::Accuse {}
+                    | Self::FavorBackups {}
+                    | Self::Withhold { .. }
+                    | Self::Equivocate {}
+                    | Self::Forge {}
+                    | Self::Flood {}
+            )
     }
 
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {

@@ -1,0 +1,51 @@
+//! A read-only picture of the master's state, against which the simulator checks its invariants.
+
+use std::sync::Arc;
+
+use dimora_types::{Height, InstanceView, Role, SignedProposal, Tip};
+
+use super::Replica;
+
+#[derive(Clone, Debug)]
+pub struct Inspection {
+    pub role: Role,
+    pub has_quorum: bool,
+    pub view: InstanceView,
+    /// Set once the node has voted to end the view.
+    pub is_leaving_view: bool,
+    pub accepted_tip: Option<Tip>,
+    /// The proposal of the highest prepare certificate.
+    pub lock: Option<Arc<SignedProposal>>,
+    /// The greatest height known to be committed.
+    pub committed_height: Height,
+    /// The height of the last block that was passed to the log.
+    pub logged_height: Height,
+    /// For each lane, the certified height, the height in the last block and the bytes above that.
+    pub certified_heights: Vec<Height>,
+    pub logged_lane_heights: Vec<Height>,
+    pub pending_lane_bytes: Vec<usize>,
+}
+
+impl Replica {
+    pub fn inspect_state(&self) -> Inspection {
+        let (master, stores) = (self.master(), self.lanes.iter().map(|lane| &lane.store));
+        Inspection {
+            role: self.role,
+            has_quorum: self.has_quorum(),
+            view: master.view(),
+            is_leaving_view: master.votes().voted_view.master > master.view().master,
+            accepted_tip: master.get_accepted().map(|proposal| proposal.tip()),
+            lock: master.lock().map(|lock| lock.proposal.clone()),
+            committed_height: self.delivery.committed_height(),
+            logged_height: self.delivery.height(),
+            certified_heights: self.get_certified_heights(),
+            logged_lane_heights: stores.clone().map(|it| it.delivered().height).collect(),
+            pending_lane_bytes: stores.map(|it| it.pending_bytes()).collect(),
+        }
+    }
+
+    /// Returns the master proposal at `tip`, if it is in memory.
+    pub fn find_master_proposal(&self, tip: Tip) -> Option<&Arc<SignedProposal>> {
+        (self.master().proposals.find(tip)).or_else(|| self.delivery.find_proposal(tip))
+    }
+}

@@ -1,0 +1,64 @@
+//! A chain of master proposals that the coalition signs, and the nodes that receive it.
+
+use std::sync::Arc;
+
+use dimora_consensus::Recipient;
+use dimora_types::{
+    Cut, InstanceId, InstanceView, NodeId, PeerMessage, Proposal, SignedProposal, Timestamp, Tip,
+};
+
+use crate::adversary::Context;
+
+#[derive(Clone)]
+pub struct Branch {
+    pub view: InstanceView,
+    pub tip: Tip,
+    pub cut: Cut,
+    time: Timestamp,
+    pub receivers: Vec<NodeId>,
+}
+
+impl Branch {
+    /// `base` is `None` at genesis.
+    pub fn new(view: InstanceView, base: Option<&SignedProposal>, context: &Context) -> Self {
+        let lane_count = context.identity.committee.node_count();
+        Self {
+            view,
+            tip: base.map_or(Tip::GENESIS, SignedProposal::tip),
+            cut: base.map_or_else(|| Cut::genesis(lane_count), |base| base.cut.clone()),
+            time: base.and_then(|base| base.time).unwrap_or_default(),
+            receivers: context.identity.peers().collect(),
+        }
+    }
+
+    /// Signs `count` proposals of `cut`, and sends them to the receivers that `is_served` selects.
+    /// The first one travels last, so that a receiver links all of them at once.
+    pub fn propose_cut(
+        &mut self,
+        (cut, time): (Cut, Timestamp),
+        count: u64,
+        is_served: impl Fn(NodeId) -> bool,
+        context: &mut Context,
+    ) -> Vec<Arc<SignedProposal>> {
+        let mut proposals = Vec::new();
+        for _ in 0..count {
+            (self.cut, self.time) = (cut.clone(), self.time.max(time));
+            let proposal = context.identity.sign(Proposal {
+                instance: InstanceId::MASTER,
+                view: self.view,
+                parent: self.tip,
+                cut: cut.clone(),
+                time: Some(self.time),
+            });
+            self.tip = proposal.tip();
+            proposals.push(proposal);
+        }
+        for proposal in proposals.iter().skip(1).chain(proposals.first()) {
+            for node in self.receivers.iter().filter(|node| is_served(**node)) {
+                let message = PeerMessage::Proposal(proposal.clone());
+                context.send_message(Recipient::Node(*node), message);
+            }
+        }
+        proposals
+    }
+}

@@ -1,0 +1,146 @@
+//! The commands that run a coalition: one strategy, or a search for the worst.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use dimora_sim::adversary::coalition::Attack;
+use dimora_sim::{Search, Trial};
+
+fn parse_node_count() -> impl TypedValueParser<Value = usize> {
+    PossibleValuesParser::new(["4", "7", "10", "13"]).try_map(|text| text.parse())
+}
+
+#[derive(Args)]
+pub struct AttackArguments {
+    #[arg(required_unless_present = "file")]
+    attack: Option<Attack>,
+    /// Runs the trial in this JSON file, as `search` prints it.
+    #[arg(long, conflicts_with_all = ["attack", "nodes", "primaries", "seed", "seconds", "scaled", "cooldown"])]
+    file: Option<PathBuf>,
+    #[arg(long, default_value = "13", value_parser = parse_node_count())]
+    nodes: usize,
+    /// The number of members that lead the master in a row.
+    #[arg(long, default_value_t = 1)]
+    primaries: usize,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[arg(long, default_value_t = 30)]
+    seconds: u64,
+    /// Uses the small windows of the search.
+    #[arg(long)]
+    scaled: bool,
+    /// Starts the attack in the watchdog's cooldown.
+    #[arg(long)]
+    cooldown: bool,
+    /// Skips the checks at each tick, so that the run shows all the harm.
+    #[arg(long)]
+    unchecked: bool,
+}
+
+#[derive(Args)]
+pub struct SearchArguments {
+    #[arg(long, default_value = "4", value_parser = parse_node_count())]
+    nodes: usize,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The most generations, of 32 trials each.
+    #[arg(long, default_value = "30")]
+    generations: NonZeroUsize,
+    /// The number of threads [default: one per core]
+    #[arg(long)]
+    jobs: Option<NonZeroUsize>,
+}
+
+fn load_trial(arguments: &AttackArguments) -> Result<Trial> {
+    let trial = match (&arguments.file, arguments.attack) {
+        (Some(path), _) => {
+            let text = std::fs::read_to_string(path);
+            let text = text.with_context(|| format!("cannot read {}", path.display()))?;
+            serde_json::from_str(&text).with_context(|| format!("invalid {}", path.display()))?
+        }
+        (None, attack) => Trial {
+            seed: arguments.seed,
+            is_scaled: arguments.scaled,
+            starts_in_cooldown: arguments.cooldown,
+            duration_s: arguments.seconds,
+            ..Trial::from_attack(
+                attack.context("no attack is named")?,
+                arguments.nodes,
+                arguments.primaries,
+            )
+        },
+    };
+    let (node_count, member_count) = (trial.node_count, trial.member_offsets.len());
+    ensure!(
+        node_count % 3 == 1 && (1..=node_count / 3).contains(&member_count),
+        "{node_count} nodes with {member_count} members, expected 3f+1 nodes and 1 to f members"
+    );
+    Ok(trial)
+}
+
+/// Returns true if there is no violation.
+pub fn run_attack(arguments: &AttackArguments) -> Result<bool> {
+    let run = load_trial(arguments)?.run(!arguments.unchecked);
+    let (simulation, record) = (&run.simulation, run.simulation.record());
+    for replacement in &record.replacements {
+        let is_correct = simulation
+            .get_correct_nodes()
+            .contains(&replacement.old_primary);
+        let kind = if is_correct { "correct" } else { "hostile" };
+        println!(
+            "{:.2?}: {kind} node {} is replaced under {:?}",
+            replacement.at, replacement.old_primary, replacement.rule
+        );
+    }
+    for (view, node) in &record.vetoes {
+        println!("in view {view} only node {node} did not complain");
+    }
+    println!(
+        "longest wait {:.2?}, {} receipts, {} unanswered, {} refusals, {} blocks",
+        run.get_longest_wait(),
+        record.completions.len(),
+        simulation.pending_request_count(),
+        record.refusal_count,
+        simulation.history().height()
+    );
+    if let Err(violation) = &run.result {
+        println!("{violation}");
+    }
+    Ok(run.result.is_ok())
+}
+
+/// Prints the best trial as JSON on standard output. Returns true if none has a violation.
+pub fn run_search(arguments: &SearchArguments) -> Result<bool> {
+    let thread_count = arguments.jobs.map_or(0, usize::from);
+    (rayon::ThreadPoolBuilder::new().num_threads(thread_count)).build_global()?;
+    let mut search = Search::new(arguments.seed, arguments.nodes);
+    for _ in 0..arguments.generations.get() {
+        search.run_generation();
+        let (candidates, best) = (
+            &search.candidates,
+            search.get_best().context("no trial ran")?,
+        );
+        let accuser_counts = candidates.iter().map(|it| it.max_accuser_count);
+        eprintln!(
+            "{} trials: longest wait {:.2?}, {} with a veto, up to {} complaints about a correct primary",
+            candidates.len(),
+            best.longest_wait,
+            candidates.iter().filter(|it| it.has_veto).count(),
+            accuser_counts.max().unwrap_or(0)
+        );
+        if best.violation.is_some() {
+            break;
+        }
+    }
+    for (index, candidate) in search.candidates.iter().enumerate() {
+        if let Some(violation) = &candidate.violation {
+            eprintln!("trial {index}: {violation}");
+        }
+    }
+    let best = search.get_best().context("no trial ran")?;
+    println!("{}", serde_json::to_string(&best.trial)?);
+    Ok(best.violation.is_none())
+}
