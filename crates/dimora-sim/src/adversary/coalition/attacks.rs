@@ -73,17 +73,16 @@ fn build_split_terms() -> Vec<Term> {
         opening,
         cycle: vec![build_hold_step(0)],
     };
-    // If the nodes refuse the split, the members' votes are not needed, and only a hold delays banks.
-    let held_step = Step::Order(Ordering {
+    // The proposals look punctual without a backup, and one of them is committed every 4.5 s.
+    let stall_step = Step::Order(Ordering {
         interval_ms: 500,
-        held: HeldLanes::One,
         voting: Voting::Paced { interval_ms: 4500 },
         ..build_ordering(600_000)
     });
     let burst = Step::Burst { window_percent: 50 };
     vec![
-        build_term(vec![burst, Step::Renew, settle_step, held_step]),
-        build_term(vec![settle_step, held_step]),
+        build_term(vec![burst, Step::Renew, settle_step, stall_step]),
+        build_term(vec![settle_step, stall_step]),
     ]
 }
 
