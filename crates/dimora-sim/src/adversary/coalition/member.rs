@@ -154,11 +154,29 @@ impl Member {
         let is_core_leading = self.roster.committee.get_master_primary(view) == node
             && self.get_current_primary(context).is_none();
         let is_lane_fork = |filler: &LaneFiller| matches!(message, PeerMessage::Batch(batch) if batch.lane() == node && filler.is_forked_by(batch));
-        (is_master_message(message) && !is_core_leading && self.roster.get_term(view).is_some())
+        self.reveals_hidden_votes(message)
+            || (is_master_message(message)
+                && !is_core_leading
+                && self.roster.get_term(view).is_some())
             || self
                 .get_hidden_tip()
                 .is_some_and(|it| it.is_spoiled_by(message))
             || self.lane_filler.as_ref().is_some_and(is_lane_fork)
+    }
+
+    /// The core's certificates may hold the votes that its statements omit.
+    fn reveals_hidden_votes(&self, message: &PeerMessage) -> bool {
+        let (PeerMessage::PrepareCertificate(certificate)
+        | PeerMessage::CommitCertificate(certificate)) = message
+        else {
+            return false;
+        };
+        self.roster
+            .has_tactic(if certificate.proposal.instance.is_master() {
+                Tactic::HideMasterVotes
+            } else {
+                Tactic::HideBackupVotes
+            })
     }
 
     fn record_core_message(&mut self, message: &PeerMessage, node: NodeId) {
