@@ -75,7 +75,9 @@ impl Search {
     fn draw_member_offsets(&mut self) -> Vec<u64> {
         let (node_count, member_count) = (self.node_count as u64, self.node_count as u64 / 3);
         let some_count = self.random.draw_range(1..=member_count);
-        let leading_count = self.random.choose_value(&[1, some_count, member_count]);
+        let leading_count =
+            self.random
+                .choose_value(&[0, 1, 1, some_count, member_count, member_count]);
         let other_count = (member_count - leading_count) as usize;
         let others = self
             .random

@@ -2,7 +2,7 @@
 
 use crate::Random;
 use crate::adversary::coalition::{
-    Bases, HeldLanes, Lie, Ordering, Step, Strategy, Tactic, Term, Voting,
+    Bases, HeldLanes, Lie, Ordering, Receivers, Step, Strategy, Tactic, Term, Voting,
 };
 
 const MAX_TERM_COUNT: usize = 4;
@@ -18,9 +18,7 @@ fn draw_tactic(random: &mut Random) -> Tactic {
         },
         6..=7 => Tactic::Accuse,
         8 => Tactic::FillLane,
-        9 => Tactic::SkewProposalTime {
-            offset_ms: random.choose_value(&[-60_000, -5000, -1000, 100, 500, 1000, 2000, 5000]),
-        },
+        9 => Tactic::StallBackups,
         _ => Tactic::Lie(random.choose_value(&Lie::ALL)),
     }
 }
@@ -30,14 +28,29 @@ fn draw_duration_ms(random: &mut Random) -> u64 {
     random.draw_range(1..=limit_ms / 50) * 50
 }
 
+/// Half of the waits end near the timeout of a new view.
+fn draw_wait_ms(random: &mut Random) -> u64 {
+    match random.draw_bool(0.5) {
+        true => random.draw_range(15..=30) * 20,
+        false => draw_duration_ms(random),
+    }
+}
+
 fn mutate_ordering(ordering: &mut Ordering, random: &mut Random) {
-    match random.draw_index(6) {
+    match random.draw_index(9) {
         0 => ordering.duration_ms = draw_duration_ms(random),
         1 => ordering.duration_ms = ordering.duration_ms * random.draw_range(80..=125) / 100,
         2 => ordering.interval_ms = random.choose_value(&[0, 100, 200, 500, 900, 2000]),
         3 => ordering.padding_percent = random.choose_value(&[0, 0, 1, 5, 25, 100]),
         4 => {
             ordering.held = random.choose_value(&[HeldLanes::None, HeldLanes::One, HeldLanes::All])
+        }
+        5 => {
+            ordering.time_offset_ms = random.choose_value(&[0, -4950, -2900, 990, 1030, 1500, 4000])
+        }
+        6 => {
+            ordering.receivers =
+                random.choose_value(&[Receivers::All, Receivers::Victim, Receivers::Preparers])
         }
         _ => {
             let interval_ms = draw_duration_ms(random);
@@ -52,7 +65,7 @@ fn mutate_ordering(ordering: &mut Ordering, random: &mut Random) {
 }
 
 fn draw_step(random: &mut Random) -> Step {
-    match random.draw_index(13) {
+    match random.draw_index(15) {
         0..=2 => Step::Burst {
             window_percent: random.choose_value(&[2, 10, 45, 100]),
         },
@@ -60,6 +73,9 @@ fn draw_step(random: &mut Random) -> Step {
         5 => Step::Fork,
         6 => Step::HideTip,
         7 => Step::Resign,
+        8..=9 => Step::Wait {
+            duration_ms: draw_wait_ms(random),
+        },
         _ => {
             let mut ordering = Ordering {
                 duration_ms: draw_duration_ms(random),
@@ -119,6 +135,9 @@ fn mutate_steps(steps: &mut Vec<Step>, random: &mut Random) {
     let index = random.draw_index(steps.len() + 1);
     match steps.get_mut(index) {
         Some(Step::Order(ordering)) if random.draw_bool(0.8) => mutate_ordering(ordering, random),
+        Some(Step::Wait { duration_ms }) if random.draw_bool(0.8) => {
+            *duration_ms = *duration_ms * random.draw_range(80..=125) / 100
+        }
         _ => mutate_list(steps, MAX_LIST_LENGTH, draw_step, random),
     }
 }

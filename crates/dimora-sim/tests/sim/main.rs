@@ -3,6 +3,7 @@
 mod backups;
 mod bounded_state;
 mod catch_up;
+mod coalition;
 mod complaints;
 mod diagnosis;
 mod disk_faults;

@@ -14,7 +14,6 @@ pub struct Branch {
     pub view: InstanceView,
     pub tip: Tip,
     pub cut: Cut,
-    time: Timestamp,
     pub receivers: Vec<NodeId>,
 }
 
@@ -26,7 +25,7 @@ impl Branch {
             view,
             tip: base.map_or(Tip::GENESIS, SignedProposal::tip),
             cut: base.map_or_else(|| Cut::genesis(lane_count), |base| base.cut.clone()),
-            time: base.and_then(|base| base.time).unwrap_or_default(),
+
             receivers: context.identity.peers().collect(),
         }
     }
@@ -35,20 +34,21 @@ impl Branch {
     /// The first one travels last, so that a receiver links all of them at once.
     pub fn propose_cut(
         &mut self,
-        (cut, time): (Cut, Timestamp),
+        cut: Cut,
+        time: Timestamp,
         count: u64,
         is_served: impl Fn(NodeId) -> bool,
         context: &mut Context,
     ) -> Vec<Arc<SignedProposal>> {
         let mut proposals = Vec::new();
         for _ in 0..count {
-            (self.cut, self.time) = (cut.clone(), self.time.max(time));
+            self.cut.clone_from(&cut);
             let proposal = context.identity.sign(Proposal {
                 instance: InstanceId::MASTER,
                 view: self.view,
                 parent: self.tip,
                 cut: cut.clone(),
-                time: Some(self.time),
+                time: Some(time),
             });
             self.tip = proposal.tip();
             proposals.push(proposal);

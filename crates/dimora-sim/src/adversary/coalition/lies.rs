@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Height, PeerMessage, Progress, Role, ViewChange};
+use dimora_types::{Digest, Height, PeerMessage, Progress, Role, ViewChange};
 
 use super::strategy::Lie;
 use crate::adversary::Context;
@@ -13,7 +13,7 @@ const HEIGHT_EXCESS: Height = 1 << 20;
 const CLOCK_EXCESS: Duration = Duration::from_secs(86_400);
 
 impl Lie {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 11] = [
         Self::Role,
         Self::HighBlockHeight,
         Self::HighCertifiedHeights,
@@ -21,6 +21,8 @@ impl Lie {
         Self::ZeroHeights,
         Self::MirroredState,
         Self::Clocks,
+        Self::Digests,
+        Self::Installation,
         Self::Heartbeats,
         Self::EmptyViewChange,
     ];
@@ -66,6 +68,7 @@ impl Lie {
             Self::HighInstanceHeights => {
                 for instance in &mut progress.instances {
                     raise(instance.proposed_height.get_or_insert(0));
+                    raise(&mut instance.accepted_height);
                     raise(&mut instance.prepared_height);
                     raise(&mut instance.committed_height);
                 }
@@ -80,6 +83,7 @@ impl Lie {
                     *progress = Progress {
                         uptime_ms: progress.uptime_ms,
                         role: progress.role,
+                        process_id: progress.process_id,
                         ..receiver.clone()
                     };
                 }
@@ -87,6 +91,18 @@ impl Lie {
             Self::Clocks => {
                 progress.clock = progress.clock.saturating_add(CLOCK_EXCESS);
                 progress.uptime_ms = u64::MAX;
+            }
+            Self::Digests => {
+                for instance in &mut progress.instances {
+                    instance.proposed_digest = Digest::default();
+                    instance.new_view_digest = Some(Digest::default());
+                }
+            }
+            Self::Installation => {
+                progress.rule_version = u8::MAX;
+                progress.first_block_height = progress.block_height;
+                progress.process_id = u64::from(progress.clock.0.is_multiple_of(2));
+                progress.duplicated_nodes = context.identity.committee.nodes().collect();
             }
             Self::Heartbeats => {
                 progress.heartbeat_lanes = context.identity.committee.nodes().collect();

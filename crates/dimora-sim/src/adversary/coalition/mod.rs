@@ -28,7 +28,9 @@ use dimora_types::{Height, NodeId, PeerMessage, SignedRequest};
 pub use self::attacks::Attack;
 use self::member::Member;
 pub use self::roster::CoalitionSpec;
-pub use self::strategy::{Bases, HeldLanes, Lie, Ordering, Step, Strategy, Tactic, Term, Voting};
+pub use self::strategy::{
+    Bases, HeldLanes, Lie, Ordering, Receivers, Step, Strategy, Tactic, Term, Voting,
+};
 use super::{Behavior, Context, Verdict};
 
 pub(super) struct Coalition {
@@ -87,9 +89,12 @@ impl Behavior for Coalition {
 
     fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [Height]) {
         let primary = self.member.as_ref().and_then(|it| it.0.primary.as_ref());
-        if context.instance.is_master()
-            && primary.is_some_and(|it| it.proposer.view().master == context.view.master)
-        {
+        let is_silenced = if context.instance.is_master() {
+            primary.is_some_and(|it| it.proposer.view().master == context.view.master)
+        } else {
+            self.spec.strategy.tactics.contains(&Tactic::StallBackups)
+        };
+        if is_silenced {
             heights.fill(0);
         }
     }

@@ -100,6 +100,7 @@ impl Primary {
                 self.order_batches(ordering, scope);
                 return elapsed >= Duration::from_millis(ordering.duration_ms);
             }
+            Step::Wait { duration_ms } => return elapsed >= Duration::from_millis(duration_ms),
             Step::Burst { window_percent } => {
                 return self.proposer.send_burst(window_percent, scope) || elapsed >= STEP_TIMEOUT;
             }

@@ -13,7 +13,7 @@ use super::branch::Branch;
 use super::forgery::NewViews;
 use super::observer::Observer;
 use super::roster::Roster;
-use super::strategy::{Bases, HeldLanes, Ordering, Tactic, Voting};
+use super::strategy::{Bases, HeldLanes, Ordering, Receivers, Voting};
 use crate::adversary::Context;
 
 /// What the moves of a primary act on.
@@ -24,14 +24,9 @@ pub struct Scope<'a> {
 }
 
 impl Scope<'_> {
-    fn get_proposal_time(&self) -> Timestamp {
-        let tactics = self.roster.spec.strategy.tactics.iter();
-        let offsets_ms = tactics.map(|tactic| match tactic {
-            Tactic::SkewProposalTime { offset_ms } => *offset_ms,
-            _ => 0,
-        });
+    fn get_proposal_time(&self, ordering: Ordering) -> Timestamp {
         let wall_ms = self.context.now.wall.0;
-        Timestamp(wall_ms.saturating_add_signed(offsets_ms.sum()))
+        Timestamp(wall_ms.saturating_add_signed(ordering.time_offset_ms))
     }
 
     fn get_window_share(&self, percent: u64) -> Height {
@@ -146,15 +141,10 @@ impl Proposer {
         cut.covers(required_heights).then_some(cut)
     }
 
-    fn extend_main(
-        &mut self,
-        cut: Cut,
-        count: u64,
-        is_served: impl Fn(NodeId) -> bool,
-        scope: &mut Scope<'_>,
-    ) {
-        let content = (cut, scope.get_proposal_time());
-        for proposal in (self.main).propose_cut(content, count, is_served, scope.context) {
+    fn extend_main(&mut self, cut: Cut, count: u64, ordering: Ordering, scope: &mut Scope<'_>) {
+        let (roster, time) = (scope.roster, scope.get_proposal_time(ordering));
+        let is_served = |node| roster.is_receiver(node, ordering.receivers);
+        for proposal in (self.main).propose_cut(cut, time, count, is_served, scope.context) {
             scope.observer.record_proposal(&proposal);
             self.unvoted_tips.push_back(proposal.tip());
             self.required_heights = None;
@@ -167,9 +157,11 @@ impl Proposer {
             return false;
         };
         let count = (scope.get_window_share(window_percent)).min(self.count_free_heights(scope));
-        let roster = scope.roster;
-        let is_served = |node| roster.get_preparers().contains(&node) || roster.is_member(node);
-        self.extend_main(cut, count, is_served, scope);
+        let ordering = Ordering {
+            receivers: Receivers::Preparers,
+            ..Ordering::default()
+        };
+        self.extend_main(cut, count, ordering, scope);
         true
     }
 
@@ -178,7 +170,7 @@ impl Proposer {
         for tip in tips {
             let mut cut = self.main.cut.clone();
             cut.0[scope.context.identity.node.index()] = tip;
-            self.extend_main(cut, 1, |_| true, scope);
+            self.extend_main(cut, 1, Ordering::default(), scope);
         }
     }
 
@@ -229,10 +221,10 @@ impl Proposer {
         self.proposed_at = uptime;
         if let Some(side) = &mut self.side {
             let side_cut = fork_cut.unwrap_or_else(|| scope.observer.build_cut(&side.cut, roster));
-            let content = (side_cut, scope.get_proposal_time());
-            side.propose_cut(content, count, |_| true, scope.context);
+            let time = scope.get_proposal_time(ordering);
+            side.propose_cut(side_cut, time, count, |_| true, scope.context);
         }
-        self.extend_main(cut, count, |node| !roster.is_starved(node), scope);
+        self.extend_main(cut, count, ordering, scope);
     }
 
     pub fn advance_votes(&mut self, voting: Voting, uptime: Duration) {

@@ -6,7 +6,7 @@ use dimora_consensus::Config;
 use dimora_types::{BankId, Committee, Height, NodeId, SecretKey, View};
 use serde::{Deserialize, Serialize};
 
-use super::strategy::{Strategy, Tactic, Term};
+use super::strategy::{Receivers, Strategy, Tactic, Term};
 use crate::adversary::{Context, Identity};
 
 /// All that a member needs. Members share no memory, so each holds every key.
@@ -50,7 +50,7 @@ pub struct Roster {
     pub committee: Arc<Committee>,
     pub members: Vec<Identity>,
     pub bank: (BankId, SecretKey),
-    /// In the order in which they become the master's primary after `first_view`.
+    /// In the order in which they become the master's primary, from `first_view` on.
     pub correct_nodes: Vec<NodeId>,
     first_view: View,
 }
@@ -64,7 +64,7 @@ impl Roster {
             committee: committee.clone(),
         };
         let members: Vec<_> = spec.members.iter().map(build_identity).collect();
-        let correct_nodes = (1..=committee.node_count() as u64)
+        let correct_nodes = (0..committee.node_count() as u64)
             .map(|offset| committee.get_master_primary(View(context.view.0 + offset)))
             .filter(|node| members.iter().all(|member| member.node != *node))
             .collect();
@@ -104,6 +104,16 @@ impl Roster {
 
     pub fn get_preparers(&self) -> &[NodeId] {
         &self.correct_nodes[self.correct_nodes.len() - self.count_required_voters()..]
+    }
+
+    pub fn is_receiver(&self, node: NodeId, receivers: Receivers) -> bool {
+        self.is_member(node)
+            || !self.is_starved(node)
+                && match receivers {
+                    Receivers::All => true,
+                    Receivers::Victim => self.get_victim() == Some(node),
+                    Receivers::Preparers => self.get_preparers().contains(&node),
+                }
     }
 
     pub fn has_tactic(&self, tactic: Tactic) -> bool {

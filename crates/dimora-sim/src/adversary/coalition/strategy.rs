@@ -31,10 +31,8 @@ pub enum Tactic {
     Accuse,
     /// Fills its lane with transfers of the colluding bank, whatever the execution backlog.
     FillLane,
-    /// Adds `offset_ms` to the time of its master proposals.
-    SkewProposalTime {
-        offset_ms: i64,
-    },
+    /// Proposes nothing in the backups that it leads.
+    StallBackups,
     Lie(Lie),
 }
 
@@ -53,6 +51,10 @@ pub enum Lie {
     MirroredState,
     /// Announces a clock that is a day ahead, and the greatest uptime.
     Clocks,
+    /// Announces other digests for its chains and new-view messages.
+    Digests,
+    /// Announces a later rule version, a pruned log, and a second process of itself and of every node.
+    Installation,
     /// Asks for empty batches in every lane.
     Heartbeats,
     /// Claims no lock and no certified batch in a view change.
@@ -87,6 +89,10 @@ pub enum Bases {
 #[serde(rename_all = "snake_case")]
 pub enum Step {
     Order(Ordering),
+    /// Proposes nothing and casts no vote.
+    Wait {
+        duration_ms: u64,
+    },
     /// Sends the preparers `window_percent` of a window of proposals at once, and hides its votes.
     Burst {
         window_percent: u64,
@@ -110,6 +116,9 @@ pub struct Ordering {
     pub interval_ms: u64,
     /// The proposals that repeat each cut, as a share of the window.
     pub padding_percent: u64,
+    /// Added to the time of each proposal.
+    pub time_offset_ms: i64,
+    pub receivers: Receivers,
     pub held: HeldLanes,
     pub voting: Voting,
 }
@@ -122,6 +131,16 @@ pub enum HeldLanes {
     /// The lane of the last preparer.
     One,
     All,
+}
+
+/// The correct nodes that are sent the proposals. The others have to fetch them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Receivers {
+    #[default]
+    All,
+    Victim,
+    Preparers,
 }
 
 /// When the members vote for the primary's proposals.
