@@ -104,7 +104,14 @@ impl Primary {
             Step::Burst { window_percent } => {
                 return self.proposer.send_burst(window_percent, scope) || elapsed >= STEP_TIMEOUT;
             }
-            Step::Renew => return self.request_renewal(elapsed, scope.roster, scope.context),
+            Step::Renew
+                if scope
+                    .roster
+                    .is_led_by_member(self.proposer.view().master.next()) =>
+            {
+                self.resign(scope.context)
+            }
+            Step::Renew => return self.request_renewal(elapsed, scope.roster),
             Step::Fork => self.proposer.request_fork(),
             Step::HideTip => self.hide_tip(scope),
             Step::Resign => self.resign(scope.context),
@@ -136,20 +143,13 @@ impl Primary {
     }
 
     /// Returns true if the nodes have refused. If they agree, [`Self::enter_rotation`] ends the step.
-    fn request_renewal(
-        &mut self,
-        elapsed: Duration,
-        roster: &Roster,
-        context: &mut Context,
-    ) -> bool {
+    fn request_renewal(&mut self, elapsed: Duration, roster: &Roster) -> bool {
         let view = self.proposer.view();
         self.is_renewal_refused |= elapsed >= STEP_TIMEOUT;
         let mut targets = roster.correct_nodes.iter().rev().copied();
         self.renewal_target =
             (targets.nth(view.rotation as usize)).filter(|_| !self.is_renewal_refused);
-        if self.renewal_target.is_none() && roster.is_led_by_member(view.master.next()) {
-            self.resign(context);
-        }
+
         self.renewal_target.is_none()
     }
 

@@ -97,8 +97,8 @@ pub enum Step {
     Burst {
         window_percent: u64,
     },
-    /// Obtains another view for the coalition: the next rotation of this one if the correct nodes
-    /// grant it, else the next view if a member leads that.
+    /// Obtains another view for the coalition: the next one if a member leads that, else the next
+    /// rotation of this one, if the correct nodes grant it.
     Renew,
     /// From the next proposal on, sends each half of the correct nodes its own chain.
     Fork,
