@@ -8,6 +8,8 @@
 
 mod acceptance;
 mod proposals;
+#[cfg(test)]
+mod tests;
 mod view;
 mod voting;
 

@@ -60,3 +60,33 @@ fn acks_wait_while_the_outstanding_bytes_reach_the_limit() {
     lane.measure_outstanding_load();
     assert_eq!(extend_lane(&mut lane, &config), 5);
 }
+
+fn record_bare_proof(lane: &mut Lane, tip: Tip) {
+    lane.record_proof(Proof {
+        tip,
+        statements: Vec::new(),
+        links: Vec::new(),
+    });
+    lane.mark_certified(tip);
+}
+
+/// No link joins the tips, and the higher certificate arrives first.
+#[test]
+fn tip_below_an_unlinked_certificate_is_proven_until_it_is_committed() {
+    let mut lane = create_lane();
+    let [low, high] = [3, 9].map(|height| Tip {
+        height,
+        digest: Digest([height as u8; 32]),
+    });
+    record_bare_proof(&mut lane, high);
+    assert!(!lane.can_prove(low));
+    record_bare_proof(&mut lane, low);
+    assert!(lane.can_prove(low));
+    let list_proven_tips = |lane: &Lane| -> Vec<_> {
+        let certificates = build_tip_certificates(std::slice::from_ref(lane), &[(OWNER, 3)]);
+        certificates.iter().map(|it| it.lanes[0].tip).collect()
+    };
+    assert_eq!(list_proven_tips(&lane), [low, high]);
+    lane.mark_committed(low);
+    assert_eq!(lane.proofs.keys().collect::<Vec<_>>(), [&9]);
+}

@@ -51,6 +51,18 @@ impl Forwarding {
             .filter(|heights| heights[lane] > known_height)
             .count()
     }
+
+    fn take_turn(&mut self, statement_count: usize) -> bool {
+        self.credit += (FORWARDED_STATEMENT_COUNT / statement_count as f64).min(1.0);
+        let has_turn = self.credit >= 1.0;
+        self.credit = self.credit.fract();
+        has_turn
+    }
+}
+
+/// Returns the least delay at which a lane skips the turns. At most f lanes reach it.
+fn find_urgent_delay(delays: &[usize], weak_quorum: usize) -> usize {
+    find_nth_highest(delays.iter().copied(), weak_quorum).unwrap_or(0) + URGENT_INTERVAL_COUNT
 }
 
 impl Replica {
@@ -85,14 +97,9 @@ impl Replica {
         if certificate.lanes.is_empty() {
             return;
         }
-        let share = FORWARDED_STATEMENT_COUNT / certificate.statements.len() as f64;
-        self.forwarding.credit += share.min(1.0);
-        if self.forwarding.credit >= 1.0 {
-            self.forwarding.credit -= 1.0;
-        } else {
-            let common_delay =
-                find_nth_highest(delays.iter().copied(), self.committee.weak_quorum());
-            certificate = build_certificate(common_delay.unwrap_or(0) + URGENT_INTERVAL_COUNT);
+        if !self.forwarding.take_turn(certificate.statements.len()) {
+            certificate =
+                build_certificate(find_urgent_delay(&delays, self.committee.weak_quorum()));
         }
         if !certificate.lanes.is_empty() {
             let primary = self.master().primary();
@@ -109,5 +116,24 @@ impl Replica {
         let heights =
             claims.map(|(lane, claim)| proposed.map_or(0, |cut| cut[lane].height).max(*claim));
         Some(heights.collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hidden_lanes_skip_the_turns_and_those_of_a_late_primary_do_not() {
+        let count_urgent = |delays: [usize; 13]| {
+            let urgent_delay = find_urgent_delay(&delays, 5);
+            delays
+                .iter()
+                .filter(|delay| **delay >= urgent_delay)
+                .count()
+        };
+        assert_eq!(count_urgent([2, 2, 2, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0]), 4);
+        assert_eq!(count_urgent([5, 4, 5, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4]), 0);
+        assert_eq!(count_urgent([8, 4, 5, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4]), 1);
     }
 }

@@ -24,4 +24,5 @@ mod support;
 mod unconfirmed_start;
 mod unlinked_certificates;
 mod unproven_blocks;
+mod vetoes;
 mod view_changes;

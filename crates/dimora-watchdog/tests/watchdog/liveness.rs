@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use dimora_types::{Rule, View};
+use dimora_types::{InstanceId, Rule, View};
 
 use crate::observer::*;
 
@@ -79,4 +79,52 @@ fn proposals_that_never_commit_are_no_progress() {
         observer.run(5100, propose_all).unwrap().1.rule,
         Rule::NoProgress
     );
+}
+
+/// Proposes everything, and commits every lane but the first, while no backup orders anything.
+/// Returns when the watchdog first complains.
+fn hold_one_commit(observer: &mut Observer, duration_s: u64) -> Option<(u64, Rule)> {
+    (observer.backup_count, observer.is_master_committing) = (0, false);
+    (1..=duration_s * 1000 / STEP_MS).find_map(|step| {
+        let mut heights = [observer.height; LANE_COUNT];
+        heights[0] = 0;
+        (observer.watchdog).record_commit(InstanceId::MASTER, &heights, observer.now);
+        let (_, finding) = observer.run(STEP_MS, propose_all)?;
+        assert_eq!(finding.held_batches[0].lane.index(), 0);
+        Some((step * STEP_MS, finding.rule))
+    })
+}
+
+#[test]
+fn neither_proposals_nor_other_commits_stop_the_deadline_which_is_longer_in_its_cooldown() {
+    let mut observer = Observer::new();
+    let finding = hold_one_commit(&mut observer, 20);
+    assert_eq!(finding, Some((5000 + STEP_MS, Rule::Deadline)));
+    observer.watchdog.record_view(View(1), observer.now);
+    let finding = hold_one_commit(&mut observer, 20);
+    assert_eq!(finding, Some((15_000 + STEP_MS, Rule::Deadline)));
+}
+
+#[test]
+fn deadline_pauses_without_a_quorum() {
+    let mut observer = Observer::new();
+    assert_eq!(hold_one_commit(&mut observer, 3), None);
+    observer.conditions.is_quorum_responsive = false;
+    assert_eq!(hold_one_commit(&mut observer, 8), None);
+    observer.conditions.is_quorum_responsive = true;
+    let finding = hold_one_commit(&mut observer, 8);
+    assert_eq!(finding, Some((2000 + STEP_MS, Rule::Deadline)));
+}
+
+/// Hostile nodes reveal each certificate together with a backup's commit, and the primary needs
+/// 275 ms to get it and to propose it.
+#[test]
+fn time_to_forward_a_certificate_is_not_charged_to_the_primary() {
+    let mut observer = Observer::new();
+    observer.backup_latency_steps = 0;
+    let delay_proposals = |_, heights: &mut [u64]| {
+        heights[0] -= 275 / STEP_MS;
+        true
+    };
+    assert_eq!(observer.run(20_000, delay_proposals), None);
 }

@@ -9,7 +9,6 @@ use dimora_watchdog::{Conditions, Watchdog, WatchdogConfig};
 pub const STEP_MS: u64 = 25;
 pub const LANE_COUNT: usize = 13;
 pub const BUSY_BANK: BankId = BankId(1);
-const BACKUP_LATENCY_STEPS: u64 = 4;
 
 pub fn create_key(node: NodeId) -> SecretKey {
     SecretKey::from_seed([node.0; 32])
@@ -34,6 +33,7 @@ pub struct Observer {
     /// The certified height of every lane.
     pub height: u64,
     pub backup_count: u8,
+    pub backup_latency_steps: u64,
     pub is_master_committing: bool,
     /// A further bank in the batches of lane 0 whose height is a multiple of the second value.
     pub periodic_bank: Option<(BankId, u64)>,
@@ -53,6 +53,7 @@ impl Observer {
             now,
             height: 0,
             backup_count: 4,
+            backup_latency_steps: 4,
             is_master_committing: true,
             periodic_bank: None,
         };
@@ -100,7 +101,7 @@ impl Observer {
         }
         self.watchdog
             .record_certified(&[self.height; LANE_COUNT], self.now);
-        let heights = [self.height.saturating_sub(BACKUP_LATENCY_STEPS); LANE_COUNT];
+        let heights = [self.height.saturating_sub(self.backup_latency_steps); LANE_COUNT];
         for backup in 1..=self.backup_count {
             self.watchdog
                 .record_commit(InstanceId(backup), &heights, self.now);

@@ -1,0 +1,137 @@
+//! The limits of one instance. No test checks a signature, so certificates hold no statements.
+
+use std::time::Duration;
+
+use dimora_types::{Ack, Digest, Proposal, SecretKey, Signable, Timestamp, View};
+
+use super::*;
+use crate::lane::Lane;
+
+const WINDOW: Height = 512;
+
+fn sign<T: Signable>(content: T) -> Arc<Signed<T>> {
+    let key = SecretKey::from_seed([0; 32]);
+    Arc::new(Signed::sign(content, NodeId(0), &key, &Digest::default()))
+}
+
+fn create_master() -> Instance {
+    let keys = [0, 1, 2, 3].map(|seed| (SecretKey::from_seed([seed; 32]).public_key(), "region"));
+    let committee = Arc::new(Committee::new(Digest::default(), &keys).unwrap());
+    Instance::new(
+        InstanceId::MASTER,
+        committee,
+        Votes::default(),
+        &Config::default(),
+    )
+}
+
+/// Returns `count` empty proposals above `parent`, in ascending order.
+fn build_chain(view: u64, mut parent: Tip, count: Height) -> Vec<Arc<SignedProposal>> {
+    let proposals = (0..count).map(|_| {
+        let proposal = sign(Proposal {
+            instance: InstanceId::MASTER,
+            view: View(view).into(),
+            parent,
+            cut: Cut::genesis(4),
+            time: Some(Timestamp::default()),
+        });
+        parent = proposal.tip();
+        proposal
+    });
+    proposals.collect()
+}
+
+fn build_certificate(proposal: &Arc<SignedProposal>) -> Arc<ProposalCertificate> {
+    Arc::new(ProposalCertificate {
+        proposal: proposal.clone(),
+        statements: Vec::new(),
+        links: Vec::new(),
+    })
+}
+
+/// Offers `proposals` at each tick of `span_ms`, and returns the accepted height.
+fn offer_proposals(
+    master: &mut Instance,
+    proposals: &[Arc<SignedProposal>],
+    span_ms: std::ops::RangeInclusive<u64>,
+) -> Height {
+    for proposal in proposals {
+        master.insert_proposal(proposal.clone());
+    }
+    let create_lane = |id| Lane::new(id, 4, Tip::GENESIS, Ack::default());
+    let lanes: Vec<_> = master.committee.nodes().map(create_lane).collect();
+    for uptime_ms in span_ms.step_by(25) {
+        master.accept_proposals(&lanes, |_| true, Duration::from_millis(uptime_ms));
+    }
+    master.cast_votes();
+    master.accepted_height()
+}
+
+fn start_view(
+    master: &mut Instance,
+    view: u64,
+    base: Option<&Arc<SignedProposal>>,
+    uptime_ms: u64,
+) {
+    master.enter_view(View(view).into(), Duration::from_millis(uptime_ms));
+    master.adopt_new_view(sign(NewView {
+        instance: InstanceId::MASTER,
+        view: View(view).into(),
+        view_changes: Vec::new(),
+        base: base.map(build_certificate),
+    }));
+}
+
+#[test]
+fn flood_is_accepted_as_one_burst_and_then_at_150_heights_per_second() {
+    let (mut master, chain) = (create_master(), build_chain(0, Tip::GENESIS, WINDOW));
+    assert_eq!(offer_proposals(&mut master, &chain, 9000..=9000), 256);
+    assert!((405..=407).contains(&offer_proposals(&mut master, &[], 9000..=10_000)));
+}
+
+#[test]
+fn new_view_has_no_burst() {
+    let (mut master, chain) = (create_master(), build_chain(1, Tip::GENESIS, WINDOW));
+    start_view(&mut master, 1, None, 9000);
+    assert!((15..=16).contains(&offer_proposals(&mut master, &chain, 9000..=9100)));
+}
+
+#[test]
+fn certified_heights_pass_at_once_and_empty_the_bucket_without_debt() {
+    let (mut master, chain) = (create_master(), build_chain(0, Tip::GENESIS, 2 * WINDOW));
+    master.adopt_certificate(Phase::Commit, build_certificate(&chain[499]));
+    assert_eq!(offer_proposals(&mut master, &chain, 9000..=9000), 500);
+    assert!((515..=516).contains(&offer_proposals(&mut master, &[], 9000..=9100)));
+}
+
+#[test]
+fn prepare_certificate_opens_no_window() {
+    let (mut master, chain) = (create_master(), build_chain(0, Tip::GENESIS, 2 * WINDOW));
+    master.adopt_certificate(Phase::Prepare, build_certificate(&chain[499]));
+    assert_eq!(offer_proposals(&mut master, &chain, 0..=20_000), WINDOW);
+    assert!(master.get_proposal_parent().is_none());
+}
+
+#[test]
+fn view_on_an_uncommitted_window_adds_one_height_until_that_is_committed() {
+    let (mut master, first_chain) = (create_master(), build_chain(0, Tip::GENESIS, WINDOW));
+    start_view(&mut master, 1, first_chain.last(), 0);
+    let chain = build_chain(1, first_chain.last().unwrap().tip(), 100);
+    assert_eq!(offer_proposals(&mut master, &chain, 0..=5000), WINDOW + 1);
+    master.adopt_certificate(Phase::Commit, build_certificate(&chain[0]));
+    assert_eq!(offer_proposals(&mut master, &[], 5000..=5000), WINDOW + 100);
+}
+
+#[test]
+fn proposal_that_the_node_has_voted_for_stays_until_it_is_logged() {
+    let (mut master, chain) = (create_master(), build_chain(0, Tip::GENESIS, 9 * WINDOW));
+    offer_proposals(&mut master, &chain[..10], 9000..=9000);
+    master.insert_proposal(chain[10].clone());
+    master.adopt_certificate(Phase::Commit, build_certificate(chain.last().unwrap()));
+    master.prune_proposals(8 * WINDOW, 6);
+    let kept = chain[..20]
+        .iter()
+        .filter_map(|it| master.proposals.find(it.tip()));
+    let heights: Vec<_> = kept.map(|proposal| proposal.height()).collect();
+    assert_eq!(heights, [6, 7, 8, 9, 10]);
+}
