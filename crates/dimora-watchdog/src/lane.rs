@@ -22,6 +22,8 @@ pub struct Lane {
     pub overtaken_height: Height,
     /// The first batch that the master omits, and when a proposal first overtook it.
     pub first_overtake: Option<(Height, Duration)>,
+    /// The last time from a certificate to its commit by a backup, while the master is behind that.
+    pub ordering_latency: Option<Duration>,
     certified: Timeline,
     ordered_by_backup: Timeline,
     named_by_peers: Timeline,
@@ -39,6 +41,7 @@ impl Lane {
             proposed_height: height,
             overtaken_height: height,
             first_overtake: None,
+            ordering_latency: None,
             certified: Timeline::new(height, config.max_timestamp_count),
             ordered_by_backup: Timeline::new(height, config.max_timestamp_count),
             named_by_peers: Timeline::new(height, config.max_timestamp_count),
@@ -105,6 +108,9 @@ impl Lane {
     /// Releases what the master's commit at `master_height` makes unnecessary. Transfer counts
     /// stay until the slowest instance, which is at `lowest_height`, has counted them.
     pub fn prune_batches(&mut self, master_height: Height, lowest_height: Height) {
+        if master_height >= self.backup_height() {
+            self.ordering_latency = None;
+        }
         self.certified.prune_through(master_height);
         self.ordered_by_backup.prune_through(master_height);
         self.named_by_peers.prune_through(master_height);

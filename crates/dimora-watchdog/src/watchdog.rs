@@ -171,6 +171,10 @@ impl Watchdog {
         }
         self.liveness_rules
             .record_view(self.lanes.iter().map(Lane::backup_height).collect(), time);
+        // A hostile owner can slow the ordering of its own lane, but not that of a waiting bank's.
+        for latency in self.lanes.iter().filter_map(|lane| lane.ordering_latency) {
+            self.liveness_rules.limit_ordering_latency(latency);
+        }
         self.lag_rule.reset();
         self.banks.reset_view();
         self.suspects = Suspects::default();
@@ -248,22 +252,23 @@ impl Watchdog {
         !self.get_cooldown_remaining(now).is_zero()
     }
 
-    /// Times the newest batch that a backup is the first instance to commit.
+    /// Times the newest batches that a backup is the first instance to commit.
     fn measure_ordering_latency(&mut self, heights: &[Height], time: Duration) {
-        let lanes = self
-            .lanes
-            .iter()
-            .zip(heights)
-            .zip(&self.committed_heights[0]);
-        let certified_at = lanes
+        // A commit that spans a view change measures the view change.
+        if self.liveness_rules.is_takeover_pending() {
+            return;
+        }
+        let lanes = self.lanes.iter_mut().zip(heights);
+        let latencies = (lanes.zip(&self.committed_heights[0]))
             .filter(|((lane, height), master_height)| {
                 **height > lane.backup_height().max(**master_height)
             })
-            .filter_map(|((lane, height), _)| lane.get_certification_time(*height))
-            .max();
-        if let Some(certified_at) = certified_at {
-            self.liveness_rules
-                .record_ordering_latency(time - certified_at);
+            .filter_map(|((lane, height), _)| {
+                let latency = time - lane.get_certification_time(*height)?;
+                Some(*lane.ordering_latency.insert(latency))
+            });
+        if let Some(latency) = latencies.min() {
+            self.liveness_rules.record_ordering_latency(latency);
         }
     }
 

@@ -108,16 +108,16 @@ impl Lane {
         if height <= self.store.delivered().height || self.store.find(batch.tip()).is_some() {
             return false;
         }
-        let total_bytes = self.store.pending_bytes() + stored.size_bytes();
         if let Some(certified) = self.store.get_certified_tip(height) {
             return certified == batch.tip();
         }
         // A batch that does not link to the chain gives way to one that does, unless it is acked.
         let is_height_free = self.store.get(height).is_none()
             || (batch.parent() == self.tip() && height > self.own_ack.stored.height);
+        // The last batch may exceed the budget, since a node's evidence is admitted whatever its size.
         is_height_free
             && height <= self.certified().height + config.lane_window
-            && total_bytes <= 2 * config.lane_budget_bytes
+            && self.store.pending_bytes() < 2 * config.lane_budget_bytes
     }
 
     /// A certified batch is taken even if the lane is full, because it identifies its parent. The

@@ -256,6 +256,8 @@ fn restart_before_the_origin_is_delivered_reports_no_loss() -> TestResult {
     let behavior = handle.start_custom(Box::new(StallExecution));
     simulation.start_node(OWNER);
     assert!(simulation.run_until(from_s(20), |s| count_epoch_changes(s, OWNER) == 1)?);
+    // The lane's share of execution falls below its backlog.
+    simulation.run_for(from_s(3))?;
     simulation.submit_probe(OWNER);
     simulation.run_for(from_ms(400))?;
     let last_block = simulation.history().blocks().last().expect("blocks exist");

@@ -73,10 +73,11 @@ impl LivenessRules {
     }
 
     pub fn record_ordering_latency(&mut self, latency: Duration) {
-        // A commit that spans a view change measures the view change.
-        if self.takeover.is_none() {
-            self.ordering_latency = (self.ordering_latency + latency) / 2;
-        }
+        self.ordering_latency = (self.ordering_latency + latency) / 2;
+    }
+
+    pub fn limit_ordering_latency(&mut self, latency: Duration) {
+        self.ordering_latency = self.ordering_latency.min(latency);
     }
 
     pub fn record_master_commit(&mut self, time: Duration) {

@@ -128,3 +128,16 @@ fn time_to_forward_a_certificate_is_not_charged_to_the_primary() {
     };
     assert_eq!(observer.run(20_000, delay_proposals), None);
 }
+
+#[test]
+fn lane_whose_batches_are_ordered_slowly_does_not_lengthen_the_new_view_timeout() {
+    let mut observer = Observer::new();
+    observer.run(500, propose_nothing);
+    observer.backup_count = 0;
+    assert_eq!(observer.run(700, propose_nothing), None);
+    let mut heights = [0; LANE_COUNT];
+    heights[0] = observer.height - 700 / STEP_MS;
+    (observer.watchdog).record_commit(InstanceId(1), &heights, observer.now);
+    observer.watchdog.record_view(View(1), observer.now);
+    assert_eq!(observer.run(5000, propose_nothing).unwrap().0, 600);
+}
