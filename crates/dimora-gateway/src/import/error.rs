@@ -160,8 +160,15 @@ pub enum Problem {
          if it is complete, add a line end"
     )]
     CutRow(String),
-    #[error("the title {0:?} may state another currency or unit than the rows are read in")]
-    UnitInTitle(String),
+    #[error(
+        "amount {0:?} lacks the decimals that other rows have, so a stray or missing delimiter \
+         may have shifted the row; write its decimals"
+    )]
+    UnpaddedAmount(String),
+    #[error(
+        "the title {0:?} may state a scale, another currency or a later date, and a title is not obeyed"
+    )]
+    InstructionInTitle(String),
     #[error(
         "column {name:?} is not known, and its value {text:?} could change the payment; \
          if it cannot, pass --ignore-column {name:?}"

@@ -98,7 +98,12 @@ fn title_that_states_another_unit_is_refused() {
         let input = format!("{title}\nid,payee,amount\nA,bank-2,7.00\n");
         import_with_options(input, &build_euro_options()).map_err(|error| error.to_string())
     };
-    for title in ["Currency: USD", "Amounts in thousands", "Zahlungen (TEUR)"] {
+    for title in [
+        "Currency: USD",
+        "Amounts in thousands",
+        "Zahlungen (TEUR)",
+        "Value date: 2999-01-01",
+    ] {
         assert!(import(title).unwrap_err().starts_with("row 1: the title"));
     }
     import("Payments in EUR, January").unwrap();

@@ -16,6 +16,8 @@ fn unquoted_delimiter_does_not_change_an_amount_or_an_id() {
         "id,payee,amount,reference\nB,b,7,25,\n",
         "id,payee,amount,reference,note\nB,b,1,250,000\n",
         "id,payee,reference,amount,note\nB,b,Invoices 7,8,100.00,\n",
+        "id,payee,amount,reference\nB,b,7,25\nA,b,1.00,x\n",
+        "id,payee,amount,reference\nA,b,1.00,x\nB,b,4711\n",
         "payee,amount,reference,id,note\nb,1,x,A,\nb,5,Rent, May,B,\n",
     ] {
         let error = import_in_euros(input).unwrap_err();

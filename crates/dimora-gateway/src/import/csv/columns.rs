@@ -64,6 +64,7 @@ const HARMLESS_WORDS: &str = "\
     remittance reference ref extra info information tag tags label row index \
     address addr street city town zip postcode postal country region province email mail phone \
     telephone tel mobile fax contact website name customer client supplier vendor company iban \
+    subject message details author county building house floor suite location \
     department dept team project category centre center invoice po contract \
     notiz notizen kommentar bemerkung bemerkungen anmerkung beschreibung verwendungszweck \
     adresse anschrift strasse straße ort stadt plz land telefon kunde kundennummer lieferant \
@@ -76,11 +77,12 @@ const HARMLESS_WORDS: &str = "\
     opmerking opmerkingen omschrijving adres straat plaats naam klant afdeling factuur";
 
 /// Words that may accompany a harmless word, as in `payee address line 2`.
-const QUALIFIER_WORDS: &str = "payee beneficiary creditor recipient internal our your billing \
+const QUALIFIER_WORDS: &str = "payee beneficiary creditor debtor recipient internal our your billing \
     cost first last full line number no nr num id code e of de du";
 
 /// Whole names whose words are not all harmless.
-const HARMLESS_NAMES: &str = "invoicedate ordernumber orderno orderid createdby preparedby";
+const HARMLESS_NAMES: &str =
+    "invoicedate ordernumber orderno orderid createdby preparedby enteredby";
 
 pub fn classify_column(name: &str) -> ColumnKind {
     match name.to_ascii_lowercase().as_str() {

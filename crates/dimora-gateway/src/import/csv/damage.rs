@@ -7,7 +7,7 @@ use super::amount::split_unit;
 use super::columns::ColumnKind;
 use super::header::Header;
 use super::rows::Row;
-use crate::import::error::Problem;
+use crate::import::error::{ImportError, Location, Problem};
 use crate::import::number::{NumberError, normalize_cell_number};
 
 /// Compares each row with the header and with the rows before it.
@@ -16,6 +16,10 @@ pub struct DamageDetector {
     /// The number of cells in the first row below the header.
     first_cell_count: Option<usize>,
     previous_decimal_separator: Option<char>,
+    /// An amount such as `12.50` shows that the file's author writes all decimals.
+    has_padded_amount: bool,
+    /// The error for the first whole amount that could be part of a shifted row.
+    suspect_amount: Option<ImportError>,
 }
 
 impl DamageDetector {
@@ -45,6 +49,34 @@ impl DamageDetector {
         check_amount_position(row, header)
     }
 
+    /// In `A,bank-2,12,50` and in `A,bank-2,4711`, the number of cells shows no damage. Such a row is
+    /// refused if other amounts in the file are padded with decimals.
+    pub fn check_decimals(
+        &mut self,
+        row: &Row<'_>,
+        header: &Header,
+        currency: Currency,
+    ) -> Result<(), ImportError> {
+        let (amount, next) = (row.get_cell(header.amount), row.get_cell(header.amount + 1));
+        self.has_padded_amount |=
+            amount.ends_with('0') && find_decimal_separator(amount, currency).is_some();
+        let is_whole = currency.decimal_count() > 0
+            && !row.is_quoted(header.amount)
+            && amount.bytes().all(|byte| byte.is_ascii_digit());
+        if is_whole && self.suspect_amount.is_none() {
+            let may_continue = header.delimiter == b','
+                && matches!(next.len(), 2 | 3)
+                && next.bytes().all(|byte| byte.is_ascii_digit());
+            // A valid currency after the amount shows that no cell before it is missing.
+            let may_lack_cell = row.cell_count() < header.columns.len()
+                && header.currency.is_none_or(|index| index < header.amount);
+            self.suspect_amount = (may_continue || may_lack_cell)
+                .then(|| Problem::UnpaddedAmount(amount.to_owned()).at(Location::Row(row.number)));
+        }
+        let error = self.suspect_amount.take_if(|_| self.has_padded_amount);
+        error.map_or(Ok(()), Err)
+    }
+
     /// Refuses a last row without a line end if a cut could have changed its payment.
     pub fn check_end(
         &mut self,
@@ -53,7 +85,7 @@ impl DamageDetector {
         currency: Currency,
     ) -> Result<(), Problem> {
         let (number, unit) = split_unit(row.get_cell(header.amount));
-        let decimals = split_decimals(number, currency);
+        let decimals = find_decimal_separator(number, currency);
         let previous_separator = std::mem::replace(&mut self.previous_decimal_separator, decimals);
         if row.has_line_end {
             return Ok(());
@@ -82,7 +114,7 @@ impl DamageDetector {
 }
 
 /// Returns the decimal separator of `number` if it has all the decimals of `currency`.
-fn split_decimals(number: &str, currency: Currency) -> Option<char> {
+fn find_decimal_separator(number: &str, currency: Currency) -> Option<char> {
     let index = number.rfind(['.', ','])?;
     let decimal_count = number.len() - index - 1;
     let is_complete = decimal_count > 0 && decimal_count == currency.decimal_count() as usize;

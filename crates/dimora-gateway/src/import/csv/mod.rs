@@ -22,7 +22,7 @@ use self::rows::{Row, RowReader};
 pub use self::table::{TableRow, read_table};
 use super::ImportOptions;
 use super::agents::{AgentCheck, AliasKind, Party};
-use super::dates::TimeRange;
+use super::dates::{DateKind, TimeRange};
 use super::error::{ImportError, Location, Problem, name_field};
 use super::instruction::{
     Instruction, OriginalIds, check_formula_wrapper, normalize_reference, parse_text_id,
@@ -45,20 +45,26 @@ pub fn read_csv(
     while let Some(row) = rows.read_row()? {
         let locate = |problem: Problem| problem.at(Location::Row(row.number));
         if row.number < header.row_number {
-            check_title(&row, header, options).map_err(locate)?;
+            check_title(&row, header, options, now).map_err(locate)?;
         } else if row.number > header.row_number && row.iter_cells().any(|cell| !cell.is_empty()) {
             detector.check_shape(&row, header).map_err(locate)?;
             let mut instruction = parse_payment(&row, header, options).map_err(locate)?;
             let checks = read_other_cells(&row, header, now, &mut instruction).map_err(locate)?;
             let end = detector.check_end(&row, header, instruction.currency);
             end.map_err(locate)?;
+            detector.check_decimals(&row, header, instruction.currency)?;
             accept(instruction, checks)?;
         }
     }
     Ok(())
 }
 
-fn check_title(row: &Row<'_>, header: &Header, options: &ImportOptions) -> Result<(), Problem> {
+fn check_title(
+    row: &Row<'_>,
+    header: &Header,
+    options: &ImportOptions,
+    now: Timestamp,
+) -> Result<(), Problem> {
     // Sorting a sheet together with its header moves transfers above it.
     if parse_payment(row, header, options).is_ok() {
         return Err(Problem::TransferAboveHeader);
@@ -67,10 +73,18 @@ fn check_title(row: &Row<'_>, header: &Header, options: &ImportOptions) -> Resul
         let currency = word.parse::<Currency>();
         header.currency.is_none() && currency.is_ok_and(|it| Some(it) != options.currency)
     };
+    let is_future_date = |word: &str| {
+        // A bare number is more often a batch number than a date.
+        let result = TimeRange::parse(word, DateKind::Settlement, now);
+        word.contains(['-', '.', '/']) && matches!(result, Err(Problem::FutureSettlement(_)))
+    };
     for cell in row.iter_cells() {
         let has_scale = (split_words(cell).iter()).any(|word| is_listed(SCALE_WORDS, word));
-        if has_scale || (cell.split(|it: char| !it.is_alphabetic())).any(is_other_currency) {
-            return Err(Problem::UnitInTitle(cell.to_owned()));
+        if has_scale
+            || cell.split([' ', ':']).any(is_future_date)
+            || (cell.split(|it: char| !it.is_alphabetic())).any(is_other_currency)
+        {
+            return Err(Problem::InstructionInTitle(cell.to_owned()));
         }
     }
     Ok(())
