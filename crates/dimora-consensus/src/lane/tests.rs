@@ -4,20 +4,17 @@ use super::*;
 
 const OWNER: NodeId = NodeId(0);
 
+fn build_next_batch(lane: &Lane) -> StoredBatch {
+    let batch = Batch::new(OWNER, lane.tip(), Timestamp::default(), Vec::new());
+    let key = SecretKey::from_seed([1; 32]);
+    let batch = Signed::sign(batch, OWNER, &key, &Digest::default());
+    StoredBatch::new(Arc::new(batch), false, Verification::Valid)
+}
+
 /// Adds a batch, certifies its parent, and returns the height that the node then acks.
 fn extend_lane(lane: &mut Lane, config: &Config) -> Height {
     lane.mark_certified(lane.tip());
-    let batch = Batch::new(OWNER, lane.tip(), Timestamp::default(), Vec::new());
-    let batch = Signed::sign(
-        batch,
-        OWNER,
-        &SecretKey::from_seed([1; 32]),
-        &Digest::default(),
-    );
-    lane.insert(
-        StoredBatch::new(Arc::new(batch), false, Verification::Valid),
-        config,
-    );
+    lane.insert(build_next_batch(lane), config);
     lane.advance_ack(config, &mut Vec::new());
     lane.own_ack().stored.height
 }
@@ -89,4 +86,16 @@ fn tip_below_an_unlinked_certificate_is_proven_until_it_is_committed() {
     assert_eq!(list_proven_tips(&lane), [low, high]);
     lane.mark_committed(low);
     assert_eq!(lane.proofs.keys().collect::<Vec<_>>(), [&9]);
+}
+
+#[test]
+fn lane_stores_one_batch_that_exceeds_its_whole_budget() {
+    let mut lane = create_lane();
+    let config = Config {
+        lane_budget_bytes: 1,
+        ..Config::default()
+    };
+    assert!(lane.is_admissible(&build_next_batch(&lane), &config));
+    lane.insert(build_next_batch(&lane), &config);
+    assert!(!lane.is_admissible(&build_next_batch(&lane), &config));
 }

@@ -3,6 +3,7 @@
 //! The models hold the rules and not the production code, which the simulator drives. Each rule is
 //! also removed in turn, to show that the checker finds the violation.
 
+mod depth;
 mod replacement;
 mod view_change;
 

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::error::NodeError;
 use crate::lifecycle::Threads;
 
-/// The core stops admitting and fetching while execution is behind, which bounds the queue.
+/// The core stops acking and delivering while execution is behind, which bounds the queue.
 /// Dropping this handle writes a checkpoint and ends the thread.
 pub struct BlockQueue(mpsc::Sender<(Arc<Block>, Instant)>);
 
