@@ -56,8 +56,8 @@ tests:
 
   - interval: 10s
     input_series:
-      - { series: 'dimora_view{instance="bad"}', values: 3x190 4x10 }
-      - { series: 'dimora_view{instance="good"}', values: 3x10 4x190 }
+      - { series: 'dimora_replacement_age_seconds{instance="bad"}', values: 1e18x190 0+10x10 }
+      - { series: 'dimora_replacement_age_seconds{instance="good"}', values: 1e18x190 86400+10x10 }
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="DimoraMasterReplaced",alertstate="firing"})
         eval_time: 33m
@@ -65,8 +65,11 @@ tests:
 
   - interval: 10s
     input_series:
-      - { series: 'dimora_view{instance="bad"}', values: 3x150 8x50 }
-      - { series: 'dimora_view{instance="good"}', values: 3x150 7x50 }
+      # The good node sees a rolling restart, and its view jumps as that of a new disk does.
+      - { series: 'dimora_recent_view_ends{kind="replacement",instance="bad"}', values: 0x150 5x50 }
+      - { series: 'dimora_recent_view_ends{kind="replacement",instance="good"}', values: 0x150 4x50 }
+      - { series: 'dimora_recent_view_ends{kind="handover",instance="good"}', values: 0x150 13x50 }
+      - { series: 'dimora_view{instance="good"}', values: 0x150 40x50 }
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="DimoraFrequentReplacements",alertstate="firing"})
         eval_time: 33m
@@ -119,11 +122,12 @@ tests:
 
   - interval: 10s
     input_series:
-      - { series: 'dimora_outdated_disk_events_total{instance="bad"}', values: 1x200 }
-      - { series: 'dimora_outdated_disk_events_total{instance="good"}', values: 0x200 }
+      # The bad node loses its data a second time after two hours.
+      - { series: 'dimora_outdated_disk_age_seconds{instance="bad"}', values: 0+10x720 0+10x80 }
+      - { series: 'dimora_outdated_disk_age_seconds{instance="good"}', values: 0+10x800 }
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="DimoraDiskOutdated",alertstate="firing"})
-        eval_time: 33m
+        eval_time: 130m
         exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
 
   - interval: 10s
@@ -150,5 +154,74 @@ tests:
       - { series: 'dimora_damaged_segments{instance="good"}', values: 0x100 1x100 }
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="DimoraDamagedSegments",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_start_time_seconds{instance="bad"}', values: 1x185 1860x2 _ 1895x2 1930x2 _ 1965x4 }
+      - { series: 'dimora_start_time_seconds{instance="good"}', values: 1x185 1860x15 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraNodeRestarting",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_max_wait_seconds{instance="bad"}', values: 60x200 }
+      - { series: 'dimora_ready{instance="bad"}', values: 1x200 }
+      - { series: 'dimora_max_wait_seconds{instance="good"}', values: 0.2x196 2x1 0.2x3 }
+      - { series: 'dimora_ready{instance="good"}', values: 1x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraBanksDelayed",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_refused_requests_per_second{instance="bad"}', values: 40x200 }
+      - { series: 'dimora_ready{instance="bad"}', values: 1x200 }
+      - { series: 'dimora_refused_requests_per_second{instance="good"}', values: 0x196 3x1 0x3 }
+      - { series: 'dimora_ready{instance="good"}', values: 1x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraBanksDelayed",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_full_history_nodes{instance="bad"}', values: 4x200 }
+      - { series: 'dimora_quorum_nodes{instance="bad"}', values: 9x200 }
+      - { series: 'dimora_full_history_nodes{instance="good"}', values: 5x200 }
+      - { series: 'dimora_quorum_nodes{instance="good"}', values: 9x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraHistoryAtRisk",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_backup_age_seconds{instance="bad"}', values: 1e18x200 }
+      - { series: 'dimora_backup_age_seconds{instance="good"}', values: 86400+10x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraBackupOld",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_problems{kind="wrong_clock",instance="bad"}', values: 0x180 1x20 }
+      - { series: 'dimora_problems{kind="unfinished_key_change",instance="good"}', values: 1x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraProblem",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_problems{kind="unfinished_key_change",instance="bad"}', values: 1x200 }
+      - { series: 'dimora_problems{kind="unfinished_key_change",instance="good"}', values: 0x150 1x50 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraKeyChangeUnfinished",alertstate="firing"})
         eval_time: 33m
         exp_samples: [{ labels: '{instance="bad"}', value: 1 }]

@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes"
 
+      - alert: DimoraNodeRestarting
+        expr: changes(dimora_start_time_seconds[15m]) >= 3
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} restarted {{ $value }} times in 15 minutes"
+
       - alert: DimoraNoQuorum
         expr: dimora_voting_nodes < dimora_quorum_nodes
         for: 15s
@@ -22,6 +28,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has a quorum but executes no blocks"
+
+      - alert: DimoraBanksDelayed
+        expr: (dimora_max_wait_seconds > 1 or dimora_refused_requests_per_second > 0) and dimora_ready == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Banks wait over 1 s or are refused on {{ $labels.instance }}"
 
       - alert: DimoraQuorumMarginLow
         expr: dimora_voting_nodes == dimora_quorum_nodes
@@ -38,13 +51,13 @@ groups:
           summary: "{{ $labels.instance }} has not voted for 10 minutes"
 
       - alert: DimoraMasterReplaced
-        expr: delta(dimora_view[10m]) > 0
+        expr: dimora_replacement_age_seconds < 600
         labels: { severity: info }
         annotations:
           summary: "The master primary was replaced, as seen by {{ $labels.instance }}"
 
       - alert: DimoraFrequentReplacements
-        expr: dimora_view - min_over_time(dimora_view[30m]) > 4
+        expr: dimora_recent_view_ends{kind="replacement"} > 4
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} saw {{ $value }} replacements in 30 minutes"
@@ -80,7 +93,7 @@ groups:
           summary: "The data directory of {{ $labels.instance }} is running out of space"
 
       - alert: DimoraDiskOutdated
-        expr: dimora_outdated_disk_events_total > 0 unless dimora_outdated_disk_events_total offset 1h > 0
+        expr: min_over_time(dimora_outdated_disk_age_seconds[1h]) < 600
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} started with an old, empty or damaged disk"
@@ -91,6 +104,34 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot repair {{ $value }} log segments"
+
+      - alert: DimoraHistoryAtRisk
+        expr: dimora_full_history_nodes < (dimora_quorum_nodes + 1) / 2
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} knows only {{ $value }} nodes that hold the oldest blocks, fewer than f+1"
+
+      - alert: DimoraBackupOld
+        expr: dimora_backup_age_seconds > 2 * 86400
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has no backup from the last two days"
+
+      - alert: DimoraProblem
+        expr: dimora_problems{kind!="unfinished_key_change"} > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.kind }}; its status page gives the way out"
+
+      - alert: DimoraKeyChangeUnfinished
+        expr: dimora_problems{kind="unfinished_key_change"} > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "A node's former key is not revoked yet, as seen by {{ $labels.instance }}"
 
       - alert: DimoraLimitHit
         expr: rate(dimora_limit_hits_total[2m]) > 1

@@ -11,6 +11,10 @@ use dimora_types::{DecodeError, PublicKey};
 pub enum NodeError {
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: String, cause: io::Error },
+    #[error(
+        "the limit on open files is {limit}, and a node needs at least {required}; raise it with ulimit -n or LimitNOFILE="
+    )]
+    OpenFileLimit { limit: usize, required: usize },
     #[error("cannot open the data directory {}: {cause}", path.display())]
     DataDirectory { path: PathBuf, cause: io::Error },
     #[error("storage failed, so the node neither votes nor replies: {0}")]

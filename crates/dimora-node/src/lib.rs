@@ -28,6 +28,8 @@ mod node;
 mod peers;
 mod pipeline;
 mod process;
+mod socket;
+mod socket_budget;
 mod token_bucket;
 mod updates;
 

@@ -3,30 +3,23 @@
 //! Handshakes have a thread of their own, so a flood of them delays neither votes nor receipts.
 //! Clients' handshakes start one at a time, so a peer's handshake does not queue behind them.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_transport::{Acceptor, Channel, Refusal};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 
 use crate::banks::BankService;
 use crate::connection_pool::ConnectionPool;
 use crate::context::Context;
-use crate::error::NodeError;
 use crate::peers::InboundLinks;
-use crate::process::get_open_file_limit;
+pub use crate::socket::BoundSocket;
+use crate::socket::{Accepted, ListeningSocket};
+use crate::socket_budget::SocketBudget;
 
-/// Every bank may reconnect at once after a restart.
-const MAX_HANDSHAKE_COUNT: usize = 4096;
-const LISTEN_BACKLOG: u32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The pause after a failed `accept`, which usually means that no file descriptor is free.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Listener {
     pub context: Arc<Context>,
@@ -39,56 +32,18 @@ pub struct Listener {
     pub bank_runtime: Handle,
 }
 
-/// A bound socket that does not listen yet, so that connections fail at once during recovery.
-pub struct BoundSocket {
-    socket: TcpSocket,
-    pub address: SocketAddr,
-}
-
-impl BoundSocket {
-    pub fn bind(address: &str) -> Result<Self, NodeError> {
-        let bind = || {
-            let resolved = std::net::ToSocketAddrs::to_socket_addrs(address)?.next();
-            let resolved = resolved.ok_or(std::io::ErrorKind::AddrNotAvailable)?;
-            let socket = if resolved.is_ipv4() {
-                TcpSocket::new_v4()
-            } else {
-                TcpSocket::new_v6()
-            }?;
-            socket.set_reuseaddr(true)?;
-            socket.bind(resolved)?;
-            Ok(Self {
-                address: socket.local_addr()?,
-                socket,
-            })
-        };
-        bind().map_err(|cause| NodeError::Listen {
-            address: address.to_owned(),
-            cause,
-        })
-    }
-
-    pub fn listen(self, runtime: &Handle) -> Result<TcpListener, NodeError> {
-        let _runtime_guard = runtime.enter();
-        let address = self.address.to_string();
-        self.socket
-            .listen(LISTEN_BACKLOG)
-            .map_err(|cause| NodeError::Listen { address, cause })
-    }
-}
-
 impl Listener {
-    pub async fn run(self, socket: TcpListener) {
-        let limit = self.context.metrics.limits.create(
-            "handshakes",
-            MAX_HANDSHAKE_COUNT.min(get_open_file_limit() / 5),
-        );
+    pub async fn run(self, mut socket: ListeningSocket) {
+        let budget = SocketBudget::read(self.context.cluster.nodes().len());
+        let limits = &self.context.metrics.limits;
+        let limit = limits.create("handshakes", budget.handshake_count);
         let (listener, handshakes) = (Arc::new(self), ConnectionPool::new(limit));
+        let permits = Arc::new(Semaphore::new(budget.accepted_count));
         loop {
-            let (stream, address) = accept_connection(&socket).await;
+            let accepted = socket.accept_connection(&permits).await;
             let (listener, slot) = (listener.clone(), handshakes.insert());
             tokio::spawn(async move {
-                let handshake = timeout(HANDSHAKE_TIMEOUT, listener.route(stream, address));
+                let handshake = timeout(HANDSHAKE_TIMEOUT, listener.route(accepted));
                 if !matches!(slot.run_until_evicted(handshake).await, Some(Ok(true))) {
                     listener.context.metrics.failed_handshakes.inc();
                 }
@@ -97,7 +52,12 @@ impl Listener {
     }
 
     /// Returns true if a service has taken the connection.
-    async fn route(&self, stream: TcpStream, address: SocketAddr) -> bool {
+    async fn route(&self, accepted: Accepted) -> bool {
+        let Accepted {
+            stream,
+            address,
+            permit,
+        } = accepted;
         let client_turn = async {
             let _turn = self.client_queue.lock().await;
             // The runtime polls its sockets and runs every other ready task before this resumes.
@@ -106,13 +66,14 @@ impl Listener {
         let error = match self.acceptor.accept(stream, client_turn).await {
             Err(error) => error,
             Ok(incoming) if incoming.channel == Channel::Client => {
-                self.bank_runtime
-                    .spawn(self.banks.clone().serve_connection(incoming));
+                let serve = self.banks.clone().serve_connection(incoming);
+                self.bank_runtime.spawn(hold_permit(serve, permit));
                 return true;
             }
             Ok(incoming) => match self.peers.find_link(&incoming) {
                 Some(link) => {
-                    self.peer_runtime.spawn(link.serve_connection(incoming));
+                    self.peer_runtime
+                        .spawn(hold_permit(link.serve_connection(incoming), permit));
                     return true;
                 }
                 None => incoming.refuse(Refusal::UnknownNodeKey).await,
@@ -123,12 +84,6 @@ impl Listener {
     }
 }
 
-pub async fn accept_connection(socket: &TcpListener) -> (TcpStream, SocketAddr) {
-    loop {
-        match socket.accept().await {
-            Ok(connection) => return connection,
-            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
-        }
-        sleep(ACCEPT_RETRY_DELAY).await;
-    }
+async fn hold_permit(serve: impl Future<Output = ()>, _permit: OwnedSemaphorePermit) {
+    serve.await;
 }

@@ -10,6 +10,7 @@ use crate::error::NodeError;
 use crate::hooks::Hooks;
 use crate::monitor::logging::start_logging;
 use crate::node::Node;
+use crate::socket_budget::SocketBudget;
 
 /// How long a master primary that is asked to stop waits for its successor.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -19,6 +20,7 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     let _log_guard = start_logging(config.log_format);
     raise_open_file_limit();
+    SocketBudget::check_open_file_limit(config.cluster.nodes().len())?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build();
@@ -41,8 +43,7 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     })
 }
 
-/// Returns the soft limit on open files. A node gives three quarters of it to clients and a fifth
-/// to handshakes. The rest suffices from 4,096.
+/// Returns the soft limit on open files.
 pub fn get_open_file_limit() -> usize {
     let limit = getrlimit(Resource::Nofile).current;
     limit.map_or(usize::MAX, |limit| limit as usize)

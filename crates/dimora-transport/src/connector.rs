@@ -2,13 +2,21 @@
 
 use std::any::Any;
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
+use std::time::Duration;
 
+use rand::seq::SliceRandom;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::dialer::Endpoint;
 use crate::hello::Channel;
+
+/// Every address of a host name is dialled within this time, however many drop their packets.
+const DIAL_SPAN: Duration = Duration::from_millis(300);
 
 pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin + Any {}
 
@@ -30,9 +38,65 @@ pub struct TcpConnector;
 impl Connector for TcpConnector {
     fn connect<'a>(&'a self, endpoint: &'a Endpoint, _channel: Channel) -> ConnectFuture<'a> {
         Box::pin(async move {
-            let stream = TcpStream::connect(&endpoint.address).await?;
+            let mut addresses: Vec<_> = lookup_host(&endpoint.address).await?.collect();
+            // An address that accepts and then fails the handshake must not win every attempt.
+            addresses.shuffle(&mut rand::rng());
+            let stream = connect_any(&addresses).await?;
             stream.set_nodelay(true)?;
             Ok(Box::new(stream) as BoxedStream)
         })
+    }
+}
+
+/// Starts one attempt after another without ending the earlier ones, as RFC 8305 does. Returns the
+/// first connection, or the last error.
+async fn connect_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let attempt_delay = DIAL_SPAN / addresses.len().max(1) as u32;
+    let (mut addresses, mut attempts) = (addresses.iter(), JoinSet::new());
+    let mut last_error = io::Error::other("the host name has no address");
+    loop {
+        if let Some(address) = addresses.next() {
+            attempts.spawn(TcpStream::connect(*address));
+        }
+        match timeout(attempt_delay, attempts.join_next()).await {
+            Ok(Some(result)) => match result? {
+                Ok(stream) => return Ok(stream),
+                Err(error) => last_error = error,
+            },
+            Ok(None) => return Err(last_error),
+            Err(_elapsed) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+
+    fn bind_socket() -> TcpSocket {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        socket
+    }
+
+    #[tokio::test]
+    async fn address_after_a_silent_and_a_closed_one_is_reached() {
+        // Linux drops the connection requests that exceed a listener's backlog.
+        let silent = bind_socket().listen(0).unwrap();
+        let silent_address = silent.local_addr().unwrap();
+        let _backlog_entry = TcpStream::connect(silent_address).await.unwrap();
+        let closed = bind_socket();
+        let open = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let [closed_address, open_address] =
+            [closed.local_addr(), open.local_addr()].map(Result::unwrap);
+
+        let addresses = [silent_address, closed_address, open_address];
+        let stream = timeout(Duration::from_secs(60), connect_any(&addresses)).await;
+        assert_eq!(stream.unwrap().unwrap().peer_addr().unwrap(), open_address);
+
+        let error = connect_any(&[closed_address]).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
     }
 }

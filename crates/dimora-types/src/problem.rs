@@ -47,6 +47,24 @@ pub enum Problem {
 }
 
 impl Problem {
+    /// The kinds whose series the `problems` metric has from the start.
+    pub const KINDS: [&str; 4] = [
+        "wrong_clock",
+        "duplicate_process",
+        "block_unavailable",
+        "unfinished_key_change",
+    ];
+
+    /// Returns `None` for a problem of the node that reports it.
+    pub fn named_node(&self) -> Option<NodeId> {
+        match self {
+            Self::WrongClock { node, .. }
+            | Self::DuplicateProcess { node }
+            | Self::UnfinishedKeyChange { node } => Some(*node),
+            _ => None,
+        }
+    }
+
     /// Returns the name that JSON and the label of the `problems` metric use.
     pub fn kind(&self) -> &'static str {
         match self {

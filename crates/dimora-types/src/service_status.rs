@@ -60,4 +60,13 @@ impl ServiceStatus {
     pub fn is_delayed(&self) -> bool {
         self.refused_per_s > 0 || self.max_wait_ms > MAX_NORMAL_WAIT_MS
     }
+
+    pub fn describe_delay(&self) -> String {
+        let Self {
+            max_wait_ms,
+            refused_per_s,
+            ..
+        } = self;
+        format!("banks wait up to {max_wait_ms} ms, and {refused_per_s} requests/s are refused")
+    }
 }

@@ -141,9 +141,11 @@ async fn run_node(config_path: &Path) -> Result<()> {
     }
     let result = tokio::task::spawn_blocking(|| dimora_node::run(config)).await?;
     result.map_err(|error| match error {
-        NodeError::Listen { .. } | NodeError::DataDirectory { .. } => error.into(),
+        NodeError::Listen { .. }
+        | NodeError::OpenFileLimit { .. }
+        | NodeError::DataDirectory { .. } => error.into(),
         // A restart cannot succeed, so the systemd unit does not attempt one after this status.
-        NodeError::KeyReplaced(_) => ExitStatus::Rejected.into_error(error),
+        NodeError::KeyReplaced(_) | NodeError::Halted(_) => ExitStatus::Rejected.into_error(error),
         _ => ExitStatus::Unknown.into_error(error),
     })
 }

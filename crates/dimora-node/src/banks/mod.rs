@@ -32,9 +32,8 @@ use crate::context::Context;
 use crate::hooks::ResponseFilter;
 use crate::monitor::limit::Limit;
 use crate::pipeline::VerificationQueue;
-use crate::process::get_open_file_limit;
+use crate::socket_budget::SocketBudget;
 
-const MAX_CLIENT_CONNECTION_COUNT: usize = 49_152;
 const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A request whose signature has not been checked yet.
@@ -73,7 +72,7 @@ impl BankService {
         let limits = &context.metrics.limits;
         let member_limits = MemberLimits::new(limits, config.bank_limits);
         let pending_bytes = config.consensus.lane_budget_bytes;
-        let connection_count = MAX_CLIENT_CONNECTION_COUNT.min(get_open_file_limit() / 4 * 3);
+        let connection_count = SocketBudget::read(context.cluster.nodes().len()).client_count;
         Arc::new(Self {
             context: context.clone(),
             verifier,

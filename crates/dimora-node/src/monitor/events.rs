@@ -32,6 +32,7 @@ pub fn record_event(metrics: &Metrics, event: &Event) {
             peer_sequence,
         } => {
             metrics.outdated_disk_events.inc();
+            metrics.service.record_outdated_disk();
             warn!(
                 is_damaged,
                 stored_sequence,

@@ -15,15 +15,16 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::Monitor;
 use crate::connection_pool::ConnectionPool;
-use crate::listener::accept_connection;
+use crate::socket::ListeningSocket;
+use crate::socket_budget::SocketBudget;
 
-const MAX_HTTP_CONNECTION_COUNT: usize = 64;
+/// The views that one answer of `/api/replacements` covers.
+const PAGE_VIEW_COUNT: u64 = 16;
 
 /// The core publishes its status ten times a second.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,7 +36,9 @@ const PAGE: &str = concat!(
     "<style>",
     include_str!("page/style.css"),
     "</style><script>",
+    include_str!("page/dom.js"),
     include_str!("page/plot.js"),
+    include_str!("page/view_ends.js"),
     include_str!("page/page.js"),
     "</script>",
 );
@@ -51,13 +54,12 @@ struct HttpState {
     disk_reader: Arc<Semaphore>,
 }
 
-pub async fn serve(monitor: Arc<Monitor>, socket: TcpListener) {
-    let limit = monitor
-        .context
-        .metrics
-        .limits
-        .create("http_connections", MAX_HTTP_CONNECTION_COUNT);
-    let connections = ConnectionPool::new(limit);
+pub async fn serve(monitor: Arc<Monitor>, mut socket: ListeningSocket) {
+    let context = &monitor.context;
+    let count = SocketBudget::read(context.cluster.nodes().len()).http_count;
+    let connections = ConnectionPool::new(context.metrics.limits.create("http_connections", count));
+    // The extra permit is for the connection that evicts the oldest.
+    let permits = Arc::new(Semaphore::new(count + 1));
     let router = Router::new()
         .route(
             "/",
@@ -74,7 +76,7 @@ pub async fn serve(monitor: Arc<Monitor>, socket: TcpListener) {
             disk_reader: Arc::new(Semaphore::new(1)),
         });
     loop {
-        let (stream, _) = accept_connection(&socket).await;
+        let accepted = socket.accept_connection(&permits).await;
         let (slot, service) = (
             connections.insert(),
             TowerToHyperService::new(router.clone()),
@@ -82,8 +84,11 @@ pub async fn serve(monitor: Arc<Monitor>, socket: TcpListener) {
         // With a timer, hyper closes a connection that sends no request head for 30 s.
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
-            .serve_connection(TokioIo::new(stream), service);
-        tokio::spawn(async move { slot.run_until_evicted(connection).await });
+            .serve_connection(TokioIo::new(accepted.stream), service);
+        tokio::spawn(async move {
+            let _permit = accepted.permit;
+            slot.run_until_evicted(connection).await
+        });
     }
 }
 
@@ -124,9 +129,18 @@ async fn get_overview(State(state): State<HttpState>, query: Query<OverviewQuery
     Json(state.monitor.build_overview(query.after)).into_response()
 }
 
-async fn list_replacements(State(state): State<HttpState>) -> Response {
+#[derive(Deserialize)]
+struct ReplacementQuery {
+    before: Option<u64>,
+}
+
+async fn list_replacements(
+    State(state): State<HttpState>,
+    query: Query<ReplacementQuery>,
+) -> Response {
+    let before = View(query.before.unwrap_or(u64::MAX));
     state
-        .read_disk(|monitor| monitor.list_replacements().map(Some))
+        .read_disk(move |monitor| monitor.list_view_ends(before, PAGE_VIEW_COUNT).map(Some))
         .await
 }
 

@@ -2,38 +2,58 @@
 
 use std::collections::BTreeMap;
 
-use dimora_storage::StorageError;
-use dimora_types::{BankId, ReplicaStatus, View};
-use dimora_watchdog::{EvidenceFile, Verdict, explain_verdict, verify_evidence};
+use dimora_types::{BankId, Height, ReplicaStatus, Timestamp, View, ViewEndKind};
 use serde::Serialize;
 
 use super::Monitor;
+use super::health::Health;
 use super::timeline::Sample;
-
-const LISTED_REPLACEMENT_COUNT: usize = 16;
 
 #[derive(Serialize)]
 pub struct Overview {
     cluster_name: String,
     regions: Vec<String>,
+    health: Health,
     /// Why the node refuses writes, if it does.
     refusal: Option<String>,
+    /// The messages of `status.problems`.
+    problems: Vec<String>,
     status: ReplicaStatus,
+    ledger_height: Height,
     /// The names of the banks that `status` mentions.
     bank_names: BTreeMap<BankId, String>,
     samples: Vec<Sample>,
+    markers: Vec<Marker>,
 }
 
+/// The end of a recent view.
 #[derive(Serialize)]
-pub struct Replacement {
-    verdict: Verdict,
-    explanation: String,
+struct Marker {
+    view: View,
+    kind: ViewEndKind,
+    time: Option<Timestamp>,
+}
+
+/// Returns the greatest height that this node has reached, or that f+1 responsive nodes claim.
+pub(super) fn estimate_ledger_height(status: &ReplicaStatus) -> Height {
+    let responsive_nodes = status.nodes.iter().filter(|node| node.role.is_some());
+    let mut heights: Vec<_> = responsive_nodes.map(|node| node.block_height).collect();
+    heights.sort_unstable();
+    let vouched_height = heights.into_iter().nth_back(status.nodes.len() / 3);
+    (vouched_height.unwrap_or(0)).max(status.block_height.max(status.agreed_height))
 }
 
 impl Monitor {
     pub(super) fn build_overview(&self, after_sequence: u64) -> Overview {
-        let (cluster, status) = (&self.context.cluster, self.context.get_status());
+        let (cluster, status) = (&self.context.cluster, self.context.build_operator_status());
         let banks = status.watchdog.worst_banks.iter().map(|delay| delay.bank);
+        let markers = (self.recent_view_ends.lock().iter())
+            .map(|(view, end)| Marker {
+                view: *view,
+                kind: end.kind,
+                time: end.time,
+            })
+            .collect();
         Overview {
             cluster_name: cluster.spec().name.clone(),
             regions: cluster
@@ -41,53 +61,22 @@ impl Monitor {
                 .iter()
                 .map(|node| node.region.clone())
                 .collect(),
+            health: Health::assess(&status),
             refusal: self
                 .context
                 .check_availability()
                 .err()
                 .map(|refusal| refusal.to_string()),
+            problems: status.problems.iter().map(ToString::to_string).collect(),
+            ledger_height: estimate_ledger_height(&status),
             bank_names: banks.map(|bank| (bank, self.get_bank_name(bank))).collect(),
-            status: ReplicaStatus::clone(&status),
+            status,
             samples: self.timeline.lock().get_samples_after(after_sequence),
+            markers,
         }
     }
 
-    /// Returns the most recent replacements, newest first. It reads the disk.
-    pub(super) fn list_replacements(&self) -> Result<Vec<Replacement>, StorageError> {
-        let current_view = self.context.get_status().view;
-        let first_view = View(
-            current_view
-                .0
-                .saturating_sub(LISTED_REPLACEMENT_COUNT as u64),
-        );
-        let evidence = self
-            .reader
-            .read_evidence(first_view, LISTED_REPLACEMENT_COUNT)?;
-        // Evidence for the current view is stored when a node votes, which may not end the view.
-        let ended_views = evidence
-            .iter()
-            .rev()
-            .filter(|evidence| evidence.view < current_view);
-        let committee = self.context.cluster.committee();
-        let verdicts = ended_views.filter_map(|evidence| verify_evidence(evidence, committee).ok());
-        Ok(verdicts
-            .map(|verdict| Replacement {
-                explanation: explain_verdict(&verdict, |bank| self.get_bank_name(bank)),
-                verdict,
-            })
-            .collect())
-    }
-
-    /// Returns the evidence that ended `view`. It reads the disk.
-    pub(super) fn find_evidence(&self, view: View) -> Result<Option<EvidenceFile>, StorageError> {
-        let has_ended = view < self.context.get_status().view;
-        let evidence = self.reader.read_evidence(view, 1)?.pop();
-        let evidence = evidence.filter(|evidence| has_ended && evidence.view == view);
-        let committee = self.context.cluster.committee();
-        Ok(evidence.and_then(|evidence| EvidenceFile::new(evidence, committee).ok()))
-    }
-
-    fn get_bank_name(&self, bank: BankId) -> String {
+    pub(super) fn get_bank_name(&self, bank: BankId) -> String {
         let directory = self.context.directory.read();
         directory
             .get_bank(bank)

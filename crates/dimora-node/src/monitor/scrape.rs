@@ -13,6 +13,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::Monitor;
 use super::logging::get_suppressed_line_count;
+use super::service_metrics::convert_age_to_seconds;
 
 type FloatGauge = Gauge<f64, std::sync::atomic::AtomicU64>;
 
@@ -27,11 +28,18 @@ impl Monitor {
     /// Returns every metric in the OpenMetrics text format.
     pub(super) fn encode_metrics(&self) -> Result<String, fmt::Error> {
         let mut snapshot = Snapshot(Registry::with_prefix("dimora"));
-        let status = self.context.get_status();
+        let status = self.context.build_operator_status();
         let is_ready = self.context.check_availability().is_ok();
         snapshot.add_gauge("ready", "1 if the node accepts requests", is_ready.into());
         snapshot.add_cluster_state(&status);
         snapshot.add_watchdog_state(&status);
+        snapshot.add_service_state(&status);
+        snapshot.add_view_ends(&self.recent_view_ends.lock(), (self.wall_clock)());
+        let start_time_s = convert_to_seconds(self.start_time.0);
+        snapshot.add_gauge("start_time_seconds", "When the node started", start_time_s);
+        let age_s = convert_age_to_seconds(self.context.metrics.service.get_outdated_disk_age());
+        let help = "Time since this process found its disk old, empty or damaged";
+        snapshot.add_gauge("outdated_disk_age_seconds", help, age_s);
         snapshot.add_process_state();
         let mut text = String::new();
         encode_registry(&mut text, &self.context.metrics.registry)?;
@@ -40,10 +48,10 @@ impl Monitor {
     }
 }
 
-struct Snapshot(Registry);
+pub(super) struct Snapshot(Registry);
 
 impl Snapshot {
-    fn add_gauge(&mut self, name: &str, help: &str, value: f64) {
+    pub(super) fn add_gauge(&mut self, name: &str, help: &str, value: f64) {
         self.0.register(name, help, ConstGauge::new(value));
     }
 
@@ -55,9 +63,29 @@ impl Snapshot {
         label: &'static str,
         values: impl Iterator<Item = f64>,
     ) {
-        let family = Family::<[(&str, u64); 1], FloatGauge>::default();
-        for (index, value) in (0..).zip(values) {
-            family.get_or_create(&[(label, index)]).set(value);
+        self.add_labelled_gauges(name, help, label, values.enumerate());
+    }
+
+    pub(super) fn add_labelled_gauges(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        series: impl Iterator<Item = (impl ToString, f64)>,
+    ) {
+        let series = series.map(|(key, value)| ([(label, key.to_string())], value));
+        self.add_gauge_family(name, help, series);
+    }
+
+    pub(super) fn add_gauge_family<const LABEL_COUNT: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        series: impl Iterator<Item = ([(&'static str, String); LABEL_COUNT], f64)>,
+    ) {
+        let family = Family::<_, FloatGauge>::default();
+        for (labels, value) in series {
+            family.get_or_create(&labels).set(value);
         }
         self.0.register(name, help, family);
     }
@@ -80,7 +108,7 @@ impl Snapshot {
             ),
             (
                 "view",
-                "The master's view, which counts the replacements",
+                "The master's view, which counts replacements, handovers and resignations",
                 status.view.0 as f64,
             ),
             (
@@ -111,13 +139,10 @@ impl Snapshot {
         let help = "1 if the peer is responsive and voting";
         let values = nodes().map(|node| (node.role == Some(Role::Voting)).into());
         self.add_indexed_gauges("peer_voting", help, "peer", values);
-        let values = nodes().map(|node| node.block_height as f64);
-        self.add_indexed_gauges(
-            "peer_block_height",
-            "Block height that the peer claims",
-            "peer",
-            values,
-        );
+        let responsive_nodes = nodes().enumerate().filter(|(_, node)| node.role.is_some());
+        let heights = responsive_nodes.map(|(peer, node)| (peer, node.block_height as f64));
+        let help = "Block height that a responsive peer claims";
+        self.add_labelled_gauges("peer_block_height", help, "peer", heights);
         let help = "Bytes of the peer's lane that are not in a block yet";
         let values = nodes().map(|node| node.lane_bytes as f64);
         self.add_indexed_gauges("lane_bytes", help, "peer", values);
@@ -144,7 +169,7 @@ impl Snapshot {
             .iter()
             .map(|instance| instance.primary.0.into());
         self.add_indexed_gauges("agreement_primary", help, "agreement", values);
-        let help = "Transfers per second that the agreement instance orders";
+        let help = "Transfers per second that the agreement instance orders, repeats included";
         let values = watchdog
             .instances
             .iter()
@@ -193,7 +218,7 @@ impl Snapshot {
     }
 }
 
-fn convert_to_seconds(duration_ms: u64) -> f64 {
+pub(super) fn convert_to_seconds(duration_ms: u64) -> f64 {
     Duration::from_millis(duration_ms).as_secs_f64()
 }
 

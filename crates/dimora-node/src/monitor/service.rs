@@ -45,6 +45,7 @@ pub struct ServiceMonitor(Arc<Mutex<State>>);
 struct State {
     activity: Activity,
     storage: StorageFigures,
+    outdated_disk_found_at: Option<Instant>,
     voting_period: Option<VotingPeriod>,
     peer_reports: BTreeMap<NodeId, (Instant, Arc<ServiceStatus>)>,
 }
@@ -61,6 +62,7 @@ impl ServiceMonitor {
         Self(Arc::new(Mutex::new(State {
             activity: Activity::new(Instant::now()),
             storage: StorageFigures::default(),
+            outdated_disk_found_at: None,
             voting_period: None,
             peer_reports: BTreeMap::new(),
         })))
@@ -88,6 +90,14 @@ impl ServiceMonitor {
             let report = (Instant::now(), service.clone());
             self.0.lock().peer_reports.insert(peer, report);
         }
+    }
+
+    pub(super) fn record_outdated_disk(&self) {
+        self.0.lock().outdated_disk_found_at = Some(Instant::now());
+    }
+
+    pub(super) fn get_outdated_disk_age(&self) -> Option<Duration> {
+        self.0.lock().outdated_disk_found_at.map(|at| at.elapsed())
     }
 
     pub(super) fn set_storage_figures(&self, storage: StorageFigures) {

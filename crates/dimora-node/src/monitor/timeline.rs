@@ -1,4 +1,4 @@
-//! The last two minutes of the watchdog's measurements, so that a page opened after an incident
+//! The last two minutes of the node's measurements, so that a page opened after an incident
 //! still shows it.
 
 use std::collections::VecDeque;
@@ -16,8 +16,12 @@ pub struct Sample {
     sequence: u64,
     time: Timestamp,
     view: View,
+    /// Empty while the watchdog does not measure.
     instances: Vec<InstanceMeasurement>,
     worst_bank_delay_ms: u64,
+    settled_per_s: u64,
+    refused_per_s: u64,
+    max_wait_ms: u64,
 }
 
 #[derive(Default)]
@@ -30,12 +34,22 @@ impl Timeline {
             self.0.pop_front();
         }
         let worst_bank_delays = status.watchdog.worst_banks.iter().map(|bank| bank.delay_ms);
+        let service = status.get_own_service();
         self.0.push_back(Sample {
             sequence,
             time,
             view: status.view,
-            instances: status.watchdog.instances.clone(),
+            instances: if status.is_measuring {
+                status.watchdog.instances.clone()
+            } else {
+                Vec::new()
+            },
             worst_bank_delay_ms: worst_bank_delays.max().unwrap_or(0),
+            settled_per_s: service
+                .and_then(|it| it.rates)
+                .map_or(0, |it| it.settled_per_s),
+            refused_per_s: service.map_or(0, |it| it.refused_per_s),
+            max_wait_ms: service.map_or(0, |it| it.max_wait_ms),
         });
     }
 

@@ -1,6 +1,9 @@
 //! `dimora status`: asks every node for its status.
 
+mod claims;
 mod report;
+#[cfg(test)]
+mod tests;
 mod text;
 
 use std::time::{Duration, Instant};
@@ -8,7 +11,9 @@ use std::time::{Duration, Instant};
 use clap::Args;
 use dimora_client::{Client, ClientConfig, ClusterContext};
 use dimora_types::ClusterFile;
+use futures::future::join_all;
 
+use self::claims::LedgerState;
 pub use self::report::StatusReport;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::{ClusterOptions, parse_duration};
@@ -16,9 +21,12 @@ use crate::output::Output;
 
 const WAIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Show the master, the backups, the nodes and the worst-served banks
+/// A node counts a silent peer as voting for a second.
+const PEER_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// Show whether payments flow, the master, the backups and the nodes
 ///
-/// Exits with 3 if no quorum of nodes is voting.
+/// Exits with 3 if the ledger is stalled, or if too few nodes answer to tell.
 #[derive(Args)]
 #[command(after_help = "Example:\n  dimora status --cluster demo/cluster.toml")]
 pub struct Command {
@@ -34,25 +42,20 @@ pub struct Command {
 
 impl Command {
     pub async fn run(self, output: Output) -> CommandResult {
-        let cluster = self.cluster.load()?;
+        let context = self.cluster.create_context()?;
         let started_at = Instant::now();
         let report = loop {
             // A new client each time, so that no back-off delays the answer.
-            let report = fetch_status(&create_observer(cluster.clone(), self.timeout)).await;
+            let client = Client::new_observer(context.clone(), build_config(self.timeout));
+            let report = fetch_status(&client).await;
             if report.is_complete() || self.wait.is_none_or(|wait| started_at.elapsed() >= wait) {
                 break report;
             }
             tokio::time::sleep(WAIT_POLL_INTERVAL).await;
         };
         output.print(&report, &report)?;
-        if !report.has_quorum {
-            let StatusReport {
-                voting_node_count: count,
-                quorum,
-                ..
-            } = report;
-            let message = format!("no quorum: {count} nodes are voting, and {quorum} must be");
-            return Err(ExitStatus::Unknown.into_error(message));
+        if !matches!(report.state, LedgerState::Flowing | LedgerState::Delayed) {
+            return Err(ExitStatus::Unknown.into_error(report.describe_state()));
         }
         if let Some(wait) = self.wait.filter(|_| !report.is_complete()) {
             let message = format!("not every node is voting after {wait:?}");
@@ -62,20 +65,30 @@ impl Command {
     }
 }
 
-pub fn create_observer(cluster: ClusterFile, timeout: Duration) -> Client {
-    let config = ClientConfig {
+fn build_config(timeout: Duration) -> ClientConfig {
+    ClientConfig {
         timeout,
         connect_timeout: timeout,
         ..ClientConfig::default()
-    };
-    Client::new_observer(ClusterContext::new(cluster), config)
+    }
+}
+
+pub fn create_observer(cluster: ClusterFile, timeout: Duration) -> Client {
+    Client::new_observer(ClusterContext::new(cluster), build_config(timeout))
 }
 
 pub async fn fetch_status(client: &Client) -> StatusReport {
-    let queries = client
-        .cluster()
-        .committee()
-        .nodes()
-        .map(|node| client.get_status(node));
-    StatusReport::new(&client.cluster(), &futures::future::join_all(queries).await)
+    let started_at = Instant::now();
+    let nodes: Vec<_> = client.cluster().committee().nodes().collect();
+    let mut answers = join_all(nodes.iter().map(|node| client.get_status(*node))).await;
+    let report = StatusReport::new(&client.cluster(), &answers);
+    if !report.has_quorum || report.reached_node_count >= report.quorum {
+        return report;
+    }
+    // The quorum rests on nodes that do not answer. If they have just failed, the others do not
+    // know it yet, and so they are asked again.
+    tokio::time::sleep_until((started_at + PEER_TIMEOUT).into()).await;
+    let reached = (nodes.iter().zip(&mut answers)).filter(|(_, answer)| answer.is_ok());
+    join_all(reached.map(async |(node, answer)| *answer = client.get_status(*node).await)).await;
+    StatusReport::new(&client.cluster(), &answers)
 }

@@ -1,18 +1,79 @@
 //! The status report as text.
 
-use std::fmt;
+use std::fmt::{self, Formatter};
 
-use dimora_types::Role;
+use dimora_types::{Height, Role, TransferRates};
 
+use super::claims::LedgerState;
 use super::report::{BankReport, InstanceReport, NodeReport, StatusReport};
 
-impl fmt::Display for StatusReport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+impl StatusReport {
+    /// Returns one sentence on whether payments flow.
+    pub fn describe_state(&self) -> String {
+        let Self {
+            voting_node_count,
+            quorum,
+            reached_node_count,
+            ..
+        } = self;
+        match self.state {
+            LedgerState::Flowing => "payments flow".to_owned(),
+            LedgerState::Delayed => "payments are delayed".to_owned(),
+            LedgerState::Stalled => {
+                "the ledger is stalled: a quorum votes, but executes no blocks".to_owned()
+            }
+            LedgerState::NoQuorum => {
+                format!("no quorum: {voting_node_count} nodes are voting, and {quorum} must be")
+            }
+            LedgerState::Unknown => format!(
+                "unknown: this machine reaches {reached_node_count} of {} nodes, which cannot tell \
+                 whether there is no quorum or its own network is at fault",
+                self.nodes.len()
+            ),
+        }
+    }
+
+    fn write_summary(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "State     {}", self.describe_state())?;
+        for NodeReport { node, service, .. } in &self.nodes {
+            if let Some(service) = service.as_ref().filter(|it| it.is_delayed()) {
+                writeln!(
+                    formatter,
+                    "Delay     node {node}: {}",
+                    service.describe_delay()
+                )?;
+            }
+        }
+        for problem in &self.problems {
+            let nodes: Vec<_> = problem.reporters.iter().map(ToString::to_string).collect();
+            writeln!(
+                formatter,
+                "Problem   {} (reported by node {})",
+                problem.message,
+                nodes.join(", ")
+            )?;
+        }
+        if let Some(TransferRates {
+            settled_per_s,
+            reserved_per_s,
+            rejected_per_s,
+            repeated_per_s,
+        }) = self.rates
+        {
+            writeln!(
+                formatter,
+                "Transfers {settled_per_s}/s settled, {reserved_per_s}/s reserved, \
+                 {rejected_per_s}/s rejected, {repeated_per_s}/s repeated"
+            )?;
+        }
         if let (Some(view), Some(primary)) = (self.view, self.master_primary) {
             writeln!(formatter, "Master    node {primary}, view {view}")?;
         }
         if let (Some(height), Some(time)) = (self.block_height, &self.ledger_time) {
             writeln!(formatter, "Ledger    block {height} at {time}")?;
+        }
+        if self.state == LedgerState::Unknown {
+            return Ok(());
         }
         let (voting_count, node_count) = (self.voting_node_count, self.nodes.len());
         write!(
@@ -24,11 +85,15 @@ impl fmt::Display for StatusReport {
             margin => writeln!(formatter, "the ledger is stalled until {} more do", -margin)?,
         }
         match self.cooldown_remaining_ms.div_ceil(1000) {
-            0 => writeln!(formatter, "Cooldown  none")?,
-            seconds => writeln!(formatter, "Cooldown  {seconds} s left")?,
+            0 => writeln!(formatter, "Cooldown  none"),
+            seconds => writeln!(formatter, "Cooldown  {seconds} s left"),
         }
+    }
 
-        writeln!(formatter, "\ninstance  primary  transfers/s  lag ms")?;
+    fn write_watchdog(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        if !self.instances.is_empty() {
+            writeln!(formatter, "\ninstance  primary    ordered/s  lag ms")?;
+        }
         for InstanceReport {
             instance,
             primary,
@@ -40,61 +105,74 @@ impl fmt::Display for StatusReport {
                 true => "master".to_owned(),
                 false => format!("backup {instance}"),
             };
-            writeln!(
-                formatter,
-                "{name:<9} {primary:>7} {transfers_per_s:>12} {lag_ms:>7}"
-            )?;
+            let [rate, lag] =
+                [transfers_per_s, lag_ms].map(|it| format_known(self.is_measuring.then_some(it)));
+            writeln!(formatter, "{name:<9} {primary:>7} {rate:>12} {lag:>7}")?;
         }
         if !self.worst_banks.is_empty() {
-            writeln!(formatter, "\nworst-served bank     delay ms")?;
+            writeln!(formatter, "\ndelayed by the master delay ms")?;
         }
         for BankReport { bank, delay_ms } in &self.worst_banks {
             writeln!(formatter, "{bank:<21} {delay_ms:>8}")?;
         }
-        write!(
-            formatter,
-            "\nnode  region        address                state"
-        )?;
-        self.nodes
-            .iter()
-            .try_for_each(|node| write!(formatter, "\n{node}"))
+        Ok(())
     }
 }
 
-impl fmt::Display for NodeReport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+fn format_known(value: Option<impl ToString>) -> String {
+    value.map_or("-".to_owned(), |value| value.to_string())
+}
+
+impl fmt::Display for StatusReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        self.write_summary(formatter)?;
+        self.write_watchdog(formatter)?;
         write!(
             formatter,
-            "{:>4}  {:<13} {:<22} ",
-            self.node, self.region, self.address
+            "\nnode  region        address                version   wait ms  refused/s  state"
         )?;
+        for report in &self.nodes {
+            let NodeReport {
+                node,
+                region,
+                address,
+                ..
+            } = report;
+            let service = report.service.as_ref();
+            write!(
+                formatter,
+                "\n{node:>4}  {region:<13} {address:<22} {:<9} {:>7}  {:>9}  {}",
+                format_known(service.map(|it| &it.version)),
+                format_known(service.map(|it| it.max_wait_ms)),
+                format_known(service.map(|it| it.refused_per_s)),
+                report.describe_state(self.block_height.unwrap_or(0))
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl NodeReport {
+    fn describe_state(&self, ledger_height: Height) -> String {
+        let error = self.error.as_deref().unwrap_or("");
         let role = match self.role {
-            None => return write!(formatter, "down: {}", self.error.as_deref().unwrap_or("")),
+            None if self.is_seen_voting => {
+                return format!("votes, but does not answer this machine: {error}");
+            }
+            None => return format!("no answer: {error}"),
             Some(Role::Starting) => "starting",
             Some(Role::Recovering) => "recovering",
             Some(Role::CatchingUp) => "catching up",
             Some(Role::Voting) => "voting",
         };
-        write!(
-            formatter,
-            "{role}, block {}",
-            self.block_height.unwrap_or(0)
-        )?;
+        let height = self.block_height.unwrap_or(0);
+        let mut text = format!("{role}, block {height}");
+        if self.is_behind {
+            text += &format!(", {} behind", ledger_height.saturating_sub(height));
+        }
         if !self.recovering_lanes.is_empty() {
-            write!(
-                formatter,
-                ", {} lanes recovering",
-                self.recovering_lanes.len()
-            )?;
+            text += &format!(", {} lanes recovering", self.recovering_lanes.len());
         }
-        match (self.is_behind, self.block_height) {
-            (false, _) => Ok(()),
-            (true, Some(0)) => write!(formatter, ", behind"),
-            (true, _) => write!(
-                formatter,
-                ", {} s behind",
-                self.behind_ms.unwrap_or(0) / 1000
-            ),
-        }
+        text
     }
 }

@@ -12,6 +12,7 @@ mod guide;
 mod import;
 mod import_agents;
 mod node_replacement;
+mod open_files;
 mod outages;
 mod payments;
 mod repeats;

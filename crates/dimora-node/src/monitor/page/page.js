@@ -1,14 +1,25 @@
 // @ts-check
-// Polls the node and renders its status. Text from the node is inserted as text, never as markup.
+// Polls the node and renders its status.
 
 /** @typedef {{transfers_per_s: number, lag_ms: number}} Measurement */
 /**
  * @typedef {object} Sample
  * @property {number} sequence
  * @property {number} time
- * @property {number} view
  * @property {Measurement[]} instances
  * @property {number} worst_bank_delay_ms
+ * @property {number} settled_per_s
+ * @property {number} refused_per_s
+ * @property {number} max_wait_ms
+ */
+/**
+ * @typedef {object} Service
+ * @property {string} version
+ * @property {{settled_per_s: number, rejected_per_s: number, repeated_per_s: number} | null} rates
+ * @property {number} refused_per_s
+ * @property {number} max_wait_ms
+ * @property {number} oldest_block_height
+ * @property {number | null} backup_age_s
  */
 /**
  * @typedef {object} Status
@@ -18,198 +29,197 @@
  * @property {number} block_height
  * @property {number} voting_node_count
  * @property {number} quorum
+ * @property {boolean} is_measuring
  * @property {{primary: number}[]} instances
- * @property {{role: string | null, block_height: number}[]} nodes
+ * @property {{role: string | null, block_height: number, service: Service | null}[]} nodes
  * @property {{instances: Measurement[], worst_banks: {bank: number, delay_ms: number}[], cooldown_remaining_ms: number}} watchdog
  */
 /**
  * @typedef {object} Overview
  * @property {string} cluster_name
  * @property {string[]} regions
- * @property {string | null} refusal
+ * @property {{state: string, headline: string, detail: string}} health
+ * @property {string[]} problems
  * @property {Status} status
+ * @property {number} ledger_height
  * @property {Record<number, string>} bank_names
  * @property {Sample[]} samples
- */
-/**
- * @typedef {object} Replacement
- * @property {{view: number, old_primary: number, new_primary: number, rule: string, time: number | null}} verdict
- * @property {string} explanation
+ * @property {{view: number, kind: string, time: number | null}[]} markers
  */
 
 const POLL_INTERVAL_MS = 500;
-const REQUEST_TIMEOUT_MS = 3000;
+const STALE_AGE_MS = 2000;
 const PLOT_SPAN_MS = 120_000;
 const LISTED_BANK_COUNT = 8;
-/** Evidence is ordered after the view changes, so the list is reloaded for this long. */
-const EVIDENCE_TIMEOUT_MS = 10_000;
 /** The watchdog's margin: the master is late above this lag. */
 const LAG_MARGIN_MS = 250;
+const MAX_NORMAL_WAIT_MS = 1000;
+const UNKNOWN = "–";
 
 /** @type {Sample[]} */
 let samples = [];
-let lastView = { view: -1, seenAt: 0 };
-let renderedViews = /** @type {string | null} */ (null);
-
-/** @param {string} id */
-const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
-/** @param {number} value */
-const formatNumber = (value) => value.toLocaleString("en");
+let answeredAt = Date.now();
 
 /**
- * @param {string} tag
- * @param {(string | Node)[]} children
- * @param {string} [className]
+ * @param {number} delayMs
+ * @param {number} limitMs
  */
-function createElement(tag, children, className = "") {
-  const element = Object.assign(document.createElement(tag), { className });
-  element.append(...children);
-  return element;
-}
+const createDelay = (delayMs, limitMs) => createValue(`${formatNumber(delayMs)}\u00a0ms`, delayMs > limitMs);
+/** @param {Service} service */
+const createRefusals = (service) => createValue(formatNumber(service.refused_per_s), service.refused_per_s > 0);
+/** @param {string | null} role */
+const formatRole = (role) => (role ?? "unresponsive").replace("_", " ");
 
 /**
- * @param {string} text
- * @param {boolean} isBad
+ * @param {string} headline
+ * @param {string} detail
+ * @param {"good" | "warning" | "bad"} level
  */
-const createValue = (text, isBad) => createElement("span", [text], isBad ? "bad" : "");
-/** @param {number} delayMs */
-const createDelay = (delayMs) => createValue(`${formatNumber(delayMs)} ms`, delayMs > LAG_MARGIN_MS);
-
-/**
- * @param {string[]} headings
- * @param {(string | Node)[][]} rows
- */
-function createTable(headings, rows) {
-  /** @type {(tag: string, cells: (string | Node)[]) => HTMLElement} */
-  const createRow = (tag, cells) => createElement("tr", cells.map((cell) => createElement(tag, [cell])));
-  return createElement("table", [createRow("th", headings), ...rows.map((row) => createRow("td", row))]);
-}
-
-/**
- * @param {string} text
- * @param {boolean} isGood
- */
-function renderState(text, isGood) {
-  Object.assign(getElement("state"), { textContent: text, className: isGood ? "good" : "bad" });
+function renderState(headline, detail, level) {
+  renderInto("state", `${{ good: "✓", warning: "⚠", bad: "✕" }[level]} ${headline}`);
+  getElement("state").className = level;
+  renderInto("detail", detail);
 }
 
 /** @param {Overview} overview */
-function renderSummary({ cluster_name, regions, refusal, status }) {
+function renderVerdict({ cluster_name, regions, health, problems, status }) {
   const identity = `${cluster_name}, node ${status.node} in ${regions[status.node]}`;
-  getElement("identity").textContent = identity;
-  document.title = `Dimora: ${identity}`;
-  renderState(refusal ? `Refusing writes: ${refusal}` : "Accepting transfers", !refusal);
+  renderInto("identity", identity);
+  document.title = `${health.headline}: ${identity}`;
+  const level = health.state === "flowing" ? "good" : health.state === "delayed" ? "warning" : "bad";
+  renderState(health.headline, health.detail, level);
+  const roles = [...new Set(status.nodes.map(({ role }) => role))].filter((role) => role !== "voting");
+  const groups = roles.map((role) => {
+    const indexes = status.nodes.flatMap((node, index) => (node.role === role ? [index] : []));
+    return `${indexes.length > 1 ? "nodes" : "node"} ${indexes.join(", ")} (${formatRole(role)})`;
+  });
+  const text = groups.length > 0 ? `Missing: ${groups.join("; ")}.` : `All ${status.nodes.length} nodes vote.`;
+  renderInto("missing", createValue(text, groups.length > 0));
+  renderInto("problems", ...problems.map((problem) => createElement("li", [createValue(problem, true)])));
+}
+
+/** @param {Overview} overview */
+function renderSummary({ status }) {
+  const service = /** @type {Service} */ (status.nodes[status.node].service);
+  const { rates } = service;
   const margin = status.voting_node_count - status.quorum;
   const cooldownS = Math.ceil(status.watchdog.cooldown_remaining_ms / 1000);
-  /** @type {[string, string | Node][]} */
+  /** @type {[string, Child][]} */
   const figures = [
-    ["Master primary", `node ${status.master_primary}`],
-    ["View", formatNumber(status.view)],
-    ["Voting nodes", `${status.voting_node_count} of ${status.nodes.length}`],
-    ["Margin to the quorum", createValue(String(margin), margin <= 0)],
+    ["Settled transfers/s", rates ? formatNumber(rates.settled_per_s) : UNKNOWN],
+    ["Rejected/s; repeated/s", rates ? [rates.rejected_per_s, rates.repeated_per_s].map(formatNumber).join("; ") : UNKNOWN],
+    ["Requests refused here/s", createRefusals(service)],
+    ["Longest wait for a receipt here", createDelay(service.max_wait_ms, MAX_NORMAL_WAIT_MS)],
+    ["Voting nodes", createValue(`${status.voting_node_count} of ${status.nodes.length}, margin ${margin}`, margin <= 0)],
+    ["Master primary", `node ${status.master_primary}, view ${formatNumber(status.view)}`],
     ["Block height", formatNumber(status.block_height)],
     ["Watchdog cooldown", cooldownS > 0 ? `${cooldownS} s` : "none"],
   ];
-  getElement("summary").replaceChildren(
+  renderInto(
+    "summary",
     ...figures.map(([name, value]) => createElement("div", [createElement("dt", [name]), createElement("dd", [value])])),
   );
 }
 
 /** @param {Overview} overview */
-function renderTables({ regions, bank_names, status }) {
+function renderWatchdog({ bank_names, status }) {
   const instanceRows = status.watchdog.instances.map((measurement, index) => [
     index === 0 ? "master" : `backup ${index}`,
     `node ${status.instances[index].primary}`,
-    formatNumber(measurement.transfers_per_s),
-    createDelay(measurement.lag_ms),
+    status.is_measuring ? formatNumber(measurement.transfers_per_s) : UNKNOWN,
+    status.is_measuring ? createDelay(measurement.lag_ms, LAG_MARGIN_MS) : UNKNOWN,
   ]);
-  getElement("instances").replaceChildren(createTable(["Instance", "Primary", "Transfers/s", "Lag"], instanceRows));
+  const table = createTable(["Instance", "Primary", "Ordered/s", "Lag"], instanceRows);
+  renderInto("instances", table, createNote("Ordered transfers include repeats and rejections."));
 
   const bankRows = status.watchdog.worst_banks
     .slice(0, LISTED_BANK_COUNT)
-    .map(({ bank, delay_ms }) => [bank_names[bank], createDelay(delay_ms)]);
-  getElement("banks").replaceChildren(
-    bankRows.length > 0
-      ? createTable(["Bank", "Longest recent delay"], bankRows)
-      : createElement("p", ["The master has delayed no bank recently."], "note"),
-  );
-
-  const nodeRows = status.nodes.map(({ role, block_height }, index) => [
-    `node ${index}`,
-    regions[index],
-    createValue((role ?? "unresponsive").replace("_", " "), role !== "voting"),
-    formatNumber(Math.max(0, status.block_height - block_height)),
-  ]);
-  getElement("nodes").replaceChildren(createTable(["Node", "Region", "Role", "Blocks behind"], nodeRows));
+    .map(({ bank, delay_ms }) => [bank_names[bank], createDelay(delay_ms, LAG_MARGIN_MS)]);
+  const note = status.is_measuring ? "The master has delayed no bank recently." : "Measured only while this node votes in a quorum.";
+  renderInto("banks", bankRows.length > 0 ? createTable(["Bank", "Longest recent delay"], bankRows) : createNote(note));
 }
 
-/** @param {Sample[]} newSamples */
-function renderPlots(newSamples) {
-  samples.push(...newSamples);
+/** @param {Overview} overview */
+function renderNodes({ regions, ledger_height, status }) {
+  /** @param {number | null} ageS */
+  const formatBackupAge = (ageS) => (ageS === null ? "none" : `${(ageS / 3600).toFixed(1)} h ago`);
+  const rows = status.nodes.map(({ role, block_height, service }, index) => {
+    const height = index === status.node ? status.block_height : block_height;
+    return [
+      `node ${index}`,
+      regions[index],
+      createValue(formatRole(role), role !== "voting"),
+      service?.version ?? UNKNOWN,
+      role === null ? UNKNOWN : formatNumber(Math.max(0, ledger_height - height)),
+      service ? createDelay(service.max_wait_ms, MAX_NORMAL_WAIT_MS) : UNKNOWN,
+      service ? createRefusals(service) : UNKNOWN,
+      service ? formatNumber(service.oldest_block_height) : UNKNOWN,
+      service ? formatBackupAge(service.backup_age_s) : UNKNOWN,
+    ];
+  });
+  const headings = ["Node", "Region", "Role", "Version", "Blocks behind", "Longest wait", "Refused/s", "Oldest block", "Backup"];
+  renderInto("nodes", createTable(headings, rows));
+}
+
+/** @param {Overview} overview */
+function renderPlots(overview) {
+  samples.push(...overview.samples);
   const newest = samples.at(-1);
   if (!newest) return;
   samples = samples.filter(({ time }) => time <= newest.time && time > newest.time - PLOT_SPAN_MS);
-  /** @type {(className: string, getValue: (sample: Sample) => number) => Series} */
+  /** @type {(className: string, getValue: (sample: Sample) => number | undefined) => Series} */
   const createSeries = (className, getValue) => ({
     className,
-    points: samples.map((sample) => [sample.time, getValue(sample)]),
+    points: samples.flatMap((sample) => {
+      const value = getValue(sample);
+      return value === undefined ? [] : [[sample.time, value]];
+    }),
   });
   /** @param {keyof Measurement} field */
   const createInstanceSeries = (field) =>
-    newest.instances
-      .map((_, index) => createSeries(index === 0 ? "master" : "backup", (sample) => sample.instances[index][field]))
+    overview.status.instances
+      .map((_, index) => createSeries(index === 0 ? "master" : "backup", (sample) => sample.instances[index]?.[field]))
       .reverse();
-  const markers = samples
-    .filter((sample, index) => index > 0 && sample.view > samples[index - 1].view)
-    .map(({ time, view }) => ({ time, label: `view ${view - 1} ends` }));
-  drawPlot(getElement("rate-plot"), createInstanceSeries("transfers_per_s"), markers, 10);
-  const bankSeries = createSeries("bank", (sample) => sample.worst_bank_delay_ms);
-  drawPlot(getElement("lag-plot"), [bankSeries, ...createInstanceSeries("lag_ms")], markers, LAG_MARGIN_MS);
+  const markers = overview.markers.flatMap(({ view, kind, time }) => (time === null ? [] : [{ time, label: `${kind} ${view}` }]));
+  const rates = [
+    createSeries("settled", (sample) => sample.settled_per_s),
+    ...createInstanceSeries("transfers_per_s"),
+    createSeries("refused", (sample) => sample.refused_per_s),
+  ];
+  drawPlot(getElement("rate-plot"), rates, markers, 10);
+  const delays = [
+    createSeries("settled", (sample) => sample.max_wait_ms),
+    createSeries("bank", (sample) => (sample.instances.length > 0 ? sample.worst_bank_delay_ms : undefined)),
+    ...createInstanceSeries("lag_ms"),
+  ];
+  drawPlot(getElement("lag-plot"), delays, markers, LAG_MARGIN_MS);
 }
 
-/** @param {Replacement[]} replacements */
-function renderReplacements(replacements) {
-  // Rendering an unchanged list would undo what the reader has expanded or selected.
-  const views = replacements.map(({ verdict }) => verdict.view).join();
-  if (views === renderedViews) return;
-  renderedViews = views;
-  const entries = replacements.map(({ verdict, explanation }, index) => {
-    const time = verdict.time === null ? "" : `, ${new Date(verdict.time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
-    const title = `View ${verdict.view}: node ${verdict.old_primary} → node ${verdict.new_primary}, rule ${verdict.rule}${time}`;
-    const link = Object.assign(createElement("a", ["Download the signed evidence"]), {
-      href: `api/evidence/${verdict.view}`,
-      download: `evidence-${verdict.view}.json`,
-    });
-    const children = [createElement("summary", [title]), createElement("pre", [explanation]), link];
-    return Object.assign(createElement("details", children), { open: index === 0 });
-  });
-  const placeholder = createElement("p", ["The ledger holds no evidence of a recent replacement."], "note");
-  getElement("replacements").replaceChildren(...(entries.length > 0 ? entries : [placeholder]));
+/** It has a timer of its own, because a request to a frozen node takes seconds to fail. */
+function renderStaleness() {
+  const ageMs = Date.now() - answeredAt;
+  document.body.classList.toggle("stale", ageMs > STALE_AGE_MS);
+  if (ageMs <= STALE_AGE_MS) return;
+  document.title = "The node does not answer";
+  renderState(document.title, `The figures below are stale: ${Math.floor(ageMs / 1000)} s old.`, "bad");
 }
 
-/** @param {string} path */
-async function fetchJson(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) throw new Error(`${path} returned status ${response.status}`);
-  return response.json();
+async function refreshOverview() {
+  /** @type {Overview} */
+  const overview = await fetchJson(`api/overview?after=${samples.at(-1)?.sequence ?? 0}`);
+  answeredAt = Date.now();
+  currentView = overview.status.view;
+  for (const render of [renderVerdict, renderSummary, renderWatchdog, renderNodes, renderPlots]) render(overview);
 }
 
-async function refreshPage() {
-  try {
-    /** @type {Overview} */
-    const overview = await fetchJson(`api/overview?after=${samples.at(-1)?.sequence ?? 0}`);
-    renderSummary(overview);
-    renderTables(overview);
-    renderPlots(overview.samples);
-    if (overview.status.view !== lastView.view) lastView = { view: overview.status.view, seenAt: Date.now() };
-    const hasNewestEvidence = renderedViews?.split(",")[0] === String(lastView.view - 1);
-    if (!hasNewestEvidence && Date.now() < lastView.seenAt + EVIDENCE_TIMEOUT_MS) {
-      renderReplacements(await fetchJson("api/replacements"));
-    }
-  } catch (error) {
-    renderState(`The node does not answer, so the data is stale (${error})`, false);
+/** @param {() => Promise<void>} refresh */
+async function pollForever(refresh) {
+  for (;;) {
+    await refresh().catch(console.warn);
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
-  setTimeout(refreshPage, POLL_INTERVAL_MS);
 }
 
-refreshPage();
+setInterval(renderStaleness, POLL_INTERVAL_MS / 2);
+pollForever(refreshOverview);
+pollForever(refreshViewEnds);

@@ -1,14 +1,19 @@
 // @ts-check
 // Draws time series as SVG.
-"use strict";
 
 /** @typedef {{className: string, points: [number, number][]}} Series Points are [time in ms, value]. */
 /** @typedef {{time: number, label: string}} Marker */
 
-const PLOT_MARGIN = { left: 52, right: 14, top: 16, bottom: 20 };
+const PLOT_MARGIN = { left: 62, right: 16, top: 48, bottom: 24 };
 const GRID_LINE_COUNT = 4;
 const MIN_SPAN_MS = 30_000;
-const TIME_LABEL_SPACING = 110;
+const TIME_LABEL_SPACING = 70;
+/** A line is broken where two points are further apart. */
+const MAX_POINT_GAP_MS = 1000;
+const LABEL_ROW_COUNT = 3;
+const LABEL_ROW_HEIGHT = 14;
+/** Of the 11 px monospace font. */
+const CHARACTER_WIDTH = 6.8;
 
 /**
  * @param {Element} parent
@@ -64,16 +69,39 @@ function drawPlot(svg, series, markers, minTop) {
   }
   const timeStep = roundUpStep((spanMs * TIME_LABEL_SPACING) / Math.max(1, right - left));
   for (let age = 0; age <= spanMs; age += timeStep) {
-    const position = { x: getX(endTime - age), y: bottom + 15, "text-anchor": "middle" };
-    appendShape(svg, "text", position, age === 0 ? "now" : `−${age / 1000} s`);
+    const position = { x: getX(endTime - age), y: bottom + 19, "text-anchor": "middle" };
+    appendShape(svg, "text", position, `${age === 0 ? "" : "−"}${age / 1000} s`);
   }
   for (const line of series) {
-    const coordinates = line.points.map(([time, value]) => `${getX(time).toFixed(1)},${getY(value).toFixed(1)}`);
-    appendShape(svg, "polyline", { class: line.className, points: coordinates.join(" ") });
+    const commands = line.points.map(([time, value], index) => {
+      const isConnected = index > 0 && Math.abs(time - line.points[index - 1][0]) <= MAX_POINT_GAP_MS;
+      return `${isConnected ? "L" : "M"}${getX(time).toFixed(1)},${getY(value).toFixed(1)}`;
+    });
+    appendShape(svg, "path", { class: line.className, d: commands.join("") });
   }
-  for (const { time, label } of markers) {
-    const x = getX(time);
-    appendShape(svg, "line", { class: "marker", x1: x, x2: x, y1: top - 2, y2: bottom });
-    appendShape(svg, "text", { class: "marker", x, y: top - 6, "text-anchor": "end" }, label);
+  const visibleMarkers = markers.filter(({ time }) => time <= endTime && time >= endTime - spanMs);
+  drawMarkers(svg, visibleMarkers.map(({ time, label }) => ({ x: getX(time), label })), bottom);
+}
+
+/**
+ * Draws a line for each marker. The newest get their labels first, for as long as there is room.
+ * @param {Element} svg
+ * @param {{x: number, label: string}[]} markers
+ * @param {number} bottom
+ */
+function drawMarkers(svg, markers, bottom) {
+  const rowStarts = Array(LABEL_ROW_COUNT).fill(Infinity);
+  const labels = markers.toSorted((a, b) => b.x - a.x).map(({ x, label }) => {
+    const width = (label.length + 1) * CHARACTER_WIDTH;
+    const end = Math.max(x, width);
+    const row = rowStarts.findIndex((start) => end <= start);
+    const y = row < 0 ? PLOT_MARGIN.top : (LABEL_ROW_COUNT - row - 1) * LABEL_ROW_HEIGHT;
+    appendShape(svg, "line", { class: "marker", x1: x, x2: x, y1: y + 2, y2: bottom });
+    if (row < 0) return [];
+    rowStarts[row] = end - width;
+    return [{ label, position: { x: end - 3, y: y + 11 } }];
+  });
+  for (const { label, position } of labels.flat()) {
+    appendShape(svg, "text", { class: "marker", "text-anchor": "end", ...position }, label);
   }
 }

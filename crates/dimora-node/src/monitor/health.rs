@@ -1,0 +1,78 @@
+//! The answer to the first question about a ledger: do payments flow?
+
+use dimora_types::{ReplicaStatus, Role};
+use serde::Serialize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HealthState {
+    Flowing,
+    Delayed,
+    Stalled,
+    NotVoting,
+    NoQuorum,
+}
+
+#[derive(Serialize)]
+pub struct Health {
+    pub state: HealthState,
+    headline: &'static str,
+    detail: String,
+}
+
+impl Health {
+    pub fn assess(status: &ReplicaStatus) -> Self {
+        let create = |state, headline, detail| Self {
+            state,
+            headline,
+            detail,
+        };
+        let ReplicaStatus {
+            voting_node_count,
+            quorum,
+            ..
+        } = status;
+        if voting_node_count < quorum {
+            let detail =
+                format!("It reaches {voting_node_count} voting nodes, and needs {quorum}.");
+            return create(
+                HealthState::NoQuorum,
+                "Payments are stopped on this node",
+                detail,
+            );
+        }
+        if status.role != Role::Voting {
+            let detail = "It does not vote yet, so banks use the other nodes.".to_owned();
+            return create(
+                HealthState::NotVoting,
+                "This node serves no payments",
+                detail,
+            );
+        }
+        let own_service = status.get_own_service();
+        if let Some(service) = own_service.filter(|service| service.is_stalled()) {
+            let age_s = service.last_block_age_ms / 1000;
+            let detail =
+                format!("A quorum answers, but this node has executed no block for {age_s} s.");
+            return create(HealthState::Stalled, "Payments are stalled", detail);
+        }
+        let nodes = status.nodes.iter().enumerate();
+        let services = nodes
+            .filter(|(_, node)| node.role == Some(Role::Voting))
+            .filter_map(|(index, node)| Some((index, node.service.as_ref()?)));
+        let delayed: Vec<_> = services.filter(|(_, it)| it.is_delayed()).collect();
+        let worst = (delayed.iter()).max_by_key(|(_, it)| (it.max_wait_ms, it.refused_per_s));
+        if let Some((node, service)) = worst {
+            let (count, delay) = (delayed.len(), service.describe_delay());
+            let detail =
+                format!("Nodes that report delays: {count}. The worst is node {node}: {delay}.");
+            return create(HealthState::Delayed, "Payments are delayed", detail);
+        }
+        let rates = own_service.and_then(|service| service.rates);
+        let detail = match rates.map_or(0, |rates| rates.settled_per_s) {
+            0 => "No transfer has settled in the last 2 s, and no bank is kept waiting.".to_owned(),
+            rate => format!("{rate} transfers settle per second."),
+        };
+        create(HealthState::Flowing, "Payments flow", detail)
+    }
+}

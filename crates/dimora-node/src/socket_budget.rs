@@ -1,0 +1,86 @@
+//! Divides the limit on open files.
+//!
+//! Invariant: accepted connections never hold the descriptors that storage and the links to peers
+//! need, so no number of connections makes a write to the disk fail.
+
+use crate::error::NodeError;
+use crate::process::get_open_file_limit;
+
+const MAX_CLIENT_COUNT: usize = 49_152;
+/// Every bank may reconnect at once after a restart.
+const MAX_HANDSHAKE_COUNT: usize = 4096;
+const MAX_HTTP_COUNT: usize = 64;
+
+/// Storage and the runtimes keep this many descriptors, or half of a smaller limit, or a twentieth
+/// of a larger one.
+const RESERVED_FILE_COUNT: usize = 256;
+
+/// Each peer has a control and a bulk connection in each direction.
+const PEER_SOCKET_COUNT: usize = 2;
+
+/// The numbers of open connections that a node allows.
+#[derive(Clone, Copy, Debug)]
+pub struct SocketBudget {
+    pub client_count: usize,
+    pub handshake_count: usize,
+    pub http_count: usize,
+    /// All connections on the node's port. It exceeds the clients, handshakes and peers together,
+    /// so a new connection is always accepted and can evict an old one.
+    pub accepted_count: usize,
+}
+
+impl SocketBudget {
+    pub fn read(node_count: usize) -> Self {
+        Self::divide(get_open_file_limit(), node_count)
+    }
+
+    pub fn check_open_file_limit(node_count: usize) -> Result<(), NodeError> {
+        let (limit, required) = (get_open_file_limit(), get_min_file_limit(node_count));
+        if limit < required {
+            return Err(NodeError::OpenFileLimit { limit, required });
+        }
+        Ok(())
+    }
+
+    fn divide(file_limit: usize, node_count: usize) -> Self {
+        let file_limit = file_limit.clamp(get_min_file_limit(node_count), 1 << 20);
+        let reserved_count = RESERVED_FILE_COUNT.min(file_limit / 2).max(file_limit / 20);
+        let peer_count = PEER_SOCKET_COUNT * (node_count - 1);
+        let shared_count = file_limit - reserved_count - 2 * peer_count;
+        let http_count = MAX_HTTP_COUNT.min(shared_count / 20);
+        Self {
+            client_count: MAX_CLIENT_COUNT.min(shared_count * 4 / 5),
+            handshake_count: MAX_HANDSHAKE_COUNT.min(shared_count / 10),
+            http_count,
+            accepted_count: shared_count + peer_count - (http_count + 1),
+        }
+    }
+}
+
+fn get_min_file_limit(node_count: usize) -> usize {
+    128 + 8 * node_count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connections_leave_files_for_storage_and_room_for_one_more() {
+        for node_count in [4, 13, 31] {
+            for file_limit in get_min_file_limit(node_count)..70_000 {
+                let budget = SocketBudget::divide(file_limit, node_count);
+                let peer_count = PEER_SOCKET_COUNT * (node_count - 1);
+                let socket_count = budget.accepted_count + budget.http_count + 1 + peer_count;
+                assert!(socket_count + 80 <= file_limit, "{budget:?}");
+                let served_count = budget.client_count + budget.handshake_count + peer_count;
+                assert!(served_count < budget.accepted_count, "{budget:?}");
+                assert!(budget.http_count > 0 && budget.handshake_count > 0);
+            }
+        }
+        assert_eq!(
+            SocketBudget::divide(65_536, 13).client_count,
+            MAX_CLIENT_COUNT
+        );
+    }
+}

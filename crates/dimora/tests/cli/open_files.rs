@@ -1,0 +1,71 @@
+//! A node under a low limit on open files.
+
+use std::net::TcpStream;
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::Signal;
+
+use crate::fixture::{Fixture, wait_until};
+
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn build_node_command(cluster: &Fixture, file_limit: u32) -> Command {
+    let mut command = Command::new("sh");
+    let script =
+        format!("ulimit -n {file_limit} && exec \"$0\" node run --config node-3/node.toml");
+    command.args(["-c", &script, env!("CARGO_BIN_EXE_dimora")]);
+    command.current_dir(cluster.get_path(""));
+    command
+}
+
+/// Linux only, since it counts the node's descriptors in `/proc`.
+#[cfg(target_os = "linux")]
+#[test]
+fn connections_leave_a_node_the_files_that_its_storage_needs() {
+    const FILE_LIMIT: u32 = 160;
+    let cluster = Fixture::start_cluster(4);
+    cluster.signal_node(3, Signal::KILL);
+    wait_until("node 3 is down", || {
+        cluster.get_status()["voting_node_count"] == 3
+    });
+    let output = build_node_command(&cluster, 100).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        message.contains("open files is 100, and a node needs at least 160"),
+        "{message}"
+    );
+
+    let mut command = build_node_command(&cluster, FILE_LIMIT);
+    let mut node = Process(command.stderr(Stdio::null()).spawn().unwrap());
+    cluster
+        .run("status --cluster cluster.toml --wait 60s")
+        .expect_code(0);
+    let config: toml::Table = cluster.read_file("node-3/node.toml").parse().unwrap();
+    let status = cluster.get_status();
+    let addresses = [
+        status["nodes"][3]["address"].as_str(),
+        config["http_address"].as_str(),
+    ];
+    let mut connections = Vec::new();
+    for address in addresses.iter().cycle().take(400) {
+        connections.push(TcpStream::connect(address.unwrap()).unwrap());
+    }
+    cluster
+        .run("status --cluster cluster.toml --wait 60s")
+        .expect_code(0);
+    let file_count = std::fs::read_dir(format!("/proc/{}/fd", node.0.id()))
+        .unwrap()
+        .count();
+    assert!(
+        file_count < FILE_LIMIT as usize / 2,
+        "{file_count} open files"
+    );
+    assert!(node.0.try_wait().unwrap().is_none());
+}
