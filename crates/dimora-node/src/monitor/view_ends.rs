@@ -115,7 +115,12 @@ fn read_takeover_time(reader: &Reader, height: Height) -> Result<Option<Timestam
     if height > 1 && height == reader.get_first_height() {
         return Ok(None);
     }
-    let proposal_time = reader.read_block(height)?.and_then(|it| it.proposal.time);
-    let certificate = reader.read_certificate(height)?;
-    Ok(certificate.map(|it| it.header.time).or(proposal_time))
+    let Some(block) = reader.read_block(height)? else {
+        return Ok(None);
+    };
+    match block.proposal.time {
+        Some(time) => Ok(Some(time)),
+        // A proposal of rule version 1 has no time.
+        None => Ok(reader.read_certificate(height)?.map(|it| it.header.time)),
+    }
 }

@@ -4,6 +4,7 @@ mod bank_service;
 mod config_file;
 mod failures;
 mod faulty_disk;
+mod figures;
 mod fixture;
 mod maintenance;
 mod monitoring;

@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, get_node_key, wait_until};
 
 /// Returns the status code and the body.
-async fn fetch_path(cluster: &Cluster, index: u8, path: &str) -> (u16, String) {
+pub async fn fetch_path(cluster: &Cluster, index: u8, path: &str) -> (u16, String) {
     let address = cluster.get_node(index).http_address().unwrap();
     let mut socket = TcpStream::connect(address).await.unwrap();
     socket

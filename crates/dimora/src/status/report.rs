@@ -69,6 +69,7 @@ pub struct NodeReport {
     pub block_height: Option<Height>,
     /// In ledger time. `None` if the node does not know the time of its last block.
     pub behind_ms: Option<u128>,
+    pub behind_blocks: Option<Height>,
     pub is_behind: bool,
     /// The lanes that the node does not ack yet after a loss of data.
     pub recovering_lanes: Vec<NodeId>,
@@ -185,7 +186,8 @@ fn build_node_report(
     let behind =
         (ledger_time.zip(node_time)).map(|(time, node_time)| time.duration_since(node_time));
     let ledger_height = claims.find_vouched(|status| status.block_height);
-    let is_lower = status.is_some_and(|it| Some(it.block_height) < ledger_height);
+    let behind_blocks =
+        (ledger_height.zip(status)).map(|(height, it)| height.saturating_sub(it.block_height));
     NodeReport {
         node,
         address: spec.address.clone(),
@@ -198,7 +200,9 @@ fn build_node_report(
         view: status.map(|status| status.view),
         block_height: status.map(|status| status.block_height),
         behind_ms: behind.map(|behind| behind.as_millis()),
-        is_behind: is_lower && behind.is_none_or(|behind| behind >= BEHIND_THRESHOLD),
+        behind_blocks,
+        is_behind: behind_blocks > Some(0)
+            && behind.is_none_or(|behind| behind >= BEHIND_THRESHOLD),
         recovering_lanes: status.map_or(Vec::new(), |it| it.recovering_lanes.clone()),
         service: status.and_then(ReplicaStatus::get_own_service).cloned(),
     }

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Formatter};
 
-use dimora_types::{Height, Role, TransferRates};
+use dimora_types::{Role, TransferRates};
 
 use super::claims::LedgerState;
 use super::report::{BankReport, InstanceReport, NodeReport, StatusReport};
@@ -145,15 +145,27 @@ impl fmt::Display for StatusReport {
                 format_known(service.map(|it| &it.version)),
                 format_known(service.map(|it| it.max_wait_ms)),
                 format_known(service.map(|it| it.refused_per_s)),
-                report.describe_state(self.block_height.unwrap_or(0))
+                report.describe_state()
             )?;
         }
         Ok(())
     }
 }
 
+impl fmt::Display for NodeReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "node {} at {}: {}",
+            self.node,
+            self.address,
+            self.describe_state()
+        )
+    }
+}
+
 impl NodeReport {
-    fn describe_state(&self, ledger_height: Height) -> String {
+    fn describe_state(&self) -> String {
         let error = self.error.as_deref().unwrap_or("");
         let role = match self.role {
             None if self.is_seen_voting => {
@@ -168,7 +180,7 @@ impl NodeReport {
         let height = self.block_height.unwrap_or(0);
         let mut text = format!("{role}, block {height}");
         if self.is_behind {
-            text += &format!(", {} behind", ledger_height.saturating_sub(height));
+            text += &format!(", {} behind", self.behind_blocks.unwrap_or(0));
         }
         if !self.recovering_lanes.is_empty() {
             text += &format!(", {} lanes recovering", self.recovering_lanes.len());

@@ -1,0 +1,113 @@
+"""The status page of a real cluster of 13 nodes, whose primary has changed many times."""
+
+import json
+import os
+import signal
+import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from playwright.sync_api import Page, ViewportSize, expect
+
+from browser.harness import DESKTOP, PHONE, BrowserTestCase
+
+HANDOVER_COUNT = 18
+OBSERVER = 0
+STATUS_COMMAND = "dimora status --cluster cluster.toml --json --wait 60s"
+
+
+class StatusPageTest(BrowserTestCase):
+    @classmethod
+    def setUpClass(cls) -> None:
+        super().setUpClass()
+        cls.addClassCleanup(cls.run_program, "dimora local stop --dir .")
+        cls.run_program("dimora local start --dir . --nodes 13 --banks 3")
+        for _ in range(HANDOVER_COUNT):
+            cls.hand_over()
+
+    @classmethod
+    def get_primary(cls) -> int:
+        return int(json.loads(cls.run_program(STATUS_COMMAND))["master_primary"])
+
+    @classmethod
+    def hand_over(cls) -> None:
+        config = f"node-{cls.get_primary()}/node.toml"
+        cls.run_program(f"dimora node handover --config {config} --timeout 60s")
+
+    @contextmanager
+    def pause_nodes(self, *nodes: int) -> Iterator[None]:
+        paths = [self.directory / f"node-{node}/node.pid" for node in nodes]
+        process_ids = [int(path.read_text()) for path in paths]
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGCONT)
+
+    def open_status_page(self, viewport: ViewportSize) -> Page:
+        config = (self.directory / f"node-{OBSERVER}/node.toml").read_text()
+        address = tomllib.loads(config)["http_address"]
+        page = self.open_page(f"http://{address}/", viewport)
+        expect(page.locator("#state")).to_have_text("✓ Payments flow")
+        expect(page.locator("#missing")).to_have_text("All 13 nodes vote.")
+        return page
+
+    def test_every_ended_view_is_listed_with_its_kind_and_no_text_overlaps(
+        self,
+    ) -> None:
+        if self.get_primary() == OBSERVER:
+            self.hand_over()
+        page = self.open_status_page(DESKTOP)
+        with self.pause_nodes(self.get_primary()):
+            replacements = page.locator("summary", has_text=", replacement: node")
+            expect(replacements.first).to_contain_text("UTC")
+        version = self.run_program("dimora --version").split()[-1]
+        for viewport in [DESKTOP, PHONE]:
+            page = self.open_status_page(viewport)
+            page.click("#older")
+            expect(page.locator("summary").last).to_contain_text("View 0, handover")
+            expect(page.locator("summary", has_not_text="UTC")).to_have_count(0)
+            expect(page.locator("#nodes td", has_text=version)).to_have_count(13)
+            self.check_layout(page, "status")
+
+    def test_first_screen_of_a_phone_names_an_outage_and_its_nodes(self) -> None:
+        page = self.open_status_page(PHONE)
+        with self.pause_nodes(3, 5, 8, 11, 12):
+            expect(page.locator("#state")).to_contain_text("✕ Payments are stopped")
+            expect(page.locator("#missing")).to_contain_text("nodes 3, 5, 8, 11, 12")
+            expect(page.locator("#verdict")).to_be_in_viewport(ratio=1)
+            expect(page.locator("#summary dd").first).to_have_text("–")
+            for text in page.locator("span.bad").all_inner_texts():
+                self.assertTrue(text.startswith("⚠"), text)
+            self.check_layout(page, "outage")
+
+    def test_stale_figures_are_dimmed_and_show_their_age(self) -> None:
+        page = self.open_status_page(PHONE)
+        with self.pause_nodes(OBSERVER):
+            expect(page.locator("#state")).to_contain_text("does not answer")
+            expect(page.locator("#detail")).to_contain_text(" s old")
+            expect(page.locator("main")).not_to_have_css("opacity", "1")
+            self.check_layout(page, "stale")
+        expect(page.locator("main")).to_have_css("opacity", "1")
+
+    def test_update_keeps_focus_and_selection(self) -> None:
+        page = self.open_status_page(DESKTOP)
+        entry = page.locator("details").nth(2)
+        view = entry.get_attribute("data-key")
+        entry.locator("summary").click()
+        entry.locator("a").focus()
+        height = page.locator("#summary div", has_text="Block height").locator("dd")
+        height.evaluate("element => getSelection().selectAllChildren(element)")
+        old_height = height.inner_text()
+        newest_view = page.locator("details").first.get_attribute("data-key")
+
+        self.hand_over()
+        expect(page.locator("details").first).not_to_have_attribute(
+            "data-key", str(newest_view)
+        )
+        expect(height).not_to_have_text(old_height)
+        expect(page.locator(f'details[data-key="{view}"] a')).to_be_focused()
+        is_selected = "element => getSelection().toString() === element.textContent"
+        self.assertTrue(height.evaluate(is_selected))
