@@ -151,7 +151,8 @@ impl Client {
     }
 
     pub fn get_statistics(&self) -> ClientStatistics {
-        self.session().inspect(Dispatcher::get_statistics)
+        self.session()
+            .inspect(|dispatcher, _| dispatcher.get_statistics())
     }
 
     /// Starts to connect to the entry node, so that the first request does not wait for it.

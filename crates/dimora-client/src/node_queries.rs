@@ -96,7 +96,7 @@ impl Client {
         let weak_quorum = self.cluster().committee().weak_quorum();
         let ranking = self
             .session()
-            .inspect(|dispatcher| dispatcher.rank_query_nodes());
+            .inspect(|dispatcher, now| dispatcher.rank_query_nodes(now));
         let mut candidates: VecDeque<_> = ranking.iter().map(|&node| (node, None)).collect();
         let mut attempts = FuturesUnordered::new();
         let mut answers: Vec<Vec<AccountEntry>> = Vec::new();

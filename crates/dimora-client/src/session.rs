@@ -85,8 +85,8 @@ impl Session {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn inspect<T>(&self, read: impl FnOnce(&Dispatcher) -> T) -> T {
-        read(&self.lock().dispatcher)
+    pub fn inspect<T>(&self, read: impl FnOnce(&Dispatcher, Duration) -> T) -> T {
+        read(&self.lock().dispatcher, self.started_at.elapsed())
     }
 
     pub fn update(self: &Arc<Self>, input: impl FnOnce(&mut Dispatcher, Duration)) {

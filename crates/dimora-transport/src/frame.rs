@@ -113,15 +113,44 @@ impl FrameReader {
                 self.consumed_bytes = start + frame_bytes;
                 return Ok(&self.buffer[start..self.consumed_bytes]);
             }
-            self.buffer.drain(..self.consumed_bytes);
-            self.consumed_bytes = 0;
-            if self.buffer.is_empty() {
-                self.buffer.shrink_to(self.retained_bytes);
+            self.fill_buffer().await?;
+        }
+    }
+
+    /// Returns the next frame's payload length, before the payload has to arrive. Cancellation
+    /// loses no data.
+    pub async fn peek_frame_length(&mut self) -> Result<usize, TransportError> {
+        loop {
+            if let Some(frame_bytes) = self.find_frame_length()? {
+                return Ok(frame_bytes);
             }
-            self.buffer.reserve(MIN_READ_BYTES);
-            if self.stream.read_buf(&mut self.buffer).await? == 0 {
-                return Err(TransportError::Closed);
-            }
+            self.fill_buffer().await?;
+        }
+    }
+
+    /// Releases the memory of earlier frames. Returns false if a large frame still needs it.
+    pub fn shrink_buffer(&mut self) -> bool {
+        let next_frame_bytes = self.find_frame_length().ok().flatten().unwrap_or(0);
+        let unread_bytes = self.buffer.len() - self.consumed_bytes;
+        if next_frame_bytes.max(unread_bytes) > self.retained_bytes {
+            return false;
+        }
+        self.buffer
+            .drain(..std::mem::take(&mut self.consumed_bytes));
+        self.buffer.shrink_to(self.retained_bytes);
+        true
+    }
+
+    async fn fill_buffer(&mut self) -> Result<(), TransportError> {
+        self.buffer.drain(..self.consumed_bytes);
+        self.consumed_bytes = 0;
+        if self.buffer.is_empty() {
+            self.buffer.shrink_to(self.retained_bytes);
+        }
+        self.buffer.reserve(MIN_READ_BYTES);
+        match self.stream.read_buf(&mut self.buffer).await? {
+            0 => Err(TransportError::Closed),
+            _ => Ok(()),
         }
     }
 
@@ -137,7 +166,13 @@ impl FrameReader {
 
     /// Returns the payload length of the next frame if all of it is in the buffer.
     fn find_buffered_frame(&self) -> Result<Option<usize>, TransportError> {
-        let Some((length, payload)) = self.buffer[self.consumed_bytes..].split_first_chunk() else {
+        let unread_bytes = self.buffer.len() - self.consumed_bytes;
+        let frame_bytes = self.find_frame_length()?;
+        Ok(frame_bytes.filter(|frame_bytes| LENGTH_BYTES + frame_bytes <= unread_bytes))
+    }
+
+    fn find_frame_length(&self) -> Result<Option<usize>, TransportError> {
+        let Some(length) = self.buffer[self.consumed_bytes..].first_chunk() else {
             return Ok(None);
         };
         let frame_bytes = u32::from_le_bytes(*length) as usize;
@@ -148,7 +183,7 @@ impl FrameReader {
                 max_frame_bytes,
             });
         }
-        Ok((payload.len() >= frame_bytes).then_some(frame_bytes))
+        Ok(Some(frame_bytes))
     }
 }
 

@@ -40,6 +40,8 @@ pub(crate) struct NodeHealth {
     pub is_ping_outstanding: bool,
     /// A node that was found slow is not a probe candidate before this time.
     pub demoted_until: Duration,
+    /// A node that answered a query late is asked last before this time.
+    pub slow_query_until: Duration,
     window: usize,
     failure: Option<(NodeFailure, Duration)>,
     /// Set if the client lacked CPU at the time of `failure`.
@@ -59,6 +61,7 @@ impl NodeHealth {
             silent_since: Duration::ZERO,
             is_ping_outstanding: false,
             demoted_until: Duration::ZERO,
+            slow_query_until: Duration::ZERO,
             window: usize::MAX,
             failure: None,
             was_client_late: false,

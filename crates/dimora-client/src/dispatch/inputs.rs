@@ -24,7 +24,7 @@ impl Dispatcher {
             self.judge_failure(node, .., now);
         }
         self.router.close(node);
-        self.fail_queries(|query| query.node == node, &failure);
+        self.fail_queries(|query| query.node == node, &failure, now);
         self.cancel_probe(node);
         self.release_requests(node, now);
         if let NodeFailure::Misbehaving(_) = failure {

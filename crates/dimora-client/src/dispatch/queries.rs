@@ -11,6 +11,9 @@ use crate::error::NodeFailure;
 /// The limit on unanswered queries. Further ones fail at once.
 pub(crate) const MAX_QUERY_COUNT: usize = 4096;
 
+/// For this long after a late answer, a node is asked for history only when the others do not suffice.
+const SLOW_QUERY_DEMOTION: Duration = Duration::from_secs(600);
+
 pub(super) struct PendingQuery {
     pub node: NodeId,
     sent_at: Duration,
@@ -18,17 +21,41 @@ pub(super) struct PendingQuery {
 }
 
 impl Dispatcher {
-    /// Returns every node, with those first that are connected and then those that have not failed.
-    pub fn rank_query_nodes(&self) -> Vec<NodeId> {
+    /// Returns every node, with those first that answer queries in time, then those that are
+    /// connected, and then those that have not failed.
+    pub fn rank_query_nodes(&self, now: Duration) -> Vec<NodeId> {
         let mut ranking = self.router.ranking().to_vec();
-        ranking.sort_by_key(|node| {
+        ranking.sort_by_cached_key(|node| {
             let health = self.router.health(*node);
+            let oldest_query = self.queries.values().find(|query| query.node == *node);
             (
+                now < health.slow_query_until
+                    || oldest_query.is_some_and(|it| self.is_late(it, now)),
                 health.connection != ConnectionState::Open,
                 health.failed_at().is_some(),
             )
         });
         ranking
+    }
+
+    fn is_late(&self, query: &PendingQuery, now: Duration) -> bool {
+        now.saturating_sub(query.sent_at) >= self.config.resend_delay
+    }
+
+    /// A node that has held a query cannot regain its rank by answering, refusing or disconnecting.
+    fn complete_query(
+        &mut self,
+        query: PendingQuery,
+        result: Result<Answer, NodeFailure>,
+        now: Duration,
+    ) {
+        if self.is_late(&query, now) {
+            self.router.health_mut(query.node).slow_query_until = now + SLOW_QUERY_DEMOTION;
+        }
+        self.router.release(query.node);
+        self.router
+            .effects
+            .push(Effect::Answer(query.callback, result));
     }
 
     pub fn query(
@@ -77,11 +104,7 @@ impl Dispatcher {
             .is_some_and(|query| query.node == node)
             && let Some(query) = self.queries.remove(&id)
         {
-            self.router.release(node);
-            let result = result.map_err(NodeFailure::Refused);
-            self.router
-                .effects
-                .push(Effect::Answer(query.callback, result));
+            self.complete_query(query, result.map_err(NodeFailure::Refused), now);
         }
     }
 
@@ -92,6 +115,7 @@ impl Dispatcher {
             self.fail_queries(
                 |query| now.saturating_sub(query.sent_at) >= timeout,
                 &failure,
+                now,
             );
         }
     }
@@ -100,12 +124,11 @@ impl Dispatcher {
         &mut self,
         is_selected: impl Fn(&PendingQuery) -> bool,
         failure: &NodeFailure,
+        now: Duration,
     ) {
-        for (_, query) in self.queries.extract_if(.., |_, query| is_selected(query)) {
-            self.router.release(query.node);
-            self.router
-                .effects
-                .push(Effect::Answer(query.callback, Err(failure.clone())));
+        let selected = self.queries.extract_if(.., |_, query| is_selected(query));
+        for (_, query) in selected.collect::<Vec<_>>() {
+            self.complete_query(query, Err(failure.clone()), now);
         }
     }
 }

@@ -1,8 +1,9 @@
 //! The limits of one bank or operator, which all of its connections share.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_types::{Refusal, SignedRequest};
+use dimora_types::{Operation, Refusal, SignedRequest};
 use parking_lot::Mutex;
 
 use crate::config::BankLimits;
@@ -15,6 +16,16 @@ const MAX_ANONYMOUS_CONNECTION_COUNT: usize = 256;
 /// The rates at which connections are read. Even a refused request costs decoding and hashing.
 const MEMBER_BYTES_PER_S: usize = 64 << 20;
 const ANONYMOUS_BYTES_PER_S: usize = 2 << 20;
+
+/// The rate of requests other than reads from a suspended bank, an operator or a node. The first
+/// moves no money, and execution checks the signatures inside the others on its one thread.
+const RESTRICTED_BYTES_PER_S: usize = 64 << 10;
+
+/// The tokens for each byte of an operator or a node: about 40 signatures per second.
+const COMMAND_BYTE_COST: usize = 16;
+
+/// No ordered read is larger, so a larger request need not be decoded.
+const MAX_READ_BYTES: usize = 512;
 
 /// The bytes that a member may submit per certification time. They go to every peer ahead of other
 /// members' requests, and take 50 ms of a 1 Gbit/s link that serves 12 peers.
@@ -32,6 +43,7 @@ const SUSPECT_REQUEST_COST: f64 = 20.0;
 pub struct MemberLimits {
     window: Limit,
     bytes: Limit,
+    restricted_bytes: Limit,
     writes: Limit,
     reads: Limit,
     queries: Limit,
@@ -43,6 +55,7 @@ impl MemberLimits {
         Self {
             window: limits.create("bank_window_bytes", WINDOW_BYTES),
             bytes: limits.create("bank_bytes_per_s", MEMBER_BYTES_PER_S),
+            restricted_bytes: limits.create("restricted_bytes_per_s", RESTRICTED_BYTES_PER_S),
             writes: limits.create("bank_writes_per_s", config.writes_per_s.get() as usize),
             reads: limits.create("bank_reads_per_s", config.reads_per_s.get() as usize),
             queries: limits.create("bank_queries_per_s", config.queries_per_s.get() as usize),
@@ -108,8 +121,11 @@ impl Window {
 
 pub struct Member {
     pub connections: ConnectionPool,
+    /// Held while one of the member's queries reads the disk, or waits for a thread.
+    pub disk_turn: Arc<tokio::sync::Mutex<()>>,
     window: Window,
     bytes: RateLimit,
+    restricted_bytes: RateLimit,
     writes: RateLimit,
     reads: RateLimit,
     queries: RateLimit,
@@ -124,7 +140,9 @@ impl Member {
                 level: (0.0, Instant::now()).into(),
                 limit: limits.window.clone(),
             },
+            disk_turn: Arc::default(),
             bytes: RateLimit::new(&limits.bytes),
+            restricted_bytes: RateLimit::new(&limits.restricted_bytes),
             writes: RateLimit::new(&limits.writes),
             reads: RateLimit::new(&limits.reads),
             queries: RateLimit::new(&limits.queries),
@@ -149,6 +167,21 @@ impl Member {
         self.last_invalid_signature_at
             .lock()
             .is_some_and(|time| now < time + SUSPICION_DURATION)
+    }
+
+    /// The further charge for a request of anyone but a bank that may pay.
+    pub fn charge_restricted(&self, request: &SignedRequest, now: Instant) -> Result<(), Refusal> {
+        let is_read = request.encoded_len() <= MAX_READ_BYTES
+            && matches!(request.decode_operation(), Operation::Query { .. });
+        if is_read {
+            return Ok(());
+        }
+        let byte_cost = request
+            .submitter()
+            .as_bank()
+            .map_or(COMMAND_BYTE_COST, |_| 1);
+        self.restricted_bytes
+            .take((byte_cost * request.encoded_len()) as f64, now)
     }
 
     pub fn charge_request(

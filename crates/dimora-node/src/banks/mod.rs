@@ -3,10 +3,13 @@
 //! Invariant: each connection that waits for an admitted request gets a receipt or a refusal.
 //! A refusal is never an outcome: the request may still settle.
 
+mod buffers;
+mod disk_queries;
 mod member;
 mod outbox;
 mod pending;
 mod queries;
+mod quota;
 mod receipts;
 mod session;
 mod share;
@@ -16,17 +19,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_storage::Reader;
-use dimora_transport::{Incoming, Refusal as HandshakeRefusal};
+use dimora_transport::Incoming;
 use dimora_types::{PublicKey, SignedRequest};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
 
 pub use receipts::ReceiptDispatcher;
 
+use self::buffers::{BufferAccount, MAX_BUFFER_BYTES};
 use self::member::{Member, MemberLimits};
 use self::pending::PendingTable;
 use self::queries::QueryService;
+use self::quota::Quota;
 use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::hooks::ResponseFilter;
@@ -56,8 +61,8 @@ pub struct BankService {
     members: Mutex<HashMap<PublicKey, Arc<Member>>>,
     /// All unregistered keys share the limits of one member.
     anonymous_member: Arc<Member>,
-    connection_permits: Semaphore,
-    connection_limit: Limit,
+    connections: Quota,
+    buffers: Quota,
     outbox_limit: Limit,
 }
 
@@ -82,8 +87,8 @@ impl BankService {
             members: Mutex::default(),
             anonymous_member: Arc::new(Member::new_anonymous(limits, &member_limits)),
             member_limits,
-            connection_permits: Semaphore::new(connection_count),
-            connection_limit: limits.create("client_connections", connection_count),
+            connections: Quota::new(limits.create("client_connections", connection_count)),
+            buffers: Quota::new(limits.create("client_buffer_bytes", MAX_BUFFER_BYTES)),
             outbox_limit: limits.create("client_outbox_messages", outbox::MAX_MESSAGE_COUNT),
         })
     }
@@ -94,35 +99,21 @@ impl BankService {
     }
 
     pub async fn serve_connection(self: Arc<Self>, incoming: Incoming) {
-        let Ok(permit) = self.connection_permits.try_acquire() else {
-            self.connection_limit.record_hit();
-            let limit = self.connection_limit.capacity() as u32;
-            incoming
-                .refuse(HandshakeRefusal::TooManyConnections { limit })
-                .await;
-            return;
-        };
-        self.update_connection_gauge();
         let key = incoming.key;
+        let owner = self.context.directory.read().identify(&key);
+        let (holder, close_signal) = (owner.map(|_| key), CancellationToken::new());
         let member = self.get_member(&key);
         let slot = member.connections.insert();
-        if let Some(Err(error)) = slot
-            .run_until_evicted(session::run(&self, &member, incoming))
-            .await
+        let _lease = self.connections.acquire(holder, 1, &close_signal);
+        let buffers = BufferAccount::new(self.buffers.clone(), holder, close_signal.clone());
+        let session =
+            close_signal.run_until_cancelled(session::run(&self, &member, incoming, buffers));
+        if let Some(Some(Err(error))) = slot.run_until_evicted(session).await
             && error.is_notable()
         {
-            let owner = self.context.directory.read().identify(&key);
             let client = owner.map_or("anonymous".to_owned(), |owner| owner.to_string());
             tracing::warn!(client, %error, "closed a client's connection");
         }
-        drop(permit);
-        self.update_connection_gauge();
-    }
-
-    fn update_connection_gauge(&self) {
-        let available_count = self.connection_permits.available_permits();
-        self.connection_limit
-            .set_usage(self.connection_limit.capacity() - available_count);
     }
 
     /// Returns the member that owns `key` in the ledger's current state.

@@ -1,109 +1,128 @@
-//! Unordered queries. Those that read the disk share a few threads, so they cannot slow payments.
+//! Authorizes and answers unordered queries.
 
 use std::sync::Arc;
 
 use dimora_consensus::Input;
-use dimora_storage::{HistoryPage, Reader, StorageError};
+use dimora_storage::Reader;
 use dimora_types::{
-    Answer, MAX_PAGE_ENTRY_COUNT, MAX_PAGE_EVIDENCE_COUNT, NodeMessage, NodeQuery, PublicKey,
-    Refusal, Reply, SecretKey, Submitter,
+    Answer, Height, MAX_PAGE_ENTRY_COUNT, MAX_PAGE_EVIDENCE_COUNT, NodeMessage, NodeQuery,
+    PublicKey, Refusal, ReplicaStatus, Reply, SecretKey, Submitter, measure_encoded_len,
 };
 use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
 
+use super::buffers::BufferAccount;
+use super::disk_queries::{DiskReader, DiskResult};
+use super::member::Member;
 use super::outbox::Outbox;
+use super::quota::Quota;
 use crate::context::Context;
-use crate::monitor::limit::Limit;
 
-const READER_THREAD_COUNT: usize = 2;
-
-/// The disk queries of all connections that may wait or run.
+/// The disk queries that may wait or run, for all registered keys and again for all others.
 const MAX_DISK_QUERY_COUNT: usize = 512;
 
-/// The disk queries of one connection that may wait or run, so that no bank fills the queue.
+/// The disk queries of one connection that may wait or run.
 const MAX_CONNECTION_QUERY_COUNT: usize = 16;
-
-type DiskResult = Result<Result<Answer, Refusal>, StorageError>;
 
 pub struct QueryService {
     context: Arc<Context>,
     node_key: SecretKey,
-    reader: Reader,
-    reader_threads: Semaphore,
-    queue_slots: Arc<Semaphore>,
-    queue_limit: Limit,
+    disk: DiskReader,
+    member_queries: Quota,
+    anonymous_queries: Quota,
 }
 
-/// One connection's access to the [`QueryService`].
+/// One connection's access to the [`QueryService`]. Dropping it cancels its queries.
 pub struct QuerySession {
     service: Arc<QueryService>,
     key: PublicKey,
     outbox: Outbox,
+    buffers: BufferAccount,
     queue_slots: Arc<Semaphore>,
+    close_signal: CancellationToken,
 }
 
 impl QueryService {
     pub fn new(context: &Arc<Context>, node_key: SecretKey, reader: Reader) -> Self {
+        let create_quota =
+            |name| Quota::new(context.metrics.limits.create(name, MAX_DISK_QUERY_COUNT));
         Self {
-            node_key,
             context: context.clone(),
-            reader,
-            reader_threads: Semaphore::new(READER_THREAD_COUNT),
-            queue_slots: Arc::new(Semaphore::new(MAX_DISK_QUERY_COUNT)),
-            queue_limit: context
-                .metrics
-                .limits
-                .create("disk_queries", MAX_DISK_QUERY_COUNT),
+            node_key,
+            disk: DiskReader::new(reader),
+            member_queries: create_quota("disk_queries"),
+            anonymous_queries: create_quota("anonymous_disk_queries"),
         }
     }
 
-    fn update_queue_gauge(&self) {
-        self.queue_limit
-            .set_usage(MAX_DISK_QUERY_COUNT - self.queue_slots.available_permits());
-    }
-
-    async fn read_disk(
-        &self,
-        read: impl FnOnce(&Reader) -> DiskResult + Send + 'static,
-    ) -> Result<Answer, Refusal> {
-        let _thread_permit = self.reader_threads.acquire().await;
-        let reader = self.reader.clone();
-        let result = tokio::task::spawn_blocking(move || read(&reader)).await;
-        result
-            .map_err(|_| Refusal::NotReady)?
-            .unwrap_or_else(|error| {
-                tracing::warn!(%error, "cannot read the answer to a query");
-                Err(Refusal::NotReady)
-            })
+    /// Signs only a block that agreement has committed (T1).
+    fn sign_header(&self, reader: &Reader, height: Height) -> DiskResult<Answer> {
+        if height > self.context.get_status().agreed_height {
+            return Ok(Err(Refusal::NotReady));
+        }
+        let Some(certificate) = reader.read_certificate(height)? else {
+            return Ok(Err(Refusal::Pruned));
+        };
+        let (node, cluster_id) = (self.context.node, self.context.cluster.cluster_id());
+        let reply = Reply::sign(certificate.header, node, &self.node_key, cluster_id);
+        Ok(Ok(Answer::Reply(reply.into())))
     }
 }
 
 impl QuerySession {
-    pub fn new(service: Arc<QueryService>, key: PublicKey, outbox: Outbox) -> Self {
-        let queue_slots = Arc::new(Semaphore::new(MAX_CONNECTION_QUERY_COUNT));
+    pub fn new(
+        service: Arc<QueryService>,
+        key: PublicKey,
+        outbox: Outbox,
+        buffers: BufferAccount,
+    ) -> Self {
         Self {
             service,
             key,
             outbox,
-            queue_slots,
+            buffers,
+            queue_slots: Arc::new(Semaphore::new(MAX_CONNECTION_QUERY_COUNT)),
+            close_signal: CancellationToken::new(),
         }
     }
 
-    /// Unless it returns a refusal, the answer will arrive in the connection's outbox.
-    pub fn start_query(&self, id: u64, query: NodeQuery) -> Result<(), Refusal> {
-        let context = &self.service.context;
+    /// Returns the answer, or `None` if it will arrive in the connection's outbox.
+    pub fn start_query(
+        &self,
+        id: u64,
+        query: NodeQuery,
+        member: Arc<Member>,
+    ) -> Result<Option<Answer>, Refusal> {
+        let (service, context) = (self.service.clone(), &self.service.context);
         let owner = context.directory.read().identify(&self.key);
         let authorize = |required_owner| match owner {
             None => Err(Refusal::UnknownKey),
             Some(owner) if owner != required_owner => Err(Refusal::NotAuthorized),
             Some(_) => Ok(()),
         };
-        let answer = match query {
-            NodeQuery::Status => Answer::Status(context.build_operator_status().into()),
+        let quota = match owner {
+            Some(_) => &self.service.member_queries,
+            None => &self.service.anonymous_queries,
+        };
+        match query {
+            NodeQuery::Status => Ok(Some(Answer::Status(
+                ReplicaStatus::clone(&context.get_status()).into(),
+            ))),
             NodeQuery::Handover => {
                 authorize(Submitter::Node(context.node)).map_err(|_| Refusal::NotAuthorized)?;
                 tracing::info!("the owner requests a handover");
                 context.send_input(Input::Resign);
-                Answer::Handover
+                Ok(Some(Answer::Handover))
+            }
+            NodeQuery::Updates {
+                after_sequence,
+                includes_pending,
+            } => {
+                let page = context
+                    .updates
+                    .borrow()
+                    .read_page(after_sequence, includes_pending);
+                Ok(Some(Answer::Updates(page)))
             }
             NodeQuery::History(range) => {
                 authorize(Submitter::Bank(range.bank))?;
@@ -113,71 +132,52 @@ impl QuerySession {
                         range.entry_count
                     )));
                 }
-                return self.start_disk_query(id, move |reader| {
-                    Ok(match reader.read_history(&range)? {
-                        HistoryPage::Entries(entries) => Ok(Answer::History(entries)),
-                        HistoryPage::NotReady => Err(Refusal::NotReady),
-                        HistoryPage::Unavailable => Err(Refusal::Pruned),
-                    })
-                });
+                self.spawn_query(id, quota, async move {
+                    service.disk.read_history(&member, range).await
+                })
             }
-            NodeQuery::Updates {
-                after_sequence,
-                includes_pending,
-            } => Answer::Updates(
-                context
-                    .updates
-                    .borrow()
-                    .read_page(after_sequence, includes_pending),
-            ),
-            NodeQuery::Reply { height } => {
-                let (context, key) = (context.clone(), self.service.node_key.clone());
-                return self.start_disk_query(id, move |reader| {
-                    if height > context.get_status().agreed_height {
-                        return Ok(Err(Refusal::NotReady));
-                    }
-                    let Some(certificate) = reader.read_certificate(height)? else {
-                        return Ok(Err(Refusal::Pruned));
-                    };
-                    let cluster_id = context.cluster.cluster_id();
-                    let reply = Reply::sign(certificate.header, context.node, &key, cluster_id);
-                    Ok(Ok(Answer::Reply(reply.into())))
-                });
-            }
-            NodeQuery::Evidence { first_view } => {
-                return self.start_disk_query(id, move |reader| {
-                    let evidence = reader.read_evidence(first_view, MAX_PAGE_EVIDENCE_COUNT)?;
-                    Ok(Ok(Answer::Evidence(evidence)))
-                });
-            }
-        };
-        self.outbox.push(NodeMessage::Answer {
-            id,
-            result: Ok(answer),
-        });
-        Ok(())
+            NodeQuery::Reply { height } => self.spawn_query(id, quota, async move {
+                let disk = service.disk.clone();
+                disk.read(&member, move |reader| service.sign_header(reader, height))
+                    .await
+            }),
+            NodeQuery::Evidence { first_view } => self.spawn_query(id, quota, async move {
+                let read = move |reader: &Reader| {
+                    reader
+                        .read_evidence(first_view, MAX_PAGE_EVIDENCE_COUNT)
+                        .map(Ok)
+                };
+                service.disk.read(&member, read).await.map(Answer::Evidence)
+            }),
+        }
     }
 
-    fn start_disk_query(
+    /// A query that is evicted from `quota` is refused.
+    fn spawn_query(
         &self,
         id: u64,
-        read: impl FnOnce(&Reader) -> DiskResult + Send + 'static,
-    ) -> Result<(), Refusal> {
-        let (service, outbox) = (self.service.clone(), self.outbox.clone());
-        let acquire = |slots: &Arc<Semaphore>| slots.clone().try_acquire_owned().ok();
-        let Some(permits) = acquire(&self.queue_slots).zip(acquire(&service.queue_slots)) else {
-            service.queue_limit.record_hit();
-            return Err(Refusal::Overloaded);
-        };
-        service.update_queue_gauge();
+        quota: &Quota,
+        read: impl Future<Output = Result<Answer, Refusal>> + Send + 'static,
+    ) -> Result<Option<Answer>, Refusal> {
+        let slot =
+            (self.queue_slots.clone().try_acquire_owned()).map_err(|_| Refusal::Overloaded)?;
+        let cancellation = self.close_signal.child_token();
+        let lease = quota.acquire(Some(self.key), 1, &cancellation);
+        let (outbox, buffers) = (self.outbox.clone(), self.buffers.clone());
         tokio::spawn(async move {
-            outbox.push(NodeMessage::Answer {
-                id,
-                result: service.read_disk(read).await,
-            });
-            drop(permits);
-            service.update_queue_gauge();
+            let result = cancellation.run_until_cancelled(read).await;
+            let result = result.unwrap_or(Err(Refusal::Overloaded));
+            let message = NodeMessage::Answer { id, result };
+            buffers.charge_answer(measure_encoded_len(&message));
+            outbox.push(message);
+            drop((slot, lease));
         });
-        Ok(())
+        Ok(None)
+    }
+}
+
+impl Drop for QuerySession {
+    fn drop(&mut self) {
+        self.close_signal.cancel();
     }
 }

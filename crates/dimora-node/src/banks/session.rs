@@ -9,18 +9,20 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_transport::{Connection, FrameReader, FrameWriter, Incoming, TransportError};
+use dimora_transport::{Connection, FrameWriter, Incoming, TransportError};
 use dimora_types::{
     ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeMessage, PublicKey, Refusal, SignedRequest, decode,
 };
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout};
 
+use super::buffers::{BufferAccount, ChargedReader};
 use super::member::Member;
 use super::outbox::Outbox;
 use super::pending::Registration;
 use super::queries::QuerySession;
 use super::{BankService, Submission};
+use crate::token_bucket::TokenBucket;
 use crate::updates::KnownUpdates;
 
 /// A client that takes longer to accept one write is disconnected.
@@ -32,6 +34,9 @@ const TARGET_WRITE_BYTES: usize = 64 << 10;
 /// A message is charged as at least this size, so that the byte rate also bounds their number.
 const MIN_CHARGED_BYTES: usize = 512;
 
+/// An immediate answer is charged for its bytes beyond this, which a status does not reach.
+const MAX_FREE_ANSWER_BYTES: usize = 8 << 10;
+
 /// The charged bytes after which the thread's other sessions get a turn.
 const TARGET_TURN_BYTES: usize = 64 * MIN_CHARGED_BYTES;
 
@@ -41,6 +46,11 @@ const IDLE_TIMEOUT: Range<Duration> = Duration::from_secs(600)..Duration::from_s
 
 /// An unregistered key needs only to be told so, which an ordinary request's size allows.
 const MAX_ANONYMOUS_FRAME_BYTES: usize = 64 << 10;
+
+/// The small messages that each connection of an unregistered key may send outside the limits that
+/// all of them share, so that one key's flood does not silence `dimora status`.
+const ANONYMOUS_MESSAGES_PER_S: f64 = 10.0;
+const ANONYMOUS_BURST_COUNT: f64 = 64.0;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SessionError {
@@ -69,6 +79,9 @@ struct Session<'a> {
     outbox: Outbox,
     queries: QuerySession,
     writer: FrameWriter,
+    buffers: BufferAccount,
+    /// Only for an unregistered key.
+    own_allowance: Option<TokenBucket>,
     updates: watch::Receiver<KnownUpdates>,
     /// The last update that the client has, if it follows them.
     update_sequence: Option<u64>,
@@ -79,6 +92,7 @@ pub async fn run(
     service: &BankService,
     member: &Member,
     incoming: Incoming,
+    buffers: BufferAccount,
 ) -> Result<Infallible, SessionError> {
     let key = incoming.key;
     let is_registered = service.context.directory.read().identify(&key).is_some();
@@ -87,44 +101,60 @@ pub async fn run(
     } else {
         MAX_ANONYMOUS_FRAME_BYTES
     };
-    let Connection {
-        mut reader, writer, ..
-    } = incoming.admit(max_frame_bytes).await?;
+    let Connection { reader, writer, .. } = incoming.admit(max_frame_bytes).await?;
+    let mut reader = ChargedReader::new(reader, buffers.clone());
     let (outbox, mut responses) = Outbox::create(service.outbox_limit.clone());
-    let queries = QuerySession::new(service.queries.clone(), key, outbox.clone());
+    let queries = QuerySession::new(
+        service.queries.clone(),
+        key,
+        outbox.clone(),
+        buffers.clone(),
+    );
     let mut session = Session {
         service,
         key,
         outbox,
         queries,
         writer,
+        buffers,
+        own_allowance: (!is_registered).then(|| {
+            TokenBucket::new(
+                ANONYMOUS_MESSAGES_PER_S,
+                ANONYMOUS_BURST_COUNT,
+                Instant::now(),
+            )
+        }),
         updates: service.context.updates.subscribe(),
         update_sequence: None,
     };
     // A new connection inherits the member's debt, so reconnecting does not reset the limit.
-    let mut resume_at = member.charge_bytes(0, Instant::now());
+    let mut resume_at = session.charge_bytes(member, 0);
     let idle_timeout = rand::random_range(IDLE_TIMEOUT);
     let mut idle_timer = pin!(sleep(idle_timeout));
     loop {
         tokio::select! {
-            // Nothing is read while responses wait, which is what bounds the outbox.
-            biased;
-            Ok(()) = session.updates.changed(), if session.update_sequence.is_some() => {
-                resume_at = member.charge_bytes(session.send_updates().await?, Instant::now());
-            }
-            Some(response) = responses.recv() => session.queue_response(response),
-            first_message = read_message(&mut reader, resume_at) => {
-                let byte_count = session.handle_messages(first_message, &mut reader).await?;
-                resume_at = member.charge_bytes(byte_count, Instant::now());
-            }
-            () = &mut idle_timer => return Err(SessionError::Idle(idle_timeout)),
-        }
+                    // Nothing is read while responses wait, which is what bounds the outbox.
+                    biased;
+                    Ok(()) = session.updates.changed(), if session.update_sequence.is_some() => {
+                        let byte_count = session.send_updates().await?;
+        resume_at = session.charge_bytes(member, byte_count);
+                    }
+                    Some(response) = responses.recv() => session.queue_response(response),
+                    first_message = read_message(&mut reader, resume_at) => {
+                        let byte_count = session.handle_messages(first_message, &mut reader).await?;
+                        resume_at = session.charge_bytes(member, byte_count);
+                    }
+                    () = &mut idle_timer => return Err(SessionError::Idle(idle_timeout)),
+                }
         while session.writer.queued_bytes() < TARGET_WRITE_BYTES
             && let Ok(response) = responses.try_recv()
         {
             session.queue_response(response);
         }
         session.flush().await?;
+        if responses.is_empty() {
+            session.buffers.release_answers();
+        }
         idle_timer
             .as_mut()
             .reset(tokio::time::Instant::now() + idle_timeout);
@@ -138,7 +168,7 @@ pub async fn run(
 type ReadResult = Result<(ClientMessage, usize), TransportError>;
 
 /// Waits until `resume_at`, if it is set, and reads one message. Cancellation loses no data.
-async fn read_message(reader: &mut FrameReader, resume_at: Option<Instant>) -> ReadResult {
+async fn read_message(reader: &mut ChargedReader, resume_at: Option<Instant>) -> ReadResult {
     if let Some(resume_at) = resume_at {
         sleep_until(resume_at.into()).await;
     }
@@ -151,7 +181,7 @@ impl Session<'_> {
     async fn handle_messages(
         &mut self,
         first_message: ReadResult,
-        reader: &mut FrameReader,
+        reader: &mut ChargedReader,
     ) -> Result<usize, SessionError> {
         let (mut result, mut turn_bytes) = (first_message, 0);
         loop {
@@ -160,11 +190,11 @@ impl Session<'_> {
                 Err(error) => return Err(self.report_error(error.into()).await),
             };
             let is_follow = matches!(message, ClientMessage::FollowUpdates { .. });
-            self.handle_message(message);
+            let message_bytes = self.handle_message(message);
+            turn_bytes += byte_count + message_bytes;
             if is_follow {
                 turn_bytes += self.send_updates().await?;
             }
-            turn_bytes += byte_count;
             if turn_bytes >= TARGET_TURN_BYTES || !reader.has_buffered_frame() {
                 return Ok(turn_bytes);
             }
@@ -172,13 +202,30 @@ impl Session<'_> {
         }
     }
 
-    fn handle_message(&mut self, message: ClientMessage) {
+    /// Returns when reading may resume. The member's debt delays a connection only once that has
+    /// used up its own allowance.
+    fn charge_bytes(&mut self, member: &Member, byte_count: usize) -> Option<Instant> {
+        let now = Instant::now();
+        let resume_at = member.charge_bytes(byte_count, now);
+        let message_count = byte_count.div_ceil(MIN_CHARGED_BYTES) as f64;
+        let allowance = self.own_allowance.as_mut();
+        let is_allowed = allowance.is_some_and(|it| it.charge(message_count, now).is_zero());
+        resume_at.filter(|_| !is_allowed)
+    }
+
+    fn has_own_allowance(&self) -> bool {
+        let allowance = self.own_allowance.as_ref();
+        allowance.is_some_and(|it| it.used_tokens() < ANONYMOUS_BURST_COUNT)
+    }
+
+    /// Returns the size of an immediate answer, which is charged like the message.
+    fn handle_message(&mut self, message: ClientMessage) -> usize {
         let context = &self.service.context;
         let response = match message {
             ClientMessage::Submit { request, is_resend } => {
                 let request_digest = request.digest();
                 let Err(refusal) = self.admit_request(request, is_resend) else {
-                    return;
+                    return 0;
                 };
                 context.metrics.refusals.record(&refusal);
                 NodeMessage::Refusal {
@@ -187,12 +234,17 @@ impl Session<'_> {
                 }
             }
             ClientMessage::Query { id, query } => {
-                let charge = self
-                    .service
-                    .get_member(&self.key)
-                    .charge_query(Instant::now());
-                match charge.and_then(|()| self.queries.start_query(id, query)) {
-                    Ok(()) => return,
+                let member = self.service.get_member(&self.key);
+                let charge = match self.has_own_allowance() {
+                    true => Ok(()),
+                    false => member.charge_query(Instant::now()),
+                };
+                match charge.and_then(|()| self.queries.start_query(id, query, member)) {
+                    Ok(None) => return 0,
+                    Ok(Some(answer)) => NodeMessage::Answer {
+                        id,
+                        result: Ok(answer),
+                    },
                     Err(refusal) => {
                         context.metrics.refusals.record_query(&refusal);
                         NodeMessage::Answer {
@@ -204,13 +256,15 @@ impl Session<'_> {
             }
             ClientMessage::FollowUpdates { after_sequence } => {
                 self.update_sequence.get_or_insert(after_sequence);
-                return;
+                return 0;
             }
             ClientMessage::Ping => NodeMessage::Pong {
                 refusal: context.check_availability().err(),
             },
         };
+        let queued_bytes = self.writer.queued_bytes();
         self.queue_response(response);
+        (self.writer.queued_bytes() - queued_bytes).saturating_sub(MAX_FREE_ANSWER_BYTES)
     }
 
     /// Writes the updates that the client lacks, and returns their size.
@@ -245,6 +299,16 @@ impl Session<'_> {
         let member = service.get_member(&self.key);
         let status = service.context.get_status();
         let certification_ms = status.certification_baseline_ms + status.certification_delay_ms;
+        let submitter = request.submitter().as_bank();
+        let is_active_bank = submitter.is_some_and(|id| {
+            directory
+                .read()
+                .get_bank(id)
+                .is_some_and(|it| !it.is_suspended)
+        });
+        if !is_active_bank {
+            member.charge_restricted(&request, now)?;
+        }
         member.charge_request(
             &request,
             Duration::from_millis(certification_ms.max(1)),
@@ -293,6 +357,7 @@ impl Session<'_> {
                 .metrics
                 .client_sent_bytes
                 .inc_by(queued_bytes as u64);
+            let _lease = self.buffers.charge(queued_bytes);
             let flush = timeout(WRITE_TIMEOUT, self.writer.flush());
             flush.await.map_err(|_| SessionError::SlowReader)??;
         }

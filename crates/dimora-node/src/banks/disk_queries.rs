@@ -1,0 +1,79 @@
+//! The queries that read the disk. They share a few threads, so they cannot slow payments.
+//!
+//! Each member reads one slice at a time, and the threads serve members in turn. So a member waits
+//! for one slice of each other member, however many queries those have sent.
+
+use std::sync::Arc;
+
+use dimora_storage::{HistoryPage, Reader, StorageError};
+use dimora_types::{Answer, HistoryRange, Refusal};
+use tokio::sync::Semaphore;
+
+use super::member::Member;
+
+const READER_THREAD_COUNT: usize = 2;
+
+/// The entries of one slice. Each can cost the decoding of a whole request.
+const SLICE_ENTRY_COUNT: u32 = 128;
+
+pub type DiskResult<T> = Result<Result<T, Refusal>, StorageError>;
+
+/// Dropping one of its futures cancels the rest of that query.
+#[derive(Clone)]
+pub struct DiskReader {
+    reader: Reader,
+    threads: Arc<Semaphore>,
+}
+
+impl DiskReader {
+    pub fn new(reader: Reader) -> Self {
+        let threads = Arc::new(Semaphore::new(READER_THREAD_COUNT));
+        Self { reader, threads }
+    }
+
+    pub async fn read<T: Send + 'static>(
+        &self,
+        member: &Member,
+        read: impl FnOnce(&Reader) -> DiskResult<T> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let turn = member.disk_turn.clone().lock_owned().await;
+        let thread = self.threads.clone().acquire_owned().await;
+        let reader = self.reader.clone();
+        // A running read cannot be cancelled, so it keeps both permits until it ends.
+        let result = tokio::task::spawn_blocking(move || {
+            let _permits = (turn, thread);
+            read(&reader)
+        });
+        result
+            .await
+            .map_err(|_| Refusal::NotReady)?
+            .unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot read the answer to a query");
+                Err(Refusal::NotReady)
+            })
+    }
+
+    pub async fn read_history(
+        &self,
+        member: &Member,
+        range: HistoryRange,
+    ) -> Result<Answer, Refusal> {
+        let mut entries = Vec::new();
+        for offset in (0..range.entry_count).step_by(SLICE_ENTRY_COUNT as usize) {
+            let slice = HistoryRange {
+                first_sequence: range.first_sequence.saturating_add(offset.into()),
+                entry_count: SLICE_ENTRY_COUNT.min(range.entry_count - offset),
+                ..range
+            };
+            let read_slice = move |reader: &Reader| {
+                Ok(match reader.read_history(&slice)? {
+                    HistoryPage::Entries(entries) => Ok(entries),
+                    HistoryPage::NotReady => Err(Refusal::NotReady),
+                    HistoryPage::Unavailable => Err(Refusal::Pruned),
+                })
+            };
+            entries.extend(self.read(member, read_slice).await?);
+        }
+        Ok(Answer::History(entries))
+    }
+}
