@@ -38,7 +38,9 @@ pub enum ConfigError {
     KeyFile { path: PathBuf, cause: KeyError },
     #[error("{0} has mode {mode:03o}, so other users can access it: run `chmod 600 {0}`", path.display())]
     KeyFileMode { path: PathBuf, mode: u32 },
-    #[error("the cluster file has no node with the public key {0}")]
+    #[error(
+        "the cluster file has no node with the public key {0}; for a new key, run `dimora cluster update`"
+    )]
     UnknownKey(PublicKey),
     #[error("[storage] takes either `archive_directory`, or `prune = true` with `local_log_mib`")]
     Retention,

@@ -4,3 +4,4 @@ mod mock;
 mod receipts;
 mod statements;
 mod timeouts;
+mod updates;

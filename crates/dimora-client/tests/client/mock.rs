@@ -25,6 +25,10 @@ pub enum Lie {
     AlteredHistory,
     /// A refusal of every history query.
     ConcealedHistory,
+    /// No answer to a history query.
+    IgnoredHistory,
+    /// An update of the cluster file that only the liar has signed.
+    ForgedUpdate,
 }
 
 struct State {
@@ -33,6 +37,8 @@ struct State {
     last_block: Option<Block>,
     receipts: Vec<Receipt>,
     lies: [Option<Lie>; 4],
+    updates: Vec<ClusterUpdate>,
+    ignored_query_count: usize,
 }
 
 pub struct MockCluster {
@@ -56,6 +62,8 @@ impl MockCluster {
             last_block: None,
             receipts: Vec::new(),
             lies: [None; 4],
+            updates: Vec::new(),
+            ignored_query_count: 0,
         });
         let mock = Arc::new(Self { cluster, state });
         for (listener, node) in listeners.into_iter().zip((0..).map(NodeId)) {
@@ -74,12 +82,72 @@ impl MockCluster {
         self.state.lock().unwrap().lies[node_index] = Some(lie);
     }
 
+    pub fn count_ignored_queries(&self) -> usize {
+        self.state.lock().unwrap().ignored_query_count
+    }
+
+    /// Adds an update that new connections receive. The mock's ledger does not execute it.
+    pub fn add_update(&self, action: AdminAction) {
+        let updates = &mut self.state.lock().unwrap().updates;
+        updates.push(self.build_update(updates.last(), action, [NodeId(2), NodeId(3)]));
+    }
+
+    fn build_update(
+        &self,
+        previous: Option<&ClusterUpdate>,
+        action: AdminAction,
+        signers: [NodeId; 2],
+    ) -> ClusterUpdate {
+        let (cluster_id, previous) = (
+            self.cluster.file.cluster_id(),
+            previous.map(|it| &it.command),
+        );
+        let request = self
+            .cluster
+            .sign_command(previous.map_or(1, |it| it.sequence + 1), action);
+        let Operation::Admin(command) = request.decode_operation() else {
+            unreachable!("the request holds a command");
+        };
+        let mut receipt = UpdateReceipt {
+            previous: previous.map_or(*cluster_id, SignedCommand::compute_digest),
+            height: 1,
+            replies: Vec::new(),
+        };
+        let message = receipt.compute_signing_digest(cluster_id, &command);
+        receipt.replies.extend(signers.map(|node| ReplySignature {
+            node,
+            signature: derive_test_key(Submitter::Node(node)).sign(&message),
+        }));
+        let receipt = Some(receipt);
+        ClusterUpdate { command, receipt }
+    }
+
+    fn list_updates(&self, node: NodeId, after_sequence: u64) -> Vec<ClusterUpdate> {
+        let state = self.state.lock().unwrap();
+        if state.lies[node.index()] == Some(Lie::ForgedUpdate) {
+            let action = AdminAction::SuspendBank { bank: BankId(2) };
+            return vec![self.build_update(None, action, [node, node])];
+        }
+        state.updates[after_sequence as usize..].to_vec()
+    }
+
+    fn ignore_query(&self, node: NodeId) -> bool {
+        let mut state = self.state.lock().unwrap();
+        let is_ignored = state.lies[node.index()] == Some(Lie::IgnoredHistory);
+        state.ignored_query_count += usize::from(is_ignored);
+        is_ignored
+    }
+
     /// Returns a client whose entry node is node 0.
     pub fn create_client(&self, bank: u32) -> Client {
+        self.create_client_with(bank, ClientConfig::default())
+    }
+
+    pub fn create_client_with(&self, bank: u32, config: ClientConfig) -> Client {
         let key = derive_test_key(Submitter::Bank(BankId(bank)));
         let config = ClientConfig {
             entry_node: Some(NodeId(0)),
-            ..ClientConfig::default()
+            ..config
         };
         Client::new(ClusterContext::new(self.cluster.file.clone()), key, config).unwrap()
     }
@@ -92,6 +160,7 @@ impl MockCluster {
         loop {
             let response = match connection.reader.read_message().await? {
                 ClientMessage::Submit { request, .. } => self.answer_request(node, request),
+                ClientMessage::Query { .. } if self.ignore_query(node) => continue,
                 ClientMessage::Query {
                     id,
                     query: NodeQuery::History(range),
@@ -99,7 +168,12 @@ impl MockCluster {
                     id,
                     result: self.read_history(node, range),
                 },
-                ClientMessage::FollowUpdates { .. } => continue,
+                ClientMessage::FollowUpdates { after_sequence } => {
+                    match self.list_updates(node, after_sequence) {
+                        updates if updates.is_empty() => continue,
+                        updates => NodeMessage::Updates(updates),
+                    }
+                }
                 _ => NodeMessage::Pong { refusal: None },
             };
             connection.writer.write_message(&response).await?;

@@ -94,6 +94,7 @@ async fn ignored_request_is_an_error_and_not_a_rejection() {
         matches!(error, ClientError::Failed(RequestFailure::WrongKey)),
         "{error}"
     );
+    assert!(error.is_outcome_unknown() && !error.is_retryable());
 }
 
 #[tokio::test]

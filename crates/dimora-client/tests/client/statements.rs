@@ -49,6 +49,21 @@ async fn statement_is_complete_and_pinned_while_a_node_lies() {
 }
 
 #[tokio::test]
+async fn node_that_ignores_history_queries_is_not_asked_for_later_pages() {
+    let mock = MockCluster::start().await;
+    mock.set_lie(0, Lie::IgnoredHistory);
+    let client = mock.create_client(1);
+    let transfers = (1..=10).map(|id| create_transfer(id, 2, 1));
+    client.send_transfers(transfers.collect()).await.unwrap();
+    let mut statement = client.open_statement(Currency::EUR).await.unwrap();
+    while !statement.is_finished() {
+        statement.read_page(1).await.unwrap();
+    }
+    // On a busy machine a correct node can be late too, and the silent one is then asked again.
+    assert!((1..5).contains(&mock.count_ignored_queries()));
+}
+
+#[tokio::test]
 async fn history_that_the_nodes_refuse_is_an_error() {
     let mock = MockCluster::start().await;
     (0..3).for_each(|index| mock.set_lie(index, Lie::ConcealedHistory));

@@ -141,3 +141,26 @@ fn nothing_is_deleted_unless_pruning_has_an_explicit_size() {
         );
     }
 }
+
+#[test]
+fn a_peer_address_names_another_node() {
+    let load = |line| {
+        load_config(
+            &format!("{REQUIRED_KEYS}[peer_addresses]\n{line}"),
+            &get_node_key(2),
+            0o600,
+        )
+    };
+    let addresses = load("3 = 'localhost:7400'").unwrap().peer_addresses;
+    assert_eq!(addresses, [(NodeId(3), "localhost:7400".to_owned())].into());
+    for line in [
+        "2 = 'localhost:7400'",
+        "4 = 'localhost:7400'",
+        "3 = 'localhost'",
+    ] {
+        assert!(
+            matches!(load(line), Err(ConfigError::PeerAddress { .. })),
+            "{line}"
+        );
+    }
+}

@@ -3,6 +3,7 @@
 mod bank_service;
 mod config_file;
 mod failures;
+mod fair_shares;
 mod faulty_disk;
 mod figures;
 mod fixture;

@@ -116,8 +116,20 @@ fn the_published_vectors_match() {
         result: Ok(Answer::History(vec![entry.clone()])),
     };
 
+    let spec_with_nonce = ClusterSpec {
+        nonce: Some(Digest([0xee; 32])),
+        ..build_spec().with_random_nonce()
+    };
+    let suspension = AdminAction::SuspendBank { bank: BankId(2) };
+    let update = build_update(None, 2, suspension, &[(0, 0x10), (1, 0x11)]);
+
     let vectors = [
         ("cluster_id", encode(&cluster_id)),
+        (
+            "cluster_id_with_nonce",
+            encode(&spec_with_nonce.compute_cluster_id()),
+        ),
+        ("update", encode(&update)),
         ("transfer", encode(&transfer)),
         ("transfer_with_flags", encode(&flagged)),
         ("request_digest", encode(&request.digest())),

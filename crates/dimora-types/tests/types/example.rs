@@ -52,3 +52,34 @@ pub fn sign_transfers(transfers: Vec<Transfer>) -> Result<SignedRequest, Request
         &operation,
     )
 }
+
+/// `signers` holds each node's index and the seed of the key that signs for it.
+pub fn sign_as_nodes(message: &Digest, signers: &[(u8, u8)]) -> Vec<ReplySignature> {
+    let sign = |&(index, seed): &(u8, u8)| ReplySignature {
+        node: NodeId(index),
+        signature: derive_key(seed).sign(message),
+    };
+    signers.iter().map(sign).collect()
+}
+
+/// Returns an update that block 7 executed.
+pub fn build_update(
+    previous: Option<&ClusterUpdate>,
+    sequence: u64,
+    action: AdminAction,
+    signers: &[(u8, u8)],
+) -> ClusterUpdate {
+    let (cluster_id, mut command) = (compute_cluster_id(), SignedCommand::new(sequence, action));
+    command.add_signature(&cluster_id, &derive_key(OPERATOR_SEED));
+    let mut receipt = UpdateReceipt {
+        previous: previous.map_or(cluster_id, |update| update.command.compute_digest()),
+        height: 7,
+        replies: Vec::new(),
+    };
+    receipt.replies = sign_as_nodes(
+        &receipt.compute_signing_digest(&cluster_id, &command),
+        signers,
+    );
+    let receipt = Some(receipt);
+    ClusterUpdate { command, receipt }
+}

@@ -1,6 +1,7 @@
 //! Tests of the formats that banks and operators depend on.
 
 mod cluster;
+mod cluster_updates;
 mod documentation;
 mod example;
 mod money;

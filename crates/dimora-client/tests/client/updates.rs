@@ -1,0 +1,109 @@
+//! The client follows the cluster file's updates, and trusts no node about them.
+
+use std::time::Duration;
+
+use dimora_client::ClientConfig;
+use dimora_ledger::testing::derive_test_key;
+use dimora_types::*;
+
+use crate::mock::{Lie, MockCluster, create_transfer};
+
+fn revoke_key(mock: &MockCluster, node: NodeId, last_height: Height) {
+    let public_key = SecretKey::from_seed([8; 32]).public_key();
+    mock.add_update(AdminAction::SetNodeKey { node, public_key });
+    let last_view = View(0);
+    let revocation = Revocation {
+        last_height,
+        last_view,
+    };
+    mock.add_update(AdminAction::RevokeNodeKey { node, revocation });
+}
+
+#[tokio::test]
+async fn updates_arrive_before_the_first_receipt() {
+    let mock = MockCluster::start().await;
+    revoke_key(&mock, NodeId(1), 0);
+    let client = mock.create_client(1);
+    client
+        .send_transfer(create_transfer(1, 2, 1))
+        .await
+        .unwrap();
+    assert_eq!(client.cluster().chain().last_sequence(), 2);
+}
+
+#[tokio::test]
+async fn forged_update_is_ignored_and_its_sender_is_left() {
+    let mock = MockCluster::start().await;
+    mock.set_lie(0, Lie::ForgedUpdate);
+    let client = mock.create_client(1);
+    client
+        .send_transfer(create_transfer(1, 2, 1))
+        .await
+        .unwrap();
+    assert_eq!(client.cluster().chain().last_sequence(), 0);
+    assert_eq!(client.get_statistics().slow_nodes[0].node, NodeId(0));
+}
+
+#[tokio::test]
+async fn receipt_at_the_last_revoked_height_answers_no_new_request() {
+    let mock = MockCluster::start().await;
+    // Nodes 2 and 3 sign every block, with keys that are not revoked.
+    revoke_key(&mock, NodeId(1), 1);
+    let client = mock.create_client(1);
+    let wait_for_refusal = async {
+        while client.get_statistics().slow_nodes.is_empty() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        result = client.send_transfer(create_transfer(1, 2, 1)) => panic!("{result:?}"),
+        () = wait_for_refusal => {}
+    }
+    let reason = &client.get_statistics().slow_nodes[0].reason;
+    assert!(reason.contains("block 1 is not after"), "{reason}");
+    let result = mock
+        .create_client(1)
+        .send_transfer(create_transfer(2, 2, 1))
+        .await;
+    assert_eq!(result.unwrap().height(), 2);
+}
+
+#[tokio::test]
+async fn branch_that_the_file_lacks_is_resolved_by_the_ledger() {
+    let mock = MockCluster::start().await;
+    let key = derive_test_key(Submitter::Operator(0));
+    let operator = dimora_client::Client::new(
+        dimora_client::ClusterContext::new(mock.cluster.file.clone()),
+        key,
+        ClientConfig::default(),
+    );
+    let build_action = |id: u32, bic: &str| {
+        AdminAction::RegisterBank(Box::new(Bank {
+            id: BankId(id),
+            name: format!("new-{id}").parse().unwrap(),
+            bic: bic.parse().ok(),
+            member_id: None,
+            public_key: derive_test_key(Submitter::Bank(BankId(id))).public_key(),
+            is_suspended: false,
+        }))
+    };
+    // The branch is registered first, and the client's file gets only the head office.
+    let (branch, head_office) = (build_action(4, "DIMOZZ02LON"), build_action(4, "DIMOZZ02"));
+    operator
+        .unwrap()
+        .submit(mock.cluster.sign_command(1, branch))
+        .await
+        .unwrap();
+    mock.add_update(head_office);
+    let client = mock.create_client(1);
+    client.get_accounts().await.unwrap();
+    assert!(
+        client
+            .cluster()
+            .directory()
+            .find_bank("DIMOZZ02LON")
+            .is_some()
+    );
+    let bank = client.find_bank("DIMOZZ02LON").await.unwrap().unwrap();
+    assert_eq!(bank.bic.unwrap().as_str(), "DIMOZZ02LON");
+}
