@@ -1,21 +1,22 @@
 //! The ledger's state between blocks.
-//!
-//! Invariants: in each currency the balances add up to the supply, and an account's reserved amount
-//! is the sum of its pending transfers. [`Ledger::check_invariants`] checks both.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dimora_types::{
-    AccountState, Balance, BankId, Block, ClusterFile, Currency, Digest, Directory,
-    ExecutedCommand, Hasher, Height, Outcome, Timestamp,
+    AccountState, AliasIndex, Balance, BankId, Block, ClusterFile, Digest, Directory,
+    ExecutedCommand, Hasher, Height, Outcome, RuleVersion, TimeFalls, Timestamp, View,
 };
 
-use crate::books::{BookContent, Books};
+use crate::books::Books;
+use crate::clock::Clock;
 use crate::execution::Execution;
+use crate::hashed::Hashed;
+use crate::history::AccountHistory;
 use crate::id_log::IdLog;
-use crate::registry::{HashedRegistry, Registry};
+use crate::registry::{Registry, ReplayGuards};
 use crate::store::LedgerStore;
+use crate::tally::Tally;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ExecuteError<E> {
@@ -26,26 +27,18 @@ pub enum ExecuteError<E> {
     Store(E),
 }
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum InvariantError {
-    #[error("the {currency} balances add up to {total} minor units, and the supply is {supply}")]
-    MoneyNotConserved {
-        currency: Currency,
-        total: i128,
-        supply: i128,
-    },
-    #[error("the reserved amounts of bank {0} do not match its pending transfers")]
-    WrongReservation(BankId),
-    #[error("bank {0} has a pending transfer with an invalid payee")]
-    InvalidPayee(BankId),
-}
-
 #[derive(Clone, Debug)]
 pub struct Ledger {
     pub(crate) cluster: ClusterFile,
     pub(crate) height: Height,
-    pub(crate) time: Timestamp,
-    pub(crate) registry: HashedRegistry,
+    /// The highest version of any executed block.
+    pub(crate) version: RuleVersion,
+    pub(crate) clock: Clock,
+    pub(crate) registry: Hashed<Registry>,
+    pub(crate) guards: Hashed<ReplayGuards>,
+    pub(crate) tallies: Hashed<BTreeMap<View, Tally>>,
+    /// A cache, and no part of the state.
+    pub(crate) aliases: AliasIndex,
     pub(crate) books: Books,
     pub(crate) id_log: IdLog,
     state_hash: Digest,
@@ -56,8 +49,8 @@ impl Ledger {
     pub fn new(cluster: &ClusterFile) -> Self {
         let mut books = Books::default();
         let mut supply = BTreeMap::new();
-        for (bank, spec) in (1..).map(BankId).zip(&cluster.spec().banks) {
-            books.add_bank(BookContent::default());
+        for spec in &cluster.spec().banks {
+            let bank = books.add_bank();
             for money in &spec.balances {
                 *supply.entry(money.currency).or_default() += i128::from(money.amount.0);
                 // The cluster file has checked that the amount has at most 18 digits.
@@ -89,9 +82,12 @@ impl Ledger {
             evidence_views: Default::default(),
             key_changes: BTreeMap::new(),
         };
-        Self::from_parts(cluster, 0, Timestamp(0), registry, books, IdLog::new())
+        let mut ledger = Self::from_parts(cluster, 0, Timestamp(0), registry, books, IdLog::new());
+        ledger.update_state_hash();
+        ledger
     }
 
+    /// Returns a state of rule version 1, whose state hash is still to be computed.
     pub(crate) fn from_parts(
         cluster: &ClusterFile,
         height: Height,
@@ -100,18 +96,19 @@ impl Ledger {
         books: Books,
         id_log: IdLog,
     ) -> Self {
-        let (cluster, registry) = (cluster.clone(), HashedRegistry::new(registry));
-        let mut ledger = Self {
-            cluster,
+        Self {
+            cluster: cluster.clone(),
             height,
-            time,
-            registry,
+            version: RuleVersion::V1,
+            clock: Clock::from_confirmed_time(time),
+            registry: Hashed::new(registry),
+            guards: Hashed::default(),
+            tallies: Hashed::default(),
+            aliases: AliasIndex::default(),
             books,
             id_log,
             state_hash: Digest::default(),
-        };
-        ledger.update_state_hash();
-        ledger
+        }
     }
 
     /// Executes the next block and returns one outcome per request, in the block's order. The
@@ -129,9 +126,10 @@ impl Ledger {
             });
         }
         self.height = expected;
-        self.time = block.compute_time(self.time);
-        self.id_log
-            .advance_time(self.time, self.cluster.id_window());
+        if block.rule_version() > self.version {
+            self.upgrade(block.proposal.view.master);
+        }
+        self.advance_time(block);
         let outcomes = Execution::new(self, store, block.proposal.view.master)
             .execute_block(block)
             .map_err(ExecuteError::Store)?;
@@ -139,13 +137,78 @@ impl Ledger {
         Ok(outcomes)
     }
 
+    /// Migrates the state to rule version 2, before the first such block, which is in `view`.
+    fn upgrade(&mut self, view: View) {
+        self.version = RuleVersion::V2;
+        self.books.upgrade();
+        let guards = self.guards.get_mut();
+        guards.add_keys(self.cluster.genesis_directory());
+        guards.add_keys(&self.registry.directory);
+        // Version 1 recorded evidence for views that had not ended.
+        self.registry
+            .get_mut()
+            .evidence_views
+            .retain(|ended_view| *ended_view < view);
+    }
+
+    fn advance_time(&mut self, block: &Block) {
+        let id_window = self.cluster.id_window();
+        let stamp = block
+            .proposal
+            .time
+            .unwrap_or_else(|| block.compute_time(self.time()));
+        if self.has_version_2_rules() {
+            for step in self.clock.apply_stamp(self.height, stamp, id_window) {
+                self.books.pending.undo_step(&step);
+            }
+        } else {
+            self.clock = Clock::from_confirmed_time(stamp);
+        }
+        self.id_log
+            .advance_time(self.time(), self.id_horizon(), id_window);
+    }
+
+    #[inline]
+    pub(crate) fn has_version_2_rules(&self) -> bool {
+        self.version >= RuleVersion::V2
+    }
+
     /// The height of the last executed block.
     pub fn height(&self) -> Height {
         self.height
     }
 
+    /// It falls when a step of the nodes' clocks is undone.
+    #[inline]
     pub fn time(&self) -> Timestamp {
-        self.time
+        self.clock.time()
+    }
+
+    /// A record counts until its `retain_until` is before this time, which never decreases.
+    #[inline]
+    pub fn id_horizon(&self) -> Timestamp {
+        self.clock.id_horizon()
+    }
+
+    pub fn time_falls(&self) -> &TimeFalls {
+        self.clock.falls()
+    }
+
+    /// Returns the running hash of each account, by ascending bank and currency.
+    pub fn list_histories(&self) -> impl Iterator<Item = AccountHistory> {
+        self.books.list_books().flat_map(move |(bank, book)| {
+            let accounts = book.accounts.iter().zip(&book.histories);
+            accounts.map(move |(account, history)| AccountHistory {
+                bank,
+                currency: account.currency,
+                entry_count: account.entry_count,
+                uncovered_count: match self.version {
+                    RuleVersion::V1 => account.entry_count,
+                    RuleVersion::V2 => history.uncovered_count,
+                },
+                hash: history.hasher.hash(),
+            })
+        })
     }
 
     /// Commits to everything in a snapshot, and through the id log to every retained record.
@@ -181,45 +244,24 @@ impl Ledger {
             .map_or(&[], |_| self.books.get_accounts(bank))
     }
 
-    /// Checks that money is conserved and that reservations match the pending transfers.
-    pub fn check_invariants(&self) -> Result<(), InvariantError> {
-        let mut totals: BTreeMap<_, i128> =
-            self.registry.supply.keys().map(|key| (*key, 0)).collect();
-        for (bank, book) in (1..).map(BankId).zip(self.books.export_contents()) {
-            let mut unexplained = BTreeMap::<Currency, i128>::new();
-            for account in &book.accounts {
-                *totals.entry(account.currency).or_default() += i128::from(account.balance.0);
-                unexplained.insert(account.currency, account.reserved.0.into());
-            }
-            for transfer in book.pending.iter().map(|pending| &pending.transfer) {
-                if transfer.payee == bank || self.directory().get_bank(transfer.payee).is_none() {
-                    return Err(InvariantError::InvalidPayee(bank));
-                }
-                *unexplained.entry(transfer.currency).or_default() -= i128::from(transfer.amount.0);
-            }
-            if unexplained.values().any(|amount| *amount != 0) {
-                return Err(InvariantError::WrongReservation(bank));
-            }
+    pub(crate) fn update_state_hash(&mut self) {
+        let header = (*self.cluster.cluster_id(), self.height, self.time());
+        let (domain, books) = match self.version {
+            RuleVersion::V1 => ("dimora/state/1", self.books.compute_version_1_digest()),
+            RuleVersion::V2 => ("dimora/state/2", self.books.compute_digest()),
+        };
+        let mut hasher = Hasher::new(domain);
+        hasher
+            .add(&header)
+            .add(&self.registry.compute_digest("dimora/registry/1"))
+            .add(&books)
+            .add(&self.id_log.compute_digest());
+        if self.has_version_2_rules() {
+            hasher
+                .add(&self.clock.compute_digest())
+                .add(&self.guards.compute_digest("dimora/guards/1"))
+                .add(&self.tallies.compute_digest("dimora/tallies/1"));
         }
-        for (currency, total) in totals {
-            let supply = self.registry.supply.get(&currency).copied().unwrap_or(0);
-            if total != supply {
-                return Err(InvariantError::MoneyNotConserved {
-                    currency,
-                    total,
-                    supply,
-                });
-            }
-        }
-        Ok(())
-    }
-
-    fn update_state_hash(&mut self) {
-        self.state_hash = Hasher::new("dimora/state/1")
-            .add(&(self.cluster.cluster_id(), self.height, self.time))
-            .add(&self.registry.compute_digest())
-            .add(&self.books.compute_digest())
-            .add(&self.id_log.compute_digest())
-            .finish();
+        self.state_hash = hasher.finish();
     }
 }

@@ -4,20 +4,28 @@
 //! hash-order iteration. State that grows with history lives behind [`LedgerStore`].
 
 mod books;
+mod clock;
+mod digest_tree;
 mod execution;
+mod hashed;
+mod history;
 mod id_log;
+mod invariants;
 mod ledger;
 mod limits;
 mod memory_store;
 mod registry;
 mod snapshot;
 mod store;
+mod tally;
 pub mod testing;
 
+pub use history::{AccountHistory, HISTORY_CHUNK_ENTRY_COUNT, HistoryHasher};
 pub use id_log::{
     Generation, ID_PAGE_BYTES, IdLog, PageRecords, RecordLocation, decode_id_page, hash_id_page,
 };
-pub use ledger::{ExecuteError, InvariantError, Ledger};
+pub use invariants::InvariantError;
+pub use ledger::{ExecuteError, Ledger};
 pub use limits::*;
 pub use memory_store::{MemoryPages, MemoryStore};
 pub use snapshot::{SNAPSHOT_VERSION, SnapshotError};

@@ -18,3 +18,38 @@ pub(crate) const MAX_COMPACTION_LOOKUP_COUNT: usize = 32;
 
 /// The limit on one payer's pending transfers, which are held in memory.
 pub const MAX_PENDING_COUNT: usize = 16_384;
+
+/// Once this many transfers are pending in all, a payer may hold only an equal share of this
+/// number. Twice this number is never exceeded, which bounds memory and the size of a snapshot.
+pub const SHARED_PENDING_COUNT: usize = 1 << 20;
+
+/// A block releases at most this many expired reservations before its requests.
+pub const MAX_BLOCK_EXPIRY_COUNT: usize = 2048;
+
+/// Once this many reservations of one payer for one payee have expired in an [`EXPIRY_PERIOD`], the
+/// payer can make no more for that payee in that period.
+pub const MAX_PERIOD_EXPIRY_COUNT: u32 = 4096;
+pub const EXPIRY_PERIOD: Duration = Duration::from_secs(60);
+
+/// The limit on the records that a payer writes while it is suspended, or for creation times that
+/// are over [`MAX_RECORDED_LEAD`] ahead. Resuming the bank, or changing its key, renews it.
+pub const MAX_RESTRICTED_RECORD_COUNT: u32 = 16_384;
+pub const MAX_RECORDED_LEAD: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// A greater rise of ledger time is a step, and a stamp that is further behind undoes steps.
+pub const MAX_GRADUAL_RISE: Duration = Duration::from_secs(10);
+
+/// Ids are kept this much longer than confirmed time requires, since an error of up to
+/// [`MAX_GRADUAL_RISE`] is not a step, and a block's time may be 5 s old.
+pub const ID_RETENTION_MARGIN: Duration = Duration::from_secs(15);
+
+/// How long after the end of a view the ledger waits for the endorsements of a quorum, before it
+/// accepts those of f+1 nodes.
+pub const ENDORSEMENT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Evidence is accepted for the current view and for this many before it.
+pub(crate) const MAX_EVIDENCE_VIEW_AGE: u64 = 32;
+
+/// After this many different requests with invalid signatures inside, a block verifies no more for
+/// their submitter.
+pub(crate) const MAX_FAILED_VERIFICATION_COUNT: usize = 2;

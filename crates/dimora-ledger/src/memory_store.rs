@@ -36,9 +36,10 @@ impl MemoryPages {
 }
 
 impl MemoryStore {
-    /// Drops the records that no longer count at ledger time `time`.
-    pub fn prune_records(&mut self, time: Timestamp) {
-        self.records.retain(|_, record| record.retain_until >= time);
+    /// Drops the records that no longer count at `id_horizon`.
+    pub fn prune_records(&mut self, id_horizon: Timestamp) {
+        self.records
+            .retain(|_, record| record.retain_until >= id_horizon);
     }
 }
 

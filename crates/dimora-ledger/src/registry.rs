@@ -1,10 +1,10 @@
-//! The state that only administration and replacements change. Its digest is cached.
+//! The state that only administration and replacements change.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{AdminError, Currency, Digest, Directory, Height, NodeId, View, hash_value};
+use dimora_types::{AdminError, Currency, Digest, Directory, Height, NodeId, PublicKey, View};
 
 /// The result of an executed command, kept so that a repeated submission gets the same answer.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -32,37 +32,20 @@ impl Registry {
     }
 }
 
-/// Mutable access clears the digest, so it cannot be stale.
-#[derive(Clone, Debug)]
-pub(crate) struct HashedRegistry {
-    registry: Registry,
-    digest: Option<Digest>,
+/// What rule version 2 keeps so that no rejected command and no replaced key takes effect later.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReplayGuards {
+    /// The rejected commands that have used up a sequence number beyond the next one.
+    pub early_commands: BTreeMap<u64, CommandRecord>,
+    /// The keys of the genesis members, and every key that a member has had under version 2.
+    pub used_keys: BTreeSet<PublicKey>,
 }
 
-impl HashedRegistry {
-    pub fn new(registry: Registry) -> Self {
-        Self {
-            registry,
-            digest: None,
-        }
-    }
-
-    pub fn get_mut(&mut self) -> &mut Registry {
-        self.digest = None;
-        &mut self.registry
-    }
-
-    pub fn compute_digest(&mut self) -> Digest {
-        *self
-            .digest
-            .get_or_insert_with(|| hash_value("dimora/registry/1", &self.registry))
-    }
-}
-
-impl std::ops::Deref for HashedRegistry {
-    type Target = Registry;
-
-    fn deref(&self) -> &Registry {
-        &self.registry
+impl ReplayGuards {
+    /// Adds the keys of the banks and the operators. The node table keeps those of the nodes.
+    pub fn add_keys(&mut self, directory: &Directory) {
+        self.used_keys
+            .extend(directory.banks().iter().map(|bank| bank.public_key));
+        self.used_keys.extend(&directory.operators().keys);
     }
 }

@@ -1,7 +1,12 @@
 //! The ledger's state as bytes.
 //!
-//! Format: version (u32), cluster id, height, ledger time, the registry, the id log's state, then
-//! one book per bank. Once the id log has been compacted, the next page to compact (u64) follows.
+//! Both versions start with the version (u32), the cluster id, the height, ledger time, the registry
+//! and the id log's state. The version is that of the ledger's rules.
+//!
+//! - Version 1 goes on with each bank's accounts and pending transfers. Once the id log has been
+//!   compacted, the next page to compact (u64) follows.
+//! - Version 2 goes on with the next page to compact, the clock, the replay guards, the tallies of
+//!   evidence, each bank's accounts with their histories and its quota, and the pending transfers.
 //!
 //! Equal states give equal bytes. The state hash is not stored but recomputed, so comparing it with
 //! a certified block header authenticates a snapshot from an untrusted peer.
@@ -10,19 +15,23 @@ use std::io;
 use std::num::NonZeroU64;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{ClusterFile, Digest, encode};
+use dimora_types::{
+    AccountState, BankId, ClusterFile, Digest, MAX_CURRENCY_COUNT, RuleVersion, decode_list, encode,
+};
 
-use crate::books::{BookContent, Books};
+use crate::books::{Books, History, PendingTransfer};
 use crate::id_log::IdLog;
-use crate::ledger::{InvariantError, Ledger};
+use crate::invariants::InvariantError;
+use crate::ledger::Ledger;
+use crate::limits::MAX_PENDING_COUNT;
 use crate::registry::Registry;
 
-pub const SNAPSHOT_VERSION: u32 = 1;
+pub const SNAPSHOT_VERSION: u32 = RuleVersion::CURRENT as u32;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SnapshotError {
     #[error(
-        "the ledger snapshot has version {0}, and this program reads version {SNAPSHOT_VERSION}"
+        "the ledger snapshot has version {0}, and this program reads versions 1 to {SNAPSHOT_VERSION}"
     )]
     UnknownVersion(u32),
     #[error("the ledger snapshot belongs to cluster {actual}, not to cluster {expected}")]
@@ -38,46 +47,134 @@ pub enum SnapshotError {
 impl Ledger {
     pub fn encode_snapshot(&self) -> Vec<u8> {
         let header = (
-            SNAPSHOT_VERSION,
+            self.version as u32,
             self.cluster.cluster_id(),
             self.height,
-            self.time,
+            self.time(),
         );
-        let mut bytes = encode(&(header, &*self.registry, &self.id_log));
-        for book in self.books.export_contents() {
-            book.serialize(&mut bytes)
-                .expect("writing to a Vec cannot fail");
-        }
-        if self.id_log.next_compacted_page > 0 {
-            bytes.extend(self.id_log.next_compacted_page.to_le_bytes());
-        }
+        let mut bytes = encode(&(header, &self.registry, &self.id_log));
+        let result = match self.version {
+            RuleVersion::V1 => self.write_version_1(&mut bytes),
+            RuleVersion::V2 => self.write_version_2(&mut bytes),
+        };
+        result.expect("writing to a Vec cannot fail");
         bytes
     }
 
     pub fn decode_snapshot(cluster: &ClusterFile, mut bytes: &[u8]) -> Result<Self, SnapshotError> {
         let reader = &mut bytes;
-        let version = u32::deserialize(reader)?;
-        if version != SNAPSHOT_VERSION {
-            return Err(SnapshotError::UnknownVersion(version));
-        }
+        let number = u32::deserialize(reader)?;
+        let version = u8::try_from(number)
+            .ok()
+            .and_then(|number| RuleVersion::try_from(number).ok());
+        let version = version.ok_or(SnapshotError::UnknownVersion(number))?;
         let (actual, expected) = (Digest::deserialize(reader)?, *cluster.cluster_id());
         if actual != expected {
             return Err(SnapshotError::WrongCluster { actual, expected });
         }
-        let (height, time, registry, mut id_log): (_, _, Registry, IdLog) =
+        let (height, time, registry, id_log): (_, _, Registry, IdLog) =
             BorshDeserialize::deserialize(reader)?;
-        let mut books = Books::default();
-        for _ in registry.directory.banks() {
-            books.add_bank(BookContent::deserialize(reader)?);
-        }
-        if !reader.is_empty() {
-            id_log.next_compacted_page = NonZeroU64::deserialize(reader)?.get();
+        let mut ledger =
+            Self::from_parts(cluster, height, time, registry, Books::default(), id_log);
+        ledger.version = version;
+        match version {
+            RuleVersion::V1 => ledger.read_version_1(reader)?,
+            RuleVersion::V2 => ledger.read_version_2(reader)?,
         }
         if !bytes.is_empty() {
             return Err(SnapshotError::TrailingBytes(bytes.len()));
         }
-        let ledger = Self::from_parts(cluster, height, time, registry, books, id_log);
+        if ledger.time() != time {
+            return Err(
+                build_format_error(format!("the clock is not at ledger time {time}")).into(),
+            );
+        }
         ledger.check_invariants()?;
+        ledger.update_state_hash();
         Ok(ledger)
     }
+
+    fn write_version_1(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
+        for (bank, book) in self.books.list_books() {
+            let pending = self
+                .books
+                .pending
+                .list_for_payer(bank)
+                .map(|(pending, _)| pending);
+            (&book.accounts, pending.collect::<Vec<_>>()).serialize(bytes)?;
+        }
+        match NonZeroU64::new(self.id_log.next_compacted_page) {
+            Some(page_number) => page_number.serialize(bytes),
+            None => Ok(()),
+        }
+    }
+
+    fn read_version_1(&mut self, reader: &mut &[u8]) -> io::Result<()> {
+        for _ in self.registry.directory.banks() {
+            let bank = self.books.add_bank();
+            for account in decode_list::<MAX_CURRENCY_COUNT, _>(reader)? {
+                self.books.set_account(bank, account);
+            }
+            for pending in decode_list::<MAX_PENDING_COUNT, _>(reader)? {
+                self.books.pending.insert(bank, pending);
+            }
+        }
+        if !reader.is_empty() {
+            self.id_log.next_compacted_page = NonZeroU64::deserialize(reader)?.get();
+        }
+        Ok(())
+    }
+
+    fn write_version_2(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
+        (
+            self.id_log.next_compacted_page,
+            &self.clock,
+            &self.guards,
+            &self.tallies,
+        )
+            .serialize(bytes)?;
+        for (bank, book) in self.books.list_books() {
+            let accounts: Vec<_> = book.accounts.iter().zip(&book.histories).collect();
+            (accounts, self.books.get_quota(bank)).serialize(bytes)?;
+        }
+        (self.books.pending.len() as u64).serialize(bytes)?;
+        self.books
+            .pending
+            .iter()
+            .try_for_each(|element| element.serialize(bytes))
+    }
+
+    fn read_version_2(&mut self, reader: &mut &[u8]) -> io::Result<()> {
+        (
+            self.id_log.next_compacted_page,
+            self.clock,
+            self.guards,
+            self.tallies,
+        ) = BorshDeserialize::deserialize(reader)?;
+        for _ in self.registry.directory.banks() {
+            let bank = self.books.add_bank();
+            for (account, history) in
+                decode_list::<MAX_CURRENCY_COUNT, (AccountState, History)>(reader)?
+            {
+                *self.books.set_account(bank, account) = history;
+            }
+            if let Some(quota) = BorshDeserialize::deserialize(reader)? {
+                *self.books.get_quota_mut(bank) = quota;
+            }
+        }
+        for _ in 0..u64::deserialize(reader)? {
+            let (payer, pending) = <(BankId, PendingTransfer)>::deserialize(reader)?;
+            if self.directory().get_bank(payer).is_none() {
+                return Err(build_format_error(format!(
+                    "payer {payer} is not registered"
+                )));
+            }
+            self.books.pending.insert(payer, pending);
+        }
+        Ok(())
+    }
+}
+
+fn build_format_error(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
 }

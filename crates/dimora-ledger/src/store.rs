@@ -1,8 +1,8 @@
 //! The interface to the state that grows with history: the id index, entries and evidence.
 
 use dimora_types::{
-    AccountEntry, Amount, Balance, BankId, Currency, Direction, EntryKind, Evidence, Height,
-    Reference, Timestamp, TransferId, TransferKey, TransferRecord, View,
+    AccountEntry, Amount, Balance, BankId, Currency, Digest, Direction, EntryKind, Evidence,
+    Height, Reference, Timestamp, TransferId, TransferKey, TransferRecord, View,
 };
 
 use crate::id_log::{PageRecords, RecordLocation};
@@ -13,8 +13,8 @@ pub trait LedgerStore {
 
     /// Returns the record that was last put under `key`, in this block or an earlier one.
     ///
-    /// The store may drop a record whose `retain_until` is before ledger time. The ledger ignores
-    /// such records, so the moment at which they are dropped cannot change an outcome.
+    /// The store may drop a record whose `retain_until` is before `Ledger::id_horizon`. The ledger
+    /// ignores such records, so the moment at which they are dropped cannot change an outcome.
     ///
     /// `source` is the transfer of this block that has `key`, if the lookup is for one.
     fn get_record(
@@ -38,7 +38,8 @@ pub trait LedgerStore {
     /// Called in execution order.
     fn append_posting(&mut self, posting: &Posting<'_>);
 
-    /// Called at most once per view, with verified evidence.
+    /// Called with verified evidence, once per view. Only a record that rule version 1 made before
+    /// the end of its view can be replaced.
     fn put_evidence(&mut self, view: View, evidence: &Evidence);
 }
 
@@ -57,6 +58,9 @@ pub struct PostingSide {
     pub sequence: u64,
     /// The balance after the posting.
     pub balance: Balance,
+    /// The account's running hash before the entry, if the entry is the first of a chunk of
+    /// [`crate::HISTORY_CHUNK_ENTRY_COUNT`] and the block has rule version 2.
+    pub start_hash: Option<Digest>,
 }
 
 /// One movement of money: an entry in the payer's account and an entry in the payee's.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use dimora_types::{
     AdminAction, Amount, BankId, BankSpec, Batch, Block, ClusterFile, ClusterSpec, Currency, Cut,
-    InstanceId, Money, NodeId, NodeSpec, Operation, OperatorSet, Proposal, SecretKey, Signed,
-    SignedCommand, SignedRequest, Submitter, Timestamp, Tip, View, hash_value,
+    InstanceId, Money, NodeId, NodeSpec, Operation, OperatorSet, Proposal, RuleVersion, SecretKey,
+    Signed, SignedCommand, SignedRequest, Submitter, Timestamp, Tip, View, hash_value,
 };
 
 /// Each bank's opening balance: 1000000.00 EUR.
@@ -21,6 +21,8 @@ pub struct TestCluster {
     pub file: ClusterFile,
     /// The view of the blocks that it builds.
     pub view: View,
+    /// The rule version of the blocks that it builds.
+    pub rule_version: RuleVersion,
 }
 
 /// Returns the genesis key of a member of every [`TestCluster`].
@@ -39,6 +41,7 @@ impl TestCluster {
         Self {
             file: ClusterFile::new(spec).expect("the test cluster must be valid"),
             view: View(0),
+            rule_version: RuleVersion::CURRENT,
         }
     }
 
@@ -119,7 +122,7 @@ impl TestCluster {
                 view,
                 parent,
                 cut,
-                time: None,
+                time: (self.rule_version > RuleVersion::V1).then_some(time),
             },
             primary,
             &key,

@@ -126,7 +126,7 @@ pub enum AdminError {
     TooManyCurrencies,
     #[error("node {0} is not in the cluster")]
     UnknownNode(NodeId),
-    #[error("address {0} is not host:port")]
+    #[error("address {0} is not host:port, or cannot be dialled")]
     InvalidAddress(Label),
     #[error("f nodes have a retiring key already, or the limit on former keys is reached")]
     TooManyKeyChanges,
@@ -152,6 +152,18 @@ pub enum AdminError {
 }
 
 impl AdminAction {
+    /// Returns the keys that the action gives to banks, operators or nodes.
+    pub fn list_keys(&self) -> &[PublicKey] {
+        match self {
+            Self::RegisterBank(bank) => std::slice::from_ref(&bank.public_key),
+            Self::SetBankKey { public_key, .. } | Self::SetNodeKey { public_key, .. } => {
+                std::slice::from_ref(public_key)
+            }
+            Self::SetOperators(operators) => &operators.keys,
+            _ => &[],
+        }
+    }
+
     /// Returns true if the action changes who is a member, or under which key.
     pub fn changes_directory(&self) -> bool {
         !matches!(
@@ -209,6 +221,14 @@ impl SignedCommand {
         self.find_valid_signatures(cluster_id, operators)
             .map(|entry| entry.public_key)
             .collect()
+    }
+
+    /// Keeps the first signature of each key, so that verification costs at most one check per
+    /// operator.
+    pub fn remove_repeated_signatures(&mut self) {
+        let mut keys = BTreeSet::new();
+        self.signatures
+            .retain(|entry| keys.insert(entry.public_key));
     }
 
     /// Checks that at least the threshold of `operators` have signed.

@@ -9,6 +9,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::admin::{AdminAction, AdminError, MAX_OPERATOR_COUNT, OperatorSet};
+use crate::alias_index::AliasIndex;
 use crate::bank::{Bank, is_bic, normalize_alias};
 use crate::encoding::decode_list;
 use crate::ids::{BankId, NodeId};
@@ -118,7 +119,24 @@ impl Directory {
         }
     }
 
-    /// Applies an action's effect on membership. An action on an account has none.
+    /// The checks that rule version 2 adds to those of [`Self::apply_action`]. `aliases` is a
+    /// cache, which may be empty.
+    pub fn check_action(
+        &self,
+        action: &AdminAction,
+        aliases: &mut AliasIndex,
+    ) -> Result<(), AdminError> {
+        match action {
+            AdminAction::RegisterBank(bank) => aliases.check_bank(&self.banks, bank),
+            AdminAction::SetNodeAddress { node, address } => {
+                self.nodes.check_address(*node, address)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Applies an action's effect on membership. An action on an account has none. It accepts
+    /// whatever any rule version has accepted.
     pub fn apply_action(&mut self, action: &AdminAction) -> Result<(), AdminError> {
         match action {
             AdminAction::RegisterBank(bank) => self.register_bank(Bank::clone(bank))?,

@@ -6,6 +6,7 @@
 //! are never two votes.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -120,6 +121,22 @@ impl NodeTable {
         Ok(())
     }
 
+    /// Refuses an address at which nobody can reach `node`.
+    pub(crate) fn check_address(&self, node: NodeId, address: &Label) -> Result<(), AdminError> {
+        if !is_dialable(address.as_str()) {
+            return Err(AdminError::InvalidAddress(address.clone()));
+        }
+        let is_same = |other: &Label| other.as_str().eq_ignore_ascii_case(address.as_str());
+        let mut entries = (0..).map(NodeId).zip(&self.entries);
+        match entries.find(|(other, entry)| *other != node && entry.address.iter().any(is_same)) {
+            Some((node, _)) => Err(AdminError::AddressInUse {
+                address: address.clone(),
+                node,
+            }),
+            None => Ok(()),
+        }
+    }
+
     pub(crate) fn set_address(&mut self, node: NodeId, address: &Label) -> Result<(), AdminError> {
         if !is_socket_address(address.as_str()) {
             return Err(AdminError::InvalidAddress(address.clone()));
@@ -140,4 +157,28 @@ pub fn is_socket_address(address: &str) -> bool {
     address
         .rsplit_once(':')
         .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+}
+
+/// Returns true for a unicast IP address or a host name, with a port other than 0.
+fn is_dialable(address: &str) -> bool {
+    if let Ok(address) = address.parse::<SocketAddr>() {
+        let ip = address.ip();
+        return address.port() != 0 && !ip.is_unspecified() && !ip.is_multicast();
+    }
+    let is_label = |label: &str| {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || matches!(byte, b'-' | b'_');
+        !label.is_empty() && label.bytes().all(is_allowed)
+    };
+    address.split_once(':').is_some_and(|(host, port)| {
+        let mut labels = host
+            .strip_suffix('.')
+            .unwrap_or(host)
+            .rsplit('.')
+            .peekable();
+        // A name that ends in a number is a mistyped IP address.
+        let is_name = labels
+            .peek()
+            .is_some_and(|last| !last.bytes().all(|byte| byte.is_ascii_digit()));
+        is_name && labels.all(is_label) && port.parse::<u16>().is_ok_and(|port| port != 0)
+    })
 }

@@ -59,8 +59,8 @@ pub enum Query {
     GetBank(BankId),
     /// The sequence number of the next administration command.
     AdminSequence,
-    /// The blocks whose ledger time was undone.
-    UndoneBlocks,
+    /// The blocks in which ledger time fell.
+    TimeFalls,
 }
 
 impl Submitter {

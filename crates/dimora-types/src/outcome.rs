@@ -2,8 +2,6 @@
 //!
 //! A receipt hashes the outcome's encoding, so a variant never changes, and new ones go last.
 
-use std::ops::Range;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::account::AccountState;
@@ -14,12 +12,10 @@ use crate::ids::Height;
 use crate::operation::MAX_REQUEST_TRANSFER_COUNT;
 use crate::record::TransferRecord;
 use crate::result_code::{RejectReason, RequestFailure, UnknownReason};
+use crate::time_fall::TimeFalls;
 
 /// The limit on the currencies of a ledger, and so on the accounts of a bank.
 pub const MAX_CURRENCY_COUNT: usize = 256;
-
-/// The limit on the ranges of blocks whose time was undone.
-pub const MAX_UNDONE_RANGE_COUNT: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Outcome {
@@ -42,11 +38,8 @@ pub enum Outcome {
     EvidenceRecorded,
     /// The request had no effect.
     Failed(RequestFailure),
-    /// Answers `Query::UndoneBlocks`, in ascending order. Outside these heights, ledger time never
-    /// decreases.
-    UndoneBlocks(
-        #[borsh(deserialize_with = "decode_list::<MAX_UNDONE_RANGE_COUNT, _>")] Vec<Range<Height>>,
-    ),
+    /// Answers `Query::TimeFalls`.
+    TimeFalls(TimeFalls),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -1,49 +1,17 @@
-//! Administration commands.
-//!
-//! A sufficiently signed command consumes its sequence number even if its action fails. Otherwise
-//! anyone could replay a failed withdrawal once the account has cover.
+//! The actions of administration commands. One that fails has no effect.
 
 use std::sync::Arc;
 
 use dimora_types::{
-    AccountState, AdminAction, AdminError, Amount, BankId, Directory, EntryKind, Height,
-    MAX_CURRENCY_COUNT, Money, NodeId, Reference, Revocation, SignedCommand,
+    AccountState, AdminAction, AdminError, Amount, BankId, Directory, EntryKind,
+    MAX_CURRENCY_COUNT, Money, NodeId, PublicKey, Reference, Revocation, SignedCommand,
 };
 
 use super::Execution;
-use crate::books::BookContent;
-use crate::registry::CommandRecord;
 use crate::store::{LedgerStore, Posting};
 
 impl<S: LedgerStore> Execution<'_, S> {
-    pub(super) fn execute_command(
-        &mut self,
-        command: &SignedCommand,
-    ) -> Result<Height, AdminError> {
-        let (registry, digest) = (&self.ledger.registry, command.compute_digest());
-        let (actual, expected) = (command.sequence, registry.next_sequence());
-        if actual != expected {
-            let index = actual
-                .checked_sub(1)
-                .and_then(|index| usize::try_from(index).ok());
-            return match index.and_then(|index| registry.commands.get(index)) {
-                Some(record) if record.digest == digest => record.result.clone(),
-                _ => Err(AdminError::WrongSequence { actual, expected }),
-            };
-        }
-        command.verify(
-            self.ledger.cluster.cluster_id(),
-            registry.directory.operators(),
-        )?;
-        let result = self.apply_action(command).map(|()| self.ledger.height);
-        self.ledger.registry.get_mut().commands.push(CommandRecord {
-            digest,
-            result: result.clone(),
-        });
-        result
-    }
-
-    fn apply_action(&mut self, command: &SignedCommand) -> Result<(), AdminError> {
+    pub(super) fn apply_action(&mut self, command: &SignedCommand) -> Result<(), AdminError> {
         match &command.action {
             AdminAction::Fund { bank, amount } => {
                 self.change_supply(EntryKind::Funding, command.sequence, *bank, *amount)
@@ -70,7 +38,7 @@ impl<S: LedgerStore> Execution<'_, S> {
             }
             AdminAction::RegisterBank(_) => {
                 self.update_directory(&command.action)?;
-                self.ledger.books.add_bank(BookContent::default());
+                self.ledger.books.add_bank();
                 Ok(())
             }
             AdminAction::SetNodeKey { node, .. } => {
@@ -89,6 +57,18 @@ impl<S: LedgerStore> Execution<'_, S> {
                 self.ledger.registry.get_mut().key_changes.remove(node);
                 Ok(())
             }
+            AdminAction::ResumeBank { bank } | AdminAction::SetBankKey { bank, .. } => {
+                self.update_directory(&command.action)?;
+                if self.ledger.books.get_quota(*bank).is_some() {
+                    let quota = self.ledger.books.get_quota_mut(*bank);
+                    quota.restricted_record_count = 0;
+                    // No request under a former key can execute again.
+                    if matches!(command.action, AdminAction::SetBankKey { .. }) {
+                        quota.unrecorded_times = None;
+                    }
+                }
+                Ok(())
+            }
             action => self.update_directory(action),
         }
     }
@@ -97,6 +77,18 @@ impl<S: LedgerStore> Execution<'_, S> {
     fn update_directory(&mut self, action: &AdminAction) -> Result<(), AdminError> {
         let mut directory = Directory::clone(self.ledger.directory());
         directory.apply_action(action)?;
+        if self.ledger.has_version_2_rules() {
+            let (current, guards) = (&self.ledger.registry.directory, &mut self.ledger.guards);
+            current.check_action(action, &mut self.ledger.aliases)?;
+            // A former key would make the requests and commands that it signed valid again.
+            let is_former = |key: &&PublicKey| {
+                guards.used_keys.contains(*key) && current.identify(key).is_none()
+            };
+            if let Some(key) = action.list_keys().iter().find(is_former) {
+                return Err(AdminError::KeyInUse(*key));
+            }
+            guards.get_mut().used_keys.extend(action.list_keys());
+        }
         self.ledger.registry.get_mut().directory = Arc::new(directory);
         Ok(())
     }
@@ -155,19 +147,24 @@ impl<S: LedgerStore> Execution<'_, S> {
             .supply
             .entry(currency)
             .or_default() += change;
-        let side = self.post_account(bank, account);
-        self.store.append_posting(&Posting {
+        let posting = Posting {
             height: self.ledger.height,
-            time: self.ledger.time,
+            time: self.ledger.time(),
             kind,
             id: u128::from(sequence).into(),
             amount,
             currency,
             reference: &Reference::EMPTY,
             source: None,
-            debit: (!is_funding).then_some(side),
-            credit: is_funding.then_some(side),
-        });
+            debit: None,
+            credit: None,
+        };
+        let side = (bank, account);
+        self.post_entries(
+            posting,
+            (!is_funding).then_some(side),
+            is_funding.then_some(side),
+        );
         Ok(())
     }
 

@@ -1,17 +1,21 @@
 //! Exactly-once execution by (payer, id).
 //!
-//! Invariant: for every submission that has been ordered under a key, the key's record is retained
-//! for as long as that submission's creation time is inside the id window. So a replay either finds
-//! the record or is too old to execute. That is why a duplicate, a conflict and a submission from
-//! the future all extend the retention.
+//! Invariant: for every submission that has been ordered under a key, and for as long as ledger time
+//! can put its creation time inside the id window, either the key's record is retained or the
+//! payer's unrecorded times cover that creation time. So no replay executes a second time. That is
+//! why a duplicate, a conflict and a submission from the future all extend the retention.
 
 use dimora_types::{
-    PaymentDetails, RejectReason, Timestamp, Transfer, TransferKey, TransferRecord, TransferResult,
-    TransferStatus, UnknownReason,
+    BankId, PaymentDetails, RejectReason, Timestamp, Transfer, TransferKey, TransferRecord,
+    TransferResult, TransferStatus, UnknownReason,
 };
 
 use super::Execution;
-use crate::limits::{MAX_CLOCK_SKEW, MAX_COMPACTED_PAGE_COUNT, MAX_COMPACTION_LOOKUP_COUNT};
+use crate::books::UnrecordedTimes;
+use crate::limits::{
+    MAX_CLOCK_SKEW, MAX_COMPACTED_PAGE_COUNT, MAX_COMPACTION_LOOKUP_COUNT, MAX_RECORDED_LEAD,
+    MAX_RESTRICTED_RECORD_COUNT,
+};
 use crate::store::{LedgerStore, TransferSource};
 
 pub(super) enum Lookup {
@@ -21,22 +25,44 @@ pub(super) enum Lookup {
     New { retain_until: Timestamp },
 }
 
+/// It is fixed for one request, so that a chain's plan and its execution see the same.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PayerStanding {
+    is_suspended: bool,
+    unrecorded_times: Option<UnrecordedTimes>,
+}
+
 impl<S: LedgerStore> Execution<'_, S> {
-    /// Decides whether a submission may execute. Calling it twice has the effect of calling it once.
+    pub(super) fn get_standing(&self, payer: BankId) -> PayerStanding {
+        let (bank, quota) = (
+            self.ledger.directory().get_bank(payer),
+            self.ledger.books.get_quota(payer),
+        );
+        PayerStanding {
+            is_suspended: bank.is_some_and(|bank| bank.is_suspended),
+            unrecorded_times: quota.and_then(|quota| quota.unrecorded_times),
+        }
+    }
+
+    /// Decides whether a submission may execute. If it can succeed, a second call decides the same.
     pub(super) fn look_up_transfer(
         &mut self,
         key: TransferKey,
         source: TransferSource,
         transfer: &Transfer,
     ) -> Result<Lookup, S::Error> {
+        self.expire_if_overdue(&key)?;
         let existing = self.get_retained_record(&key, Some(source))?;
         let executable_until = self.add_id_window(transfer.created_at);
         let retain_until = existing.map_or(executable_until, |record| {
             record.retain_until.max(executable_until)
         });
+        let is_retained = existing.is_some_and(|record| record.retain_until >= executable_until);
 
-        if let Some(record) = existing.filter(|record| has_outcome(record.status)) {
-            if retain_until > record.retain_until {
+        if let Some(record) = existing
+            && let Some(first_status) = record.status.as_outcome()
+        {
+            if !is_retained && self.charge_record(key.payer, transfer) {
                 self.put_record(
                     key,
                     TransferRecord {
@@ -45,26 +71,68 @@ impl<S: LedgerStore> Execution<'_, S> {
                     },
                 );
             }
-            return Ok(Lookup::Answered(if record.details.matches(transfer) {
-                repeat_result(&record)
-            } else {
-                self.build_result(TransferStatus::Rejected(RejectReason::IdConflict))
-            }));
+            let mut result = repeat_result(&record);
+            match (
+                record.details.matches(transfer),
+                self.ledger.has_version_2_rules(),
+            ) {
+                (true, _) => {}
+                (false, true) => result.status = TransferStatus::Conflict(first_status),
+                (false, false) => {
+                    result = self.build_result(TransferStatus::Rejected(RejectReason::IdConflict))
+                }
+            }
+            return Ok(Lookup::Answered(result));
         }
-        if executable_until < self.ledger.time {
-            let status = TransferStatus::Unknown(UnknownReason::CreatedTooLongAgo);
-            return Ok(Lookup::Answered(self.build_result(status)));
-        }
-        if transfer.created_at > self.ledger.time.saturating_add(MAX_CLOCK_SKEW) {
-            let status = TransferStatus::Unknown(UnknownReason::CreatedInFuture);
-            return Ok(Lookup::Answered(self.record_status(
-                key,
-                transfer,
-                status,
-                retain_until,
+        let time = self.ledger.time();
+        let is_unrecorded = self
+            .payer
+            .unrecorded_times
+            .is_some_and(|times| times.contains(transfer.created_at));
+        let reason = if executable_until < time {
+            UnknownReason::CreatedTooLongAgo
+        } else if transfer.created_at > time.saturating_add(MAX_CLOCK_SKEW) {
+            UnknownReason::CreatedInFuture
+        } else if is_unrecorded || !self.charge_record(key.payer, transfer) {
+            return Ok(Lookup::Answered(self.build_result(
+                TransferStatus::Unknown(UnknownReason::RecordLimit),
             )));
+        } else {
+            return Ok(Lookup::New { retain_until });
+        };
+        // Time may rise or fall to where the submission executes, and a record without an outcome
+        // passes its retention on to the key's later outcome. Rule version 1 rewrites it each time.
+        let status = TransferStatus::Unknown(reason);
+        let is_covered = is_unrecorded || (is_retained && self.ledger.has_version_2_rules());
+        if executable_until >= self.ledger.id_horizon()
+            && !is_covered
+            && self.charge_record(key.payer, transfer)
+        {
+            self.put_status(key, transfer, status, retain_until);
         }
-        Ok(Lookup::New { retain_until })
+        Ok(Lookup::Answered(self.build_result(status)))
+    }
+
+    /// Returns true if the submission may write a record. Otherwise its creation time becomes
+    /// unrecorded.
+    #[inline]
+    fn charge_record(&mut self, payer: BankId, transfer: &Transfer) -> bool {
+        let is_restricted = self.payer.is_suspended
+            || transfer.created_at > self.ledger.time().saturating_add(MAX_RECORDED_LEAD);
+        if !is_restricted || !self.ledger.has_version_2_rules() {
+            return true;
+        }
+        let oldest_executable = self
+            .ledger
+            .id_horizon()
+            .saturating_sub(self.ledger.cluster.id_window());
+        let quota = self.ledger.books.get_quota_mut(payer);
+        if quota.restricted_record_count >= MAX_RESTRICTED_RECORD_COUNT {
+            quota.add_unrecorded_time(transfer.created_at, oldest_executable);
+            return false;
+        }
+        quota.restricted_record_count += 1;
+        true
     }
 
     /// Records the status that a transfer reaches in this block.
@@ -75,26 +143,41 @@ impl<S: LedgerStore> Execution<'_, S> {
         status: TransferStatus,
         retain_until: Timestamp,
     ) -> TransferResult {
-        let record = TransferRecord {
-            status,
-            details: PaymentDetails::new(transfer, dimora_types::RuleVersion::V1),
-            height: self.ledger.height,
-            retain_until: retain_until.max(self.add_id_window(self.ledger.time)),
-        };
-        self.put_record(key, record);
+        let retain_until = retain_until.max(self.add_id_window(self.ledger.time()));
+        self.put_status(key, transfer, status, retain_until);
         self.build_result(status)
+    }
+
+    #[inline]
+    fn put_status(
+        &mut self,
+        key: TransferKey,
+        transfer: &Transfer,
+        status: TransferStatus,
+        retain_until: Timestamp,
+    ) {
+        let details = PaymentDetails::new(transfer, self.ledger.version);
+        self.put_record(
+            key,
+            TransferRecord {
+                status,
+                details,
+                height: self.ledger.height,
+                retain_until,
+            },
+        );
     }
 
     /// Moves retained records out of the overdue generations. It changes no lookup's result.
     pub(super) fn compact_id_log(&mut self) -> Result<(), S::Error> {
-        let (time, id_window) = (self.ledger.time, self.ledger.cluster.id_window());
+        let (id_horizon, id_window) = (self.ledger.id_horizon(), self.ledger.cluster.id_window());
         let (mut page_count, mut lookup_count) = (0, 0);
         while page_count < MAX_COMPACTED_PAGE_COUNT
             && lookup_count < MAX_COMPACTION_LOOKUP_COUNT
-            && let Some(page_number) = self.ledger.id_log.take_overdue_page(time, id_window)
+            && let Some(page_number) = self.ledger.id_log.take_overdue_page(id_horizon, id_window)
         {
             let mut records = self.store.read_id_page(page_number)?;
-            records.retain(|(_, record)| record.retain_until >= time);
+            records.retain(|(_, record)| record.retain_until >= id_horizon);
             page_count += 1;
             lookup_count += records.len();
             for (key, record) in records {
@@ -108,7 +191,7 @@ impl<S: LedgerStore> Execution<'_, S> {
     }
 
     fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
-        let time = self.ledger.time;
+        let time = self.ledger.time();
         let location = self.ledger.id_log.append_record(&key, &record, time);
         self.store.put_record(key, record, location);
     }
@@ -121,7 +204,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         Ok(self
             .store
             .get_record(key, source)?
-            .filter(|record| record.retain_until >= self.ledger.time))
+            .filter(|record| record.retain_until >= self.ledger.id_horizon()))
     }
 
     pub(super) fn add_id_window(&self, time: Timestamp) -> Timestamp {
@@ -135,11 +218,6 @@ impl<S: LedgerStore> Execution<'_, S> {
             is_duplicate: false,
         }
     }
-}
-
-/// A record with an unknown status only carries a retention time.
-fn has_outcome(status: TransferStatus) -> bool {
-    !matches!(status, TransferStatus::Unknown(_))
 }
 
 pub(super) fn repeat_result(record: &TransferRecord) -> TransferResult {

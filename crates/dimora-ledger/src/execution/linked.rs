@@ -41,7 +41,7 @@ impl<S: LedgerStore> Execution<'_, S> {
     ) -> Result<Option<(usize, RejectReason)>, S::Error> {
         let mut ids = BTreeSet::new();
         let mut planned = BTreeMap::new();
-        let mut pending_count = self.ledger.books.get_pending_count(payer);
+        let mut planned_count = 0;
         for (index, (source, transfer)) in chain.iter().enumerate() {
             let is_repeated = !ids.insert(transfer.id);
             match self.look_up_transfer(
@@ -64,13 +64,13 @@ impl<S: LedgerStore> Execution<'_, S> {
                     payer: *planned.get(&payer_key).unwrap_or(&stored.payer),
                     payee: *planned.get(&payee_key).unwrap_or(&stored.payee),
                 };
-                self.plan_transfer(transfer, accounts, pending_count)
+                self.plan_transfer(payer, transfer, accounts, planned_count)
             });
             match plan {
                 Ok(pair) => planned.extend([(payer_key, pair.payer), (payee_key, pair.payee)]),
                 Err(reason) => return Ok(Some((index, reason))),
             }
-            pending_count += usize::from(transfer.is_two_phase);
+            planned_count += usize::from(transfer.is_two_phase);
         }
         Ok(None)
     }

@@ -1,21 +1,23 @@
-//! The execution of one block: compaction and expiries first, then each request in order.
+//! The execution of one block: compaction and expiries first, then each request in order, then
+//! the evidence of views that have ended.
 //!
 //! A hostile lane can order any self-consistently signed request, at any time and many times. So
 //! each request is authenticated here, and each operation is safe to replay.
 
 mod admin;
+mod command;
 mod deduplication;
+mod evidence;
+mod failures;
 mod linked;
+mod posting;
 mod query;
 mod transfer;
 mod two_phase;
 
-use std::collections::BTreeSet;
-
-use dimora_types::{
-    Block, Evidence, NodeId, Operation, Outcome, RequestFailure, SignedRequest, Submitter, View,
-};
-use dimora_watchdog::verify_evidence;
+use deduplication::PayerStanding;
+use dimora_types::{Block, Operation, Outcome, RequestFailure, SignedRequest, Submitter, View};
+use failures::FailedVerifications;
 
 use crate::ledger::Ledger;
 use crate::store::LedgerStore;
@@ -26,9 +28,11 @@ pub(crate) struct Execution<'a, S> {
     store: &'a mut S,
     /// The view in which the block was proposed.
     view: View,
-    /// The nodes that have submitted invalid evidence in this block. Their other evidence is not
-    /// verified, or a hostile node could stall execution with signature checks.
-    invalid_evidence_submitters: BTreeSet<NodeId>,
+    failures: FailedVerifications,
+    /// The payer of the current request, as it was when that request began.
+    payer: PayerStanding,
+    /// True if the block has left expired reservations for later blocks.
+    has_expiry_backlog: bool,
 }
 
 impl<'a, S: LedgerStore> Execution<'a, S> {
@@ -37,7 +41,9 @@ impl<'a, S: LedgerStore> Execution<'a, S> {
             ledger,
             store,
             view,
-            invalid_evidence_submitters: BTreeSet::new(),
+            failures: FailedVerifications::default(),
+            payer: PayerStanding::default(),
+            has_expiry_backlog: false,
         }
     }
 
@@ -48,6 +54,7 @@ impl<'a, S: LedgerStore> Execution<'a, S> {
         for (request_index, request) in (0..).zip(block.prefetch_requests()) {
             outcomes.push(self.execute_request(request_index, request)?);
         }
+        self.close_tallies();
         Ok(outcomes)
     }
 
@@ -80,39 +87,12 @@ impl<'a, S: LedgerStore> Execution<'a, S> {
             }
             (_, Operation::Query { query, .. }) => self.answer_query(submitter, &query)?,
             (Submitter::Operator(_), Operation::Admin(command)) => {
-                Outcome::Admin(self.execute_command(&command))
+                self.execute_command(submitter, request.digest(), command)
             }
             (Submitter::Node(node), Operation::RecordEvidence(evidence)) => {
-                let proof = evidence.proof.split_endorsements().0.clone();
-                self.record_evidence(node, &Evidence { proof, ..evidence })
+                self.submit_evidence(node, request.digest(), &evidence)
             }
             _ => Outcome::Failed(RequestFailure::NotPermitted),
         })
-    }
-
-    /// Keeps the first valid evidence of each view (R5).
-    fn record_evidence(&mut self, node: NodeId, evidence: &Evidence) -> Outcome {
-        if self.ledger.registry.evidence_views.contains(&evidence.view) {
-            return Outcome::EvidenceRecorded;
-        }
-        // The cluster file's updates differ between nodes, so the keys must come from the ledger.
-        let committee = self
-            .ledger
-            .cluster
-            .committee()
-            .with_keys(self.ledger.directory().nodes());
-        if self.invalid_evidence_submitters.contains(&node)
-            || verify_evidence(evidence, &committee.without_revoked_keys()).is_err()
-        {
-            self.invalid_evidence_submitters.insert(node);
-            return Outcome::Failed(RequestFailure::InvalidEvidence);
-        }
-        self.ledger
-            .registry
-            .get_mut()
-            .evidence_views
-            .insert(evidence.view);
-        self.store.put_evidence(evidence.view, evidence);
-        Outcome::EvidenceRecorded
     }
 }

@@ -3,7 +3,7 @@
 
 use dimora_types::{
     BankId, Outcome, Query, RejectReason, RequestFailure, Submitter, TransferKey, TransferRecord,
-    TransferStatus,
+    TransferStatus, UnknownReason,
 };
 
 use super::Execution;
@@ -21,9 +21,16 @@ impl<S: LedgerStore> Execution<'_, S> {
                 Outcome::Accounts(self.ledger.get_accounts(bank).to_vec())
             }
             (Query::Transfer(key), Some(bank)) if key.payer == bank => {
-                Outcome::Transfer(self.get_retained_record(key, None)?)
+                self.expire_if_overdue(key)?;
+                // Such a record carries only a retention time, and an earlier one may have settled.
+                let is_too_old = |record: &TransferRecord| {
+                    record.status == TransferStatus::Unknown(UnknownReason::CreatedTooLongAgo)
+                };
+                let record = self.get_retained_record(key, None)?;
+                Outcome::Transfer(record.filter(|record| !is_too_old(record)))
             }
             (Query::Transfer(key), Some(bank)) => {
+                self.expire_if_overdue(key)?;
                 Outcome::Transfer(self.get_record_as_payee(bank, key)?)
             }
             (Query::Accounts | Query::Transfer(_), None) => {
@@ -35,7 +42,7 @@ impl<S: LedgerStore> Execution<'_, S> {
             (Query::GetBank(bank), _) => {
                 Outcome::Bank(directory.get_bank(*bank).cloned().map(Box::new))
             }
-            (Query::UndoneBlocks, _) => Outcome::UndoneBlocks(Vec::new()),
+            (Query::TimeFalls, _) => Outcome::TimeFalls(self.ledger.time_falls().clone()),
             (Query::AdminSequence, _) => {
                 Outcome::AdminSequence(self.ledger.registry.next_sequence())
             }

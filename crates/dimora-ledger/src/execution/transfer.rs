@@ -7,7 +7,7 @@ use dimora_types::{
 
 use super::Execution;
 use super::deduplication::Lookup;
-use crate::store::{LedgerStore, Posting, PostingSide, TransferSource};
+use crate::store::{LedgerStore, Posting, TransferSource};
 
 /// The two accounts of a transfer.
 #[derive(Clone, Copy)]
@@ -43,6 +43,7 @@ impl<S: LedgerStore> Execution<'_, S> {
     ) -> Result<Vec<TransferResult>, S::Error> {
         let mut results = Vec::with_capacity(request.transfer_count());
         let mut chain = Vec::new();
+        self.payer = self.get_standing(payer);
         request.visit_transfers(|transfer| {
             let source = TransferSource {
                 request_index,
@@ -80,12 +81,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         };
         let plan = chain_failure.map_or(Ok(()), Err).and_then(|()| {
             self.check_transfer(payer, transfer)?;
-            let pending_count = self.ledger.books.get_pending_count(payer);
-            self.plan_transfer(
-                transfer,
-                self.get_account_pair(payer, transfer),
-                pending_count,
-            )
+            self.plan_transfer(payer, transfer, self.get_account_pair(payer, transfer), 0)
         });
         let status = match plan {
             Err(reason) => TransferStatus::Rejected(reason),
@@ -130,7 +126,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         }
         if transfer
             .expires_at
-            .is_some_and(|expires_at| expires_at <= self.ledger.time)
+            .is_some_and(|expires_at| expires_at <= self.ledger.time())
         {
             return Err(RejectReason::Expired);
         }
@@ -155,14 +151,16 @@ impl<S: LedgerStore> Execution<'_, S> {
     }
 
     /// Returns the accounts as they are after a transfer that has passed [`Self::check_transfer`].
+    /// `planned_count` reservations of its chain precede it and are not posted yet.
     pub(super) fn plan_transfer(
         &self,
+        payer: BankId,
         transfer: &Transfer,
         mut accounts: AccountPair,
-        pending_count: usize,
+        planned_count: usize,
     ) -> Result<AccountPair, RejectReason> {
         if transfer.is_two_phase {
-            self.check_reservation(transfer, pending_count)?;
+            self.check_reservation(payer, transfer, planned_count)?;
         }
         if transfer.amount > accounts.payer.compute_available() {
             return Err(RejectReason::InsufficientFunds);
@@ -194,27 +192,20 @@ impl<S: LedgerStore> Execution<'_, S> {
     ) {
         let posting = Posting {
             height: self.ledger.height,
-            time: self.ledger.time,
+            time: self.ledger.time(),
             kind,
             id: transfer.id,
             amount: transfer.amount,
             currency: transfer.currency,
             reference: &transfer.reference,
             source,
-            debit: Some(self.post_account(payer, accounts.payer)),
-            credit: Some(self.post_account(transfer.payee, accounts.payee)),
+            debit: None,
+            credit: None,
         };
-        self.store.append_posting(&posting);
-    }
-
-    /// Stores an account's new state and numbers the entry that explains it.
-    pub(super) fn post_account(&mut self, bank: BankId, mut account: AccountState) -> PostingSide {
-        account.entry_count += 1;
-        self.ledger.books.set_account(bank, account);
-        PostingSide {
-            bank,
-            sequence: account.entry_count,
-            balance: account.balance,
-        }
+        self.post_entries(
+            posting,
+            Some((payer, accounts.payer)),
+            Some((transfer.payee, accounts.payee)),
+        );
     }
 }

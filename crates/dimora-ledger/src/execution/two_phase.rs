@@ -1,36 +1,53 @@
 //! Two-phase transfers: a reservation ends exactly once, by acceptance, rejection or expiry.
 
 use dimora_types::{
-    BankId, Decision, EntryKind, RejectReason, Resolution, Timestamp, Transfer, TransferKey,
-    TransferResult, TransferStatus, UnknownReason,
+    BankId, Decision, EntryKind, RejectReason, Resolution, RuleVersion, Timestamp, Transfer,
+    TransferKey, TransferResult, TransferStatus, UnknownReason,
 };
 
 use super::Execution;
 use super::deduplication::repeat_result;
 use crate::books::PendingTransfer;
 use crate::limits::{
-    DEFAULT_PENDING_TIMEOUT, MAX_CLOCK_SKEW, MAX_PENDING_COUNT, MAX_PENDING_TIMEOUT,
+    DEFAULT_PENDING_TIMEOUT, MAX_BLOCK_EXPIRY_COUNT, MAX_CLOCK_SKEW, MAX_PENDING_COUNT,
+    MAX_PENDING_TIMEOUT, SHARED_PENDING_COUNT,
 };
 use crate::store::LedgerStore;
 
 impl<S: LedgerStore> Execution<'_, S> {
     pub(super) fn check_reservation(
         &self,
+        payer: BankId,
         transfer: &Transfer,
-        pending_count: usize,
+        planned_count: usize,
     ) -> Result<(), RejectReason> {
-        if transfer.expires_at > Some(self.ledger.time.saturating_add(MAX_PENDING_TIMEOUT)) {
+        let (time, books) = (self.ledger.time(), &self.ledger.books);
+        if transfer.expires_at > Some(time.saturating_add(MAX_PENDING_TIMEOUT)) {
             return Err(RejectReason::ExpiryTooLate);
         }
-        if pending_count >= MAX_PENDING_COUNT {
+        let limit = if self.ledger.has_version_2_rules() {
+            compute_pending_limit(
+                books.pending.len() + planned_count,
+                self.ledger.directory().banks().len(),
+            )
+        } else {
+            MAX_PENDING_COUNT
+        };
+        if books.pending.count_for_payer(payer) + planned_count >= limit {
             return Err(RejectReason::TooManyPending);
+        }
+        if books
+            .get_quota(payer)
+            .is_some_and(|quota| quota.has_too_many_expiries(transfer.payee, time))
+        {
+            return Err(RejectReason::TooManyExpired);
         }
         Ok(())
     }
 
     /// Returns the time at which the transfer expires.
     pub(super) fn add_pending_transfer(&mut self, payer: BankId, transfer: &Transfer) -> Timestamp {
-        let reserved_at = self.ledger.time;
+        let reserved_at = self.ledger.time();
         let expires_at = transfer
             .expires_at
             .unwrap_or(reserved_at.saturating_add(DEFAULT_PENDING_TIMEOUT));
@@ -39,13 +56,44 @@ impl<S: LedgerStore> Execution<'_, S> {
             reserved_at,
             expires_at,
         };
-        self.ledger.books.insert_pending(payer, pending);
+        self.ledger.books.pending.insert(payer, pending);
         expires_at
     }
 
+    /// The payers take turns, so that one payer's backlog does not hold another's cover.
     pub(super) fn expire_pending_transfers(&mut self) -> Result<(), S::Error> {
-        while let Some(key) = self.ledger.books.find_expired(self.ledger.time) {
-            self.end_reservation(key, Err(RejectReason::Expired))?;
+        // Rule version 1 releases all of them, strictly by time.
+        let (mut budget, turn_size) = match self.ledger.version {
+            RuleVersion::V1 => (usize::MAX, 1),
+            RuleVersion::V2 => (MAX_BLOCK_EXPIRY_COUNT, usize::MAX),
+        };
+        loop {
+            let mut expired = self
+                .ledger
+                .books
+                .pending
+                .list_next_expired(self.ledger.time());
+            let keys: Vec<_> = expired.by_ref().take(budget.min(turn_size)).collect();
+            if keys.is_empty() {
+                self.has_expiry_backlog = expired.next().is_some();
+                return Ok(());
+            }
+            drop(expired);
+            budget -= keys.len();
+            for key in keys {
+                self.end_reservation(key, Err(RejectReason::Expired))?;
+            }
+        }
+    }
+
+    /// Whatever reads or resolves a transfer calls this first, so no answer shows the backlog.
+    #[inline]
+    pub(super) fn expire_if_overdue(&mut self, key: &TransferKey) -> Result<(), S::Error> {
+        if self.has_expiry_backlog
+            && let Some(pending) = self.ledger.books.pending.get(key)
+            && pending.expires_at <= self.ledger.time()
+        {
+            self.end_reservation(*key, Err(RejectReason::Expired))?;
         }
         Ok(())
     }
@@ -56,7 +104,8 @@ impl<S: LedgerStore> Execution<'_, S> {
         resolution: &Resolution,
     ) -> Result<TransferResult, S::Error> {
         let key = resolution.key;
-        let pending = self.ledger.books.get_pending(&key);
+        self.expire_if_overdue(&key)?;
+        let pending = self.ledger.books.pending.get(&key);
         let Some(pending) = pending.filter(|pending| pending.transfer.payee == payee) else {
             return Ok(match self.get_record_as_payee(payee, &key)? {
                 Some(record) => repeat_result(&record),
@@ -80,12 +129,20 @@ impl<S: LedgerStore> Execution<'_, S> {
         verdict: Result<(), RejectReason>,
     ) -> Result<TransferResult, S::Error> {
         let record = self.get_retained_record(&key, None)?;
-        let retain_until = record.map_or(self.ledger.time, |record| record.retain_until);
+        let retain_until = record.map_or(self.ledger.time(), |record| record.retain_until);
         let PendingTransfer { transfer, .. } = self
             .ledger
             .books
-            .remove_pending(&key)
+            .pending
+            .remove(&key)
             .expect("the caller has found the transfer");
+        if verdict == Err(RejectReason::Expired) && self.ledger.has_version_2_rules() {
+            let time = self.ledger.time();
+            self.ledger
+                .books
+                .get_quota_mut(key.payer)
+                .count_expiry(transfer.payee, time);
+        }
         let mut released = self.get_account_pair(key.payer, &transfer);
         released.payer.reserved.0 -= transfer.amount.0;
         // The reservation is the cover, even if the credit limit has been lowered since.
@@ -100,5 +157,33 @@ impl<S: LedgerStore> Execution<'_, S> {
         };
         self.post_transfer(kind, key.payer, &transfer, accounts, None);
         Ok(self.record_status(key, &transfer, status, retain_until))
+    }
+}
+
+/// Returns the limit on one payer's pending transfers while `total_count` are pending in all.
+fn compute_pending_limit(total_count: usize, bank_count: usize) -> usize {
+    match total_count / SHARED_PENDING_COUNT {
+        0 => MAX_PENDING_COUNT,
+        1 => MAX_PENDING_COUNT.min(SHARED_PENDING_COUNT / bank_count),
+        _ => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn banks_that_take_all_they_can_leave_each_later_bank_its_share() {
+        let mut total_count = 0;
+        for _ in 0..2400 {
+            let mut count = 0;
+            while count < compute_pending_limit(total_count + count, 2400) {
+                count += 1;
+            }
+            assert!(count >= 436, "a bank got {count} after {total_count}");
+            total_count += count;
+        }
+        assert!(total_count <= 2 * SHARED_PENDING_COUNT);
     }
 }

@@ -14,7 +14,7 @@ impl IdLog {
     /// Returns the next page whose retained records the caller must append again in this block.
     pub(crate) fn take_overdue_page(
         &mut self,
-        time: Timestamp,
+        id_horizon: Timestamp,
         id_window: Duration,
     ) -> Option<u64> {
         let index = self.closed.iter().position(|generation| {
@@ -22,10 +22,16 @@ impl IdLog {
                 (generation.opened_at).saturating_add(id_window / GENERATION_DURATION_DIVISOR);
             let due_at = closed_at.saturating_add(id_window);
             // A two-phase transfer extends a generation by a bounded time, which needs no copy.
-            time > due_at && generation.retain_until > due_at.saturating_add(MAX_PENDING_TIMEOUT)
+            id_horizon > due_at
+                && generation.retain_until > due_at.saturating_add(MAX_PENDING_TIMEOUT)
         })?;
         let pages = &self.closed[index].pages;
-        let page_number = self.next_compacted_page.max(pages.start);
+        // After a fall of ledger time, an older generation can become due after a newer one.
+        let page_number = if pages.contains(&self.next_compacted_page) {
+            self.next_compacted_page
+        } else {
+            pages.start
+        };
         self.next_compacted_page = page_number.saturating_add(1);
         if self.next_compacted_page >= pages.end {
             self.closed.remove(index);

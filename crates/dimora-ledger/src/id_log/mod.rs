@@ -89,14 +89,20 @@ impl IdLog {
     }
 
     /// Closes the current generation if it is due, and drops the expired ones.
-    pub(crate) fn advance_time(&mut self, time: Timestamp, id_window: Duration) {
+    pub(crate) fn advance_time(
+        &mut self,
+        time: Timestamp,
+        id_horizon: Timestamp,
+        id_window: Duration,
+    ) {
         let duration = id_window / GENERATION_DURATION_DIVISOR;
-        if time > self.current.opened_at.saturating_add(duration) {
+        let opened_at = self.current.opened_at;
+        if time < opened_at || time > opened_at.saturating_add(duration) {
             self.close_generation(time);
         }
         let count = self.closed.len();
         self.closed
-            .retain(|generation| generation.retain_until >= time);
+            .retain(|generation| generation.retain_until >= id_horizon);
         if self.closed.len() < count {
             self.closed_digest = None;
         }

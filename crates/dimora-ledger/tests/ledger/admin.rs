@@ -61,13 +61,9 @@ fn only_distinct_operator_signatures_on_this_command_and_cluster_count() {
             signatures: vec![valid.clone(), second],
             ..build_command(1, 5)
         };
-        let error = AdminError::TooFewSignatures {
-            valid: 1,
-            required: 2,
-        };
         assert_eq!(
             submit_command(&mut fixture, 0, command),
-            Outcome::Admin(Err(error))
+            Outcome::Failed(RequestFailure::TooFewSignatures)
         );
     }
     assert_eq!(
@@ -92,10 +88,10 @@ fn a_command_executes_once_and_a_failed_one_stays_failed() {
     });
     let cases = [
         (
-            2,
+            9,
             &funding,
-            Err(AdminError::WrongSequence {
-                actual: 2,
+            Err(AdminError::EarlySequence {
+                actual: 9,
                 expected: 1,
             }),
         ),
@@ -287,11 +283,8 @@ fn replaced_operators_no_longer_count() {
         .execute_action(SetOperators(OperatorSet { threshold: 2, keys }))
         .unwrap();
     let action = SuspendBank { bank: BankId(1) };
-    let error = AdminError::TooFewSignatures {
-        valid: 1,
-        required: 2,
-    };
-    assert_eq!(fixture.execute_action(action.clone()), Err(error));
+    let outcome = fixture.execute_request(fixture.cluster.sign_command(2, action.clone()));
+    assert_eq!(outcome, Outcome::Failed(RequestFailure::TooFewSignatures));
 
     let mut command = SignedCommand::new(2, action);
     for index in [0, 7] {

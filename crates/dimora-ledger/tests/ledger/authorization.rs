@@ -127,8 +127,8 @@ fn a_transfer_is_visible_to_its_parties_and_missing_cover_only_to_the_payer() {
 }
 
 #[test]
-fn valid_evidence_is_recorded_and_a_node_gets_one_failure_per_block() {
-    let mut fixture = Fixture::new();
+fn version_1_records_valid_evidence_and_gives_a_node_one_failure_per_block() {
+    let mut fixture = Fixture::with_version_1();
     let (valid, invalid) = (
         build_evidence(&fixture, 0, 0),
         build_evidence(&fixture, 0, 1),

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use dimora_ledger::ID_RETENTION_MARGIN;
 use dimora_types::RejectReason::*;
 use dimora_types::TransferStatus::*;
 use dimora_types::UnknownReason::*;
@@ -64,7 +65,7 @@ fn only_payment_details_distinguish_a_conflict_from_a_duplicate() {
     ] {
         assert_eq!(
             fixture.send_transfer(1, &transfer).status,
-            Rejected(IdConflict),
+            Conflict(FirstStatus::Settled),
             "{transfer:?}"
         );
     }
@@ -104,7 +105,7 @@ fn a_replay_is_a_duplicate_to_the_end_of_the_window_and_unknown_after_it() {
     let mut fixture = Fixture::new();
     let transfer = fixture.build_transfer(1, 2, 10);
     fixture.send_transfer(1, &transfer);
-    fixture.advance_time(ID_WINDOW);
+    fixture.run_for(ID_WINDOW + ID_RETENTION_MARGIN);
     assert!(fixture.send_transfer(1, &transfer).is_duplicate);
     fixture.advance_time(MILLISECOND);
     assert_eq!(
@@ -122,9 +123,9 @@ fn a_replay_is_a_duplicate_to_the_end_of_the_window_and_unknown_after_it() {
 fn a_key_is_kept_for_a_window_after_a_late_execution() {
     let mut fixture = Fixture::new();
     let transfer = fixture.build_transfer(1, 2, 10);
-    fixture.advance_time(ID_WINDOW);
+    fixture.run_for(ID_WINDOW);
     assert_eq!(fixture.send_transfer(1, &transfer).status, Settled);
-    fixture.advance_time(ID_WINDOW);
+    fixture.run_for(ID_WINDOW);
     assert!(
         fixture
             .send_transfer(1, &fixture.build_transfer(1, 2, 10))
@@ -134,13 +135,13 @@ fn a_key_is_kept_for_a_window_after_a_late_execution() {
 
 #[test]
 fn a_late_retry_or_conflict_cannot_be_replayed_after_the_first_window() {
-    for (amount, expected) in [(10, Settled), (20, Rejected(IdConflict))] {
+    for (amount, expected) in [(10, Settled), (20, Conflict(FirstStatus::Settled))] {
         let mut fixture = Fixture::new();
         fixture.send_transfer(1, &fixture.build_transfer(1, 2, 10));
-        fixture.advance_time(ID_WINDOW);
+        fixture.run_for(ID_WINDOW);
         let retry = fixture.build_transfer(1, 2, amount);
         fixture.send_transfer(1, &retry);
-        fixture.advance_time(ID_WINDOW);
+        fixture.run_for(ID_WINDOW);
         assert_eq!(fixture.send_transfer(1, &retry).status, expected);
         assert_eq!(fixture.get_balances(), [990, 1010, 1000, 1000]);
     }
@@ -159,7 +160,7 @@ fn a_submission_from_the_future_cannot_be_replayed_after_its_correction_has_sett
         Unknown(CreatedInFuture)
     );
     assert_eq!(fixture.send_transfer(1, &corrected).status, Settled);
-    fixture.advance_time(ID_WINDOW * 10);
+    fixture.run_for(ID_WINDOW * 10);
     assert!(fixture.send_transfer(1, &future).is_duplicate);
     assert_eq!(fixture.get_balances(), [990, 1010, 1000, 1000]);
 }
@@ -179,7 +180,7 @@ fn a_submission_from_the_future_retains_only_its_own_record() {
     fixture.send_transfers(1, &transfers);
     assert_eq!(fixture.send_transfer(1, &corrected).status, Settled);
     for _ in 0..20 {
-        fixture.advance_time(ID_WINDOW / 2);
+        fixture.run_for(ID_WINDOW / 2);
         fixture.execute_block(Vec::new());
     }
     let generations = fixture.ledger.id_log().list_generations();

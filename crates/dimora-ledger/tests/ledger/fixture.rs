@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_ledger::testing::TestCluster;
-use dimora_ledger::{Ledger, MemoryStore};
+use dimora_ledger::{Ledger, MAX_GRADUAL_RISE, MemoryStore};
 use dimora_types::*;
 
 pub const ID_WINDOW: Duration = Duration::from_secs(3600);
@@ -55,6 +55,45 @@ impl Fixture {
         }
     }
 
+    pub fn with_version_1() -> Self {
+        let mut fixture = Self::new();
+        fixture.cluster.rule_version = RuleVersion::V1;
+        fixture
+    }
+
+    /// Lets `duration` pass as running time, with an unsigned empty block every 10 s.
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.time.saturating_add(duration);
+        let mut block = self
+            .cluster
+            .build_block(self.last_block.as_ref(), self.time, Vec::new());
+        block.batches.clear();
+        loop {
+            self.ledger.execute_block(&mut self.store, &block).unwrap();
+            if self.time == end {
+                break;
+            }
+            self.time = end.min(self.time.saturating_add(MAX_GRADUAL_RISE));
+            let proposal = Proposal {
+                parent: block.proposal.tip(),
+                time: Some(self.time),
+                ..block.proposal.content().clone()
+            };
+            block.proposal = Arc::new(Signed::from_parts(NodeId(0), proposal, Signature([0; 64])));
+        }
+        self.last_block = Some(block);
+    }
+
+    /// Continues from the ledger's snapshot, without the records that no longer count.
+    pub fn restart(&mut self) {
+        let snapshot = self.ledger.encode_snapshot();
+        let restored = Ledger::decode_snapshot(&self.cluster.file, &snapshot).unwrap();
+        assert_eq!(restored.state_hash(), self.ledger.state_hash());
+        self.store.prune_records(restored.id_horizon());
+        self.ledger = restored;
+    }
+
+    /// Lets `duration` pass without a block. Under rule version 2, over 10 s is a step.
     pub fn advance_time(&mut self, duration: Duration) {
         self.time = self.time.saturating_add(duration);
     }

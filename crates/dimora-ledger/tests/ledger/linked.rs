@@ -80,6 +80,6 @@ fn an_earlier_outcome_of_a_member_decides_for_the_new_members() {
     let statuses = send_rows(&mut fixture, &[(4, 9, true), (2, 0, false)]);
     assert_eq!(statuses, [CHAIN_FAILED, Rejected(ZeroAmount)]);
     let statuses = send_rows(&mut fixture, &[(5, 9, true), (1, 6, false)]);
-    assert_eq!(statuses, [CHAIN_FAILED, Rejected(IdConflict)]);
+    assert_eq!(statuses, [CHAIN_FAILED, Conflict(FirstStatus::Settled)]);
     assert_eq!(fixture.get_balances()[0], 988);
 }

@@ -22,12 +22,17 @@ struct Executed {
     status: TransferStatus,
     height: Height,
     time: u64,
+    expiry: u64,
 }
 
 #[derive(Clone, Default)]
 pub struct Model {
+    pub is_version_2: bool,
     height: Height,
     time: u64,
+    /// The size, the running time since, and the height of each open step.
+    steps: Vec<(u64, u64, Height)>,
+    id_horizon: u64,
     balances: BTreeMap<(BankId, Currency), i64>,
     credit_limits: BTreeMap<(BankId, Currency), i64>,
     currencies: BTreeSet<Currency>,
@@ -38,12 +43,6 @@ pub struct Model {
 }
 
 impl Executed {
-    fn get_expiry(&self) -> u64 {
-        self.transfer
-            .expires_at
-            .map_or(self.time + HOUR_MS, |time| time.0)
-    }
-
     fn repeat_result(&self) -> TransferResult {
         TransferResult {
             status: self.status,
@@ -64,14 +63,52 @@ impl Model {
     }
 
     pub fn start_block(&mut self, time: Timestamp) {
-        (self.height, self.time) = (self.height + 1, time.0);
-        for (key, executed) in self.executed.clone() {
-            if executed.status == Pending && executed.get_expiry() <= self.time {
-                self.set_status(key, &executed.transfer, Rejected(Expired));
-            }
+        self.height += 1;
+        if self.is_version_2 {
+            self.apply_stamp(time.0);
+        } else {
+            self.time = self.time.max(time.0);
+            self.id_horizon = self.time;
+        }
+        let expired = self
+            .executed
+            .iter()
+            .filter(|(_, each)| each.status == Pending && each.expiry <= self.time);
+        for (key, transfer) in expired
+            .map(|(key, each)| (*key, each.transfer.clone()))
+            .collect::<Vec<_>>()
+        {
+            self.set_status(key, &transfer, Rejected(Expired));
         }
         self.executed
-            .retain(|key, _| self.window_starts[key] + WINDOW_MS >= self.time);
+            .retain(|key, _| self.window_starts[key] + WINDOW_MS >= self.id_horizon);
+    }
+
+    fn apply_stamp(&mut self, stamp: u64) {
+        if stamp > self.time + 10_000 {
+            self.steps.push((stamp - self.time, 0, self.height));
+            self.time = stamp;
+        } else if stamp + 10_000 < self.time {
+            for (size, _, height) in self.steps.iter_mut().rev() {
+                let fall = (*size).min(self.time - stamp);
+                (*size, self.time) = (*size - fall, self.time - fall);
+                for each in self
+                    .executed
+                    .values_mut()
+                    .filter(|each| each.status == Pending && each.height >= *height)
+                {
+                    (each.time, each.expiry) = (each.time - fall, each.expiry - fall);
+                }
+            }
+        } else if stamp > self.time {
+            self.steps
+                .iter_mut()
+                .for_each(|step| step.1 += stamp - self.time);
+            self.time = stamp;
+        }
+        self.steps.retain(|step| step.1 < WINDOW_MS);
+        let confirmed = self.time - self.steps.iter().map(|step| step.0).sum::<u64>();
+        self.id_horizon = self.id_horizon.max(confirmed.saturating_sub(15_000));
     }
 
     pub fn get_balance(&self, bank: BankId, currency: Currency) -> i64 {
@@ -146,6 +183,12 @@ impl Model {
             let is_same = get_details(&first.transfer) == get_details(transfer);
             return if is_same {
                 first.repeat_result()
+            } else if self.is_version_2 {
+                let status = Conflict(first.status.as_outcome().unwrap());
+                TransferResult {
+                    status,
+                    ..first.repeat_result()
+                }
             } else {
                 self.build_result(Rejected(IdConflict))
             };
@@ -263,11 +306,14 @@ impl Model {
             status,
             height: self.height,
             time: self.time,
+            expiry: transfer
+                .expires_at
+                .map_or(self.time + HOUR_MS, |time| time.0),
         };
         self.extend_window(
             key,
             if status == Pending {
-                executed.get_expiry()
+                executed.expiry
             } else {
                 self.time
             },

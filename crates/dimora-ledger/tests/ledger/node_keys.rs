@@ -6,6 +6,7 @@ use dimora_types::*;
 use dimora_watchdog::verify_evidence;
 
 use crate::authorization::build_evidence;
+use crate::evidence::endorse_evidence;
 use crate::fixture::*;
 
 const NODE: NodeId = NodeId(0);
@@ -141,8 +142,9 @@ fn a_revoked_key_verifies_old_evidence_and_no_receipt() {
         view: View(4),
         proof: Proof::Handover(Arc::new(resignation)),
     };
+    fixture.cluster.view = View(4);
     for (evidence, is_recorded) in [(old, false), (new, false), (current, true)] {
-        let operation = Operation::RecordEvidence(evidence);
+        let operation = Operation::RecordEvidence(endorse_evidence(&fixture, 1, &evidence));
         let request = fixture
             .cluster
             .sign_request(Submitter::Node(NodeId(1)), &operation);

@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_ledger::Ledger;
 use dimora_types::*;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
@@ -22,6 +21,10 @@ enum Step {
     Administer(AdminAction),
     Replay(Index),
     AdvanceTime(Duration),
+    /// Like `AdvanceTime`, but with blocks meanwhile. Version 1 makes no difference.
+    Run(Duration),
+    SetClocksBack(Duration),
+    Upgrade,
     /// Restores the ledger from its snapshot and drops the expired records.
     Restart,
 }
@@ -91,6 +94,9 @@ fn generate_step() -> impl Strategy<Value = Step> {
         2 => action.prop_map(Step::Administer),
         5 => any::<Index>().prop_map(Step::Replay),
         3 => select(&[1, 5, 30, 60, 61]).prop_map(|minutes| Step::AdvanceTime(Duration::from_secs(minutes * 60))),
+        1 => select(&[1, 30, 61]).prop_map(|minutes| Step::Run(Duration::from_secs(minutes * 60))),
+        1 => select(&[10, 11, 1800, 3660]).prop_map(|seconds| Step::SetClocksBack(Duration::from_secs(seconds))),
+        1 => Just(Step::Upgrade),
         1 => Just(Step::Restart),
     ]
 }
@@ -108,7 +114,7 @@ impl Run {
         let fixture = &mut self.fixture;
         match step {
             Step::Submit(bank, mut operation) => {
-                shift_times(&mut operation, fixture.time.duration_since(START_TIME));
+                shift_times(&mut operation, fixture.time);
                 let request = fixture
                     .cluster
                     .sign_request(Submitter::Bank(bank), &operation);
@@ -124,14 +130,20 @@ impl Run {
                     fixture.execute_action(action).is_ok()
                 );
             }
-            Step::AdvanceTime(duration) => fixture.advance_time(duration),
-            Step::Restart => {
-                let snapshot = fixture.ledger.encode_snapshot();
-                let restored = Ledger::decode_snapshot(&fixture.cluster.file, &snapshot).unwrap();
-                assert_eq!(restored.state_hash(), fixture.ledger.state_hash());
-                fixture.store.prune_records(restored.time());
-                fixture.ledger = restored;
+            Step::Run(duration) if self.model.is_version_2 => {
+                let times = (0..=duration.as_secs())
+                    .step_by(10)
+                    .map(Duration::from_secs);
+                times
+                    .for_each(|offset| self.model.start_block(fixture.time.saturating_add(offset)));
+                fixture.run_for(duration);
             }
+            Step::AdvanceTime(duration) | Step::Run(duration) => fixture.advance_time(duration),
+            Step::SetClocksBack(duration) => fixture.time = fixture.time.saturating_sub(duration),
+            Step::Upgrade => {
+                (fixture.cluster.rule_version, self.model.is_version_2) = (RuleVersion::V2, true)
+            }
+            Step::Restart => fixture.restart(),
         }
         Vec::new()
     }
@@ -204,19 +216,20 @@ impl Run {
     }
 }
 
-fn shift_times(operation: &mut Operation, shift: Duration) {
+fn shift_times(operation: &mut Operation, now: Timestamp) {
+    let shift = |time: Timestamp| Timestamp(time.0 + now.0 - START_TIME.0);
     match operation {
         Operation::Transfers(transfers) => {
             transfers.last_mut().unwrap().is_linked = false;
             for transfer in transfers {
-                transfer.created_at = transfer.created_at.saturating_add(shift);
-                transfer.expires_at = transfer.expires_at.map(|time| time.saturating_add(shift));
+                transfer.created_at = shift(transfer.created_at);
+                transfer.expires_at = transfer.expires_at.map(shift);
             }
         }
         Operation::Resolve(resolutions) => {
             resolutions
                 .iter_mut()
-                .for_each(|each| each.created_at = each.created_at.saturating_add(shift));
+                .for_each(|each| each.created_at = shift(each.created_at));
         }
         _ => {}
     }
@@ -232,7 +245,7 @@ fn the_ledger_matches_the_model_and_no_replay_moves_money() {
     let reasons = std::cell::RefCell::new(BTreeSet::new());
     let result =
         TestRunner::new(config).run(&prop::collection::vec(generate_step(), 1..200), |steps| {
-            let (fixture, model) = (Fixture::new(), Model::new());
+            let (fixture, model) = (Fixture::with_version_1(), Model::new());
             let mut run = Run {
                 fixture,
                 model,

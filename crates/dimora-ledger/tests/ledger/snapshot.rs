@@ -4,11 +4,12 @@ use dimora_types::*;
 
 use crate::admin::build_bank;
 use crate::authorization::build_evidence;
+use crate::evidence::submit_evidence;
 use crate::fixture::*;
 
-/// Returns a ledger in which every part of the state is in use.
-fn build_populated_fixture() -> Fixture {
-    let mut fixture = Fixture::new();
+/// Returns a ledger in which every part of the version 1 state is in use.
+fn build_version_1_fixture() -> Fixture {
+    let mut fixture = Fixture::with_version_1();
     fixture
         .execute_action(AdminAction::RegisterBank(Box::new(build_bank(5, "new"))))
         .unwrap();
@@ -36,15 +37,51 @@ fn build_populated_fixture() -> Fixture {
     fixture
 }
 
+/// Returns an upgraded ledger in which every part of the state is in use.
+fn build_version_2_fixture() -> Fixture {
+    let mut fixture = build_version_1_fixture();
+    fixture.cluster.rule_version = RuleVersion::V2;
+    let expires_at = Some(fixture.time.saturating_add(ID_WINDOW / 4));
+    let pending = Transfer {
+        is_two_phase: true,
+        expires_at,
+        ..fixture.build_transfer(3, 3, 20)
+    };
+    let future = Transfer {
+        created_at: Timestamp(u64::MAX),
+        ..fixture.build_transfer(4, 3, 20)
+    };
+    fixture.send_transfers(2, &[pending, future]);
+    fixture.advance_time(ID_WINDOW / 2);
+    fixture.execute_request(
+        fixture
+            .cluster
+            .sign_command(9, AdminAction::SuspendBank { bank: BankId(1) }),
+    );
+    fixture.time = fixture.time.saturating_sub(ID_WINDOW / 4);
+    let evidence = build_evidence(&fixture, 0, 0);
+    submit_evidence(&mut fixture, 1, &evidence);
+    fixture
+}
+
 /// A failure means that stored snapshots and certified state hashes have become invalid.
 #[test]
 fn the_snapshot_format_and_the_state_hash_are_stable() {
-    let ledger = build_populated_fixture().ledger;
-    let snapshot_digest = Hasher::new("test")
-        .add_bytes(&ledger.encode_snapshot())
-        .finish();
+    let hash_fixture = |Fixture { ledger, .. }| {
+        let snapshot_digest = Hasher::new("test")
+            .add_bytes(&ledger.encode_snapshot())
+            .finish();
+        [ledger.state_hash().to_string(), snapshot_digest.to_string()]
+    };
     assert_eq!(
-        [ledger.state_hash().to_string(), snapshot_digest.to_string()],
+        hash_fixture(build_version_2_fixture()),
+        [
+            "31256337682753a358a094966c4613e3845034744b1de513757c2ca7f5d2cf6c",
+            "708ade1b0e5b152c08e26654d245e76d1c0a9e4a2b0635d86113271f6b0cc72a"
+        ]
+    );
+    assert_eq!(
+        hash_fixture(build_version_1_fixture()),
         [
             "04685b64158a2263ae4d2b4fe42a5d06eb6ddab782305af6f83b85e61c55603e",
             "d3e71212b03c56db703dfeb98fef89db42033cd246b643bdeaa46c84ea872a2d"
@@ -54,9 +91,15 @@ fn the_snapshot_format_and_the_state_hash_are_stable() {
 
 #[test]
 fn no_altered_or_truncated_snapshot_has_the_certified_state_hash() {
-    let Fixture {
+    check_altered_snapshots(build_version_1_fixture());
+    check_altered_snapshots(build_version_2_fixture());
+}
+
+fn check_altered_snapshots(
+    Fixture {
         cluster, ledger, ..
-    } = build_populated_fixture();
+    }: Fixture,
+) {
     let snapshot = ledger.encode_snapshot();
     let restore = |bytes: &[u8]| {
         Ledger::decode_snapshot(&cluster.file, bytes)
@@ -91,9 +134,9 @@ fn a_snapshot_of_another_version_or_cluster_is_refused_by_name() {
         matches!(error, SnapshotError::WrongCluster { .. }),
         "{error}"
     );
-    snapshot[0] = 2;
+    snapshot[0] = 3;
     let error = Ledger::decode_snapshot(&fixture.cluster.file, &snapshot).unwrap_err();
-    assert!(matches!(error, SnapshotError::UnknownVersion(2)), "{error}");
+    assert!(matches!(error, SnapshotError::UnknownVersion(3)), "{error}");
 }
 
 #[test]

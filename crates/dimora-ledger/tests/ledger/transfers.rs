@@ -251,8 +251,8 @@ fn currencies_have_separate_accounts() {
 }
 
 #[test]
-fn ledger_time_never_decreases() {
-    let mut fixture = Fixture::new();
+fn version_1_time_never_decreases() {
+    let mut fixture = Fixture::with_version_1();
     fixture.execute_block(Vec::new());
     fixture.time = Timestamp(5);
     fixture.execute_block(Vec::new());

@@ -143,7 +143,7 @@ fn a_replayed_acceptance_does_not_resolve_a_later_transfer_with_the_same_key() {
     };
     let acceptance = Operation::Resolve(vec![resolution]);
     fixture.execute_operation(2, acceptance.clone());
-    fixture.advance_time(DEFAULT_PENDING_TIMEOUT + ID_WINDOW + MAX_CLOCK_SKEW);
+    fixture.run_for(DEFAULT_PENDING_TIMEOUT + ID_WINDOW + MAX_CLOCK_SKEW);
     let later = Transfer {
         created_at: fixture.time,
         amount: Amount(1),

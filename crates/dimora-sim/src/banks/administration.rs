@@ -2,8 +2,8 @@
 
 use dimora_ledger::testing::derive_test_key;
 use dimora_types::{
-    AdminAction, AdminError, Amount, Bank, BankId, ClusterFile, Currency, Digest, Height, Money,
-    OperatorSet, SecretKey, SignedCommand, Submitter,
+    AdminAction, AdminError, Amount, Bank, BankId, ClusterFile, Currency, Digest, Money,
+    OperatorSet, Outcome, SecretKey, SignedCommand, Submitter,
 };
 
 use crate::random::Random;
@@ -99,12 +99,16 @@ impl Administration {
     }
 
     /// Returns the key that the command has installed, if any.
-    pub fn record_result(
+    pub fn record_outcome(
         &mut self,
         command: &SignedCommand,
-        result: &Result<Height, AdminError>,
+        outcome: &Outcome,
     ) -> Option<(Submitter, SecretKey)> {
         self.is_command_pending = false;
+        let new_key = self.new_key.take();
+        let Outcome::Admin(result) = outcome else {
+            return None;
+        };
         match (result, &command.action) {
             (Ok(_), AdminAction::RegisterBank(bank)) => self.bank_count = bank.id.0,
             (Ok(_), AdminAction::SetOperators(operators)) => self.operators = operators.clone(),
@@ -115,6 +119,6 @@ impl Administration {
             Err(AdminError::WrongSequence { expected, .. }) => self.next_sequence = *expected,
             Err(_) => {}
         }
-        self.new_key.take().filter(|_| result.is_ok())
+        new_key.filter(|_| result.is_ok())
     }
 }

@@ -71,11 +71,11 @@ impl Workload {
     }
 
     pub fn record_outcome(&mut self, request: &SignedRequest, outcome: &Outcome) {
-        if let Outcome::Admin(result) = outcome
+        if matches!(outcome, Outcome::Admin(_) | Outcome::Failed(_))
             && let Operation::Admin(command) = request.decode_operation()
         {
             self.keys
-                .extend(self.administration.record_result(&command, result));
+                .extend(self.administration.record_outcome(&command, outcome));
         }
     }
 

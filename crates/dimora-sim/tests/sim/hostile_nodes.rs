@@ -29,7 +29,10 @@ fn run_behavior(behavior: &BehaviorSpec) -> Result<Simulation, Violation> {
 fn equivocating_primary_is_replaced_with_a_proof() -> TestResult {
     let simulation = run_behavior(&BehaviorSpec::Equivocate)?;
     assert!(matches!(
-        simulation.history().evidence()[&View(0)].proof,
+        simulation.history().evidence()[&View(0)]
+            .proof
+            .split_endorsements()
+            .0,
         Proof::Misbehavior { .. }
     ));
     Ok(())

@@ -84,7 +84,7 @@ fn workload_covers_every_ledger_operation() -> TestResult {
             }
             (_, Outcome::Transfers(results)) => seen.extend(results.iter().map(|result| {
                 let name = result.status.reason().unwrap_or(result.status.as_str());
-                if result.is_duplicate {
+                if result.is_duplicate && result.status.first_status().is_none() {
                     "duplicate"
                 } else {
                     name

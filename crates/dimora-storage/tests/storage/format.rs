@@ -36,7 +36,7 @@ fn the_fixture_of_format_1_opens_and_continues() {
     let mut store = Store::open_directory(directory.path(), &cluster, create_options()).unwrap();
     assert!(!store.recovered.is_damaged);
     assert_eq!(store.executor.ledger().height(), FIXTURE_HEIGHT);
-    let script = Script::new(FIXTURE_HEIGHT + 8);
+    let script = Script::generate_with_upgrade(FIXTURE_HEIGHT + 8, 4, 3600, FIXTURE_HEIGHT + 4);
     script.advance_store(&mut store, script.last_height());
     script.check_reads(&store.reader);
 }

@@ -41,12 +41,23 @@ impl Script {
         Self::generate(block_count, 4, 3600)
     }
 
+    /// Blocks 1 to 3, of which the last records evidence, have rule version 1.
     pub fn generate(block_count: u64, transfers_per_request: u64, id_window_s: u64) -> Self {
+        Self::generate_with_upgrade(block_count, transfers_per_request, id_window_s, 4)
+    }
+
+    /// `upgrade_height` is the first block of rule version 2.
+    pub fn generate_with_upgrade(
+        block_count: u64,
+        transfers_per_request: u64,
+        id_window_s: u64,
+        upgrade_height: Height,
+    ) -> Self {
         let spec = ClusterSpec {
             id_window_s,
             ..TestCluster::build_spec(4, BANK_COUNT)
         };
-        let cluster = TestCluster::from_spec(spec);
+        let mut cluster = TestCluster::from_spec(spec);
         let (mut ledger, mut model) = (Ledger::new(&cluster.file), MemoryStore::default());
         let mut generator = RequestGenerator {
             random: Random::new(7),
@@ -55,6 +66,11 @@ impl Script {
         let mut steps: Vec<Step> = Vec::new();
         for height in 1..=block_count {
             let time = Timestamp(1_800_000_000_000 + height * BLOCK_INTERVAL_MS);
+            cluster.rule_version = if height < upgrade_height {
+                RuleVersion::V1
+            } else {
+                RuleVersion::V2
+            };
             let mut requests: Vec<_> = (0..2)
                 .map(|_| generator.generate_request(&cluster, time, transfers_per_request))
                 .collect();

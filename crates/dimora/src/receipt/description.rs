@@ -112,11 +112,11 @@ pub fn describe_receipt(
                 evidence.view
             ),
         ),
-        (Outcome::UndoneBlocks(ranges), ..) => describe(
-            json!({ "kind": "undone_blocks", "ranges": ranges }),
+        (Outcome::TimeFalls(falls), ..) => describe(
+            json!({ "kind": "time_falls", "falls": falls.as_slice() }),
             format!(
-                "The ledger time of {} ranges of blocks was undone",
-                ranges.len()
+                "Ledger time has fallen in {} blocks",
+                falls.as_slice().len()
             ),
         ),
         (

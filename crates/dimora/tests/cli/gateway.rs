@@ -34,7 +34,7 @@ fn settled_rejected_and_unknown_stay_apart() {
         pay("A", "12.5", json!({ "payee": "DIMOZZ02" }), 200)["is_duplicate"],
         true
     );
-    assert_eq!(pay("A", "13", json!({}), 422)["reason"], "id_conflict");
+    assert_eq!(pay("A", "13", json!({}), 409)["reason"], "id_conflict");
     assert_eq!(pay("B", "5000000", json!({}), 422)["iso_reason"], "AM04");
     assert_eq!(
         pay("C", "1", json!({ "created_at": "2001-01-01" }), 409)["status"],

@@ -1,0 +1,79 @@
+//! The order of administration commands.
+//!
+//! A sufficiently signed command uses up its sequence number, even if it is rejected. Otherwise
+//! anyone could replay it once its action succeeds or its number is next.
+
+use dimora_types::{AdminError, Digest, Height, Outcome, RequestFailure, SignedCommand, Submitter};
+
+use super::Execution;
+use crate::registry::CommandRecord;
+use crate::store::LedgerStore;
+
+impl<S: LedgerStore> Execution<'_, S> {
+    pub(super) fn execute_command(
+        &mut self,
+        submitter: Submitter,
+        request_digest: Digest,
+        mut command: SignedCommand,
+    ) -> Outcome {
+        let (actual, expected) = (command.sequence, self.ledger.registry.next_sequence());
+        let digest = command.compute_digest();
+        let wrong_sequence = Outcome::Admin(Err(AdminError::WrongSequence { actual, expected }));
+        match self.find_command_record(actual) {
+            Some(record) if record.digest == digest => {
+                return Outcome::Admin(record.result.clone());
+            }
+            Some(_) => return wrong_sequence,
+            None if actual < expected => return wrong_sequence,
+            None => {}
+        }
+        let (cluster_id, operators) = (
+            self.ledger.cluster.cluster_id(),
+            self.ledger.directory().operators(),
+        );
+        if self.ledger.has_version_2_rules() {
+            command.remove_repeated_signatures();
+            let verify = || command.verify(cluster_id, operators).ok();
+            // This is no rejection: more signatures, or other operators, can make the command valid.
+            if self
+                .failures
+                .verify(submitter, request_digest, verify)
+                .is_none()
+            {
+                return Outcome::Failed(RequestFailure::TooFewSignatures);
+            }
+        } else if actual > expected {
+            return wrong_sequence;
+        } else if let Err(error) = command.verify(cluster_id, operators) {
+            return Outcome::Admin(Err(error));
+        }
+        let result = if actual == expected {
+            self.apply_action(&command).map(|()| self.ledger.height)
+        } else {
+            Err(AdminError::EarlySequence { actual, expected })
+        };
+        self.record_command(actual, digest, result.clone());
+        Outcome::Admin(result)
+    }
+
+    fn find_command_record(&self, sequence: u64) -> Option<&CommandRecord> {
+        let index = usize::try_from(sequence.checked_sub(1)?).ok()?;
+        let record = self.ledger.registry.commands.get(index);
+        record.or_else(|| self.ledger.guards.early_commands.get(&sequence))
+    }
+
+    /// The next sequence number then skips those that are used up.
+    fn record_command(
+        &mut self,
+        sequence: u64,
+        digest: Digest,
+        result: Result<Height, AdminError>,
+    ) {
+        let early_commands = &mut self.ledger.guards.get_mut().early_commands;
+        early_commands.insert(sequence, CommandRecord { digest, result });
+        let registry = self.ledger.registry.get_mut();
+        while let Some(record) = early_commands.remove(&registry.next_sequence()) {
+            registry.commands.push(record);
+        }
+    }
+}

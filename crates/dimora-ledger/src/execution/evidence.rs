@@ -1,0 +1,154 @@
+//! Evidence: the tally of each recent view, and its record once the view has ended (R5).
+
+use std::sync::Arc;
+
+use dimora_types::{
+    Committee, Digest, Endorsement, Evidence, NodeId, Outcome, Proof, RequestFailure, Signed,
+    Submitter, View,
+};
+use dimora_watchdog::verify_evidence;
+
+use super::Execution;
+use crate::limits::MAX_EVIDENCE_VIEW_AGE;
+use crate::store::LedgerStore;
+
+const INVALID: Outcome = Outcome::Failed(RequestFailure::InvalidEvidence);
+
+impl<S: LedgerStore> Execution<'_, S> {
+    pub(super) fn submit_evidence(
+        &mut self,
+        node: NodeId,
+        request_digest: Digest,
+        evidence: &Evidence,
+    ) -> Outcome {
+        let (view, submitter) = (evidence.view, Submitter::Node(node));
+        if self.ledger.registry.evidence_views.contains(&view) {
+            return Outcome::EvidenceRecorded;
+        }
+        if !self.ledger.has_version_2_rules() {
+            return self.record_first_evidence(submitter, request_digest, evidence);
+        }
+        // A correct node leaves a view after it began, so no block of an earlier view orders that.
+        if !is_recent(view, self.view) {
+            return INVALID;
+        }
+        let tally = self.ledger.tallies.get(&view);
+        if tally.is_some_and(|tally| tally.endorsements.contains_key(&node)) {
+            return Outcome::EvidenceRecorded;
+        }
+        let committee = self.build_committee();
+        let verify = || verify_submission(node, evidence, &committee.without_revoked_keys());
+        let Some((endorsement, proof)) = self.failures.verify(submitter, request_digest, verify)
+        else {
+            return INVALID;
+        };
+        let tally = self.ledger.tallies.get_mut().entry(view).or_default();
+        tally.add_submission(endorsement, proof);
+        Outcome::EvidenceRecorded
+    }
+
+    /// Records the evidence of each ended view whose tally is decided.
+    pub(super) fn close_tallies(&mut self) {
+        let ended_views = self
+            .ledger
+            .tallies
+            .range(..self.view)
+            .map(|(view, _)| *view);
+        for view in ended_views.collect::<Vec<_>>() {
+            let time = self.ledger.time();
+            if self.ledger.tallies[&view].ended_at.is_none() {
+                self.ledger
+                    .tallies
+                    .get_mut()
+                    .entry(view)
+                    .or_default()
+                    .ended_at = Some(time);
+            }
+            let proof =
+                self.ledger.tallies[&view].build_proof(self.ledger.cluster.committee(), time);
+            if proof.is_some() || !is_recent(view, self.view) {
+                self.ledger.tallies.get_mut().remove(&view);
+            }
+            if let Some(evidence) = proof.map(|proof| Evidence { view, proof })
+                && verify_evidence(&evidence, &self.build_committee()).is_ok()
+            {
+                self.record_evidence(&evidence);
+            }
+        }
+    }
+
+    /// Rule version 1 keeps the first valid evidence of any view.
+    fn record_first_evidence(
+        &mut self,
+        submitter: Submitter,
+        request_digest: Digest,
+        evidence: &Evidence,
+    ) -> Outcome {
+        let committee = self.build_committee();
+        let verify = || verify_evidence(evidence, &committee.without_revoked_keys()).ok();
+        if self.failures.contains(submitter)
+            || self
+                .failures
+                .verify(submitter, request_digest, verify)
+                .is_none()
+        {
+            return INVALID;
+        }
+        self.record_evidence(evidence);
+        Outcome::EvidenceRecorded
+    }
+
+    fn record_evidence(&mut self, evidence: &Evidence) {
+        self.ledger
+            .registry
+            .get_mut()
+            .evidence_views
+            .insert(evidence.view);
+        self.store.put_evidence(evidence.view, evidence);
+    }
+
+    /// The cluster file's updates differ between nodes, so the keys must come from the ledger.
+    fn build_committee(&self) -> Committee {
+        self.ledger
+            .cluster
+            .committee()
+            .with_keys(self.ledger.directory().nodes())
+    }
+}
+
+fn is_recent(view: View, current_view: View) -> bool {
+    (current_view.0.saturating_sub(MAX_EVIDENCE_VIEW_AGE)..=current_view.0).contains(&view.0)
+}
+
+/// Returns the endorsement of `node` and the verified part of its proof. A node that joined the
+/// votes of others may hold too few complaints, and then only its own counts.
+fn verify_submission(
+    node: NodeId,
+    evidence: &Evidence,
+    committee: &Committee,
+) -> Option<(Arc<Signed<Endorsement>>, Proof)> {
+    let (proof, [endorsement]) = evidence.proof.split_endorsements() else {
+        return None;
+    };
+    let is_endorsed = endorsement.signer() == node
+        && *endorsement.content() == evidence.build_endorsement()
+        && endorsement.verify(committee);
+    if !is_endorsed {
+        return None;
+    }
+    let unendorsed = Evidence {
+        view: evidence.view,
+        proof: proof.clone(),
+    };
+    if verify_evidence(&unendorsed, committee).is_ok() {
+        return Some((endorsement.clone(), unendorsed.proof));
+    }
+    let Proof::Complaints(complaints) = proof else {
+        return None;
+    };
+    let own = complaints
+        .iter()
+        .find(|complaint| complaint.signer() == node)?;
+    (own.view == evidence.view && own.verify(committee))
+        .then(|| (endorsement.clone(), Proof::Complaints(vec![own.clone()])))
+}

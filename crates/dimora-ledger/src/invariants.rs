@@ -1,0 +1,62 @@
+//! The invariants of the ledger's state: in each currency the balances add up to the supply, and an
+//! account's reserved amount is the sum of its pending transfers.
+
+use std::collections::BTreeMap;
+
+use dimora_types::{BankId, Currency};
+
+use crate::ledger::Ledger;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvariantError {
+    #[error("the {currency} balances add up to {total} minor units, and the supply is {supply}")]
+    MoneyNotConserved {
+        currency: Currency,
+        total: i128,
+        supply: i128,
+    },
+    #[error("the reserved amounts of bank {0} do not match its pending transfers")]
+    WrongReservation(BankId),
+    #[error("bank {0} has a pending transfer with an invalid payee")]
+    InvalidPayee(BankId),
+}
+
+impl Ledger {
+    /// Checks that money is conserved and that reservations match the pending transfers.
+    pub fn check_invariants(&self) -> Result<(), InvariantError> {
+        let mut totals: BTreeMap<_, i128> =
+            self.registry.supply.keys().map(|key| (*key, 0)).collect();
+        for (bank, book) in self.books.list_books() {
+            let mut unexplained = BTreeMap::<Currency, i128>::new();
+            for account in &book.accounts {
+                *totals.entry(account.currency).or_default() += i128::from(account.balance.0);
+                unexplained.insert(account.currency, account.reserved.0.into());
+            }
+            for transfer in self
+                .books
+                .pending
+                .list_for_payer(bank)
+                .map(|(pending, _)| &pending.transfer)
+            {
+                if transfer.payee == bank || self.directory().get_bank(transfer.payee).is_none() {
+                    return Err(InvariantError::InvalidPayee(bank));
+                }
+                *unexplained.entry(transfer.currency).or_default() -= i128::from(transfer.amount.0);
+            }
+            if unexplained.values().any(|amount| *amount != 0) {
+                return Err(InvariantError::WrongReservation(bank));
+            }
+        }
+        for (currency, total) in totals {
+            let supply = self.registry.supply.get(&currency).copied().unwrap_or(0);
+            if total != supply {
+                return Err(InvariantError::MoneyNotConserved {
+                    currency,
+                    total,
+                    supply,
+                });
+            }
+        }
+        Ok(())
+    }
+}

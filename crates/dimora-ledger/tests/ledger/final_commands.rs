@@ -1,0 +1,161 @@
+//! No rejected command and no replaced key takes effect later.
+
+use dimora_ledger::testing::derive_test_key;
+use dimora_types::AdminAction::*;
+use dimora_types::*;
+
+use crate::admin::build_bank;
+use crate::fixture::*;
+
+#[test]
+fn a_command_that_was_rejected_for_a_high_number_never_executes() {
+    let mut fixture = Fixture::new();
+    let funding = Fund {
+        bank: BankId(1),
+        amount: build_euros(70),
+    };
+    let early = fixture.cluster.sign_command(2, funding.clone());
+    let rejection = Outcome::Admin(Err(AdminError::EarlySequence {
+        actual: 2,
+        expected: 1,
+    }));
+    assert_eq!(fixture.execute_request(early.clone()), rejection);
+    fixture.restart();
+    let other = fixture.cluster.sign_command(
+        2,
+        Fund {
+            bank: BankId(2),
+            amount: build_euros(5),
+        },
+    );
+    assert!(matches!(
+        fixture.execute_request(other.clone()),
+        Outcome::Admin(Err(_))
+    ));
+    fixture.execute_action(funding).unwrap();
+    assert_eq!(fixture.execute_request(early), rejection);
+    assert!(matches!(
+        fixture.execute_request(other),
+        Outcome::Admin(Err(_))
+    ));
+    assert_eq!(
+        fixture.execute_query(1, Query::AdminSequence),
+        Outcome::AdminSequence(3)
+    );
+    assert_eq!(fixture.get_balances(), [1070, 1000, 1000, 1000]);
+}
+
+#[test]
+fn one_operator_uses_up_no_number_and_only_a_few_signature_checks() {
+    let mut fixture = Fixture::new();
+    let operator = Submitter::Operator(0);
+    let action = SuspendBank { bank: BankId(1) };
+    let [first, second] = [1, 2].map(|sequence| {
+        let mut command = SignedCommand::new(sequence, action.clone());
+        command.add_signature(
+            fixture.cluster.file.cluster_id(),
+            &derive_test_key(operator),
+        );
+        fixture
+            .cluster
+            .sign_request(operator, &Operation::Admin(command))
+    });
+    let valid = fixture.cluster.sign_command(1, action);
+    let outcomes = fixture.execute_block(vec![first.clone(), second, valid.clone()]);
+    assert_eq!(
+        outcomes,
+        vec![Outcome::Failed(RequestFailure::TooFewSignatures); 3]
+    );
+    // Replays of one mistake do not block the operator.
+    let outcomes = fixture.execute_block(vec![first.clone(), first.clone(), first, valid]);
+    assert_eq!(outcomes[3], Outcome::Admin(Ok(2)));
+    assert_eq!(
+        fixture.execute_query(1, Query::AdminSequence),
+        Outcome::AdminSequence(2)
+    );
+}
+
+#[test]
+fn a_former_key_is_never_registered_again() {
+    let mut fixture = Fixture::new();
+    let bank = BankId(1);
+    let [second, third] = [1, 2].map(|seed| SecretKey::from_seed([seed; 32]).public_key());
+    let mut operators = fixture.ledger.directory().operators().clone();
+    let removed_operator = operators.keys.pop().unwrap();
+    fixture
+        .execute_action(SetOperators(operators.clone()))
+        .unwrap();
+    for public_key in [second, third] {
+        fixture
+            .execute_action(SetBankKey { bank, public_key })
+            .unwrap();
+    }
+    fixture.restart();
+    for public_key in [
+        derive_test_key(Submitter::Bank(bank)).public_key(),
+        second,
+        removed_operator,
+    ] {
+        let keys = [operators.keys.clone(), vec![public_key]].concat();
+        for action in [
+            SetBankKey { bank, public_key },
+            SetNodeKey {
+                node: NodeId(1),
+                public_key,
+            },
+            RegisterBank(Box::new(Bank {
+                public_key,
+                ..build_bank(5, "new")
+            })),
+            SetOperators(OperatorSet { threshold: 2, keys }),
+        ] {
+            assert_eq!(
+                fixture.execute_action(action),
+                Err(AdminError::KeyInUse(public_key))
+            );
+        }
+    }
+}
+
+#[test]
+fn an_address_that_cannot_be_the_nodes_is_refused() {
+    let mut fixture = Fixture::new();
+    let mut set_address = |node, address: &str| {
+        fixture.execute_action(SetNodeAddress {
+            node: NodeId(node),
+            address: address.parse().unwrap(),
+        })
+    };
+    for address in [
+        "10.0.0.7:7000",
+        "[2001:db8::1]:7000",
+        "localhost:1",
+        "n1.bank.example:7000",
+    ] {
+        assert!(set_address(1, address).is_ok(), "{address}");
+    }
+    for address in [
+        "0.0.0.0:7000",
+        "[::]:7000",
+        "10.0.0.7:0",
+        "10.0.0.700:7000",
+        "10.0.7:7000",
+        "tcp://n1:7000",
+        "n1 bank:7000",
+        "n1..example:7000",
+        "n1:7000:7000",
+    ] {
+        assert!(
+            matches!(set_address(2, address), Err(AdminError::InvalidAddress(_))),
+            "{address}"
+        );
+    }
+    let result = set_address(2, "N1.bank.example:7000");
+    assert!(matches!(
+        result,
+        Err(AdminError::AddressInUse {
+            node: NodeId(1),
+            ..
+        })
+    ));
+}

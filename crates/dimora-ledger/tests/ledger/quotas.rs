@@ -1,0 +1,228 @@
+//! What one bank can make the ledger do without paying.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use dimora_ledger::testing::derive_test_key;
+use dimora_ledger::*;
+use dimora_types::RejectReason::*;
+use dimora_types::TransferStatus::*;
+use dimora_types::UnknownReason::*;
+use dimora_types::*;
+
+use crate::fixture::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const RECORD_COUNT: u128 = MAX_RESTRICTED_RECORD_COUNT as u128;
+
+/// Sends `template` under each of `ids`, and returns the last status.
+fn send_copies(
+    fixture: &mut Fixture,
+    payer: u32,
+    ids: Range<u128>,
+    template: &Transfer,
+) -> TransferStatus {
+    let transfers: Vec<_> = ids
+        .map(|id| Transfer {
+            id: id.into(),
+            ..template.clone()
+        })
+        .collect();
+    let requests = transfers.chunks(MAX_REQUEST_TRANSFER_COUNT);
+    let results: Vec<_> = requests
+        .flat_map(|chunk| fixture.send_transfers(payer, chunk))
+        .collect();
+    results.last().unwrap().status
+}
+
+fn build_short_reservation(fixture: &Fixture, payee: u32) -> Transfer {
+    Transfer {
+        is_two_phase: true,
+        expires_at: Some(fixture.time.saturating_add(SECOND)),
+        ..fixture.build_transfer(0, payee, 1)
+    }
+}
+
+/// Bank 1 has `count` reservations for bank 2, and bank 3 has one that expires just after them.
+fn reserve_many(count: usize) -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture
+        .execute_action(AdminAction::Fund {
+            bank: BankId(1),
+            amount: build_euros(100_000),
+        })
+        .unwrap();
+    let reservation = build_short_reservation(&fixture, 2);
+    assert_eq!(
+        send_copies(&mut fixture, 1, 0..count as u128, &reservation),
+        Pending
+    );
+    fixture.advance_time(SECOND / 2);
+    fixture.send_transfer(3, &build_short_reservation(&fixture, 4));
+    fixture.advance_time(SECOND);
+    fixture
+}
+
+#[test]
+fn a_block_expires_a_bounded_number_and_payers_take_turns() {
+    let count = 3 * MAX_BLOCK_EXPIRY_COUNT;
+    let mut fixture = reserve_many(count);
+    fixture.execute_block(Vec::new());
+    assert_eq!(fixture.get_account(3).reserved, Amount::ZERO);
+    assert_eq!(
+        fixture.get_account(1).reserved.0 as usize,
+        count - MAX_BLOCK_EXPIRY_COUNT + 1
+    );
+    fixture.restart();
+    fixture.run_for(SECOND * 20);
+    assert_eq!(fixture.get_account(1).reserved, Amount::ZERO);
+}
+
+#[test]
+fn an_overdue_reservation_is_expired_for_whoever_asks() {
+    let count = 3 * MAX_BLOCK_EXPIRY_COUNT as u128;
+    let mut fixture = reserve_many(count as usize);
+    let acceptance = Resolution {
+        key: build_key(1, count - 1),
+        decision: Decision::Accept,
+        created_at: fixture.time,
+    };
+    let resend = Transfer {
+        id: (count - 2).into(),
+        ..build_short_reservation(&fixture, 2)
+    };
+    let read = |id| Operation::Query {
+        nonce: [0; 16],
+        query: Query::Transfer(build_key(1, id)),
+    };
+    let operations = [
+        (2, Operation::Resolve(vec![acceptance])),
+        (1, Operation::Transfers(vec![resend])),
+        (1, read(count - 3)),
+        (2, read(count - 4)),
+    ];
+    let requests = operations.map(|(bank, operation)| {
+        fixture
+            .cluster
+            .sign_request(Submitter::Bank(BankId(bank)), &operation)
+    });
+    for outcome in fixture.execute_block(requests.to_vec()) {
+        let status = match outcome {
+            Outcome::Transfer(record) => record.unwrap().status,
+            outcome => extract_results(outcome)[0].status,
+        };
+        assert_eq!(status, Rejected(Expired));
+    }
+    assert_eq!(fixture.get_account(2).balance.0, OPENING_BALANCE);
+}
+
+#[test]
+fn many_expiries_stop_reservations_for_that_payee_until_the_period_ends() {
+    let mut fixture = reserve_many(MAX_PERIOD_EXPIRY_COUNT as usize);
+    fixture.run_for(SECOND * 20);
+    fixture.restart();
+    let mut ids = 100_000..;
+    let mut reserve = |fixture: &mut Fixture, payer, payee| {
+        let transfer = Transfer {
+            id: ids.next().unwrap().into(),
+            ..build_short_reservation(fixture, payee)
+        };
+        fixture.send_transfer(payer, &transfer).status
+    };
+    assert_eq!(reserve(&mut fixture, 1, 2), Rejected(TooManyExpired));
+    assert_eq!(
+        [reserve(&mut fixture, 1, 3), reserve(&mut fixture, 3, 2)],
+        [Pending; 2]
+    );
+    fixture.run_for(EXPIRY_PERIOD);
+    assert_eq!(reserve(&mut fixture, 1, 2), Pending);
+}
+
+#[test]
+fn a_suspended_bank_writes_a_bounded_number_of_records_and_no_replay_pays() {
+    let (mut fixture, bank) = (Fixture::new(), BankId(1));
+    fixture
+        .execute_action(AdminAction::SuspendBank { bank })
+        .unwrap();
+    let template = fixture.build_transfer(RECORD_COUNT, 2, 1);
+    assert_eq!(
+        send_copies(&mut fixture, 1, 0..RECORD_COUNT, &template),
+        Rejected(PayerSuspended)
+    );
+    let log_end = |fixture: &Fixture| {
+        (
+            fixture.ledger.id_log().open_page_number(),
+            fixture.ledger.id_log().open_page().len(),
+        )
+    };
+    let expected_end = log_end(&fixture);
+    assert_eq!(
+        fixture.send_transfer(1, &template).status,
+        Unknown(RecordLimit)
+    );
+    fixture.advance_time(SECOND);
+    let later = fixture.build_transfer(0, 2, 1);
+    assert_eq!(
+        send_copies(&mut fixture, 1, 0..100, &later),
+        Rejected(PayerSuspended)
+    );
+    assert_eq!(log_end(&fixture), expected_end);
+
+    fixture
+        .execute_action(AdminAction::ResumeBank { bank })
+        .unwrap();
+    fixture.restart();
+    assert_eq!(
+        fixture.send_transfer(1, &template).status,
+        Unknown(RecordLimit)
+    );
+    fixture.advance_time(SECOND);
+    assert_eq!(
+        fixture
+            .send_transfer(1, &fixture.build_transfer(RECORD_COUNT, 2, 1))
+            .status,
+        Settled
+    );
+}
+
+#[test]
+fn ids_that_are_dated_far_ahead_are_bounded_and_no_replay_pays() {
+    let mut fixture = Fixture::new();
+    let corrected = fixture.build_transfer(RECORD_COUNT, 2, 1);
+    let future = Transfer {
+        created_at: fixture.time.saturating_add(MAX_RECORDED_LEAD * 2),
+        ..corrected.clone()
+    };
+    assert_eq!(
+        send_copies(&mut fixture, 1, 0..RECORD_COUNT + 100, &future),
+        Unknown(CreatedInFuture)
+    );
+    assert_eq!(fixture.store.records.len() as u128, RECORD_COUNT);
+    assert_eq!(fixture.send_transfer(1, &corrected).status, Settled);
+    fixture.run_for(ID_WINDOW * 2);
+    fixture.time = future.created_at;
+    assert_eq!(
+        fixture.send_transfer(1, &future).status,
+        Unknown(RecordLimit)
+    );
+
+    // No request under the old key can be replayed, so a new key may use those times.
+    let (bank, key) = (BankId(1), derive_test_key(Submitter::Bank(BankId(99))));
+    fixture
+        .execute_action(AdminAction::SetBankKey {
+            bank,
+            public_key: key.public_key(),
+        })
+        .unwrap();
+    let operation = Operation::Transfers(vec![fixture.build_transfer(u128::MAX, 2, 1)]);
+    let request = SignedRequest::sign(
+        fixture.cluster.file.cluster_id(),
+        Submitter::Bank(bank),
+        &key,
+        &operation,
+    );
+    assert_eq!(
+        extract_results(fixture.execute_request(request.unwrap().into()))[0].status,
+        Settled
+    );
+}
