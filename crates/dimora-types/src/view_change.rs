@@ -10,7 +10,6 @@ use crate::encoding::decode_list;
 use crate::hash::Tip;
 use crate::ids::{Height, InstanceId, InstanceView};
 use crate::signed::{Signable, Signed, has_distinct_signers};
-use crate::statement::Phase;
 
 /// Orders prepared proposals: a later view wins, and within a view a greater height wins.
 pub type Rank = (InstanceView, Height);
@@ -62,7 +61,12 @@ impl NewView {
 }
 
 impl Signed<NewView> {
-    pub fn is_authentic(&self, committee: &Committee) -> bool {
+    /// `is_base_valid` checks the signatures of the base.
+    pub fn is_authentic(
+        &self,
+        committee: &Committee,
+        is_base_valid: impl Fn(&ProposalCertificate) -> bool,
+    ) -> bool {
         let base_rank = get_rank(self.base.as_ref());
         let signers = self
             .view_changes
@@ -77,8 +81,9 @@ impl Signed<NewView> {
                     && view_change.lock_rank <= base_rank
                     && view_change.verify(committee)
             })
-            && self.base.as_ref().is_none_or(|base| {
-                base.proposal.instance == self.instance && base.verify(Phase::Prepare, committee)
-            })
+            && self
+                .base
+                .as_ref()
+                .is_none_or(|base| base.proposal.instance == self.instance && is_base_valid(base))
     }
 }

@@ -8,6 +8,7 @@
 
 mod acceptance;
 mod proposals;
+mod revoked_locks;
 #[cfg(test)]
 mod tests;
 mod view;

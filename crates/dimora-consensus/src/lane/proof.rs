@@ -29,9 +29,12 @@ pub struct Proof {
 }
 
 impl Lane {
-    /// The greatest height that this node can prove certified.
-    pub fn proven_height(&self) -> Height {
-        self.proofs.keys().next_back().copied().unwrap_or(0)
+    /// Returns the height of the highest certificate, or 0 if it needs a key that has been revoked.
+    pub fn get_proven_height(&self, committee: &Committee) -> Height {
+        let is_valid = |proof: &&Proof| proof.statements.iter().all(|it| it.verify(committee));
+        self.get_highest_proof(0)
+            .filter(is_valid)
+            .map_or(0, |proof| proof.tip.height)
     }
 
     /// Returns true if `tip` is certified, and the committed cut or this node can show that to a peer.

@@ -37,7 +37,12 @@ impl Replica {
             return Err("invalid proposal");
         }
         self.check_contradiction(&proposal);
-        self.instances[proposal.instance.index()].insert_proposal(proposal);
+        // After its revocation a proposal could not be relayed, so a retiring key adds none.
+        if !self.committee.has_retiring_key(proposal.signer())
+            || proposal.verify_under_current_key(&self.committee)
+        {
+            self.instances[proposal.instance.index()].insert_proposal(proposal);
+        }
         Ok(())
     }
 
@@ -59,7 +64,15 @@ impl Replica {
             return Ok(());
         }
         if !certificate.verify(phase, &self.committee) {
-            return Err("invalid proposal certificate");
+            // A correct peer's certificate may be older than a revocation.
+            if !certificate.verify(phase, &self.committee.with_all_keys()) {
+                return Err("invalid proposal certificate");
+            }
+            if phase == Phase::Commit
+                || !instance.admits_revoked_lock(&certificate, instance.view(), &self.committee)
+            {
+                return Ok(());
+            }
         }
         // Correct nodes have voted in the certificate's view, so a quorum has voted to enter it.
         self.enter_view(id, view);

@@ -64,10 +64,11 @@ impl Replica {
         // disk is current, but without its master lock it bounds no floor, and is requested again.
         let mut has_master_lock = true;
         for lock in &response.locks {
-            let is_valid = self
-                .handle_certificate(Phase::Prepare, lock.clone())
-                .is_ok();
-            has_master_lock &= is_valid || !lock.proposal.instance.is_master();
+            let _ = self.handle_certificate(Phase::Prepare, lock.clone());
+            has_master_lock &= !lock.proposal.instance.is_master()
+                || !self
+                    .master()
+                    .is_new_certificate(Phase::Prepare, &lock.proposal);
         }
         if let Some(statement) = &response.newest_statement {
             self.record_own_statement(statement);

@@ -14,7 +14,7 @@ use dimora_types::{
 use super::{MessageResult, Replica};
 use crate::api::{Event, Recipient};
 
-use crate::lane::{Lane, build_cut_certificate};
+use crate::lane::build_cut_certificate;
 use crate::tally::find_nth_highest;
 
 /// The interval at which a view change is repeated until the new-view message arrives.
@@ -172,7 +172,11 @@ impl Replica {
             return;
         }
         self.view_changes.send_at[id.index()] = self.now.uptime + REPEAT_INTERVAL;
-        let proven_heights = self.lanes.iter().map(Lane::proven_height).collect();
+        let proven_heights = self
+            .lanes
+            .iter()
+            .map(|lane| lane.get_proven_height(&self.committee))
+            .collect();
         let view_change = self.sign(instance.build_view_change(proven_heights));
         let primary = instance.primary();
         if primary == self.node {
@@ -251,8 +255,20 @@ impl Replica {
         if view < instance.view() || (view == instance.view() && !is_expected) {
             return Ok(());
         }
-        if !new_view.is_authentic(&self.committee) {
-            return Err("invalid new view");
+        let is_base_valid = |base: &ProposalCertificate| {
+            base.verify(Phase::Prepare, &self.committee)
+                || instance.admits_revoked_lock(base, view, &self.committee)
+        };
+        if !new_view.is_authentic(&self.committee, is_base_valid) {
+            // A correct primary's message may be older than a revocation.
+            let all_keys = self.committee.with_all_keys();
+            let is_forged =
+                !new_view.is_authentic(&all_keys, |base| base.verify(Phase::Prepare, &all_keys));
+            return if is_forged {
+                Err("invalid new view")
+            } else {
+                Ok(())
+            };
         }
         self.enter_view(id, view);
         let instance = &mut self.instances[id.index()];

@@ -19,6 +19,7 @@ mod regressions;
 mod rejoining;
 mod repair_traffic;
 mod repairs_in_turn;
+mod revoked_keys;
 mod seeds;
 mod support;
 mod unconfirmed_start;

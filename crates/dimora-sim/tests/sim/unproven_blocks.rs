@@ -1,4 +1,4 @@
-//! Blocks that only a log, f+1 replies or a revoked key attest (T1, T2).
+//! Blocks that only a log or f+1 replies attest (T1).
 
 use std::sync::{Arc, Mutex};
 
@@ -152,79 +152,6 @@ fn forged_tail_in_the_log_certifies_no_tip() -> TestResult {
     let is_prepare = |message: &PeerMessage| matches!(message, PeerMessage::Statement(it) if it.votes[0].prepare == tip);
     assert_eq!(sends.count_messages(is_prepare), 0);
     Ok(())
-}
-
-/// Returns the committee after `node` has got a new key and its first one has been revoked.
-fn revoke_key(committee: &Committee, node: NodeId, last_height: Height) -> Arc<Committee> {
-    let keys = committee.nodes().map(|it| *committee.get_key(it).unwrap());
-    let mut entries = NodeTable::new(keys).entries().to_vec();
-    let new_key = SecretKey::from_seed([99; 32]).public_key();
-    let former = FormerKey {
-        node,
-        key: std::mem::replace(&mut entries[node.index()].key, new_key),
-        revocation: Some(Revocation {
-            last_height,
-            last_view: View(0),
-        }),
-    };
-    let table = decode(&encode(&(2_u64, entries, vec![former]))).unwrap();
-    Arc::new(committee.with_keys(&table))
-}
-
-#[test]
-fn node_catches_up_across_a_revocation_and_takes_no_block_from_the_revoked_key() -> TestResult {
-    let (mut simulation, _) = start_cluster(build_small_config(3, 7))?;
-    let (revoked, node) = (NodeId(1), NodeId(6));
-    simulation.crash_node(node, CrashKind::Kill);
-    simulation.run_for(from_s(15))?;
-    simulation.crash_node(revoked, CrashKind::Kill);
-    simulation.mark_faulty(revoked);
-    simulation.run_for(from_s(1))?;
-
-    // Two hostile nodes and the revoked key certify a fork at every height that the node may need next.
-    let signers = [revoked, NodeId(4), NodeId(5)].map(|signer| simulation.get_identity(signer));
-    let committee = revoke_key(
-        simulation.committee(),
-        revoked,
-        simulation.history().height(),
-    );
-    let forgeries = simulation.history().blocks().take(100).map(|block| {
-        let time = block
-            .proposal
-            .time
-            .map(|time| time.saturating_add(from_ms(1)));
-        let primary = simulation.get_identity(block.proposal.signer());
-        let proposal = primary.sign(Proposal {
-            time,
-            ..block.proposal.content().clone()
-        });
-        let header = BlockHeader {
-            height: proposal.height(),
-            time: simulation.wall_time(),
-            chain_hash: proposal.digest(),
-            state_hash: Digest::default(),
-            outcome_root: Digest::default(),
-        };
-        let replies = signers.iter().map(|signer| ReplySignature {
-            node: signer.node,
-            signature: *signer.sign(header).signature(),
-        });
-        let certificate = Some(Arc::new(BlockCertificate {
-            header,
-            replies: replies.collect(),
-        }));
-        Input::Message {
-            from: revoked,
-            message: PeerMessage::Block {
-                proposal,
-                certificate,
-            },
-        }
-    });
-    let inputs = [Input::KeysChanged(committee)].into_iter().chain(forgeries);
-    add_behavior(&simulation, node, InjectInputs(inputs.collect()));
-    simulation.start_node(node);
-    simulation.check_progress(from_s(15))
 }
 
 /// Removes the certificate from each block that the node receives.

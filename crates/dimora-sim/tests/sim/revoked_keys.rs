@@ -1,0 +1,210 @@
+//! A revoked key proves nothing, and the certificates that hold it stop nothing (T2).
+
+use std::sync::Arc;
+
+use dimora_consensus::Input;
+use dimora_sim::{CrashKind, Fault, Simulation};
+use dimora_types::*;
+
+use crate::support::*;
+
+/// Returns the committee after `node` has got a new key and its first one has been revoked.
+fn revoke_key(committee: &Committee, node: NodeId, last_height: Height) -> Arc<Committee> {
+    let keys = committee.nodes().map(|it| *committee.get_key(it).unwrap());
+    let mut entries = NodeTable::new(keys).entries().to_vec();
+    let new_key = SecretKey::from_seed([99; 32]).public_key();
+    let former = FormerKey {
+        node,
+        key: std::mem::replace(&mut entries[node.index()].key, new_key),
+        revocation: Some(Revocation {
+            last_height,
+            last_view: View(0),
+        }),
+    };
+    let table = decode(&encode(&(2_u64, entries, vec![former]))).unwrap();
+    Arc::new(committee.with_keys(&table))
+}
+
+#[test]
+fn node_catches_up_across_a_revocation_and_takes_no_block_from_the_revoked_key() -> TestResult {
+    let (mut simulation, _) = start_cluster(build_small_config(3, 7))?;
+    let (revoked, node) = (NodeId(1), NodeId(6));
+    simulation.crash_node(node, CrashKind::Kill);
+    simulation.run_for(from_s(15))?;
+    simulation.crash_node(revoked, CrashKind::Kill);
+    simulation.mark_faulty(revoked);
+    simulation.run_for(from_s(1))?;
+
+    // Two hostile nodes and the revoked key certify a fork at every height that the node may need next.
+    let signers = [revoked, NodeId(4), NodeId(5)].map(|signer| simulation.get_identity(signer));
+    let committee = revoke_key(
+        simulation.committee(),
+        revoked,
+        simulation.history().height(),
+    );
+    let forgeries = simulation.history().blocks().take(100).map(|block| {
+        let time = block
+            .proposal
+            .time
+            .map(|time| time.saturating_add(from_ms(1)));
+        let primary = simulation.get_identity(block.proposal.signer());
+        let proposal = primary.sign(Proposal {
+            time,
+            ..block.proposal.content().clone()
+        });
+        let header = BlockHeader {
+            height: proposal.height(),
+            time: simulation.wall_time(),
+            chain_hash: proposal.digest(),
+            state_hash: Digest::default(),
+            outcome_root: Digest::default(),
+        };
+        let replies = signers.iter().map(|signer| ReplySignature {
+            node: signer.node,
+            signature: *signer.sign(header).signature(),
+        });
+        let certificate = Some(Arc::new(BlockCertificate {
+            header,
+            replies: replies.collect(),
+        }));
+        Input::Message {
+            from: revoked,
+            message: PeerMessage::Block {
+                proposal,
+                certificate,
+            },
+        }
+    });
+    let inputs = [Input::KeysChanged(committee)].into_iter().chain(forgeries);
+    add_behavior(&simulation, node, InjectInputs(inputs.collect()));
+    simulation.start_node(node);
+    simulation.check_progress(from_s(15))
+}
+
+/// Stops the master's primary, whose key is in every lock, and revokes that key on the other nodes.
+fn stop_and_revoke_primary(simulation: &mut Simulation) {
+    let primary = simulation.get_master_primary();
+    simulation.crash_node(primary, CrashKind::Kill);
+    simulation.mark_faulty(primary);
+    let committee = revoke_key(simulation.committee(), primary, 0);
+    for node in simulation.get_correct_nodes() {
+        add_behavior(
+            simulation,
+            node,
+            InjectInputs(vec![Input::KeysChanged(committee.clone())]),
+        );
+    }
+}
+
+#[test]
+fn view_changes_when_every_lock_holds_a_revoked_key() -> TestResult {
+    for seed in 0..8 {
+        let (mut simulation, _) =
+            start_cluster(build_small_config(seed, 4 + 3 * (seed as usize % 2)))?;
+        simulation.start_fault(Fault::Pause { node: NodeId(0) });
+        simulation.run_for(from_ms(300))?;
+        stop_and_revoke_primary(&mut simulation);
+        simulation.check_progress(from_s(10))?;
+    }
+    Ok(())
+}
+
+/// The hostile primary of view 1 offers a base on a fork, which one correct node has prepared.
+#[test]
+fn base_with_a_revoked_key_counts_only_on_the_chain_of_the_own_lock() -> TestResult {
+    let (mut simulation, _) = start_cluster(build_small_config(9, 4))?;
+    let (node, view) = (NodeId(3), InstanceView::from(View(1)));
+    // The test signs for more than f nodes, so the checks of the whole cluster do not apply.
+    (0..4).for_each(|index| simulation.mark_faulty(NodeId(index)));
+    (0..3).for_each(|index| simulation.crash_node(NodeId(index), CrashKind::Kill));
+    simulation.run_for(from_ms(300))?;
+    let first = simulation
+        .history()
+        .blocks()
+        .next()
+        .unwrap()
+        .proposal
+        .clone();
+    let mut fork = first.content().clone();
+    fork.parent.height = simulation.history().height() + 20;
+    let proposal = simulation.get_identity(NodeId(0)).sign(fork);
+    let votes = Votes {
+        prepare: proposal.tip(),
+        ..Votes::default()
+    };
+    let statement = Statement {
+        sequence: 1,
+        acks: vec![Ack::default(); 4],
+        votes: vec![votes; 2],
+    };
+    let sign_statement = |index| {
+        simulation
+            .get_identity(NodeId(index))
+            .sign(statement.clone())
+    };
+    let base = ProposalCertificate {
+        proposal,
+        statements: (0..3).map(sign_statement).collect(),
+        links: Vec::new(),
+    };
+    let view_change = ViewChange {
+        instance: InstanceId::MASTER,
+        view,
+        lock_rank: Rank::default(),
+        certified_heights: vec![0; 4],
+    };
+    let sign_view_change = |index| {
+        simulation
+            .get_identity(NodeId(index))
+            .sign(view_change.clone())
+    };
+    let from = simulation.committee().get_master_primary(View(1));
+    let message = PeerMessage::NewView(simulation.get_identity(from).sign(NewView {
+        instance: InstanceId::MASTER,
+        view,
+        view_changes: (1..4).map(sign_view_change).collect(),
+        base: Some(Arc::new(base)),
+    }));
+    // The second committee, which has revoked nothing, shows that the message is otherwise valid.
+    let revoked = revoke_key(simulation.committee(), NodeId(0), 0);
+    for (committee, expected_view) in [
+        (revoked, View(0)),
+        (Arc::new(simulation.committee().clone()), View(1)),
+    ] {
+        let inputs = vec![
+            Input::KeysChanged(committee),
+            Input::Message {
+                from,
+                message: message.clone(),
+            },
+        ];
+        add_behavior(&simulation, node, InjectInputs(inputs));
+        simulation.run_for(from_ms(100))?;
+        assert_eq!(simulation.get_status(node).unwrap().view, expected_view);
+    }
+    Ok(())
+}
+
+/// The peers' locks of the idle backup and their certificates of the idle lane hold the revoked key.
+#[test]
+fn node_starts_when_the_probe_responses_hold_a_revoked_key() -> TestResult {
+    let (mut simulation, _) = start_cluster(build_small_config(10, 7))?;
+    let (revoked, node) = (simulation.get_primary(InstanceId(1)), NodeId(6));
+    simulation.crash_node(node, CrashKind::Kill);
+    simulation.run_for(from_s(1))?;
+    simulation.crash_node(revoked, CrashKind::Kill);
+    simulation.mark_faulty(revoked);
+    let is_backup_proposal = |message: &PeerMessage| matches!(message, PeerMessage::Proposal(it) if it.instance == InstanceId(1));
+    for peer in simulation.committee().nodes() {
+        add_behavior(&simulation, peer, DropInputs(is_backup_proposal));
+    }
+    simulation.run_for(from_ms(400))?;
+    let committee = revoke_key(simulation.committee(), revoked, 0);
+    add_behavior(
+        &simulation,
+        node,
+        InjectInputs(vec![Input::KeysChanged(committee)]),
+    );
+    simulation.start_node(node);
+    simulation.check_progress(from_s(5))
+}
