@@ -25,5 +25,6 @@ mod support;
 mod unconfirmed_start;
 mod unlinked_certificates;
 mod unproven_blocks;
+mod upgrade;
 mod vetoes;
 mod view_changes;
