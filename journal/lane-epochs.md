@@ -47,3 +47,19 @@ loss of data that the node has noticed.
 `lane_resumes_although_a_lost_batch_arrives_after_the_recovery` fails on `bc3c69b` with the acks split
 three ways. Two further tests fail if abandoned requests are not queued again. The new `abandon_epochs`
 behaviour is drawn for 2 of 17 hostile faults. The exhaustive model does not cover lanes.
+
+## Lanes that floors block
+
+A repaired node showed `voting` as soon as the master had passed its floor, which a handover makes
+immediate, and went on withholding acks below its lane floors. After f+1 repairs in turn a lane had no
+quorum, so it could never reach those floors.
+
+| option (argued) | fault |
+|---|---|
+| only wait for the lanes before voting | the lane of an absent or hostile owner never passes |
+| each owner starts an epoch whenever a peer asks | one hostile node pauses every lane for three round trips, at will |
+| only report `recovering` for longer, and vote meanwhile | two meanings of one role, and the quorum count would differ from the status |
+| **wait for the voting owners' lanes; an owner that is blocked for 2 s beside a floor starts an epoch** | chosen |
+
+The backups had the same fault: a floor needed a lock above it, which f+1 waiting nodes prevent in every
+later view. A node now votes in a backup's next view. That can forget a backup's lock, which nothing executes.

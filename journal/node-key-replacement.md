@@ -22,8 +22,17 @@ While a key retires it opens no connection, and relayed signatures under it stil
 
 The first design had clients fetch updates when a receipt failed to verify. It is simpler to leave the node's replies out of receipts while its key retires. A bank with the old file then never sees the new key until the operators say so. With at most f such nodes, f+1 correct repliers remain.
 
-## What is open
+## Locks that the revocation overtakes
 
-A hostile node with the old key can keep relaying certificates that hold it, up to the revocation. If the view changes in the next few blocks, correct nodes can hold locks that others refuse, and ordering can stall. Safety is unaffected. Closing it needs a third stage in which such certificates are accepted in view changes only. The simulator does not replace keys, so this case is reasoned and not tested.
+A hostile node can sign with its retiring key up to the revocation, and then end the view. This was first left open as a stall of a few blocks. It is permanent: every lock holds the key, no base verifies, and nothing commits that could renew the locks. The simulator showed it at 4 nodes.
+
+| option | what breaks |
+|---|---|
+| accept revoked keys in the locks of views up to `last_view` | the ledger accepts the revocation only in a later view, which is the one that is attacked |
+| refuse retiring keys in new certificates | a correct node that executes late holds such a lock, so the stall moves to the first command |
+| accept such a lock if f+1 unrevoked keys signed it, and check its chain only within the node's own view | f hostile nodes, the revoked key and the f correct nodes without a lock forge a lock in a *later* view, on a fork |
+| **the same, but always on one chain with the node's own lock** | chosen |
+
+The node must hold the proposals between the two locks. So a retiring key adds no live proposal, which after the revocation nobody could relay. A view change claims no lane height whose certificate needs a revoked key. The rule is argued and has directed tests; the model checker has no keys.
 
 The test on real processes replaces and revokes a key under a stream of payments, rebuilds another node from an empty disk across the revoked history, and then kills a third so that every quorum needs the new key.
