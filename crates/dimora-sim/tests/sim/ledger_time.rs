@@ -60,7 +60,7 @@ fn six_outages_of_six_seconds_cause_no_complaint() -> TestResult {
 }
 
 #[test]
-fn no_block_after_a_pause_of_two_nodes_has_a_time_from_before_it() -> TestResult {
+fn request_that_waits_through_a_pause_of_two_nodes_gets_the_time_after_it() -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(3, 4))?;
     let pauses = [2, 3].map(|index| {
         simulation.start_fault(Fault::Pause {
@@ -72,7 +72,10 @@ fn no_block_after_a_pause_of_two_nodes_has_a_time_from_before_it() -> TestResult
     simulation.run_for(from_s(30))?;
     pauses.into_iter().for_each(|id| simulation.stop_fault(id));
     assert!(simulation.run_until(from_s(5), |simulation| !simulation.is_pending(&probe))?);
-    assert!(get_ledger_time_error(&simulation) < from_s(1));
+    let mut blocks = simulation.history().blocks();
+    let block = blocks.find(|block| block.requests().any(|request| request.digest() == probe));
+    let time = block.unwrap().proposal.time.unwrap();
+    assert!(simulation.wall_time().duration_since(time) < from_s(1));
     Ok(())
 }
 
