@@ -7,7 +7,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use dimora_sim::adversary::coalition::Attack;
-use dimora_sim::{Search, Trial};
+use dimora_sim::{Checks, Search, Trial};
+use dimora_types::convert_to_ms;
 
 fn parse_node_count() -> impl TypedValueParser<Value = usize> {
     PossibleValuesParser::new(["4", "7", "10", "13"]).try_map(|text| text.parse())
@@ -17,7 +18,7 @@ fn parse_node_count() -> impl TypedValueParser<Value = usize> {
 pub struct AttackArguments {
     #[arg(required_unless_present = "file")]
     attack: Option<Attack>,
-    /// Runs the trial in this JSON file, as `search` prints it.
+    /// Runs the trial in this JSON file, which is the field `trial` of a line of `search`.
     #[arg(long, conflicts_with_all = ["attack", "nodes", "primaries", "seed", "seconds", "scaled", "cooldown"])]
     file: Option<PathBuf>,
     #[arg(long, default_value = "13", value_parser = parse_node_count())]
@@ -35,9 +36,8 @@ pub struct AttackArguments {
     /// Starts the attack in the watchdog's cooldown.
     #[arg(long)]
     cooldown: bool,
-    /// Skips the checks at each tick, so that the run shows all the harm.
-    #[arg(long)]
-    unchecked: bool,
+    #[arg(long, default_value = "all")]
+    checks: Checks,
 }
 
 #[derive(Args)]
@@ -83,7 +83,7 @@ fn load_trial(arguments: &AttackArguments) -> Result<Trial> {
 
 /// Returns true if there is no violation.
 pub fn run_attack(arguments: &AttackArguments) -> Result<bool> {
-    let run = load_trial(arguments)?.run(!arguments.unchecked);
+    let run = load_trial(arguments)?.run(arguments.checks);
     let (simulation, record) = (&run.simulation, run.simulation.record());
     for replacement in &record.replacements {
         let is_correct = simulation
@@ -112,7 +112,8 @@ pub fn run_attack(arguments: &AttackArguments) -> Result<bool> {
     Ok(run.result.is_ok())
 }
 
-/// Prints the best trial as JSON on standard output. Returns true if none has a violation.
+/// Prints one line of JSON for each trial that violates an invariant, or else for the longest wait and
+/// for the one nearest to its bound. Returns true if every trial is within all checks.
 pub fn run_search(arguments: &SearchArguments) -> Result<bool> {
     let thread_count = arguments.jobs.map_or(0, usize::from);
     (rayon::ThreadPoolBuilder::new().num_threads(thread_count)).build_global()?;
@@ -135,12 +136,26 @@ pub fn run_search(arguments: &SearchArguments) -> Result<bool> {
             break;
         }
     }
-    for (index, candidate) in search.candidates.iter().enumerate() {
-        if let Some(violation) = &candidate.violation {
-            eprintln!("trial {index}: {violation}");
-        }
+    let candidates = search.candidates.iter();
+    let mut reported: Vec<_> = candidates
+        .clone()
+        .filter(|it| it.violation.is_some())
+        .collect();
+    if reported.is_empty() {
+        reported.extend(search.get_best());
+        reported.extend(candidates.max_by_key(|it| it.compute_wait_per_mille()));
+        reported.dedup_by(|left, right| left.trial == right.trial);
     }
-    let best = search.get_best().context("no trial ran")?;
-    println!("{}", serde_json::to_string(&best.trial)?);
-    Ok(best.violation.is_none())
+    for candidate in &reported {
+        let line = serde_json::json!({
+            "violation": candidate.violation.as_ref().map(ToString::to_string),
+            "longest_wait_ms": convert_to_ms(candidate.longest_wait),
+            "max_wait_ms": convert_to_ms(candidate.trial.get_max_wait()),
+            "trial": candidate.trial,
+        });
+        println!("{line}");
+    }
+    Ok(reported
+        .iter()
+        .all(|it| it.violation.is_none() && it.longest_wait <= it.trial.get_max_wait()))
 }

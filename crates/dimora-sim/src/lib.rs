@@ -38,6 +38,6 @@ pub use fault::{CrashKind, DiskDamage, Fault, FaultId};
 pub use network::{LinkConditions, Topology};
 pub use random::Random;
 pub use record::{Completion, Record, Replacement};
-pub use search::{Candidate, Search, Trial, TrialRun};
+pub use search::{Candidate, Checks, Search, Trial, TrialRun};
 pub use simulation::Simulation;
 pub use violation::{Property, Violation};

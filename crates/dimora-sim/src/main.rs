@@ -27,7 +27,7 @@ enum Command {
     Replay { seed: u64 },
     /// Runs one strategy of a coalition against a healthy cluster.
     Attack(attack_commands::AttackArguments),
-    /// Searches for the coalition that does the most harm, and prints its trial as JSON.
+    /// Searches for the coalition that does the most harm, and prints the worst trials as JSON.
     Search(attack_commands::SearchArguments),
 }
 

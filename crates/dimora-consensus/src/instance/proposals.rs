@@ -38,6 +38,11 @@ impl ProposalStore {
             .map(|stored| &stored.proposal)
     }
 
+    /// Returns the number of proposals in memory. One that is stored and a candidate counts twice.
+    pub fn count_entries(&self) -> usize {
+        self.by_tip.len() + self.candidates.len()
+    }
+
     pub(super) fn get_cut(&self, tip: Tip) -> Option<&Cut> {
         let genesis_cut = (tip == Tip::GENESIS).then_some(&self.genesis_cut);
         genesis_cut.or_else(|| self.find(tip).map(|proposal| &proposal.cut))

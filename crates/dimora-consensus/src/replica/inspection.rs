@@ -24,6 +24,8 @@ pub struct Inspection {
     pub certified_heights: Vec<Height>,
     pub logged_lane_heights: Vec<Height>,
     pub pending_lane_bytes: Vec<usize>,
+    /// The entries in each instance's store of proposals.
+    pub proposal_counts: Vec<usize>,
 }
 
 impl Replica {
@@ -41,6 +43,11 @@ impl Replica {
             certified_heights: self.get_certified_heights(),
             logged_lane_heights: stores.clone().map(|it| it.delivered().height).collect(),
             pending_lane_bytes: stores.map(|it| it.pending_bytes()).collect(),
+            proposal_counts: self
+                .instances
+                .iter()
+                .map(|it| it.proposals.count_entries())
+                .collect(),
         }
     }
 

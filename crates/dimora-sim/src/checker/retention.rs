@@ -5,12 +5,21 @@ use dimora_types::{Committee, Height, MAX_BATCH_BYTES, NodeId};
 
 use crate::violation::{CheckResult, require};
 
+/// The windows of proposals that an instance may hold: f+1 views of one, and as many as candidates
+/// and committed ones.
+const MAX_WINDOW_COUNT: usize = 10;
+
+/// The most blocks on their way to the log. Their proposals stay, also as candidates.
+const UNEXECUTED_BLOCK_COUNT: usize = 64;
+
 /// A running correct node at one tick.
 pub struct NodeSample<'a> {
     pub node: NodeId,
     pub replica: &'a Replica,
     pub state: Inspection,
     pub is_complaining: bool,
+    /// The most proposals of one instance that the process read from its journal.
+    pub restored_proposal_count: usize,
 }
 
 /// Requires that f+1 of `nodes`, which are all the correct ones, hold each height up to the highest lock.
@@ -61,8 +70,20 @@ pub fn check_depth(
     Ok(())
 }
 
-/// A lane holds four budgets of certified batches and two of uncertified ones, beside one batch in transit.
+/// A lane holds four budgets of certified batches and two of uncertified ones, beside one batch in
+/// transit. An instance holds a few windows of proposals.
 pub fn check_memory(sample: &NodeSample<'_>, config: &Config) -> CheckResult {
+    let limit_count = MAX_WINDOW_COUNT * config.proposal_window as usize
+        + 2 * UNEXECUTED_BLOCK_COUNT
+        + sample.restored_proposal_count;
+    for (instance, count) in sample.state.proposal_counts.iter().enumerate() {
+        require!(
+            Memory,
+            *count <= limit_count,
+            "node {} holds {count} proposals of instance {instance}, and the limit is {limit_count}",
+            sample.node
+        );
+    }
     let limit_bytes = 6 * config.lane_budget_bytes + MAX_BATCH_BYTES.min(config.lane_budget_bytes);
     for (lane, size_bytes) in sample.state.pending_lane_bytes.iter().enumerate() {
         require!(

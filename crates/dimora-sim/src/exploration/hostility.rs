@@ -1,8 +1,11 @@
 //! Draws the faults of a Byzantine node.
 
+use clap::ValueEnum;
 use dimora_types::{BankId, Committee, NodeId};
 
+use crate::adversary::coalition::{Attack, Strategy, Tactic};
 use crate::adversary::{BehaviorSpec, Targets};
+use crate::search::draw_strategy;
 use crate::{Fault, Random};
 
 pub fn draw_hostile_fault(node: NodeId, committee: &Committee, random: &mut Random) -> Fault {
@@ -25,6 +28,21 @@ pub fn draw_hostile_fault(node: NodeId, committee: &Committee, random: &mut Rand
         },
     };
     Fault::Hostile { node, behavior }
+}
+
+/// Draws a named attack or a random strategy. No lane is filled, because most seeds have the
+/// production byte budget and would execute a million transfers per second.
+pub fn draw_coalition_strategy(random: &mut Random) -> Strategy {
+    let mut strategy = match random.draw_bool(0.3) {
+        true => random
+            .choose_value(Attack::value_variants())
+            .build_strategy(),
+        false => draw_strategy(random),
+    };
+    strategy
+        .tactics
+        .retain(|tactic| *tactic != Tactic::FillLane);
+    strategy
 }
 
 fn draw_watchdog_attack(served_count: usize, random: &mut Random) -> BehaviorSpec {

@@ -12,10 +12,13 @@ use std::time::Duration;
 
 use self::injector::Injector;
 use crate::violation::catch_panic;
-use crate::{CrashKind, Load, Mix, Random, Simulation, Violation};
+use crate::{CrashKind, DiskDamage, Load, Mix, Random, Simulation, Violation};
 
 /// The simulated time within which a healed cluster must make progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The share of the seeds in which the hostile nodes return as correct ones. Their recovery is long.
+const REINSTALL_PROBABILITY: f64 = 0.3;
 
 pub struct SeedRun {
     pub simulation: Simulation,
@@ -37,6 +40,17 @@ pub fn run_seed(seed: u64, is_traced: bool) -> SeedRun {
     SeedRun { simulation, result }
 }
 
+/// Restarts each node that has been hostile on an empty disk, as its owner would.
+fn reinstall_faulty_nodes(simulation: &mut Simulation) {
+    let correct_nodes = simulation.get_correct_nodes();
+    for node in simulation.committee().nodes() {
+        if !correct_nodes.contains(&node) {
+            simulation.damage_disk(node, DiskDamage::Wipe);
+            simulation.start_node(node);
+        }
+    }
+}
+
 fn run_stages(simulation: &mut Simulation, random: &mut Random) -> Result<(), Violation> {
     let load = Load {
         mix: Mix::AllOperations,
@@ -54,6 +68,10 @@ fn run_stages(simulation: &mut Simulation, random: &mut Random) -> Result<(), Vi
     simulation.check_progress(PROGRESS_TIMEOUT)?;
 
     injector.stop_hostile_faults(simulation);
+    if random.draw_bool(REINSTALL_PROBABILITY) {
+        reinstall_faulty_nodes(simulation);
+        simulation.check_all_lanes(PROGRESS_TIMEOUT)?;
+    }
     let (committee, correct_nodes) = (
         simulation.committee().clone(),
         simulation.get_correct_nodes(),

@@ -13,7 +13,7 @@ use rayon::prelude::*;
 
 pub(crate) use self::moves::draw_strategy;
 use self::moves::mutate_strategy;
-pub use self::trial::{Trial, TrialRun};
+pub use self::trial::{Checks, Trial, TrialRun};
 use crate::{Random, Violation};
 
 const GENERATION_SIZE: usize = 32;
@@ -33,7 +33,7 @@ pub struct Candidate {
 
 impl Candidate {
     fn evaluate_trial(trial: Trial) -> Self {
-        let run = trial.run(true);
+        let run = trial.run(Checks::Invariants);
         Self {
             trial,
             longest_wait: run.get_longest_wait(),
@@ -43,7 +43,8 @@ impl Candidate {
         }
     }
 
-    fn compute_wait_per_mille(&self) -> u128 {
+    /// Returns the longest wait in thousandths of its bound.
+    pub fn compute_wait_per_mille(&self) -> u128 {
         1000 * self.longest_wait.as_millis() / self.trial.get_max_wait().as_millis()
     }
 }
@@ -123,7 +124,7 @@ impl Search {
         self.candidates.par_extend(candidates);
     }
 
-    /// Returns the first candidate with a violation, or else the one with the longest wait.
+    /// Returns the first candidate that violates an invariant, or else the one with the longest wait.
     pub fn get_best(&self) -> Option<&Candidate> {
         let violating = self.candidates.iter().find(|it| it.violation.is_some());
         violating.or(self.candidates.iter().max_by_key(|it| it.longest_wait))

@@ -9,7 +9,7 @@ const MAX_TERM_COUNT: usize = 4;
 const MAX_LIST_LENGTH: usize = 12;
 
 fn draw_tactic(random: &mut Random) -> Tactic {
-    match random.draw_index(14) {
+    match random.draw_index(16) {
         0 => Tactic::HideMasterVotes,
         1..=2 => Tactic::HideBackupVotes,
         3 => Tactic::HideAcks,
@@ -19,6 +19,7 @@ fn draw_tactic(random: &mut Random) -> Tactic {
         6..=7 => Tactic::Accuse,
         8 => Tactic::FillLane,
         9 => Tactic::StallBackups,
+        10 => Tactic::DropRequests,
         _ => Tactic::Lie(random.choose_value(&Lie::ALL)),
     }
 }

@@ -39,6 +39,15 @@ pub struct Trial {
     pub strategy: Strategy,
 }
 
+/// The checks at each tick. The first violation ends a trial, so a run with fewer shows more harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Checks {
+    All,
+    /// All but the bound on the banks' waits.
+    Invariants,
+    None,
+}
+
 pub struct TrialRun {
     pub simulation: Simulation,
     pub result: Result<(), Violation>,
@@ -101,10 +110,13 @@ impl Trial {
         config
     }
 
-    /// With `is_checked` the first violation at a tick ends the run. Without, it shows all the harm.
-    pub fn run(&self, is_checked: bool) -> TrialRun {
+    pub fn run(&self, checks: Checks) -> TrialRun {
         let mut config = self.build_config();
-        config.has_tick_checks = is_checked;
+        config.has_tick_checks = checks != Checks::None;
+        let max_wait = match checks {
+            Checks::All => self.get_max_wait(),
+            _ => Duration::from_secs(self.duration_s),
+        };
         let mut simulation = Simulation::new(config);
         let mut started_at = Duration::ZERO;
         let result = catch_panic(&mut simulation, |simulation| {
@@ -120,7 +132,7 @@ impl Trial {
                 .collect();
             let strategy = self.strategy.clone();
             simulation.start_fault(Fault::Coalition { members, strategy });
-            simulation.start_attack_checks(self.get_max_wait());
+            simulation.start_attack_checks(max_wait);
             simulation.run_for(Duration::from_secs(self.duration_s))
         });
         TrialRun {

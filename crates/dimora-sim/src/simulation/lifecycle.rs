@@ -197,7 +197,9 @@ impl Simulation {
             )
         })?;
         host.incarnation += 1;
+        let proposal_counts = replica.inspect_state().proposal_counts;
         host.process = Some(Process {
+            restored_proposal_count: proposal_counts.into_iter().max().unwrap_or(0),
             core: Adversary::new(
                 replica,
                 identity,

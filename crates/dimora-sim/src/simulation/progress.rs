@@ -14,6 +14,7 @@ impl Simulation {
     pub fn check_progress(&mut self, timeout: Duration) -> Result<(), Violation> {
         let deadline = self.now + timeout;
         self.run_for(Duration::ZERO)?;
+        let started_at = self.now;
         for node in self.list_running_correct_nodes() {
             self.submit_probe(node);
         }
@@ -34,6 +35,7 @@ impl Simulation {
         }
         // This includes the nodes that have started meanwhile.
         let mut nodes = self.list_running_correct_nodes();
+        self.await_lanes(nodes.clone(), started_at, deadline)?;
         let (saved_height, owners) = (self.saved_height, nodes.clone());
         let is_current = |simulation: &Self, node: &NodeId| {
             let status = simulation.get_status(*node);
@@ -56,6 +58,43 @@ impl Simulation {
             );
         }
         Ok(())
+    }
+
+    /// Requires that within `timeout` every lane orders a new request, whatever its owner has done before.
+    pub fn check_all_lanes(&mut self, timeout: Duration) -> Result<(), Violation> {
+        self.await_lanes(
+            self.committee.nodes().collect(),
+            self.now,
+            self.now + timeout,
+        )
+    }
+
+    /// Waits until each of `lanes` has carried a request that was first sent at `start` or later. A
+    /// receipt of a probe does not show that, since another lane may have copied the probe.
+    fn await_lanes(
+        &mut self,
+        mut lanes: Vec<NodeId>,
+        start: Duration,
+        deadline: Duration,
+    ) -> Result<(), Violation> {
+        loop {
+            let completions = self.record.completions.iter().rev();
+            for completion in completions.take_while(|it| it.completed_at >= start) {
+                lanes.retain(|lane| *lane != completion.lane || completion.submitted_at < start);
+            }
+            if lanes.is_empty() {
+                return Ok(());
+            }
+            if self.now >= deadline {
+                return Err(
+                    self.describe_stall(format!("the lanes {lanes:?} order no new request"))
+                );
+            }
+            let probes: Vec<_> = lanes.iter().map(|lane| self.submit_probe(*lane)).collect();
+            self.run_until(deadline - self.now, |simulation| {
+                !probes.iter().any(|probe| simulation.is_pending(probe))
+            })?;
+        }
     }
 
     fn list_running_correct_nodes(&self) -> Vec<NodeId> {

@@ -53,11 +53,13 @@ impl Simulation {
         let mut correct_hosts = self.hosts.iter().filter(|host| !host.is_faulty);
         let nodes: Vec<_> = (correct_hosts.clone())
             .filter_map(|host| {
-                let replica = host.process.as_ref()?.core.core();
+                let process = host.process.as_ref()?;
+                let replica = process.core.core();
                 Some(NodeSample {
                     node: host.node,
                     replica,
                     state: replica.inspect_state(),
+                    restored_proposal_count: process.restored_proposal_count,
                     is_complaining: (host.last_complaint).is_some_and(|(of_view, at)| {
                         of_view == view && self.now < at + COMPLAINT_GAP
                     }),

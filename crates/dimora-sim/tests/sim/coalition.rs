@@ -1,7 +1,7 @@
 //! The named attacks of the coalition, under the checks at every tick.
 
 use dimora_sim::adversary::coalition::Attack;
-use dimora_sim::{Fault, Property, Search, Trial, TrialRun};
+use dimora_sim::{Checks, Fault, Property, Search, Trial, TrialRun};
 use dimora_types::{NodeId, Rule};
 
 use crate::support::{TestResult, build_small_config, from_ms, from_s, start_cluster};
@@ -13,7 +13,7 @@ fn run_attack(attack: Attack, node_count: usize, primary_count: usize) -> TrialR
         duration_s: 8,
         ..Trial::from_attack(attack, node_count, primary_count)
     };
-    let run = trial.run(true);
+    let run = trial.run(Checks::All);
     if let Err(violation) = &run.result {
         panic!("{attack:?} with {primary_count} of {node_count} nodes in a row: {violation}");
     }
@@ -113,5 +113,8 @@ fn first_generation_of_the_search_finds_no_violation_and_its_best_trial_replays(
     assert!(best.violation.is_none(), "{text}: {:?}", best.violation);
     assert!(best.longest_wait > from_s(1));
     let trial: Trial = serde_json::from_str(&text).unwrap();
-    assert_eq!(trial.run(true).get_longest_wait(), best.longest_wait);
+    assert_eq!(
+        trial.run(Checks::Invariants).get_longest_wait(),
+        best.longest_wait
+    );
 }

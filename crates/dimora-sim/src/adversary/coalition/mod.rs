@@ -66,7 +66,8 @@ impl Behavior for Coalition {
     }
 
     fn filter_request(&mut self, _: &Arc<SignedRequest>, context: &mut Context) -> bool {
-        self.get_member(context).lane_filler.is_none()
+        let member = self.get_member(context);
+        member.lane_filler.is_none() && !member.roster.has_tactic(Tactic::DropRequests)
     }
 
     fn filter_send(

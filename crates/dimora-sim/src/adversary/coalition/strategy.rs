@@ -31,6 +31,8 @@ pub enum Tactic {
     Accuse,
     /// Fills its lane with transfers of the colluding bank, whatever the execution backlog.
     FillLane,
+    /// As an entry node, accepts every request and drops it.
+    DropRequests,
     /// Proposes nothing in the backups that it leads.
     StallBackups,
     Lie(Lie),

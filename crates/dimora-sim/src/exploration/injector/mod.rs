@@ -13,7 +13,11 @@ use dimora_consensus::Event;
 use dimora_types::{NodeId, View};
 
 use self::kinds::{BENIGN_KINDS, Kind};
-use crate::{FaultId, Random, Simulation, Violation};
+use super::hostility::draw_coalition_strategy;
+use crate::{Fault, FaultId, Random, Simulation, Violation};
+
+/// The share of the seeds with hostile nodes in which those start as one coalition.
+const COALITION_PROBABILITY: f64 = 0.35;
 
 pub struct Injector {
     random: Random,
@@ -73,8 +77,17 @@ impl Injector {
         duration: Duration,
     ) -> Result<(), Violation> {
         simulation.run_for(self.random.draw_duration(0..=1500))?;
-        for node in self.hostile_nodes.clone() {
-            self.start_hostile_fault(simulation, node);
+        if !self.hostile_nodes.is_empty() && self.random.draw_bool(COALITION_PROBABILITY) {
+            let (members, strategy) = (
+                self.hostile_nodes.clone(),
+                draw_coalition_strategy(&mut self.random),
+            );
+            let id = simulation.start_fault(Fault::Coalition { members, strategy });
+            self.hostile_faults.push(id);
+        } else {
+            for node in self.hostile_nodes.clone() {
+                self.start_hostile_fault(simulation, node);
+            }
         }
         let end = simulation.now() + duration;
         while simulation.now() < end {
