@@ -140,14 +140,18 @@ async fn run_node(config_path: &Path) -> Result<()> {
         warn_if_archive_is_read_only(path);
     }
     let result = tokio::task::spawn_blocking(|| dimora_node::run(config)).await?;
-    result.map_err(|error| match error {
+    result.map_err(convert_node_error)
+}
+
+fn convert_node_error(error: NodeError) -> anyhow::Error {
+    match error {
         NodeError::Listen { .. }
         | NodeError::OpenFileLimit { .. }
         | NodeError::DataDirectory { .. } => error.into(),
         // A restart cannot succeed, so the systemd unit does not attempt one after this status.
         NodeError::KeyReplaced(_) | NodeError::Halted(_) => ExitStatus::Rejected.into_error(error),
         _ => ExitStatus::Unknown.into_error(error),
-    })
+    }
 }
 
 async fn hand_over(options: &HandoverOptions, output: Output) -> Result<()> {
@@ -193,4 +197,28 @@ async fn hand_over(options: &HandoverOptions, output: Output) -> Result<()> {
         &json!({ "was_master": was_master, "view": view, "master_primary": primary }),
         format_args!("Node {node} {action}: node {primary} is the master's primary in view {view}"),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use dimora_consensus::HaltReason;
+
+    use super::*;
+
+    #[test]
+    fn systemd_unit_restarts_without_limit_unless_the_node_has_halted() {
+        let unit = include_str!("../../../deploy/dimora.service");
+        let is_restarted = |error| {
+            let code = ExitStatus::from_error(&convert_node_error(error)) as u8;
+            !unit.contains(&format!("\nRestartPreventExitStatus={code}\n"))
+        };
+        assert!(!is_restarted(NodeError::Halted(HaltReason::Forked {
+            height: 7
+        })));
+        assert!(is_restarted(NodeError::Listen {
+            address: "node.invalid:7400".to_owned(),
+            cause: std::io::Error::other("failed to lookup address information"),
+        }));
+        assert!(unit.contains("\nStartLimitIntervalSec=0\n"));
+    }
 }

@@ -53,7 +53,7 @@ impl Snapshot {
             (
                 [
                     ("peer", peer.to_string()),
-                    ("version", escape_label(it.version.as_str())),
+                    ("version", it.version.to_string()),
                 ],
                 1.0,
             )
@@ -136,9 +136,4 @@ impl Snapshot {
             age_s,
         );
     }
-}
-
-/// A peer chooses its version's text, and the encoder writes a label's value as it is.
-fn escape_label(text: &str) -> String {
-    text.replace('\\', "\\\\").replace('"', "\\\"")
 }

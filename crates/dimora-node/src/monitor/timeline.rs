@@ -21,7 +21,8 @@ pub struct Sample {
     worst_bank_delay_ms: u64,
     settled_per_s: u64,
     refused_per_s: u64,
-    max_wait_ms: u64,
+    /// `None` while the node admits no request.
+    max_wait_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -49,7 +50,7 @@ impl Timeline {
                 .and_then(|it| it.rates)
                 .map_or(0, |it| it.settled_per_s),
             refused_per_s: service.map_or(0, |it| it.refused_per_s),
-            max_wait_ms: service.map_or(0, |it| it.max_wait_ms),
+            max_wait_ms: service.and_then(|it| it.rates.map(|_| it.max_wait_ms)),
         });
     }
 

@@ -6,6 +6,8 @@
 
 mod arrivals;
 mod bank;
+#[cfg(test)]
+mod bank_tests;
 mod connector;
 mod generator;
 mod pool;

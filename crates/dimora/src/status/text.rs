@@ -143,7 +143,7 @@ impl fmt::Display for StatusReport {
                 formatter,
                 "\n{node:>4}  {region:<13} {address:<22} {:<9} {:>7}  {:>9}  {}",
                 format_known(service.map(|it| &it.version)),
-                format_known(service.map(|it| it.max_wait_ms)),
+                format_known(service.and_then(|it| it.rates.map(|_| it.max_wait_ms))),
                 format_known(service.map(|it| it.refused_per_s)),
                 report.describe_state()
             )?;

@@ -18,5 +18,6 @@ mod payments;
 mod repeats;
 mod secrets;
 mod statements;
+mod status_page;
 mod storage;
 mod watchdog;

@@ -10,7 +10,7 @@
  * @property {number} worst_bank_delay_ms
  * @property {number} settled_per_s
  * @property {number} refused_per_s
- * @property {number} max_wait_ms
+ * @property {number | null} max_wait_ms
  */
 /**
  * @typedef {object} Service
@@ -65,6 +65,11 @@ let answeredAt = Date.now();
  * @param {number} limitMs
  */
 const createDelay = (delayMs, limitMs) => createValue(`${formatNumber(delayMs)}\u00a0ms`, delayMs > limitMs);
+/**
+ * A node without rates admits no request, so it cannot tell how long banks wait.
+ * @param {Service} service
+ */
+const createWait = (service) => (service.rates ? createDelay(service.max_wait_ms, MAX_NORMAL_WAIT_MS) : UNKNOWN);
 /** @param {Service} service */
 const createRefusals = (service) => createValue(formatNumber(service.refused_per_s), service.refused_per_s > 0);
 /** @param {string | null} role */
@@ -109,7 +114,7 @@ function renderSummary({ status }) {
     ["Settled transfers/s", rates ? formatNumber(rates.settled_per_s) : UNKNOWN],
     ["Rejected/s; repeated/s", rates ? [rates.rejected_per_s, rates.repeated_per_s].map(formatNumber).join("; ") : UNKNOWN],
     ["Requests refused here/s", createRefusals(service)],
-    ["Longest wait for a receipt here", createDelay(service.max_wait_ms, MAX_NORMAL_WAIT_MS)],
+    ["Longest wait for a receipt here", createWait(service)],
     ["Voting nodes", createValue(`${status.voting_node_count} of ${status.nodes.length}, margin ${margin}`, margin <= 0)],
     ["Master primary", `node ${status.master_primary}, view ${formatNumber(status.view)}`],
     ["Block height", formatNumber(status.block_height)],
@@ -151,7 +156,7 @@ function renderNodes({ regions, ledger_height, status }) {
       createValue(formatRole(role), role !== "voting"),
       service?.version ?? UNKNOWN,
       role === null ? UNKNOWN : formatNumber(Math.max(0, ledger_height - height)),
-      service ? createDelay(service.max_wait_ms, MAX_NORMAL_WAIT_MS) : UNKNOWN,
+      service ? createWait(service) : UNKNOWN,
       service ? createRefusals(service) : UNKNOWN,
       service ? formatNumber(service.oldest_block_height) : UNKNOWN,
       service ? formatBackupAge(service.backup_age_s) : UNKNOWN,
@@ -180,7 +185,11 @@ function renderPlots(overview) {
     overview.status.instances
       .map((_, index) => createSeries(index === 0 ? "master" : "backup", (sample) => sample.instances[index]?.[field]))
       .reverse();
-  const markers = overview.markers.flatMap(({ view, kind, time }) => (time === null ? [] : [{ time, label: `${kind} ${view}` }]));
+  /** @param {{kind: string}} marker */
+  const getRank = ({ kind }) => Number(kind !== "replacement");
+  const markers = overview.markers
+    .toSorted((a, b) => getRank(a) - getRank(b) || b.view - a.view)
+    .flatMap(({ view, kind, time }) => (time === null ? [] : [{ time, label: `view ${view} ${kind}` }]));
   const rates = [
     createSeries("settled", (sample) => sample.settled_per_s),
     ...createInstanceSeries("transfers_per_s"),
@@ -188,7 +197,7 @@ function renderPlots(overview) {
   ];
   drawPlot(getElement("rate-plot"), rates, markers, 10);
   const delays = [
-    createSeries("settled", (sample) => sample.max_wait_ms),
+    createSeries("settled", (sample) => sample.max_wait_ms ?? undefined),
     createSeries("bank", (sample) => (sample.instances.length > 0 ? sample.worst_bank_delay_ms : undefined)),
     ...createInstanceSeries("lag_ms"),
   ];

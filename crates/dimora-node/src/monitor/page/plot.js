@@ -84,21 +84,22 @@ function drawPlot(svg, series, markers, minTop) {
 }
 
 /**
- * Draws a line for each marker. The newest get their labels first, for as long as there is room.
+ * Draws a line for each marker. The earlier ones in `markers` get their labels first, for as long as there is room.
  * @param {Element} svg
  * @param {{x: number, label: string}[]} markers
  * @param {number} bottom
  */
 function drawMarkers(svg, markers, bottom) {
-  const rowStarts = Array(LABEL_ROW_COUNT).fill(Infinity);
-  const labels = markers.toSorted((a, b) => b.x - a.x).map(({ x, label }) => {
+  /** @type {[number, number][][]} The occupied spans of each row. */
+  const rows = Array.from({ length: LABEL_ROW_COUNT }, () => []);
+  const labels = markers.map(({ x, label }) => {
     const width = (label.length + 1) * CHARACTER_WIDTH;
     const end = Math.max(x, width);
-    const row = rowStarts.findIndex((start) => end <= start);
+    const row = rows.findIndex((spans) => spans.every(([left, right]) => end <= left || right <= end - width));
     const y = row < 0 ? PLOT_MARGIN.top : (LABEL_ROW_COUNT - row - 1) * LABEL_ROW_HEIGHT;
     appendShape(svg, "line", { class: "marker", x1: x, x2: x, y1: y + 2, y2: bottom });
     if (row < 0) return [];
-    rowStarts[row] = end - width;
+    rows[row].push([end - width, end]);
     return [{ label, position: { x: end - 3, y: y + 11 } }];
   });
   for (const { label, position } of labels.flat()) {
