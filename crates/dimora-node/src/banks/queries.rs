@@ -6,7 +6,7 @@ use dimora_consensus::Input;
 use dimora_storage::Reader;
 use dimora_types::{
     Answer, Height, MAX_PAGE_ENTRY_COUNT, MAX_PAGE_EVIDENCE_COUNT, NodeMessage, NodeQuery,
-    PublicKey, Refusal, ReplicaStatus, Reply, SecretKey, Submitter, measure_encoded_len,
+    PublicKey, Refusal, Reply, SecretKey, Submitter, measure_encoded_len,
 };
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -105,9 +105,7 @@ impl QuerySession {
             None => &self.service.anonymous_queries,
         };
         match query {
-            NodeQuery::Status => Ok(Some(Answer::Status(
-                ReplicaStatus::clone(&context.get_status()).into(),
-            ))),
+            NodeQuery::Status => Ok(Some(Answer::Status(context.build_operator_status().into()))),
             NodeQuery::Handover => {
                 authorize(Submitter::Node(context.node)).map_err(|_| Refusal::NotAuthorized)?;
                 tracing::info!("the owner requests a handover");

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dimora_consensus::{Admission, Core, Effect, Input, Now, Replica};
-use dimora_types::{ReplicaStatus, SignedRequest};
+use dimora_types::{Answer, NodeQuery, ReplicaStatus, SignedRequest};
 use serde_json::Value;
 
 use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, wait_until};
@@ -92,6 +92,10 @@ async fn outage_shows_refusals_and_neither_a_rate_nor_the_height_of_a_stopped_pe
     .await;
     let mut bank = cluster.connect(0, get_bank_key(1)).await;
     bank.submit(cluster.sign_transfer(1, 2)).await.unwrap();
+    let Ok(Answer::Status(status)) = bank.query(NodeQuery::Status).await else {
+        panic!("the node refused a status query");
+    };
+    assert!(status.get_own_service().unwrap().rates.is_some());
     cluster.stop_node(2);
     cluster.stop_node(3);
     let status = &wait_for_state(&cluster, "no_quorum").await["status"];
