@@ -54,7 +54,12 @@ needs: with a lower bound alone, an owner could fill each answer with certificat
 |---|---|
 | divide half a second of measured throughput by water-filling | when the busy lanes are briefly empty, each gets the whole allowance. A delay that is not caused by load also lowers the throughput, and so the allowance, without end |
 | subtract the excess queue | a burst drains while its age grows, so the level falls to that of the quiet lanes |
-| **a third less per congested second, a quarter more otherwise, with a minimum** | chosen. The byte budget bounds the first burst |
+| **a third less per congested second, a quarter more otherwise, with a minimum** | chosen |
+
+At first the share had no maximum, and only the byte budget bounded a burst. A primary that holds all lanes leaves the executor
+idle, so the hostile lanes filled up behind it, and the next block took a second. In the cooldown a bank then waited 4.81 s
+(simulated, 13 nodes, one seed). With a maximum of 98,304 operations it waits 4.13 s. A lane of single transfers reaches its
+byte budget before that, and a lane of large requests is limited to about 490,000 transfers/s (computed for 0.2 s from ack to execution).
 
 ## Holes that the list found
 

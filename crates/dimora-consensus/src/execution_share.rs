@@ -17,6 +17,10 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// a second of the busiest lane's peak, so a delay that the load does not cause throttles no lane.
 const BUDGET_BYTES_PER_OPERATION: usize = 1024;
 
+/// The greatest share, as a multiple of the least. It is more than the budget holds of single transfers.
+/// It bounds what hostile lanes can add while the executor is idle, as when the master holds all lanes.
+const MAX_SHARE_MULTIPLE: usize = 8;
+
 #[derive(Debug)]
 pub struct ExecutionShare {
     operation_count: usize,
@@ -29,9 +33,10 @@ pub struct ExecutionShare {
 
 impl ExecutionShare {
     pub fn new(lane_budget_bytes: usize) -> Self {
+        let min_operation_count = lane_budget_bytes.div_ceil(BUDGET_BYTES_PER_OPERATION);
         Self {
-            operation_count: usize::MAX,
-            min_operation_count: lane_budget_bytes.div_ceil(BUDGET_BYTES_PER_OPERATION),
+            operation_count: min_operation_count * MAX_SHARE_MULTIPLE,
+            min_operation_count,
             arrivals: VecDeque::new(),
             period_started_at: Duration::ZERO,
             least_delay: Duration::ZERO,
@@ -58,9 +63,10 @@ impl ExecutionShare {
             let count = if self.least_delay > TARGET_DELAY {
                 self.operation_count.min(greatest_count) / 3 * 2
             } else {
-                (self.operation_count).saturating_add(self.operation_count.div_ceil(4))
+                self.operation_count + self.operation_count.div_ceil(4)
             };
-            self.operation_count = count.max(self.min_operation_count);
+            let max_count = self.min_operation_count * MAX_SHARE_MULTIPLE;
+            self.operation_count = count.clamp(self.min_operation_count, max_count);
             (self.period_started_at, self.least_delay) = (uptime, delay);
         }
         self.operation_count
@@ -84,7 +90,7 @@ mod tests {
         let shares = span_ms.step_by(TICK_MS as usize).map(|now_ms| {
             let executed_height = now_ms.saturating_sub(delay_ms(now_ms)) / TICK_MS;
             let uptime = Duration::from_millis(now_ms);
-            share.update_share(executed_height, now_ms / TICK_MS, 9000, uptime)
+            share.update_share(executed_height, now_ms / TICK_MS, 6000, uptime)
         });
         shares.fold(0, |_, last| last)
     }
@@ -93,14 +99,14 @@ mod tests {
     fn queue_that_empties_once_per_second_does_not_lower_the_share() {
         let mut share = ExecutionShare::new(1 << 20);
         let count = run_executor(&mut share, 0..10_000, |now_ms| now_ms % 900);
-        assert_eq!(count, usize::MAX);
+        assert_eq!(count, 8192);
     }
 
     #[test]
     fn standing_queue_lowers_the_share_to_its_minimum_and_it_grows_again_afterwards() {
         let mut share = ExecutionShare::new(1 << 20);
-        assert_eq!(run_executor(&mut share, 0..2500, |_| 500), 6000);
+        assert_eq!(run_executor(&mut share, 0..2500, |_| 500), 4000);
         assert_eq!(run_executor(&mut share, 2500..20_000, |_| 500), 1024);
-        assert!(run_executor(&mut share, 20_000..30_000, |_| 0) > 9000);
+        assert_eq!(run_executor(&mut share, 20_000..32_000, |_| 0), 8192);
     }
 }
