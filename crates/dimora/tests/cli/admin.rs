@@ -4,7 +4,7 @@ use crate::fixture::{Fixture, Run};
 
 pub const CLUSTER: &str = "--cluster cluster.toml";
 
-fn run_as_operator(cluster: &Fixture, number: u32, arguments: &str) -> Run {
+pub fn run_as_operator(cluster: &Fixture, number: u32, arguments: &str) -> Run {
     cluster.run(&format!(
         "admin {arguments} --json {CLUSTER} --key operators/operator-{number}.key"
     ))
@@ -12,7 +12,7 @@ fn run_as_operator(cluster: &Fixture, number: u32, arguments: &str) -> Run {
 
 /// Writes the next command, unsigned, and returns the name of its file. `action` is split at
 /// whitespace, and a `+` in it stands for a space inside an argument.
-fn create_command(cluster: &Fixture, action: &str) -> String {
+pub fn create_command(cluster: &Fixture, action: &str) -> String {
     let sequence = &run_as_operator(cluster, 1, "sequence").expect_json(0)["sequence"];
     let name = format!("command-{sequence}.json");
     let mut command = cluster.build_command(&format!(

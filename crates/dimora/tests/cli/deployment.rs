@@ -10,7 +10,7 @@ use crate::fixture::{Fixture, allocate_ports};
 const INIT: &str = "cluster init --name test --nodes nodes.csv --banks banks.csv \
     --operator operator.key.pub --json";
 
-struct NodeGuard(Child);
+pub struct NodeGuard(pub Child);
 
 impl Drop for NodeGuard {
     fn drop(&mut self) {

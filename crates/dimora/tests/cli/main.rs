@@ -2,6 +2,7 @@
 
 mod admin;
 mod bad_input;
+mod cluster_file;
 mod deployment;
 mod fixture;
 mod format_1;
@@ -15,6 +16,7 @@ mod node_replacement;
 mod open_files;
 mod outages;
 mod payments;
+mod receipts;
 mod repeats;
 mod secrets;
 mod statements;

@@ -1,0 +1,160 @@
+//! A cluster file that is stale or edited misleads nobody, and catches up by itself.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt as _;
+
+use dimora_types::{ClusterSpec, SignedCommand};
+use serde_json::Value;
+
+use crate::admin::{CLUSTER, create_command, execute_command, run_as_operator};
+use crate::fixture::Fixture;
+
+fn show_cluster(fixture: &Fixture, name: &str) -> Value {
+    fixture
+        .run(&format!("cluster show --json --cluster {name}"))
+        .expect_json(0)
+}
+
+fn generate_key(fixture: &Fixture, name: &str) {
+    fixture
+        .run(&format!("keygen --output {name}"))
+        .expect_code(0);
+}
+
+#[test]
+fn a_submission_with_a_stale_file_leaves_no_gap() {
+    let cluster = Fixture::start_cluster(4);
+    let genesis = "# Compared with Bank B.\n".to_owned() + &cluster.read_file("cluster.toml");
+    execute_command(&cluster, "suspend-bank --bank bank-2").expect_code(0);
+    execute_command(&cluster, "resume-bank --bank bank-2").expect_code(0);
+    let name = create_command(&cluster, "suspend-bank --bank bank-3");
+    for operator in [1, 2] {
+        run_as_operator(&cluster, operator, &format!("sign {name}")).expect_code(0);
+    }
+    cluster.write_file("stale.toml", &genesis);
+    let submit = format!("admin submit {name} --cluster stale.toml --key operators/operator-1.key");
+    cluster
+        .run(&format!("{submit} --keep-cluster-file"))
+        .expect_code(0);
+    assert_eq!(cluster.read_file("stale.toml"), genesis);
+    cluster.run(&submit).expect_code(0);
+
+    let text = cluster.read_file("stale.toml");
+    assert!(text.starts_with(&genesis));
+    let mut spec: ClusterSpec = toml::from_str(&text).unwrap();
+    assert!(spec.updates.iter().map(|it| it.command.sequence).eq(1..=3));
+    assert_ne!(
+        show_cluster(&cluster, "cluster.toml"),
+        show_cluster(&cluster, "stale.toml")
+    );
+    let updated = cluster
+        .run(&format!("cluster update --json {CLUSTER}"))
+        .expect_json(0);
+    assert_eq!(updated, show_cluster(&cluster, "stale.toml"));
+    assert_eq!(updated["update_sequence"], 3);
+
+    spec.updates.drain(..2);
+    cluster.write_file("gap.toml", &toml::to_string(&spec).unwrap());
+    (cluster.run("cluster show --cluster gap.toml"))
+        .expect_error(2, "an earlier update is missing");
+}
+
+#[test]
+fn a_cancelled_registration_does_not_name_the_payee() {
+    let cluster = Fixture::start_cluster(4);
+    for name in ["gamma.key", "beta.key"] {
+        generate_key(&cluster, name);
+    }
+    let name = create_command(
+        &cluster,
+        "register-bank --name Gamma --public-key gamma.key.pub",
+    );
+    for operator in [1, 2] {
+        run_as_operator(&cluster, operator, &format!("sign {name}")).expect_code(0);
+    }
+    let document: Value = serde_json::from_str(&cluster.read_file(&name)).unwrap();
+    let cancelled: SignedCommand = serde_json::from_value(document["command"].clone()).unwrap();
+    let mut spec: ClusterSpec = toml::from_str(&cluster.read_file("cluster.toml")).unwrap();
+    spec.updates.push(cancelled.into());
+    fs::remove_file(cluster.get_path(&name)).unwrap();
+    execute_command(
+        &cluster,
+        "register-bank --name Beta --public-key beta.key.pub",
+    )
+    .expect_code(0);
+
+    cluster.write_file("edited.toml", &toml::to_string(&spec).unwrap());
+    let shown = show_cluster(&cluster, "edited.toml");
+    assert_eq!(
+        [&shown["bank_count"], &shown["unproven_update_count"]],
+        [3, 1]
+    );
+    let send = "transfer send --amount 1 --cluster edited.toml --key banks/bank-1.key --to";
+    cluster
+        .run(&format!("{send} Gamma"))
+        .expect_error(2, "unknown bank");
+    cluster.run(&format!("{send} Beta")).expect_code(0);
+    assert_eq!(
+        show_cluster(&cluster, "edited.toml"),
+        show_cluster(&cluster, "cluster.toml")
+    );
+}
+
+#[test]
+fn a_stale_file_that_is_read_only_still_pays_the_registered_branch() {
+    let cluster = Fixture::start_cluster(4);
+    let genesis = cluster.read_file("cluster.toml");
+    cluster.write_file("stale.toml", &genesis);
+    fs::set_permissions(
+        cluster.get_path("stale.toml"),
+        Permissions::from_mode(0o444),
+    )
+    .unwrap();
+    generate_key(&cluster, "banks/bank-4.key");
+    let action = "register-bank --name Branch --bic DIMOZZ02LON --public-key banks/bank-4.key.pub";
+    execute_command(&cluster, action).expect_code(0);
+
+    let send =
+        "transfer send --to DIMOZZ02LON --amount 7 --cluster stale.toml --key banks/bank-1.key";
+    cluster.run(send).expect_code(0);
+    assert_eq!(cluster.get_balance(4), "7.00");
+    (cluster.run("cluster update --cluster stale.toml")).expect_error(2, "it is read-only");
+    assert_eq!(cluster.read_file("stale.toml"), genesis);
+}
+
+#[test]
+fn init_reads_a_spreadsheet_and_never_repeats_an_id() {
+    let fixture = Fixture::new();
+    let mut nodes = "\u{feff}Public_Key;Address;Region\r\n".to_owned();
+    for index in 0..4 {
+        generate_key(&fixture, &format!("node-{index}.key"));
+        nodes += &format!("node-{index}.key.pub;127.0.0.1:740{index};region-{index}\r\n");
+    }
+    for name in ["bank.key", "operator.key"] {
+        generate_key(&fixture, name);
+    }
+    fixture.write_file("nodes.csv", &nodes);
+    let banks =
+        "name;public_key;balances\r\nNord, Süd;bank.key.pub;\"10.00 EUR;5.00 USD\"\r\n;;\r\n";
+    fixture.write_file("banks.csv", banks);
+    let init = "cluster init --json --name a --nodes nodes.csv --banks banks.csv --operator operator.key.pub";
+    let [first, second] =
+        ["a", "b"].map(|name| fixture.run(&format!("{init} -o {name}")).expect_json(0));
+    assert_ne!(first["cluster_id"], second["cluster_id"]);
+    let spec: ClusterSpec = toml::from_str(&fixture.read_file("a")).unwrap();
+    assert_eq!(
+        (spec.banks[0].name.as_str(), spec.banks[0].balances.len()),
+        ("Nord, Süd", 2)
+    );
+
+    // Without the quotes, the second amount would be a credit limit or would be lost.
+    for header in ["balances", "balances;credit_limits"] {
+        fixture.write_file(
+            "banks.csv",
+            &format!("name;public_key;{header}\nA;bank.key.pub;10.00 EUR;5.00 USD;\n"),
+        );
+        fixture
+            .run(&format!("{init} -o c"))
+            .expect_error(2, "banks.csv");
+    }
+}
