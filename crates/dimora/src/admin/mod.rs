@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use anyhow::{Context as _, ensure};
 use clap::{Args, Subcommand};
 use dimora_client::{Client, ClientError};
-use dimora_types::{AdminAction, Outcome, Query, SignedCommand};
+use dimora_types::{AdminAction, AliasIndex, Outcome, Query, SignedCommand};
 use serde_json::json;
 
 use self::action::ActionOptions;
@@ -133,7 +133,8 @@ impl CreateOptions {
         // A mistake is cheaper to find now than after the signatures have been collected.
         let mut directory = cluster.directory().as_ref().clone();
         directory
-            .apply_action(&action)
+            .check_action(&action, &mut AliasIndex::default())
+            .and_then(|()| directory.apply_action(&action))
             .context("the command would fail")?;
         let command = SignedCommand::new(self.sequence, action);
         OutputFile::create(&self.output)?.commit_new(&encode_command_file(&command, &cluster)?)?;

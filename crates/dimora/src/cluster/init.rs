@@ -9,7 +9,8 @@ use anyhow::{Context as _, Result, bail};
 use clap::Args;
 use dimora_gateway::import::{TableRow, read_table};
 use dimora_types::{
-    BankSpec, ClusterFile, ClusterSpec, Money, NodeSpec, OperatorSet, PublicKey, SecretKey,
+    AliasIndex, BankSpec, ClusterFile, ClusterSpec, Money, NodeSpec, OperatorSet, PublicKey,
+    SecretKey,
 };
 
 use crate::files::{OutputFile, get_parent_directory, read_text_file};
@@ -92,6 +93,11 @@ impl InitOptions {
             id_window_s: self.id_window.as_secs(),
             ..ClusterSpec::new(&self.name, nodes, banks, operators).with_random_nonce()
         })?;
+        let (banks, mut aliases) = (cluster.directory().banks(), AliasIndex::default());
+        for (index, bank) in banks.iter().enumerate() {
+            (aliases.check_bank(&banks[..index], bank))
+                .with_context(|| format!("bank {}", bank.name))?;
+        }
         OutputFile::create(&self.output)?.commit_new(cluster.to_toml().as_bytes())?;
         Ok(cluster)
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
+use dimora_client::ClusterContext;
 use dimora_types::ClusterFile;
 use serde_json::json;
 
@@ -57,7 +58,7 @@ impl Command {
 impl UpdateOptions {
     async fn update_cluster_file(self) -> Result<ClusterFile> {
         let path = &self.cluster.cluster;
-        let client = create_observer(read_cluster_file(path)?, self.timeout);
+        let client = create_observer(ClusterContext::new(read_cluster_file(path)?), self.timeout);
         client.update_cluster().await?;
         if let Some(last) = client.cluster().unproven_updates().last() {
             // The error below says more than this timeout does.

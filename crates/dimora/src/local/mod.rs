@@ -124,7 +124,11 @@ async fn start_nodes(
     let mut quorum_since = None;
     loop {
         // A new client each time, so that no back-off delays the answer.
-        let status = fetch_status(&create_observer(cluster.clone(), STATUS_TIMEOUT)).await;
+        let status = fetch_status(&create_observer(
+            ClusterContext::new(cluster.clone()),
+            STATUS_TIMEOUT,
+        ))
+        .await;
         // This is repeated because a node that was just killed holds its lock for a moment.
         for node in status
             .nodes

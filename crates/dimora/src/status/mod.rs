@@ -6,11 +6,11 @@ mod report;
 mod tests;
 mod text;
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::Args;
 use dimora_client::{Client, ClientConfig, ClusterContext};
-use dimora_types::ClusterFile;
 use futures::future::join_all;
 
 use self::claims::LedgerState;
@@ -46,7 +46,7 @@ impl Command {
         let started_at = Instant::now();
         let report = loop {
             // A new client each time, so that no back-off delays the answer.
-            let client = Client::new_observer(context.clone(), build_config(self.timeout));
+            let client = create_observer(context.clone(), self.timeout);
             let report = fetch_status(&client).await;
             if report.is_complete() || self.wait.is_none_or(|wait| started_at.elapsed() >= wait) {
                 break report;
@@ -65,16 +65,13 @@ impl Command {
     }
 }
 
-fn build_config(timeout: Duration) -> ClientConfig {
-    ClientConfig {
+pub fn create_observer(context: Arc<ClusterContext>, timeout: Duration) -> Client {
+    let config = ClientConfig {
         timeout,
         connect_timeout: timeout,
         ..ClientConfig::default()
-    }
-}
-
-pub fn create_observer(cluster: ClusterFile, timeout: Duration) -> Client {
-    Client::new_observer(ClusterContext::new(cluster), build_config(timeout))
+    };
+    Client::new_observer(context, config)
 }
 
 pub async fn fetch_status(client: &Client) -> StatusReport {

@@ -130,7 +130,7 @@ fn init_reads_a_spreadsheet_and_never_repeats_an_id() {
         generate_key(&fixture, &format!("node-{index}.key"));
         nodes += &format!("node-{index}.key.pub;127.0.0.1:740{index};region-{index}\r\n");
     }
-    for name in ["bank.key", "operator.key"] {
+    for name in ["bank.key", "other.key", "operator.key"] {
         generate_key(&fixture, name);
     }
     fixture.write_file("nodes.csv", &nodes);
@@ -146,6 +146,12 @@ fn init_reads_a_spreadsheet_and_never_repeats_an_id() {
         (spec.banks[0].name.as_str(), spec.banks[0].balances.len()),
         ("Nord, Süd", 2)
     );
+
+    let twins = "name,public_key\nSociété,bank.key.pub\nSOCIÉTÉ,other.key.pub\n";
+    fixture.write_file("banks.csv", twins);
+    fixture
+        .run(&format!("{init} -o c"))
+        .expect_error(2, "can be mistaken for");
 
     // Without the quotes, the second amount would be a credit limit or would be lost.
     for header in ["balances", "balances;credit_limits"] {

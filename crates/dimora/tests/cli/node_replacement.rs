@@ -210,7 +210,7 @@ fn banks_need_no_step_while_every_node_key_changes() {
     let gateway = Gateway::start(&cluster, 1);
     for node in 0..4 {
         replace_key(&cluster, node);
-        let body = json!({ "id": format_id(node as u32), "to": "bank-2", "amount": "1.00", "currency": "EUR" });
+        let body = json!({ "id": format_id(node as u32), "payee": "bank-2", "amount": "1.00", "currency": "EUR" });
         assert_eq!(
             gateway.post_json("/v1/transfers", &body, 200)["status"],
             "settled"

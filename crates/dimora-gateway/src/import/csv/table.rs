@@ -65,7 +65,8 @@ fn parse_row(
     row.check_quotes()?;
     let mut cells = Vec::new();
     for (index, text) in row.iter_cells().enumerate() {
-        if text.is_empty() {
+        // A row that is longer than the header has an unquoted delimiter, which shifts its cells.
+        if text.is_empty() && index < names.len() {
             continue;
         }
         let Some(name) = names.get(index).filter(|name| !name.is_empty()) else {
