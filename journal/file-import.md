@@ -32,9 +32,9 @@ That leaves a gap: the ledger forgets an id after the id window, and a transfer 
 |---|---|
 | Now | The same file pays twice after 7 days, silently. |
 | The message's `CreDtTm` | CSV has none. In three of the seven public pacs.008 and pacs.009 samples it has no UTC offset, so it could be hours ahead of ledger time. |
-| The file's modification time | Chosen. The ledger itself then refuses to execute an old file, and the command says so before it sends. |
+| The file's modification time | Chosen at first, and now the fallback. The ledger itself then refuses to execute an old file, and the command says so before it sends. |
 
-A new copy of an old file still pays twice, and the documentation says so.
+A new copy of an old file still paid twice. [obey-or-refuse.md](obey-or-refuse.md) has the rule that replaced this one.
 
 ## Derived ids
 

@@ -75,6 +75,7 @@ impl PaymentFile {
         let format = FileFormat::detect(&prefix).map_err(|problem| problem.at(Location::File))?;
 
         let mut spool = BufWriter::new(SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES));
+        let mut id_spool = BufWriter::new(SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES));
         let mut agents = Agents::default();
         let mut transfer_count = 0;
         let mut first_id = None;
@@ -83,6 +84,7 @@ impl PaymentFile {
             first_id.get_or_insert(instruction.id);
             check_limit("transfers", transfer_count, MAX_FILE_TRANSFER_COUNT)?;
             instruction.serialize(&mut spool)?;
+            (instruction.id, instruction.position).serialize(&mut id_spool)?;
             agents.add_transfer(instruction.payee, checks, instruction.position);
             check_limit(
                 "distinct bank identifiers",
@@ -109,7 +111,10 @@ impl PaymentFile {
         result?;
         let first_id = first_id.ok_or_else(|| Problem::Empty.at(Location::File))?;
         let spool = spool.into_inner().map_err(io::IntoInnerError::into_error)?;
-        let mut file = Self {
+        let id_spool = id_spool
+            .into_inner()
+            .map_err(io::IntoInnerError::into_error)?;
+        let file = Self {
             format,
             transfer_count,
             first_id,
@@ -118,7 +123,7 @@ impl PaymentFile {
             options: options.clone(),
             spool,
         };
-        file.check_unique_ids(transfer_count.div_ceil(IDS_PER_PASS))?;
+        file.check_unique_ids(id_spool)?;
         Ok(file)
     }
 
@@ -144,14 +149,16 @@ impl PaymentFile {
         read_spool(self.spool, self.transfer_count)
     }
 
-    /// Each pass over the spool checks one hash partition of the ids, which bounds memory.
-    fn check_unique_ids(&mut self, pass_count: u64) -> Result<(), ImportError> {
+    /// Each pass over `id_spool`, which has each id and position, checks one hash partition of the
+    /// ids. That bounds memory.
+    fn check_unique_ids(&self, mut id_spool: SpooledTempFile) -> Result<(), ImportError> {
+        let pass_count = self.transfer_count.div_ceil(IDS_PER_PASS);
         let (format, hasher) = (self.format, RandomState::new());
         let mut positions = HashMap::new();
         for pass in 0..pass_count {
             positions.clear();
-            for instruction in read_spool(&mut self.spool, self.transfer_count)? {
-                let Instruction { id, position, .. } = instruction?;
+            for entry in read_spool(&mut id_spool, self.transfer_count)? {
+                let (id, position): (TransferId, u64) = entry?;
                 if hasher.hash_one(id) % pass_count == pass
                     && let Some(first_position) = positions.insert(id, position)
                 {
@@ -166,13 +173,13 @@ impl PaymentFile {
     }
 }
 
-fn read_spool(
+fn read_spool<T: BorshDeserialize>(
     mut spool: impl Read + Seek,
     count: u64,
-) -> io::Result<impl Iterator<Item = io::Result<Instruction>>> {
+) -> io::Result<impl Iterator<Item = io::Result<T>>> {
     spool.rewind()?;
     let mut reader = BufReader::new(spool);
-    Ok((0..count).map(move |_| Instruction::deserialize_reader(&mut reader)))
+    Ok((0..count).map(move |_| T::deserialize_reader(&mut reader)))
 }
 
 fn check_limit(items: &'static str, count: u64, max_count: u64) -> Result<(), ImportError> {

@@ -6,6 +6,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dimora_client::{Client, ClientError, read_wall_clock};
 use dimora_types::{BankId, Label, Timestamp, Transfer};
@@ -44,6 +45,7 @@ pub struct Submission {
     options: ImportOptions,
     default_time: Timestamp,
     started_at: Timestamp,
+    id_window: Duration,
     pending_requests: VecDeque<PendingRequest>,
     /// Set once a request gets no receipt. The rest of the file is then reported as not sent.
     has_failed: bool,
@@ -66,6 +68,7 @@ impl Submission {
             payees,
             default_time,
             started_at: read_wall_clock(),
+            id_window: banks.client().cluster().id_window(),
             pending_requests: VecDeque::new(),
             has_failed: false,
             counts: StatusCounts::default(),
@@ -117,8 +120,8 @@ impl Submission {
         if self.options.allow_old_file {
             return self.options.created_at.unwrap_or(self.started_at);
         }
-        let id_window = self.client.cluster().id_window();
-        let file_time = (instruction.dates).map(|it| it.choose_time(self.started_at, id_window));
+        let file_time =
+            (instruction.dates).map(|it| it.choose_time(self.started_at, self.id_window));
         let stated_time = file_time.into_iter().chain(self.options.created_at).min();
         choose_creation_time(instruction.id, stated_time, self.default_time)
     }

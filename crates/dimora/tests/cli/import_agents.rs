@@ -1,6 +1,8 @@
 //! The identifiers in a payment file must agree on its payer and its payees.
 
+use crate::admin::execute_command;
 use crate::fixture::{Fixture, Run};
+use crate::gateway_fixture::{Gateway, read_body};
 
 const BIC_1: &str = "<BICFI>DIMOZZ01</BICFI>";
 const BIC_2: &str = "<BICFI>DIMOZZ02</BICFI>";
@@ -78,4 +80,25 @@ fn every_unknown_payee_is_named() {
     for cause in ["row 2: payee \"west\"", "row 4: payee \"east\""] {
         assert!(run.stderr.contains(cause), "{run:?}");
     }
+}
+
+#[test]
+fn branch_that_registers_later_is_paid_instead_of_its_head_office() {
+    let fixture = Fixture::start_cluster(4);
+    let gateway = Gateway::start(&fixture, 1);
+    let pay_branch = |id| {
+        let rows = format!("id,payee,amount,currency\n{id},DIMOZZ02ROM,1,EUR\n");
+        read_body(gateway.send_request("POST", "/v1/files", &[], &rows), 200)
+    };
+    pay_branch("A");
+    fixture
+        .run("keygen --output banks/bank-4.key")
+        .expect_code(0);
+    let register = "register-bank --name Rome --bic DIMOZZ02ROM --public-key banks/bank-4.key.pub";
+    execute_command(&fixture, register).expect_code(0);
+    pay_branch("B");
+    assert_eq!(
+        [2, 4].map(|bank| fixture.get_balance(bank)),
+        ["1000001.00", "1.00"]
+    );
 }
