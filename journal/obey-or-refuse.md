@@ -55,3 +55,13 @@ Refusing every existing path broke our own advice, since "run the same command a
 
 We generated 239 variants of three CSV and two XML files, each changed in one way. None was misread. For a million CSV rows and 200,000 XML transactions, the dry run prints the same ids and payments as 96ac404.
 
+`transfer import` of a million rows into 4 local nodes, release builds, run alternately with 96ac404 on a shared 32-core host with a load average of 60 to 100. Each binary ran its own nodes, so the rows also differ in changes to the client and the node.
+
+| build | wall time, s | the command's user CPU time, s |
+|---|---|---|
+| 96ac404, first series | 8.4, 7.5, 6.2 | 2.9, 3.3, 2.4 |
+| with these checks | 8.9, 7.9, 7.6 | 4.0, 4.1, 3.7 |
+| 96ac404, second series | 8.2, 8.1, 7.9 | 4.2, 4.0, 2.7 |
+| with a separate spool for the duplicate check | 7.6, 7.0, 8.3 | 2.8, 2.8, 3.2 |
+
+The duplicate check had decoded every instruction in each of its three passes. The noise is as large as the differences, so we conclude only that the import takes about as long as before. Before that change, the dry run of the XML file took 1.6 to 2.4 s against 1.2 to 1.4 s, since every element is now looked up and every agent is read.

@@ -16,7 +16,7 @@ use crate::gateway_fixture::{Gateway, read_body};
 
 const BANK_1: &str = "--cluster cluster.toml --key banks/bank-1.key";
 
-pub fn build_message(created_at: &str, amount: &str, creditor: &str) -> String {
+fn build_message(created_at: &str, amount: &str, creditor: &str) -> String {
     format!(
         "<FIToFICstmrCdtTrf><GrpHdr><MsgId>M</MsgId><CreDtTm>{created_at}</CreDtTm></GrpHdr>\
          <CdtTrfTxInf><PmtId><UETR>{}</UETR></PmtId>\
@@ -124,6 +124,64 @@ fn reused_uetr_with_another_creditor_is_marked_as_a_duplicate() {
         );
     }
     assert_eq!(fixture.get_balance(2), "1000005.00");
+}
+
+#[test]
+fn conflict_has_the_first_outcome_and_advises_no_new_payment() {
+    let fixture = Fixture::start_cluster(4);
+    let (id, now) = (format_id(1), format_time(dimora_client::read_wall_clock()));
+    let send = |amount| {
+        fixture.run_as_bank(
+            1,
+            &format!("transfer send --to bank-2 --amount {amount} --id {id}"),
+        )
+    };
+    let first = send(5).expect_json(0);
+    fixture.write_file("message.xml", &build_message(&now, "6", "Ann"));
+    let import = fixture.run_as_bank(1, "transfer import message.xml");
+    for (run, pointer) in [(send(6), ""), (import, "/transfers/0")] {
+        assert!(
+            !run.stderr.contains("same command") && !run.stderr.contains("new id"),
+            "{run:?}"
+        );
+        let answer = run.expect_json(3).pointer(pointer).unwrap().clone();
+        assert_eq!(
+            [&answer["status"], &answer["first_status"]],
+            ["conflict", "settled"]
+        );
+        assert_eq!(answer["height"], first["height"]);
+        assert!(
+            answer["message"]
+                .as_str()
+                .unwrap()
+                .contains("do not pay again")
+        );
+    }
+    let shown = fixture
+        .run_as_bank(1, &format!("transfer show {id}"))
+        .expect_json(0);
+    assert_eq!(shown["amount"], "5.00");
+    assert_eq!(fixture.get_balance(2), "1000005.00");
+}
+
+#[test]
+fn rejected_row_is_paid_once_under_a_new_id() {
+    let fixture = Fixture::start_cluster(4);
+    let header = "id,payee,amount,currency\n";
+    fixture.write_file(
+        "all.csv",
+        &format!("{header}A,bank-2,1,EUR\nB,bank-2,9000000,EUR\n"),
+    );
+    (fixture.run_as_bank(1, "transfer import all.csv")).expect_error(1, "give it a new id");
+    execute_command(&fixture, "fund --bank bank-1 --amount 20000000+EUR").expect_code(0);
+    fixture.write_file("rest.csv", &format!("{header}B2,bank-2,9000000,EUR\n"));
+    fixture
+        .run_as_bank(1, "transfer import rest.csv")
+        .expect_code(0);
+    fixture
+        .run_as_bank(1, "transfer import all.csv")
+        .expect_code(1);
+    assert_eq!(fixture.get_balance(2), "10000001.00");
 }
 
 #[test]
