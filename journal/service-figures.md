@@ -64,6 +64,7 @@ departing primary would be its own claim, so the node finds the successor's firs
   1 s to 12 s, peers still logged its invalid messages at 22 s. Each costs the link 20 ms of a CPU budget
   that is 8% with 13 nodes, so four are read per second, and the accuser's later votes and fetches wait
   behind the rest. That penalty is intended. The testbed now reopens such a node's links when the attack
-  ends, and keeps the old sockets open until then, so that peers see no disconnection.
+  ends, and keeps the old sockets open until then, so that peers see no disconnection. In the same run
+  the last invalid message then came within a second of the end.
 - The metrics encoder was assumed to write label values unescaped, and a peer's version was escaped by
   hand. Its source showed that it escapes them, so that would have been done twice.
