@@ -32,7 +32,7 @@ groups:
       - alert: DimoraBanksDelayed
         expr: (dimora_max_wait_seconds > 1 or dimora_refused_requests_per_second > 0) and dimora_ready == 1
         for: 1m
-        labels: { severity: critical }
+        labels: { severity: warning }
         annotations:
           summary: "Banks wait over 1 s or are refused on {{ $labels.instance }}"
 

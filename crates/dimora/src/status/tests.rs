@@ -184,3 +184,21 @@ fn problem_that_several_nodes_report_is_listed_once() {
         "{report}"
     );
 }
+
+#[test]
+fn text_gives_the_holders_of_the_oldest_blocks_and_the_newest_backup() {
+    let report = build_report(13, |index, status| {
+        let service = get_service(status);
+        service.oldest_block_height = if index < 3 { 1 } else { 900 };
+        service.backup_age_s = (index > 10).then_some(index as u64 * 3600);
+    });
+    let text = report.to_string();
+    assert!(
+        text.contains("3 of the nodes that answer hold the blocks from 1\n"),
+        "{text}"
+    );
+    assert!(
+        text.contains("on 2 of them, the newest 11.0 h old"),
+        "{text}"
+    );
+}

@@ -90,6 +90,30 @@ impl StatusReport {
         }
     }
 
+    fn write_storage(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let services = || self.nodes.iter().filter_map(|node| node.service.as_ref());
+        let Some(oldest_height) = services().map(|it| it.oldest_block_height).min() else {
+            return Ok(());
+        };
+        let holder_count = services()
+            .filter(|it| it.oldest_block_height == oldest_height)
+            .count();
+        writeln!(
+            formatter,
+            "History   {holder_count} of the nodes that answer hold the blocks from {oldest_height}"
+        )?;
+        let ages_s = services().filter_map(|it| it.backup_age_s);
+        match ages_s.clone().min() {
+            None => writeln!(formatter, "Backups   none"),
+            Some(age_s) => writeln!(
+                formatter,
+                "Backups   on {} of them, the newest {:.1} h old",
+                ages_s.count(),
+                age_s as f64 / 3600.0
+            ),
+        }
+    }
+
     fn write_watchdog(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         if !self.instances.is_empty() {
             writeln!(formatter, "\ninstance  primary    ordered/s  lag ms")?;
@@ -126,6 +150,7 @@ fn format_known(value: Option<impl ToString>) -> String {
 impl fmt::Display for StatusReport {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         self.write_summary(formatter)?;
+        self.write_storage(formatter)?;
         self.write_watchdog(formatter)?;
         write!(
             formatter,
