@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_ledger::testing::TestCluster;
-use dimora_ledger::{Ledger, LedgerStore, PageRecords, Posting, RecordLocation, TransferSource};
+use dimora_ledger::{
+    Ledger, LedgerStore, MAX_PENDING_COUNT, PageRecords, Posting, RecordLocation, TransferSource,
+};
 use dimora_types::*;
 
 const BLOCK_COUNT: u32 = 100;
@@ -72,7 +74,10 @@ fn measure_workload(bank_count: u32, request_size: u32, block_transfer_count: u3
     let cluster = TestCluster::new(13, bank_count);
     let mut ledger = Ledger::new(&cluster.file);
     let (mut decode_time, mut execute_time) = (Duration::ZERO, Duration::ZERO);
-    let (mut byte_count, mut parent) = (0, None);
+    // The first block migrates the state, so it is not timed.
+    let first_block = cluster.build_block(None, TIME, Vec::new());
+    ledger.execute_block(&mut EmptyStore, &first_block).expect("the height is next");
+    let (mut byte_count, mut parent) = (0, Some(first_block));
     for _ in 0..BLOCK_COUNT {
         let encodings: Vec<_> = (0..block_transfer_count / request_size)
             .map(|_| build_request(&cluster, bank_count, request_size))
@@ -112,6 +117,58 @@ fn measure_workload(bank_count: u32, request_size: u32, block_transfer_count: u3
     );
 }
 
+/// Each of `bank_count` banks reserves all that it may, with one expiry time.
+fn measure_reservations(bank_count: u32) {
+    let cluster = TestCluster::new(13, 2400);
+    let (mut ledger, mut parent) = (Ledger::new(&cluster.file), None);
+    let mut execute_block = |time, payer, transfers| {
+        let request = cluster.sign_request(
+            Submitter::Bank(BankId(payer)),
+            &Operation::Transfers(transfers),
+        );
+        let block = cluster.build_block(parent.as_ref(), time, vec![request]);
+        let start = Instant::now();
+        ledger
+            .execute_block(&mut EmptyStore, &block)
+            .expect("the height is next");
+        parent = Some(block);
+        start.elapsed()
+    };
+    let build_transfer = || {
+        Transfer::new(
+            TransferId::generate(),
+            BankId(2400),
+            Amount(1),
+            Currency::EUR,
+            TIME,
+        )
+    };
+    let expires_at = TIME.saturating_add(Duration::from_secs(1));
+    let mut reserve_time = Duration::ZERO;
+    for payer in 1..=bank_count {
+        for _ in 0..MAX_PENDING_COUNT / MAX_REQUEST_TRANSFER_COUNT {
+            let reservations = (0..MAX_REQUEST_TRANSFER_COUNT).map(|_| Transfer {
+                is_two_phase: true,
+                expires_at: Some(expires_at),
+                ..build_transfer()
+            });
+            reserve_time += execute_block(TIME, payer, reservations.collect());
+        }
+    }
+    let [before_expiry, after_expiry] = [TIME, expires_at].map(|time| {
+        (0..BLOCK_COUNT)
+            .map(|_| execute_block(time, 1, vec![build_transfer()]))
+            .collect::<Vec<_>>()
+    });
+    println!(
+        "{bank_count} banks with {MAX_PENDING_COUNT} reservations: {:?} per reservation; \
+         block of one transfer {:?}; longest block after their expiry {:?}",
+        reserve_time / (bank_count * MAX_PENDING_COUNT as u32),
+        before_expiry.iter().sum::<Duration>() / BLOCK_COUNT,
+        after_expiry.into_iter().max().unwrap_or_default(),
+    );
+}
+
 fn main() {
     for (bank_count, request_size, block_transfer_count) in [
         (2400, 1, 1),
@@ -122,4 +179,5 @@ fn main() {
     ] {
         measure_workload(bank_count, request_size, block_transfer_count);
     }
+    [1, 64].into_iter().for_each(measure_reservations);
 }
