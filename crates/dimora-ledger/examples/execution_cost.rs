@@ -76,7 +76,9 @@ fn measure_workload(bank_count: u32, request_size: u32, block_transfer_count: u3
     let (mut decode_time, mut execute_time) = (Duration::ZERO, Duration::ZERO);
     // The first block migrates the state, so it is not timed.
     let first_block = cluster.build_block(None, TIME, Vec::new());
-    ledger.execute_block(&mut EmptyStore, &first_block).expect("the height is next");
+    ledger
+        .execute_block(&mut EmptyStore, &first_block)
+        .expect("the height is next");
     let (mut byte_count, mut parent) = (0, Some(first_block));
     for _ in 0..BLOCK_COUNT {
         let encodings: Vec<_> = (0..block_transfer_count / request_size)

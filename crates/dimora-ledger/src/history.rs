@@ -54,10 +54,15 @@ pub(crate) struct EntryContent<'a> {
 pub struct HistoryHasher {
     hash: Digest,
     #[borsh(skip)]
-    open_link: Vec<u8>,
-    /// The position of the entry that would continue the open link.
-    #[borsh(skip)]
-    next_position: Option<EntryPosition>,
+    open_link: Option<OpenLink>,
+}
+
+/// It is hashed as it grows. A buffer per account costs more in cache misses than it saves.
+#[derive(Clone, Debug)]
+struct OpenLink {
+    hasher: Hasher,
+    /// The position of the entry that would continue the link.
+    next_position: EntryPosition,
 }
 
 impl HistoryHasher {
@@ -99,17 +104,16 @@ impl HistoryHasher {
                 balance,
                 reference,
             },
+            &mut Vec::new(),
         );
     }
 
     /// Returns the running hash. The last entry must end its block or its chunk.
     #[inline]
     pub fn finish(&mut self) -> Digest {
-        if self.next_position.take().is_some() {
-            self.hash = Hasher::new("dimora/entries/1")
-                .add_bytes(&self.open_link)
-                .finish();
-            self.open_link.clear();
+        if let Some(link) = &mut self.open_link {
+            self.hash = link.hasher.finish();
+            self.open_link = None;
         }
         self.hash
     }
@@ -120,34 +124,43 @@ impl HistoryHasher {
         self.hash
     }
 
+    /// `buffer` only saves an allocation.
     #[inline]
-    pub(crate) fn add_content(&mut self, position: EntryPosition, content: &EntryContent<'_>) {
-        if self.next_position != Some(position) {
-            let previous_hash = self.finish();
-            self.open_link.extend_from_slice(&previous_hash.0);
-            self.open_link
-                .extend_from_slice(&position.currency.to_bytes());
-            push_varints(
-                [position.sequence, position.height, position.time.0],
-                &mut self.open_link,
-            );
-        }
-        let (link, reference) = (&mut self.open_link, content.reference.as_bytes());
-        link.push((content.kind as u8) << 1 | content.direction as u8);
-        link.extend_from_slice(&content.id.0);
+    pub(crate) fn add_content(
+        &mut self,
+        position: EntryPosition,
+        content: &EntryContent<'_>,
+        buffer: &mut Vec<u8>,
+    ) {
+        buffer.clear();
+        let link = match &mut self.open_link {
+            Some(link) if link.next_position == position => link,
+            _ => {
+                buffer.extend_from_slice(&self.finish().0);
+                buffer.extend_from_slice(&position.currency.to_bytes());
+                push_varints(
+                    [position.sequence, position.height, position.time.0],
+                    buffer,
+                );
+                self.open_link.insert(OpenLink {
+                    hasher: Hasher::new("dimora/entries/1"),
+                    next_position: position,
+                })
+            }
+        };
+        let reference = content.reference.as_bytes();
+        buffer.push((content.kind as u8) << 1 | content.direction as u8);
+        buffer.extend_from_slice(&content.id.0);
         let numbers = [
             content.counterparty.map_or(0, |bank| u64::from(bank.0) + 1),
             content.amount.0,
             encode_zigzag(content.balance.0.cast_unsigned(), 0),
             reference.len() as u64,
         ];
-        push_varints(numbers, link);
-        link.extend_from_slice(reference);
-        let sequence = position.sequence.wrapping_add(1);
-        self.next_position = Some(EntryPosition {
-            sequence,
-            ..position
-        });
+        push_varints(numbers, buffer);
+        buffer.extend_from_slice(reference);
+        link.hasher.add_bytes(buffer);
+        link.next_position.sequence = position.sequence.wrapping_add(1);
         if position.sequence.is_multiple_of(HISTORY_CHUNK_ENTRY_COUNT) {
             self.finish();
         }

@@ -19,7 +19,7 @@ pub struct Digest(pub [u8; 32]);
 implement_hex_text!(Digest);
 
 /// An incremental hash under one domain tag.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Hasher(Sha256);
 
 impl Hasher {

@@ -33,6 +33,7 @@ pub(crate) struct Execution<'a, S> {
     payer: PayerStanding,
     /// True if the block has left expired reservations for later blocks.
     has_expiry_backlog: bool,
+    entry_buffer: Vec<u8>,
 }
 
 impl<'a, S: LedgerStore> Execution<'a, S> {
@@ -44,6 +45,7 @@ impl<'a, S: LedgerStore> Execution<'a, S> {
             failures: FailedVerifications::default(),
             payer: PayerStanding::default(),
             has_expiry_backlog: false,
+            entry_buffer: Vec::new(),
         }
     }
 

@@ -69,6 +69,7 @@ impl<S: LedgerStore> Execution<'_, S> {
                     balance,
                     reference,
                 },
+                &mut self.entry_buffer,
             );
         }
         PostingSide {
