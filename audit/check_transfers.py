@@ -89,6 +89,8 @@ def find_answer_violation(item: KeyHistory, transfer: Transfer) -> str | None:
             return "stale_status"
         if call.status == "pending" and call.start_s > final_s:
             return "stale_status"
+        if call.reason == "id_conflict" and call.status != "conflict":
+            return "rejected_but_executed"
         if call.reason == "id_conflict" and call.transfer == transfer:
             return "changed_outcome"
     return None

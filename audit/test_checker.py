@@ -31,7 +31,7 @@ def build_history() -> History:
         (LINKED[0], "submit", 6, "settled", None, 6),
         (LINKED[1], "submit", 6, "settled", None, 6),
         (PAID, "submit", 7, "settled", None, 2),
-        (PAID._replace(amount=61), "submit", 7, "rejected", "id_conflict", 7),
+        (PAID._replace(amount=61), "submit", 7, "conflict", "id_conflict", 7),
         (UNCOVERED, "lookup", 7, "rejected", "insufficient_funds", 3),
     ):
         times = (block, block + 0.5)

@@ -6,7 +6,7 @@
 
 use dimora_types::{
     AccountEntry, AccountState, Balance, Currency, Height, HistoryRange, MAX_PAGE_ENTRY_COUNT,
-    Timestamp,
+    Outcome, Query, Timestamp,
 };
 
 use crate::client::{Client, Verified};
@@ -114,12 +114,23 @@ impl StatementReader {
         Ok(())
     }
 
-    /// Returns the number of entries whose ledger time is before `time`, by binary search.
+    /// Returns the number of entries whose ledger time is before `time`, by binary search. An entry
+    /// whose time was later undone counts at the time to which the ledger fell.
     pub async fn count_entries_before(&self, time: Timestamp) -> Result<u64, ClientError> {
+        let extract_falls = |outcome: &Outcome| match outcome {
+            Outcome::TimeFalls(falls) => Some(falls.clone()),
+            _ => None,
+        };
+        let falls = self
+            .client
+            .read(Query::TimeFalls, extract_falls)
+            .await?
+            .value;
         let (mut low, mut high) = (0, self.account.entry_count);
         while low < high {
             let middle = low + (high - low) / 2;
-            if self.fetch_entries(middle, 1).await?[0].time < time {
+            let entry = &self.fetch_entries(middle, 1).await?[0];
+            if falls.correct_time(entry.height, entry.time) < time {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -40,10 +40,27 @@ fn build_operation_seeds() -> Vec<Vec<u8>> {
         .into_iter()
         .partition(|step| matches!(step.2, Operation::RecordEvidence(_)));
     let repeated_transfers = [&others[..2], &others[..2]].concat();
+    let endorse = |(time, _, operation): &Step| -> Vec<Step> {
+        let Operation::RecordEvidence(evidence) = operation else {
+            return Vec::new();
+        };
+        let endorsements = (1..4).map(|node| sign_as_node(node, evidence.build_endorsement()));
+        endorsements
+            .map(|endorsement| {
+                let submitter = Submitter::Node(endorsement.signer());
+                (
+                    *time,
+                    submitter,
+                    Operation::RecordEvidence(evidence.with_endorsement(endorsement)),
+                )
+            })
+            .collect()
+    };
     evidence
-        .chunks(1)
-        .chain([&others[..], &repeated_transfers])
-        .map(encode)
+        .iter()
+        .map(endorse)
+        .chain([others, repeated_transfers])
+        .map(|steps| encode(&steps))
         .collect()
 }
 
@@ -110,6 +127,13 @@ fn check_operations(input: &[u8]) -> bool {
         }
         parent = Some(block);
     }
+    // Evidence is recorded once its view has ended.
+    let mut next_view = CLUSTER.clone();
+    next_view.view = View(1);
+    let block = next_view.build_block(parent.as_ref(), ledger.time(), Vec::new());
+    ledger
+        .execute_block(&mut store, &block)
+        .expect("the height is the next");
     // Decoding checks the ledger's invariants too.
     let restored = Ledger::decode_snapshot(&CLUSTER.file, &ledger.encode_snapshot());
     assert_eq!(

@@ -62,11 +62,23 @@ pub fn build_evidence() -> Vec<Evidence> {
             second: build_proposal(2),
         },
         Proof::Handover(sign_as_node(0, Resignation { view: View(0) })),
+        Proof::Resignation(sign_as_node(
+            0,
+            ForcedResignation {
+                view: View(0),
+                reason: ResignationReason::StaleTime,
+            },
+        )),
     ];
     proofs
-        .map(|proof| Evidence {
-            view: View(0),
-            proof,
+        .map(|proof| {
+            let (view, cause) = (View(0), proof.get_cause());
+            let endorsements = (1..3).map(|node| sign_as_node(node, Endorsement { view, cause }));
+            let proof = Proof::Endorsed {
+                proof: Box::new(proof),
+                endorsements: endorsements.collect(),
+            };
+            Evidence { view, proof }
         })
         .into()
 }

@@ -115,7 +115,16 @@ fn verify_evidence(options: &EvidenceOptions, output: Output) -> CommandResult {
         name: "file of evidence",
         fields: ["evidence", "verdict"],
     };
-    let verify = |file: &EvidenceFile| Ok(file.verify(cluster.committee())?);
+    let verify = |file: &EvidenceFile| {
+        let verdict = file.verify(cluster.committee())?;
+        // Only rule version 1 recorded evidence without endorsements, and it predates the nonce.
+        let may_be_unendorsed = cluster.spec().nonce.is_none();
+        anyhow::ensure!(
+            may_be_unendorsed || !verdict.endorsers.is_empty(),
+            "no node endorses it"
+        );
+        Ok(verdict)
+    };
     let (verdict, _) = verify_file(&options.file, kind, output, verify)?;
     let text = format!("Valid evidence.\n{}", format_verdict(&verdict, &cluster));
     output.print(&json!({ "is_valid": true, "verdict": verdict }), text)?;

@@ -1,10 +1,10 @@
 //! `dimora watchdog`: the replacements of the master's primary, and their evidence.
 //!
 //! Evidence is shown only if f+1 nodes return the same item, which makes it the ledger's, and only
-//! for views that have ended, since a node submits it before its vote takes effect.
+//! for views that have ended, since rule version 1 recorded it before that.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
@@ -22,6 +22,10 @@ use crate::output::{Output, format_bank, format_time, print_text};
 use crate::status::{create_observer, fetch_status};
 
 pub const HISTORY_EXAMPLE: &str = "Example:\n  dimora watchdog history --cluster demo/cluster.toml";
+
+/// The ledger records evidence within about a second of the view's end.
+const RECORDING_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -85,7 +89,7 @@ impl Command {
                 let (_, file) = fetch_ended_view(&options, View(view)).await?;
                 let text = serde_json::to_string(&file)? + "\n";
                 match path {
-                    Some(path) => OutputFile::create(&path)?.commit(text.as_bytes())?,
+                    Some(path) => OutputFile::create_private(&path)?.commit(text.as_bytes())?,
                     None => print_text(text)?,
                 }
             }
@@ -111,7 +115,7 @@ async fn print_history(options: &Options, count: u64, output: Output) -> Result<
         ),
     }];
     for view in (current_view.0.saturating_sub(count)..current_view.0).map(View) {
-        let verdict = fetch_evidence(&client, view)
+        let verdict = wait_for_evidence(&client, view, current_view)
             .await?
             .map(|file| file.verdict);
         let [old_primary, new_primary] =
@@ -156,10 +160,30 @@ async fn fetch_ended_view(options: &Options, view: View) -> Result<(Client, Evid
         view < current_view,
         "view {view} has not ended: the current view is {current_view}"
     );
-    let file = fetch_evidence(&client, view).await?.ok_or_else(|| {
-        ExitStatus::Unknown.into_error(format!("the ledger holds no evidence for view {view} yet"))
-    })?;
+    let file = wait_for_evidence(&client, view, current_view)
+        .await?
+        .ok_or_else(|| {
+            ExitStatus::Unknown
+                .into_error(format!("the ledger holds no evidence for view {view} yet"))
+        })?;
     Ok((client, file))
+}
+
+/// Like [`fetch_evidence`], but the evidence of the view that ended last may still be to come.
+async fn wait_for_evidence(
+    client: &Client,
+    view: View,
+    current_view: View,
+) -> Result<Option<EvidenceFile>> {
+    let deadline = Instant::now() + RECORDING_TIMEOUT;
+    loop {
+        let result = fetch_evidence(client, view).await;
+        if matches!(result, Ok(Some(_))) || view.next() < current_view || Instant::now() >= deadline
+        {
+            return result;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Returns the first answer that f+1 nodes give, which may be that there is no evidence.

@@ -40,6 +40,10 @@ fn apply_evidence(
     violations: &Violations,
 ) {
     match verify_evidence(evidence, committee) {
+        Ok(verdict) if verdict.endorsers.is_empty() => violations.add(
+            ViolationKind::InvalidEvidence,
+            format!("view {}: no node endorses the evidence", evidence.view),
+        ),
         Ok(verdict) => {
             let end = views.get_end(verdict.view);
             (end.rule, end.banks) = (Some(verdict.rule), verdict.banks);

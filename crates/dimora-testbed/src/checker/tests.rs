@@ -1,6 +1,6 @@
 //! Each test alters one thing in a correct run, and expects exactly the matching violations.
 
-use dimora_types::{RejectReason, Rule, TransferResult, TransferStatus, View};
+use dimora_types::{FirstStatus, RejectReason, Rule, TransferResult, TransferStatus, View};
 
 use super::ViolationKind::*;
 use super::*;
@@ -253,15 +253,28 @@ fn rejection_is_checked_against_the_balance() {
 }
 
 #[test]
-fn id_conflict_needs_different_details() {
-    for (amount, expected_kinds) in [(10, vec![WrongOutcome]), (11, vec![])] {
-        let mut run = Run::build_correct();
-        run.add_call(
-            4,
-            1,
-            amount,
+fn id_conflict_needs_different_details_and_the_first_outcome() {
+    let settled = TransferStatus::Conflict(FirstStatus::Settled);
+    for (amount, status, expected_kinds) in [
+        (11, settled, vec![]),
+        (10, settled, vec![WrongOutcome]),
+        (
+            11,
+            TransferStatus::Conflict(FirstStatus::Pending),
+            vec![WrongOutcome],
+        ),
+        (
+            11,
             TransferStatus::Rejected(RejectReason::IdConflict),
-        );
+            vec![WrongOutcome, WrongOutcome],
+        ),
+    ] {
+        let mut run = Run::build_correct();
+        run.add_call(4, 1, amount, status)
+            .result
+            .as_mut()
+            .unwrap()
+            .height = 1;
         assert_eq!(run.list_violations(), expected_kinds);
     }
 }

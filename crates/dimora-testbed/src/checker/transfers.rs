@@ -1,6 +1,8 @@
 //! Exactly once: for each (payer, id), the ledger's entries and all answers tell the same story.
 
-use dimora_types::{BankId, Direction, EntryKind, RejectReason, TransferId, TransferStatus};
+use dimora_types::{
+    BankId, Direction, EntryKind, FirstStatus, Height, RejectReason, TransferId, TransferStatus,
+};
 
 use super::{Account, Entry, ViolationKind, Violations};
 use crate::history::{Purpose, TransferCall};
@@ -102,6 +104,21 @@ impl KeyGroup<'_> {
         }
     }
 
+    /// Returns true if the entries agree that the key's first transfer reached `status` at `height`.
+    fn is_first_status(&self, status: FirstStatus, height: Height) -> bool {
+        let find_height = |kind| {
+            self.entries
+                .iter()
+                .find(|entry| entry.kind == kind)
+                .map(|entry| entry.height)
+        };
+        match status {
+            FirstStatus::Settled => find_height(EntryKind::Transfer) == Some(height),
+            FirstStatus::Pending => find_height(EntryKind::Reservation) == Some(height),
+            FirstStatus::Rejected(_) => find_height(EntryKind::Transfer).is_none(),
+        }
+    }
+
     fn check_call(&self, call: &TransferCall) {
         let Some(receipt_height) = call.exchange.height() else {
             return;
@@ -119,7 +136,7 @@ impl KeyGroup<'_> {
                 .find(|entry| entry.kind == kind && is_match(call, entry))
         };
         let (status, height) = (result.status, result.height);
-        let is_conflict = status.reason() == Some(RejectReason::IdConflict.as_str());
+        let is_conflict = status.first_status().is_some();
         let is_justified = match status {
             TransferStatus::Settled | TransferStatus::Pending => {
                 let is_settled = status == TransferStatus::Settled;
@@ -138,6 +155,7 @@ impl KeyGroup<'_> {
                 }
                 true
             }
+            TransferStatus::Conflict(first) if !self.is_first_status(first, height) => false,
             _ if find_entry(EntryKind::Transfer).is_some() => false,
             _ if is_conflict => self.calls.iter().any(|other| other.amount != call.amount),
             TransferStatus::Rejected(RejectReason::RejectedByPayee) => {
@@ -160,10 +178,7 @@ impl KeyGroup<'_> {
             && self.calls.iter().any(|other| {
                 other.result.is_some_and(|it| match it.status {
                     TransferStatus::Pending => false,
-                    TransferStatus::Conflict(_)
-                    | TransferStatus::Rejected(RejectReason::IdConflict) => {
-                        !is_conflict && other.amount == call.amount
-                    }
+                    TransferStatus::Conflict(_) => !is_conflict && other.amount == call.amount,
                     _ => {
                         !is_conflict
                             && (other.amount, it.status, it.height) != (call.amount, status, height)

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use dimora_types::*;
-use dimora_watchdog::{EvidenceError, explain_verdict, verify_evidence};
+use dimora_watchdog::{EvidenceError, EvidenceFile, explain_verdict, verify_evidence};
 
 use crate::observer::{create_committee, create_key};
 
@@ -155,4 +155,121 @@ fn a_proof_must_come_from_the_masters_primary() {
     let resign = |node| verify(Proof::Handover(sign_as(node, Resignation { view: VIEW })));
     assert_eq!(resign(2), Ok(Rule::Handover));
     assert_eq!(resign(3), not_primary());
+}
+
+/// Five correct complaints under two rules, and four under a third.
+fn create_split_complaints() -> Evidence {
+    let rules = [
+        [Rule::Lag; 3].as_slice(),
+        &[Rule::Overtake; 2],
+        &[Rule::Unreachable; 4],
+    ]
+    .concat();
+    let complaints = (0..)
+        .zip(rules)
+        .map(|(node, rule)| create_complaint(node, rule, 9000, &[]));
+    wrap_complaints(complaints.collect())
+}
+
+#[test]
+fn f_complaints_do_not_choose_the_rule() {
+    let verdict = verify_evidence(&create_split_complaints(), &create_committee());
+    assert_eq!(verdict.unwrap().rule, Rule::Mixed);
+}
+
+#[test]
+fn a_format_1_file_with_a_plurality_rule_verifies_and_shows_none() {
+    let committee = create_committee();
+    let file = EvidenceFile::new(create_split_complaints(), &committee).unwrap();
+    let verify = |format: &str, rule: &str| {
+        let mut json = serde_json::to_value(&file).unwrap();
+        (json["format"], json["verdict"]["rule"]) = (format.into(), rule.into());
+        let file: EvidenceFile = serde_json::from_value(json).unwrap();
+        file.verify(&committee).map(|verdict| verdict.rule)
+    };
+    assert_eq!(verify("dimora-evidence-1", "unreachable"), Ok(Rule::Mixed));
+    assert_eq!(
+        verify("dimora-evidence-1", "lag"),
+        Err(EvidenceError::WrongVerdict)
+    );
+    assert_eq!(
+        verify("dimora-evidence-2", "unreachable"),
+        Err(EvidenceError::WrongVerdict)
+    );
+}
+
+#[test]
+fn endorsements_must_come_from_f_plus_1_nodes_and_name_the_cause() {
+    let reason = ResignationReason::StaleTime;
+    let resignation = Proof::Resignation(sign_as(2, ForcedResignation { view: VIEW, reason }));
+    let endorse = |proof: &Proof, nodes: &[u8], cause| {
+        let endorsements = nodes
+            .iter()
+            .map(|node| sign_as(*node, Endorsement { view: VIEW, cause }));
+        Proof::Endorsed {
+            proof: Box::new(proof.clone()),
+            endorsements: endorsements.collect(),
+        }
+    };
+    let verify = |proof| verify_evidence(&Evidence { view: VIEW, proof }, &create_committee());
+    let cause = Cause::Resignation(reason);
+    let valid = endorse(&resignation, &[0, 1, 2, 3, 4], cause);
+    let verdict = verify(valid.clone()).unwrap();
+    assert_eq!(
+        (verdict.resignation_reason, verdict.endorsers.len()),
+        (Some(reason), 5)
+    );
+    let nested = endorse(&valid, &[0, 1, 2, 3, 4], cause);
+    assert!(decode::<Proof>(&encode(&valid)).is_ok() && decode::<Proof>(&encode(&nested)).is_err());
+    for proof in [
+        nested,
+        endorse(&resignation, &[0, 1, 2, 3], cause),
+        endorse(&resignation, &[0, 1, 2, 3, 3], cause),
+        endorse(&resignation, &[0, 1, 2, 3, 4], Cause::Handover),
+    ] {
+        assert!(verify(proof).is_err());
+    }
+}
+
+#[test]
+fn only_two_different_new_views_of_the_master_are_misbehavior() {
+    let announce = |instance, lock_height| {
+        let (instance, view) = (InstanceId(instance), VIEW.into());
+        let lock_rank = (InstanceView::default(), lock_height);
+        let view_change = ViewChange {
+            instance,
+            view,
+            lock_rank,
+            certified_heights: Vec::new(),
+        };
+        sign_as(
+            2,
+            NewView {
+                instance,
+                view,
+                view_changes: vec![sign_as(5, view_change)],
+                base: None,
+            },
+        )
+    };
+    let verify = |first, second| {
+        let evidence = Evidence {
+            view: VIEW,
+            proof: Proof::ConflictingNewViews { first, second },
+        };
+        let evidence = serde_json::from_str(&serde_json::to_string(&evidence).unwrap()).unwrap();
+        verify_evidence(&evidence, &create_committee()).map(|verdict| verdict.rule)
+    };
+    assert_eq!(
+        verify(announce(0, 1), announce(0, 2)),
+        Ok(Rule::Misbehavior)
+    );
+    assert_eq!(
+        verify(announce(0, 1), announce(0, 1)),
+        Err(EvidenceError::NoConflict)
+    );
+    assert_eq!(
+        verify(announce(0, 1), announce(1, 2)),
+        Err(EvidenceError::NoConflict)
+    );
 }
