@@ -1,6 +1,6 @@
 //! Renders a verdict for an operator.
 
-use dimora_types::{BankId, ResignationReason, Rule};
+use dimora_types::{BankId, ResignationReason, Rule, ViewEndKind};
 
 use crate::limits::{
     BANK_OVERTAKE, DEADLINE, EPISODE_COUNT, LAG, LATE_EPISODE_COUNT, OVERTAKE, REQUEST_AGE,
@@ -23,10 +23,13 @@ pub fn explain_verdict(verdict: &Verdict, get_bank_name: impl Fn(BankId) -> Stri
         banks,
         ..
     } = verdict;
+    let event = match ViewEndKind::from(*rule) {
+        ViewEndKind::Replacement => "was replaced as master primary by",
+        ViewEndKind::Handover => "handed over as master primary to",
+        ViewEndKind::Resignation => "resigned as master primary, and was followed by",
+    };
     let mut lines = vec![
-        format!(
-            "View {view}: node {old_primary} was replaced as master primary by node {new_primary}."
-        ),
+        format!("View {view}: node {old_primary} {event} node {new_primary}."),
         format!("Rule {rule}: {}.", describe_rule(*rule)),
     ];
     lines.extend(

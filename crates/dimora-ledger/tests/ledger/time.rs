@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use dimora_ledger::{LedgerStore as _, decode_id_page};
 use dimora_types::TransferStatus::*;
 use dimora_types::*;
 use rand::rngs::StdRng;
@@ -108,6 +109,30 @@ fn a_submission_that_was_too_old_only_during_an_error_cannot_be_replayed() {
     assert_eq!(fixture.send_transfer(1, &corrected).status, Settled);
     fixture.run_for(ID_WINDOW * 2);
     assert!(fixture.send_transfer(1, &early).is_duplicate);
+}
+
+#[test]
+fn a_generation_from_an_error_is_compacted_although_a_later_one_was_first() {
+    let mut fixture = start_ledger();
+    let true_time = fixture.time;
+    for (id, time) in [(1, true_time.saturating_add(ID_WINDOW * 2)), (2, true_time)] {
+        fixture.time = time;
+        let transfer = Transfer {
+            created_at: Timestamp(u64::MAX),
+            ..fixture.build_transfer(id, 2, 1)
+        };
+        fixture.send_transfer(1, &transfer);
+    }
+    fixture.run_for(ID_WINDOW * 4);
+    let id_log = fixture.ledger.id_log();
+    let pages = id_log
+        .list_generations()
+        .flat_map(|generation| generation.pages.clone());
+    let records = pages.flat_map(|page_number| fixture.store.read_id_page(page_number).unwrap());
+    let records = records.chain(decode_id_page(id_log.open_page()).unwrap());
+    let mut keys: Vec<_> = records.map(|(key, _)| key).collect();
+    keys.sort_unstable();
+    assert_eq!(keys, [build_key(1, 1), build_key(1, 2)]);
 }
 
 /// An id is early if it is forgotten within one window of true time after its transfer.

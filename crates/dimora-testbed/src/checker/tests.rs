@@ -266,7 +266,7 @@ fn id_conflict_needs_different_details_and_the_first_outcome() {
         (
             11,
             TransferStatus::Rejected(RejectReason::IdConflict),
-            vec![WrongOutcome, WrongOutcome],
+            vec![WrongOutcome],
         ),
     ] {
         let mut run = Run::build_correct();

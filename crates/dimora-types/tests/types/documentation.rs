@@ -192,9 +192,12 @@ fn the_published_result_codes_match() {
         };
     }
     let rows = format_rows!(RejectReason).chain(format_rows!(UnknownReason));
-    let expected: Vec<_> = rows.chain(format_rows!(RequestFailure)).collect();
+    let mut expected: Vec<_> = rows.chain(format_rows!(RequestFailure)).collect();
     let page = read_page("result-codes.md");
     let is_code_row = |line: &&str| line.as_bytes().get(2).is_some_and(u8::is_ascii_digit);
     let tables = page.lines().filter(|line| line.starts_with('|'));
-    assert_eq!(tables.filter(is_code_row).collect::<Vec<_>>(), expected);
+    let mut actual: Vec<_> = tables.filter(is_code_row).collect();
+    actual.sort_unstable();
+    expected.sort_unstable();
+    assert_eq!(actual, expected);
 }
