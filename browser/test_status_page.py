@@ -89,6 +89,7 @@ class StatusPageTest(BrowserTestCase):
             expect(page.locator("#state")).to_contain_text("does not answer")
             expect(page.locator("#detail")).to_contain_text(" s old")
             expect(page.locator("main")).not_to_have_css("opacity", "1")
+            self.assertNotIn("No view has ended", page.inner_text("#replacements"))
             self.check_layout(page, "stale")
         expect(page.locator("main")).to_have_css("opacity", "1")
 

@@ -16,7 +16,8 @@ const PAGE_VIEW_COUNT = 16;
 const viewEnds = new Map();
 /** It never rises, so that no entry disappears while it is read. */
 let oldestListedView = Infinity;
-let currentView = 0;
+/** It is -1 until the node has answered. */
+let currentView = -1;
 
 /** @param {number} view */
 function createViewEntry(view) {
@@ -37,6 +38,7 @@ function createViewEntry(view) {
 
 /** Reloads the newest page, and each older one that lacks an entry or a time. */
 async function refreshViewEnds() {
+  if (currentView < 0) return;
   if (currentView === 0 && oldestListedView === Infinity) {
     return renderInto("replacements", createNote("No view has ended."));
   }
