@@ -1,6 +1,7 @@
 //! Four nodes over real TLS on loopback that share one in-memory ledger, and lie on request.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use dimora_client::{Client, ClientConfig, ClusterContext, read_wall_clock};
 use dimora_ledger::testing::{TestCluster, derive_test_key};
@@ -39,6 +40,7 @@ struct State {
     lies: [Option<Lie>; 4],
     updates: Vec<ClusterUpdate>,
     ignored_query_count: usize,
+    clock_lead: Duration,
 }
 
 pub struct MockCluster {
@@ -64,6 +66,7 @@ impl MockCluster {
             lies: [None; 4],
             updates: Vec::new(),
             ignored_query_count: 0,
+            clock_lead: Duration::ZERO,
         });
         let mock = Arc::new(Self { cluster, state });
         for (listener, node) in listeners.into_iter().zip((0..).map(NodeId)) {
@@ -80,6 +83,11 @@ impl MockCluster {
 
     pub fn set_lie(&self, node_index: usize, lie: Lie) {
         self.state.lock().unwrap().lies[node_index] = Some(lie);
+    }
+
+    /// Sets how far the clocks of all nodes are ahead.
+    pub fn set_clock_lead(&self, lead: Duration) {
+        self.state.lock().unwrap().clock_lead = lead;
     }
 
     pub fn count_ignored_queries(&self) -> usize {
@@ -229,9 +237,11 @@ impl MockCluster {
         request: Arc<SignedRequest>,
     ) -> Receipt {
         let request_digest = request.digest();
-        let block =
-            self.cluster
-                .build_block(state.last_block.as_ref(), read_wall_clock(), vec![request]);
+        let block = self.cluster.build_block(
+            state.last_block.as_ref(),
+            read_wall_clock().saturating_add(state.clock_lead),
+            vec![request],
+        );
         let outcome = state
             .ledger
             .execute_block(&mut state.store, &block)

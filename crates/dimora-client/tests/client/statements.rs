@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use dimora_client::{ClientError, Cursor};
 use dimora_types::*;
 
@@ -149,4 +151,21 @@ async fn invalid_cursor_is_refused() {
             "{text}"
         );
     }
+}
+
+#[tokio::test]
+async fn search_by_time_ignores_a_clock_error_that_was_undone() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let mock = MockCluster::start().await;
+    let client = mock.create_client(1);
+    for (id, lead_hours) in (1..).zip([0, 8, 8, 8, 0]) {
+        mock.set_clock_lead(HOUR * lead_hours);
+        client
+            .send_transfer(create_transfer(id, 2, 1))
+            .await
+            .unwrap();
+    }
+    let statement = client.open_statement(Currency::EUR).await.unwrap();
+    let time = statement.time().saturating_add(HOUR);
+    assert_eq!(statement.count_entries_before(time).await.unwrap(), 5);
 }
