@@ -11,6 +11,7 @@ mod pending;
 mod queries;
 mod quota;
 mod receipts;
+mod recent_receipts;
 mod session;
 mod share;
 
@@ -32,6 +33,7 @@ use self::member::{Member, MemberLimits};
 use self::pending::PendingTable;
 use self::queries::QueryService;
 use self::quota::Quota;
+use self::recent_receipts::{MAX_RECENT_OUTCOME_COUNT, RecentReceipts};
 use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::hooks::ResponseFilter;
@@ -54,6 +56,7 @@ pub struct BankService {
     context: Arc<Context>,
     verifier: Arc<VerificationQueue>,
     pending: Arc<Mutex<PendingTable>>,
+    recent_receipts: Arc<Mutex<RecentReceipts>>,
     queries: Arc<QueryService>,
     response_filter: ResponseFilter,
     member_limits: MemberLimits,
@@ -82,6 +85,10 @@ impl BankService {
             context: context.clone(),
             verifier,
             pending: Arc::new(PendingTable::new(pending_bytes, &context.metrics).into()),
+            recent_receipts: Arc::new(
+                RecentReceipts::new(limits.create("recent_outcomes", MAX_RECENT_OUTCOME_COUNT))
+                    .into(),
+            ),
             queries: Arc::new(QueryService::new(context, config.key.clone(), reader)),
             response_filter,
             members: Mutex::default(),
@@ -95,7 +102,12 @@ impl BankService {
 
     pub fn spawn_receipt_dispatcher(&self, runtime: &Handle) -> ReceiptDispatcher {
         runtime.spawn(adjust_shares(self.context.clone(), self.pending.clone()));
-        ReceiptDispatcher::spawn(runtime, &self.context, self.pending.clone())
+        ReceiptDispatcher::spawn(
+            runtime,
+            &self.context,
+            self.pending.clone(),
+            self.recent_receipts.clone(),
+        )
     }
 
     pub async fn serve_connection(self: Arc<Self>, incoming: Incoming) {

@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 
 use super::outbox::Outbox;
 use super::pending::PendingTable;
+use super::recent_receipts::RecentReceipts;
 use crate::context::Context;
 use crate::monitor::limit::Limit;
 
@@ -51,9 +52,15 @@ impl ReceiptDispatcher {
         runtime: &Handle,
         context: &Arc<Context>,
         pending: Arc<Mutex<PendingTable>>,
+        recent: Arc<Mutex<RecentReceipts>>,
     ) -> Self {
         let (certified_blocks, receiver) = mpsc::channel(MAX_CERTIFIED_BLOCK_COUNT);
-        runtime.spawn(send_receipts(context.clone(), pending.clone(), receiver));
+        runtime.spawn(send_receipts(
+            context.clone(),
+            pending.clone(),
+            recent,
+            receiver,
+        ));
         runtime.spawn(expire_requests(context.clone(), pending.clone()));
         let limits = &context.metrics.limits;
         Self {
@@ -92,8 +99,7 @@ impl ReceiptDispatcher {
         let Some(block) = self.take_block(certificate.header.height) else {
             return;
         };
-        // A request that is admitted from now on is ordered again, and needs a later block.
-        if block.outcomes.is_empty() || self.pending.lock().is_empty() {
+        if block.outcomes.is_empty() {
             return;
         }
         if let Err(error) = self.certified_blocks.try_send((block, certificate)) {
@@ -123,9 +129,17 @@ impl ReceiptDispatcher {
 async fn send_receipts(
     context: Arc<Context>,
     pending: Arc<Mutex<PendingTable>>,
+    recent: Arc<Mutex<RecentReceipts>>,
     mut certified_blocks: mpsc::Receiver<CertifiedBlock>,
 ) {
     while let Some((block, certificate)) = certified_blocks.recv().await {
+        let block = Arc::new(block);
+        recent
+            .lock()
+            .record_block(block.clone(), certificate.clone(), Instant::now());
+        if pending.lock().is_empty() {
+            continue;
+        }
         let answered: Vec<_> = {
             let mut pending = pending.lock();
             let outcomes = block.outcomes.iter().enumerate();

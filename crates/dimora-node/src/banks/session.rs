@@ -314,6 +314,15 @@ impl Session<'_> {
             Duration::from_millis(certification_ms.max(1)),
             now,
         )?;
+        if is_resend
+            && let Some(receipt) = service
+                .recent_receipts
+                .lock()
+                .find_receipt(&request.digest())
+        {
+            self.outbox.push(receipt);
+            return Ok(());
+        }
         if service
             .pending
             .lock()

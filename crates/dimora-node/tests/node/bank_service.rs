@@ -288,3 +288,29 @@ async fn flood_from_an_unregistered_key_is_throttled() {
         0.0
     );
 }
+
+#[tokio::test]
+async fn resend_of_an_executed_request_gets_its_first_receipt() {
+    let cluster = Cluster::start().await;
+    let request = cluster.sign_transfer(1, 2);
+    let mut other_node = cluster.connect(1, get_bank_key(1)).await;
+    let mut entry_node = cluster.connect(0, get_bank_key(1)).await;
+    let first = entry_node.submit(request.clone()).await.unwrap();
+    // No other request follows, so the block stays the newest that has outcomes.
+    let series = "dimora_limit_usage{limit=\"recent_outcomes\",peer=\"\"}";
+    wait_until("node 1 has certified the block", async || {
+        read_metric(&cluster, 1, series).await > 0.0
+    })
+    .await;
+    let (resend, is_resend) = (request.clone(), true);
+    let message = ClientMessage::Submit {
+        request: resend,
+        is_resend,
+    };
+    other_node.0.writer.write_message(&message).await.unwrap();
+    assert_eq!(
+        other_node.receive_receipt().await.unwrap().proof,
+        first.proof
+    );
+    assert!(other_node.submit(request).await.unwrap().height() > first.height());
+}
