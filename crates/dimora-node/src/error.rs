@@ -17,6 +17,11 @@ pub enum NodeError {
     OpenFileLimit { limit: usize, required: usize },
     #[error("cannot open the data directory {}: {cause}", path.display())]
     DataDirectory { path: PathBuf, cause: io::Error },
+    #[error("cannot start on {}: {cause}", path.display())]
+    Open {
+        path: PathBuf,
+        cause: Box<StorageError>,
+    },
     #[error("storage failed, so the node neither votes nor replies: {0}")]
     Storage(StorageError),
     #[error("cannot decode the consensus journal: {0}")]

@@ -20,6 +20,7 @@ mod connection_pool;
 mod context;
 mod error;
 mod hooks;
+mod journal_writers;
 mod lifecycle;
 mod listener;
 mod maintenance;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_consensus::{Input, Replica, ReplicaOptions};
-use dimora_storage::{FileDisk, Store};
+use dimora_storage::{FileDisk, Owner, Store};
 use dimora_transport::{Acceptor, Dialer};
 use dimora_types::ReplicaStatus;
 use tokio::sync::{mpsc, watch};
@@ -17,6 +17,7 @@ use crate::config::NodeConfig;
 use crate::context::{Context, merge_nodes};
 use crate::error::NodeError;
 use crate::hooks::Hooks;
+use crate::journal_writers::list_journal_writers;
 use crate::lifecycle::Threads;
 use crate::listener::{BoundSocket, Listener};
 use crate::maintenance::spawn_maintenance;
@@ -52,7 +53,16 @@ impl Node {
         if let Some(path) = &config.archive_directory {
             storage.archive = Some(Arc::new(lock_directory(path)?));
         }
-        let store = Store::open(disk, &cluster, storage)?;
+        storage.owner = Some(Owner {
+            node,
+            key: config.key.clone(),
+            list_journal_writers,
+        });
+        let updated = load_updates(&cluster, &config.data_directory);
+        let store = Store::open(disk, &updated, storage).map_err(|cause| NodeError::Open {
+            path: config.data_directory.clone(),
+            cause: Box::new(cause),
+        })?;
         tracing::info!(
             %node,
             address = %socket.address,
@@ -63,7 +73,6 @@ impl Node {
         );
 
         let directory = store.executor.ledger().directory().clone();
-        let updated = load_updates(&cluster, &config.data_directory);
         let current_nodes = merge_nodes(&updated, &directory, node, &config.key.public_key())?;
         let clock = Clock::start(hooks.wall_clock.clone());
         let options = ReplicaOptions {

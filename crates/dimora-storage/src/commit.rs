@@ -168,12 +168,26 @@ impl<'a> CommitScanner<'a> {
         Ok(self.end == FILE_HEADER_BYTES || self.find_header(self.end + 1)?.is_some())
     }
 
-    /// After the scan has stopped, moves to the next valid commit header. Returns false if there
-    /// is none.
-    pub fn skip_damage(&mut self) -> Result<bool> {
-        let offset = self.find_header(self.end + 1)?;
-        self.end = offset.unwrap_or(self.end);
-        Ok(offset.is_some())
+    /// After the scan has stopped, moves to the next valid commit header, and returns the intact
+    /// records of the commit on the way. Returns `None` if there is no such header.
+    pub fn skip_damage(&mut self) -> Result<Option<Vec<Record<'_>>>> {
+        let Some(end) = self.find_header(self.end + 1)? else {
+            return Ok(None);
+        };
+        let body_offset = end.min(self.end + COMMIT_HEADER_BYTES as u64);
+        self.body = self
+            .file
+            .read_bytes(body_offset, (end - body_offset) as usize)?;
+        self.end = end;
+        let (mut records, mut start) = (Vec::new(), 0);
+        // The length of a damaged record is most likely intact.
+        while let Some(length) = self.body.get(start + 4..).and_then(<[u8]>::first_chunk) {
+            let offset = body_offset + start as u64;
+            records.extend(self.file.parse_record(offset, &self.body[start..]));
+            start += RECORD_HEADER_BYTES + u32::from_le_bytes(*length) as usize;
+        }
+        records.retain(|record| !record.has_kind(RecordKind::CommitHeader));
+        Ok(Some(records))
     }
 
     /// Returns true if a commit was begun after the last one that the scan has returned.

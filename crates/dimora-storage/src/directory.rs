@@ -10,11 +10,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{Digest, encode};
 use siphasher::sip::SipHasher13;
 
-use crate::disk::{Disk, DiskFile};
+use crate::disk::{Disk, DiskFile, PrefixedDisk};
 use crate::error::{IoContext, Result, tolerate_damage};
+use crate::index::RUN_NAMES;
 use crate::record::{FILE_HEADER_BYTES, RecordFile, RecordKind};
 
-const TEMPORARY_SUFFIX: &str = ".tmp";
+pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
+/// Ends the name of the second copy of a value that no other file could rebuild.
+pub(crate) const COPY_SUFFIX: &str = ".copy";
+/// Ends the name of a file that is never read again.
+pub(crate) const DAMAGED_SUFFIX: &str = ".damaged";
 /// A copy is synced in steps of this size, so that it does not delay the syncs of the log.
 const COPY_CHUNK_BYTES: u64 = 4 << 20;
 const DIRECTORY_NAME: &str = "the data directory";
@@ -22,6 +27,8 @@ const DIRECTORY_NAME: &str = "the data directory";
 #[derive(Clone)]
 pub(crate) struct DataDirectory {
     pub disk: Arc<dyn Disk>,
+    /// The names of the index runs that are opened and created through this handle.
+    pub run_names: NamePattern,
     cluster_id: Digest,
     seed: u128,
     created_file_count: Arc<AtomicU64>,
@@ -53,6 +60,7 @@ impl DataDirectory {
     pub fn new(disk: Arc<dyn Disk>, cluster_id: Digest, seed: u128) -> Self {
         Self {
             disk,
+            run_names: RUN_NAMES,
             cluster_id,
             seed,
             created_file_count: Arc::default(),
@@ -67,6 +75,19 @@ impl DataDirectory {
         }
     }
 
+    /// Returns the files whose names start with `prefix` as a directory of their own.
+    pub fn with_prefix(&self, prefix: &'static str) -> Self {
+        let disk = self.disk.clone();
+        self.with_disk(Arc::new(PrefixedDisk { disk, prefix }))
+    }
+
+    pub fn with_run_names(&self, run_names: NamePattern) -> Self {
+        Self {
+            run_names,
+            ..self.clone()
+        }
+    }
+
     pub fn list_files(&self) -> Result<Vec<String>> {
         let mut names = self.disk.list_files().add_context("list", DIRECTORY_NAME)?;
         names.sort_unstable();
@@ -75,6 +96,20 @@ impl DataDirectory {
 
     pub fn contains_file(&self, name: &str) -> Result<bool> {
         Ok(self.list_files()?.iter().any(|other| other == name))
+    }
+
+    /// Returns the total size of the files whose names pass `is_counted`.
+    pub fn measure_files(&self, is_counted: impl Fn(&str) -> bool) -> Result<u64> {
+        let names = self.list_files()?;
+        let measure = |name: &String| {
+            let size = self.disk.open_file(name).and_then(|file| file.get_size());
+            size.add_context("read the size of", name)
+        };
+        names
+            .iter()
+            .filter(|name| is_counted(name))
+            .map(measure)
+            .sum()
     }
 
     /// Returns the numbers of the files that match `pattern`, in ascending order.
@@ -146,7 +181,11 @@ impl DataDirectory {
 
     /// Durably copies `source` into this directory, up to its size at the call.
     pub fn copy_file(&self, source: &RecordFile) -> Result<u64> {
-        let (size, target) = (source.get_size()?, self.create_file(&source.name)?);
+        self.copy_file_as(source, &source.name)
+    }
+
+    pub fn copy_file_as(&self, source: &RecordFile, name: &str) -> Result<u64> {
+        let (size, target) = (source.get_size()?, self.create_file(name)?);
         for offset in (0..size).step_by(COPY_CHUNK_BYTES as usize) {
             let length = COPY_CHUNK_BYTES.min(size - offset) as usize;
             target.write_at(offset, &source.read_bytes(offset, length)?)?;
@@ -172,6 +211,27 @@ impl DataDirectory {
         }
     }
 
+    /// Gives a file the suffix `.damaged` if it exists, and a number before it if that name is taken.
+    pub fn quarantine_file(&self, name: &str) -> Result<()> {
+        let names = self.list_files()?;
+        if !names.iter().any(|other| other == name) {
+            return Ok(());
+        }
+        let mut target = format!("{name}{DAMAGED_SUFFIX}");
+        for number in 2.. {
+            if !names.contains(&target) {
+                break;
+            }
+            target = format!("{name}.{number}{DAMAGED_SUFFIX}");
+        }
+        self.rename_file(name, &target)
+    }
+
+    pub fn remove_all_files(&self) -> Result<()> {
+        let names = self.list_files()?;
+        names.iter().try_for_each(|name| self.remove_file(name))
+    }
+
     pub fn remove_temporary_files(&self) -> Result<()> {
         let names = self.list_files()?;
         let mut temporary_names = names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX));
@@ -186,15 +246,59 @@ impl DataDirectory {
 
     /// Atomically and durably writes a file that holds one value.
     pub fn write_value<T: BorshSerialize + ?Sized>(&self, name: &str, value: &T) -> Result<()> {
-        let file = self.create_file(name)?;
+        self.publish_value(&self.create_file(name)?, value)
+    }
+
+    /// Like [`Self::write_value`], for a file that has just been created.
+    pub fn publish_value<T: BorshSerialize + ?Sized>(
+        &self,
+        file: &RecordFile,
+        value: &T,
+    ) -> Result<()> {
         let mut buffer = Vec::new();
         file.encode_record(&mut buffer, FILE_HEADER_BYTES, RecordKind::Value, value);
         file.write_at(FILE_HEADER_BYTES, &buffer)?;
-        self.publish_file(&file)
+        self.publish_file(file)
     }
 
     pub fn read_value<T: BorshDeserialize>(&self, name: &str) -> Result<T> {
         self.open_file(name)?
             .read_value(FILE_HEADER_BYTES, RecordKind::Value)
+    }
+
+    /// Writes `name` and then its second copy, so that one damaged file loses nothing.
+    pub fn write_value_with_copy<T: BorshSerialize>(&self, name: &str, value: &T) -> Result<()> {
+        self.write_value(name, value)?;
+        self.write_value(&format!("{name}{COPY_SUFFIX}"), value)
+    }
+
+    /// Returns true if `name` or its second copy exists.
+    pub fn contains_value(&self, name: &str) -> Result<bool> {
+        Ok(self.contains_file(name)? || self.contains_file(&format!("{name}{COPY_SUFFIX}"))?)
+    }
+
+    /// If both copies are damaged, the error names the first.
+    pub fn read_value_or_copy<T: BorshDeserialize>(&self, name: &str) -> Result<T> {
+        self.read_value(name).or_else(|error| {
+            if !error.is_damage() {
+                return Err(error);
+            }
+            let copy = self.read_value(&format!("{name}{COPY_SUFFIX}"));
+            copy.map_err(|_| error)
+        })
+    }
+
+    /// Like [`Self::read_value_or_copy`], and writes both copies again unless they are equal.
+    pub fn repair_value<T: BorshDeserialize + BorshSerialize>(&self, name: &str) -> Result<T> {
+        let value = self.read_value_or_copy(name)?;
+        let bytes = encode(&value);
+        let is_equal = |name: &str| {
+            self.read_value::<T>(name)
+                .is_ok_and(|it| encode(&it) == bytes)
+        };
+        if !is_equal(name) || !is_equal(&format!("{name}{COPY_SUFFIX}")) {
+            self.write_value_with_copy(name, &value)?;
+        }
+        Ok(value)
     }
 }

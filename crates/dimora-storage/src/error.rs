@@ -3,9 +3,7 @@
 use std::io;
 
 use dimora_ledger::SnapshotError;
-use dimora_types::{Digest, Height};
-
-use crate::record::FORMAT_VERSION;
+use dimora_types::{Digest, Height, NodeId, PublicKey};
 
 pub(crate) type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -19,8 +17,12 @@ pub enum StorageError {
     },
     #[error("{file} is damaged at offset {offset}")]
     Damaged { file: String, offset: u64 },
-    #[error("{file} has disk format version {version}; this program reads {FORMAT_VERSION}")]
-    UnknownVersion { file: String, version: u32 },
+    #[error("{file} has disk format version {version}; this program reads up to {newest_version}")]
+    UnknownVersion {
+        file: String,
+        version: u32,
+        newest_version: u32,
+    },
     #[error("{file} belongs to cluster {found}, but the cluster file describes {expected}")]
     ForeignCluster {
         file: String,
@@ -34,12 +36,70 @@ pub enum StorageError {
     #[error("block {0} is not in the log")]
     MissingBlock(Height),
     #[error(
-        "an index is damaged, and rebuilding it needs block {0}, which is pruned or damaged: \
-         restore a backup, or start again to fetch the blocks from peers"
+        "the id log is damaged, and rebuilding it needs block {0}, which is pruned: restore a \
+         snapshot, or start again to fetch every block from a peer that does not prune"
     )]
     IncompleteLog(Height),
+    /// Nothing has changed, and the same call succeeds after the repair.
+    #[error("execution waits for block {0}, which is damaged or missing until a peer supplies it")]
+    AwaitingRepair(Height),
     #[error("the target directory must be empty, but it holds {0}")]
     NonEmptyTarget(String),
+    #[error(
+        "the {directory} directory belongs to node {found}, and this is the key of node {expected}: \
+         correct the path or the key, or use `dimora backup` to take over another node's ledger"
+    )]
+    ForeignNode {
+        directory: &'static str,
+        found: NodeId,
+        expected: NodeId,
+    },
+    #[error(
+        "the data directory was last used with the key {0}, which the cluster file does not list \
+         for this node: install the current cluster file and key"
+    )]
+    UnknownOwnerKey(PublicKey),
+    #[error("the data directory holds no ledger but the file {0}: correct the path, or empty it")]
+    ForeignFile(String),
+    #[error("the data directory is an archive directory: correct the path")]
+    ArchiveAsDataDirectory,
+    #[error("the archive directory is a data directory or a backup: correct the path")]
+    NotAnArchive,
+    #[error("a restore into the data directory was interrupted: run `dimora backup restore` again")]
+    InterruptedRestore,
+    #[error(
+        "the data directory is an unchecked copy, and it cannot be used: {0}; move it away and run \
+         `dimora backup restore`"
+    )]
+    RefusedCopy(Box<crate::verify::VerifyError>),
+    #[error("the backup is incomplete: {0}")]
+    IncompleteBackup(String),
+    #[error(
+        "the backup would lack block {0}: pass the node's archive, wait until the node has fetched \
+         the block, or use a new directory if the node has pruned it"
+    )]
+    BackupGap(Height),
+    #[error(
+        "the source ends at block {last_height}, before the backup's block {earlier_last_height}: \
+         check the order of the directories"
+    )]
+    OlderSource {
+        last_height: Height,
+        earlier_last_height: Height,
+    },
+    #[error("a snapshot and a full backup cannot replace each other: use a new directory")]
+    OtherScope,
+    #[error(
+        "the copy needs {required_bytes} bytes, and the node's disk must keep {reserve_bytes} free, \
+         but the target has {available_bytes}: choose another disk"
+    )]
+    NoSpace {
+        required_bytes: u64,
+        reserve_bytes: u64,
+        available_bytes: u64,
+    },
+    #[error("interrupted before the end, so nothing has changed")]
+    Cancelled,
     #[error("archiving is configured without an archive directory")]
     MissingArchive,
     #[error("an earlier write failed, so the store accepts no writes until it is opened again")]

@@ -1,59 +1,45 @@
 //! Executes durable blocks, and checkpoints the result so that a restart replays few of them.
 //!
 //! The state is a function of the log. A damaged id index is built again from the id log. If
-//! that or the checkpoint is damaged, the executor discards all derived files and executes the
-//! log again.
+//! that or the checkpoint is damaged, the executor executes the log again. At a damaged block it
+//! waits until the scrub has repaired it.
 
 use std::sync::Arc;
 
 use dimora_ledger::Ledger;
-use dimora_types::{Block, ClusterFile, Height, Outcome, SignedProposal};
+use dimora_types::{Block, Height, Outcome, SignedProposal};
 use parking_lot::Mutex;
 
-use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::executed_block::ExecutedBlock;
+use crate::ids::FlushedIds;
 use crate::log::LogReader;
-use crate::options::StoreOptions;
-use crate::state::{
-    FlushedRuns, IdIndexSource, ReadableState, State, rebuild_state, restore_state,
-};
+use crate::state::{ReadableState, State, StateSource};
 use crate::worker::{JobHandle, Worker};
 
 pub struct Executor {
     state: State,
     log: Arc<LogReader>,
-    /// Holds the derived files. It differs from the log's directory in an offline verification.
-    directory: DataDirectory,
-    cluster: ClusterFile,
-    options: StoreOptions,
+    source: StateSource,
     checkpoint_height: Height,
     transfers_since_checkpoint: u64,
-    running_checkpoint: Option<JobHandle<FlushedRuns>>,
+    running_checkpoint: Option<JobHandle<FlushedIds>>,
     checkpoint_worker: Worker,
     has_failed: bool,
 }
 
 impl Executor {
     /// Opens the last checkpoint, or the genesis state if there is no usable one.
-    pub(crate) fn open(
-        log: Arc<LogReader>,
-        directory: DataDirectory,
-        cluster: &ClusterFile,
-        options: &StoreOptions,
-    ) -> Result<Self> {
-        let restored = restore_state(&directory, cluster, options, IdIndexSource::Checkpoint)?;
-        let state = restored.map_or_else(|| rebuild_state(&directory, cluster, options), Ok)?;
+    pub(crate) fn open(log: Arc<LogReader>, source: StateSource) -> Result<Self> {
+        let state = source.open_state(log.get_first_height() == 1)?;
         Ok(Self {
             checkpoint_height: state.ledger.height(),
             state,
             log,
-            directory,
-            cluster: cluster.clone(),
-            options: options.clone(),
             transfers_since_checkpoint: 0,
             running_checkpoint: None,
-            checkpoint_worker: Worker::start("storage-flush", options.uses_threads)?,
+            checkpoint_worker: Worker::start("storage-flush", source.options.uses_threads)?,
+            source,
             has_failed: false,
         })
     }
@@ -71,7 +57,8 @@ impl Executor {
         &self.state.readable
     }
 
-    /// Executes the next block, which must be durable. After one error, every later call fails.
+    /// Executes the next block, which must be durable. After any error but
+    /// [`StorageError::AwaitingRepair`], every later call fails.
     pub fn execute(&mut self, block: &Block) -> Result<ExecutedBlock> {
         let executed = self.compute_result(block)?;
         self.finish_block()?;
@@ -85,28 +72,45 @@ impl Executor {
 
     /// The part of [`Self::execute`] for which a reply waits. [`Self::finish_block`] must follow.
     pub fn compute_result(&mut self, block: &Block) -> Result<ExecutedBlock> {
-        self.run_step(|executor| executor.execute_once(block))
+        let parent_height = block.height().saturating_sub(1);
+        self.run_step(|executor| {
+            if executor.ledger().height() < parent_height
+                && parent_height <= executor.log.get_last_height()
+                && !executor.replay_blocks(parent_height)?
+            {
+                return Ok(None);
+            }
+            executor.execute_once(block).map(Some)
+        })?
+        .ok_or_else(|| StorageError::AwaitingRepair(self.ledger().height() + 1))
     }
 
     /// Maintains the indexes, and starts a checkpoint if one is due.
     pub fn finish_block(&mut self) -> Result<()> {
-        self.run_step(Self::maintain_state)
+        let height = self.ledger().height();
+        self.run_step(|executor| {
+            if executor.ledger().height() < height {
+                executor.replay_blocks(height)?;
+            }
+            executor.maintain_state()
+        })
     }
 
-    /// If `step` finds damage, restores the state from before it and runs it again.
+    /// Executes the logged blocks up to `last_height`. Returns false if it has stopped at one that
+    /// is damaged or missing, which [`crate::Reader::get_awaited_height`] then names.
+    pub fn execute_log(&mut self, last_height: Height) -> Result<bool> {
+        self.run_step(|executor| executor.replay_blocks(last_height))
+    }
+
+    /// If `step` finds damage, returns to the checkpoint or to genesis and runs it again.
     fn run_step<T>(&mut self, step: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
         if std::mem::replace(&mut self.has_failed, true) {
             return Err(StorageError::Stopped);
         }
-        let height = self.state.ledger.height();
         let result = match tolerate_damage(step(self))? {
             Some(result) => result,
             None => {
                 self.discard_state()?;
-                self.replay_blocks(height)?;
-                if self.state.ledger.height() < height {
-                    return Err(StorageError::IncompleteLog(self.state.ledger.height() + 1));
-                }
                 step(self)?
             }
         };
@@ -123,25 +127,27 @@ impl Executor {
         self.wait_for_checkpoint()
     }
 
-    /// Executes the logged blocks until one is missing or damaged.
-    pub(crate) fn replay_log(&mut self) -> Result<()> {
-        if tolerate_damage(self.replay_blocks(self.log.get_last_height()))?.is_none() {
-            self.discard_state()?;
-            self.replay_blocks(self.log.get_last_height())?;
-        }
-        Ok(())
+    pub(crate) fn wait_for_background_work(&mut self) -> Result<()> {
+        self.wait_for_checkpoint()?;
+        self.state.wait_for_history()
     }
 
-    /// Stops early at a damaged block. A damaged index is an error.
-    fn replay_blocks(&mut self, last_height: Height) -> Result<()> {
+    /// Returns false at a damaged block. A damaged index is an error.
+    fn replay_blocks(&mut self, last_height: Height) -> Result<bool> {
+        let mut awaited_height = None;
         for height in self.state.ledger.height() + 1..=last_height {
-            let Some(block) = tolerate_damage(self.log.read_block(height))? else {
-                break;
+            let block = match self.log.read_block(height) {
+                Err(error) if error.is_damage() => {
+                    awaited_height = Some(height);
+                    break;
+                }
+                result => result?,
             };
             self.execute_once(&block)?;
             self.maintain_state()?;
         }
-        Ok(())
+        self.state.readable.lock().awaited_height = awaited_height;
+        Ok(awaited_height.is_none())
     }
 
     fn execute_once(&mut self, block: &Block) -> Result<ExecutedBlock> {
@@ -161,9 +167,9 @@ impl Executor {
             self.state.finish_checkpoint(flushed);
         }
         self.state.maintain_indexes()?;
-        if self.transfers_since_checkpoint >= self.options.checkpoint_transfer_count
+        if self.transfers_since_checkpoint >= self.source.options.checkpoint_transfer_count
             || self.state.ledger.height() - self.checkpoint_height
-                >= self.options.checkpoint_block_count
+                >= self.source.options.checkpoint_block_count
         {
             self.start_checkpoint()?;
         }
@@ -191,22 +197,18 @@ impl Executor {
 
     fn discard_state(&mut self) -> Result<()> {
         tracing::warn!("the id index is damaged; building it again");
-        self.state.stop_merges();
-        // The state is read from the directory next, so the job's result does not matter.
-        drop(
-            self.running_checkpoint
-                .take()
-                .map(|handle| handle.wait_for_result()),
-        );
-        let mut state = rebuild_state(&self.directory, &self.cluster, &self.options)?;
-        // Readers keep their pointer, so the new content moves behind the old one.
-        std::mem::swap(
-            &mut *state.readable.lock(),
-            &mut *self.state.readable.lock(),
-        );
-        std::mem::swap(&mut state.readable, &mut self.state.readable);
-        (self.checkpoint_height, self.transfers_since_checkpoint) = (state.ledger.height(), 0);
-        self.state = state;
+        self.state.ids.run_set.stop_merges();
+        // The state is read from the directory next, so damage that the job has met does not matter.
+        if let Some(handle) = self.running_checkpoint.take() {
+            tolerate_damage(handle.wait_for_result())?;
+        }
+        let first_height = self.log.get_first_height();
+        self.state = self.source.rebuild_state(first_height == 1)?;
+        let height = self.state.ledger.height();
+        (self.checkpoint_height, self.transfers_since_checkpoint) = (height, 0);
+        if height + 1 < first_height {
+            return Err(StorageError::IncompleteLog(height + 1));
+        }
         Ok(())
     }
 }
@@ -224,6 +226,8 @@ fn count_operations(block: &Block, outcomes: &[Outcome]) -> u64 {
 impl Drop for Executor {
     /// Readers keep the history index alive, but it must stop writing.
     fn drop(&mut self) {
-        self.state.stop_merges();
+        drop(self.wait_for_background_work());
+        self.state.ids.run_set.stop_merges();
+        self.state.readable.lock().history.stop_merges();
     }
 }

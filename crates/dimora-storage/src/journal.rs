@@ -9,7 +9,7 @@ use dimora_types::encode;
 use crate::commit::{CommitScanner, CommitWriter, Sequences};
 use crate::directory::DataDirectory;
 use crate::error::Result;
-use crate::record::{RawBytes, Record, RecordFile, RecordKind};
+use crate::record::{FILE_HEADER_BYTES, RawBytes, Record, RecordFile, RecordKind};
 
 pub(crate) const JOURNAL_NAME: &str = "journal";
 /// The file that the next replacement overwrites.
@@ -24,6 +24,29 @@ pub(crate) struct Journal {
     pub commits: CommitWriter,
     /// The number of the last group commit in the journal.
     pub sequence: u64,
+}
+
+/// An intact journal that has been read and not changed.
+pub(crate) struct JournalContent {
+    pub records: Vec<Vec<u8>>,
+    /// Of the last commit that counts.
+    pub sequences: Sequences,
+    file: RecordFile,
+    end: u64,
+}
+
+impl JournalContent {
+    /// Cuts the torn tail, and returns the journal and its records.
+    pub fn resume(self, directory: &DataDirectory) -> Result<(Journal, Vec<Vec<u8>>)> {
+        if self.file.name == PREVIOUS_NAME {
+            directory.rename_file(PREVIOUS_NAME, JOURNAL_NAME)?;
+        }
+        let journal = Journal {
+            commits: CommitWriter::resume(self.file, self.end)?,
+            sequence: self.sequences.journal,
+        };
+        Ok((journal, self.records))
+    }
 }
 
 impl Journal {
@@ -69,45 +92,57 @@ impl Journal {
         directory.remove_file(SPARE_NAME)
     }
 
-    /// Returns the journal and its records, given the sequences in the log's last commit.
+    /// Reads the journal, given the sequences in the log's last intact commit.
     ///
     /// Both files of a group commit are synced at the same time, so a crash can leave the
-    /// journal's last commit without its log commit. That commit is cut like a torn one. Any other
-    /// commit that one file names and the other lacks is damage.
-    pub fn recover(directory: &DataDirectory, log: Sequences) -> Result<(Self, Vec<Vec<u8>>)> {
-        if !directory.contains_file(JOURNAL_NAME)? && directory.contains_file(PREVIOUS_NAME)? {
-            // A replacement was interrupted, and so never acknowledged.
-            directory.rename_file(PREVIOUS_NAME, JOURNAL_NAME)?;
-        }
-        let file = directory.open_file(JOURNAL_NAME)?;
+    /// journal's last commit without its log commit. If the log `ends_at_newest_commit`, that one is
+    /// cut like a torn commit. A journal that is further ahead is whole, and the log has lost
+    /// commits. A journal that lacks a commit which the log names is damaged.
+    pub fn read(
+        directory: &DataDirectory,
+        log: Sequences,
+        ends_at_newest_commit: bool,
+    ) -> Result<JournalContent> {
+        // A replacement that was interrupted has never been acknowledged.
+        let is_interrupted =
+            !directory.contains_file(JOURNAL_NAME)? && directory.contains_file(PREVIOUS_NAME)?;
+        let name = if is_interrupted {
+            PREVIOUS_NAME
+        } else {
+            JOURNAL_NAME
+        };
+        let file = directory.open_file(name)?;
         let mut scanner = CommitScanner::new(&file)?;
-        let (mut records, mut sequence, mut orphan_offset) = (Vec::new(), 0, None);
+        let (mut records, mut sequences) = (Vec::new(), Sequences::default());
+        let mut before_orphan = None;
         while let Some(commit) = scanner.read_commit()? {
-            if commit.sequences.log > log.log {
-                let is_first = commit.offset == crate::record::FILE_HEADER_BYTES;
-                if is_first || commit.sequences.log != commit.sequences.journal {
-                    return Err(file.report_damage(commit.offset));
-                }
-                orphan_offset = Some(commit.offset);
-                break;
-            }
+            let is_orphan = commit.offset > FILE_HEADER_BYTES
+                && sequences.log <= log.log
+                && commit.sequences.log > log.log
+                && commit.sequences.log == commit.sequences.journal;
+            before_orphan = is_orphan.then_some((commit.offset, records.len(), sequences));
             for record in &commit.records {
                 records.extend(decompress_records(&file, record)?);
             }
-            sequence = commit.sequences.journal;
+            sequences = commit.sequences;
         }
-        let end = orphan_offset.unwrap_or(scanner.valid_bytes());
-        let has_later_commit = orphan_offset.is_some() && scanner.has_next_header()?;
-        if has_later_commit || sequence < log.journal || scanner.has_stopped_at_damage()? {
+        let mut end = scanner.valid_bytes();
+        if sequences.journal < log.journal || scanner.has_stopped_at_damage()? {
             return Err(file.report_damage(end));
         }
-        Ok((
-            Self {
-                commits: CommitWriter::resume(file, end)?,
-                sequence,
-            },
+        if let Some((offset, record_count, previous_sequences)) = before_orphan
+            && ends_at_newest_commit
+            && !scanner.has_next_header()?
+        {
+            records.truncate(record_count);
+            (end, sequences) = (offset, previous_sequences);
+        }
+        Ok(JournalContent {
             records,
-        ))
+            sequences,
+            file,
+            end,
+        })
     }
 }
 

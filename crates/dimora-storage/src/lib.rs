@@ -6,13 +6,14 @@
 //! [`Disk`], so the simulator runs this code under injected faults.
 
 mod backup;
-mod chain;
 mod commit;
 mod directory;
 mod disk;
 mod error;
 mod executed_block;
 mod executor;
+mod format;
+mod identity;
 mod ids;
 mod index;
 mod journal;
@@ -22,22 +23,25 @@ mod options;
 mod reader;
 mod record;
 mod recovery;
+mod staging;
 mod state;
 mod store;
 mod verify;
 mod worker;
 mod writer;
 
-pub use backup::{BackupReport, BackupScope, copy_store};
-pub use chain::ChainError;
+pub use backup::{
+    BackupOptions, BackupReport, BackupScope, Completeness, LOW_SPACE_PERCENT, RestoreOptions,
+    RestoreReport, create_backup, record_backup_time, restore_backup,
+};
 pub use disk::{Disk, DiskFile, DiskSpace, FileDisk};
 pub use error::StorageError;
 pub use executed_block::{ExecutedBlock, RequestOutcome};
 pub use executor::Executor;
+pub use identity::Owner;
 pub use maintenance::{Maintenance, RepairError, RepairSource, Retention, ScrubStep};
 pub use options::StoreOptions;
 pub use reader::{HistoryPage, Reader};
-pub use record::FORMAT_VERSION;
 pub use store::Store;
 pub use verify::{
     LedgerReport, VerifyError, VerifyOptions, verify_ledger, verify_ledger_directory,

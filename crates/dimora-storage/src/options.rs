@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::disk::Disk;
+use crate::identity::Owner;
 
 #[derive(Clone)]
 pub struct StoreOptions {
@@ -27,6 +28,8 @@ pub struct StoreOptions {
     pub startup_verification_bytes: u64,
     /// Where archived segments are.
     pub archive: Option<Arc<dyn Disk>>,
+    /// The node that opens the directory. Without one, any node's directory opens.
+    pub owner: Option<Owner>,
 }
 
 impl Default for StoreOptions {
@@ -42,6 +45,7 @@ impl Default for StoreOptions {
             id_filter_bytes: 96 << 20,
             startup_verification_bytes: 512 << 20,
             archive: None,
+            owner: None,
         }
     }
 }

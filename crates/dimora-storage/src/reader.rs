@@ -2,25 +2,38 @@
 
 use std::sync::Arc;
 
-use dimora_ledger::TransferSource;
 use dimora_types::{
-    AccountEntry, BankId, Block, BlockCertificate, Direction, Evidence, Height, HistoryRange,
-    MAX_PAGE_ENTRY_COUNT, Transfer, View,
+    AccountEntry, Block, BlockCertificate, ClusterFile, Evidence, Height, HistoryRange,
+    MAX_PAGE_ENTRY_COUNT, Timestamp, View,
 };
 use parking_lot::Mutex;
 
+use crate::directory::NamePattern;
 use crate::error::{Result, StorageError, tolerate_damage};
-use crate::log::{LogReader, StoredBlock};
-use crate::record::RecordFile;
-use crate::state::{
-    CHUNK_ENTRY_COUNT, ChunkEntry, EVIDENCE_NAMES, EntryContent, ReadableState, decode_chunk,
-};
+use crate::log::LogReader;
+use crate::options::StoreOptions;
+use crate::state::{CHUNK_ENTRY_COUNT, EntryResolver, ReadableState, decode_chunk, load_evidence};
 
 #[derive(Clone)]
 pub struct Reader {
     pub(crate) log: Arc<LogReader>,
     pub(crate) state: Arc<Mutex<ReadableState>>,
+    pub(crate) settings: Arc<StoreSettings>,
+    pub(crate) last_backup_time: Arc<Mutex<Option<Timestamp>>>,
 }
+
+/// What the store was opened with.
+pub(crate) struct StoreSettings {
+    pub cluster: ClusterFile,
+    pub options: StoreOptions,
+}
+
+/// An empty file whose number is the time of the last backup in milliseconds. It has no content,
+/// so that the node can read it whichever user has made the backup.
+pub(crate) const BACKUP_TIME_NAMES: NamePattern = NamePattern {
+    prefix: "backup",
+    extension: "time",
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HistoryPage {
@@ -42,6 +55,30 @@ impl Reader {
         self.log.get_last_height()
     }
 
+    /// The damaged or missing block for which execution waits until a peer has supplied it.
+    pub fn get_awaited_height(&self) -> Option<Height> {
+        self.state.lock().awaited_height
+    }
+
+    /// Returns true while entries or evidence are missing for a reason other than pruning.
+    pub fn is_history_incomplete(&self) -> bool {
+        self.state.lock().history.is_incomplete
+    }
+
+    /// When the last complete backup began, as of [`crate::Maintenance::read_backup_time`].
+    pub fn get_last_backup_time(&self) -> Option<Timestamp> {
+        *self.last_backup_time.lock()
+    }
+
+    /// Converts damage to `None`, and has the history and the evidence rebuilt.
+    fn record_damage<T>(&self, result: Result<T>) -> Result<Option<T>> {
+        let value = tolerate_damage(result)?;
+        if value.is_none() {
+            self.state.lock().history.is_incomplete = true;
+        }
+        Ok(value)
+    }
+
     /// Returns `None` if the block is not durable yet, pruned or damaged.
     pub fn read_block(&self, height: Height) -> Result<Option<Block>> {
         match self.log.read_block(height) {
@@ -58,14 +95,8 @@ impl Reader {
     /// Returns the evidence of up to `limit` views from `first_view`, skipping damaged files.
     pub fn read_evidence(&self, first_view: View, limit: usize) -> Result<Vec<Evidence>> {
         let views = self.state.lock().evidence.list_views(first_view, limit);
-        let read = |(view, unsaved): (View, Option<Box<Evidence>>)| match unsaved {
-            Some(evidence) => Ok(Some(*evidence)),
-            None => tolerate_damage(
-                self.log
-                    .directory
-                    .read_value(&EVIDENCE_NAMES.format_name(view.0)),
-            ),
-        };
+        let read =
+            |(view, unsaved)| self.record_damage(load_evidence(&self.log.directory, view, unsaved));
         views
             .into_iter()
             .map(read)
@@ -93,117 +124,18 @@ impl Reader {
         };
         let mut stored_entries = Vec::new();
         for lookup in lookups {
-            let chunk = tolerate_damage(lookup.read_value())?.flatten();
-            let Some(entries) = chunk.and_then(|chunk| decode_chunk(&chunk).ok()) else {
+            let chunk = self.record_damage(lookup.read_value())?.flatten();
+            let Some(chunk) = chunk.and_then(|chunk| decode_chunk(&chunk).ok()) else {
                 return Ok(HistoryPage::Unavailable);
             };
-            stored_entries.extend(entries);
+            stored_entries.extend(chunk.entries);
         }
-        let mut resolver = TransferResolver {
-            log: &self.log,
-            sparse_file: None,
-            block: None,
-            request_position: None,
-            payer: None,
-            transfers: Vec::new(),
-        };
+        let mut resolver = EntryResolver::new(&self.log);
         let selected = stored_entries
-            .into_iter()
+            .iter()
             .skip((start % CHUNK_ENTRY_COUNT) as usize);
         let entries =
-            (range.first_sequence..=end)
-                .zip(selected)
-                .map(|(sequence, entry)| match entry {
-                    ChunkEntry::Whole(entry) => Ok(*entry),
-                    ChunkEntry::Pointer(content, source) => {
-                        resolver.build_entry(sequence, content, source)
-                    }
-                });
-        match entries.collect() {
-            Ok(entries) => Ok(HistoryPage::Entries(entries)),
-            Err(error) if error.is_damage() => Ok(HistoryPage::Unavailable),
-            Err(error) => Err(error),
-        }
-    }
-}
-
-/// Reads the transfers that history entries point at. Neighbouring entries often share one request.
-struct TransferResolver<'a> {
-    log: &'a LogReader,
-    sparse_file: Option<RecordFile>,
-    block: Option<StoredBlock>,
-    /// The height and the index of the request that holds `payer` and `transfers`.
-    request_position: Option<(Height, u32)>,
-    payer: Option<BankId>,
-    transfers: Vec<Transfer>,
-}
-
-impl TransferResolver<'_> {
-    fn build_entry(
-        &mut self,
-        sequence: u64,
-        content: EntryContent,
-        source: TransferSource,
-    ) -> Result<AccountEntry> {
-        let EntryContent {
-            kind,
-            direction,
-            height,
-            time,
-            balance,
-        } = content;
-        let found = self.read_transfer(height, source)?;
-        let (payer, transfer) = found.ok_or(StorageError::MissingBlock(height))?;
-        let counterparty = Some(if direction == Direction::Debit {
-            transfer.payee
-        } else {
-            payer
-        });
-        let Transfer {
-            id,
-            amount,
-            currency,
-            reference,
-            ..
-        } = transfer;
-        Ok(AccountEntry {
-            sequence,
-            height,
-            time,
-            kind,
-            direction,
-            counterparty,
-            id,
-            amount,
-            currency,
-            balance,
-            reference,
-        })
-    }
-
-    fn read_transfer(
-        &mut self,
-        height: Height,
-        source: TransferSource,
-    ) -> Result<Option<(BankId, Transfer)>> {
-        let position = (height, source.request_index);
-        if self.request_position != Some(position) {
-            let block = match &mut self.block {
-                Some(block) if block.record.proposal.height() == height => block,
-                slot => slot.insert(
-                    self.log
-                        .find_block_sparsely(height, &mut self.sparse_file)?,
-                ),
-            };
-            let request = block.read_request(source.request_index)?;
-            (self.payer, self.transfers) =
-                (request.submitter().as_bank(), request.transfers().collect());
-            self.request_position = Some(position);
-        }
-        Ok(self.payer.zip(
-            self.transfers
-                .get(usize::from(source.transfer_index))
-                .cloned(),
-        ))
+            resolver.resolve_entries(range.first_sequence, selected.take(entry_count as usize))?;
+        Ok(entries.map_or(HistoryPage::Unavailable, HistoryPage::Entries))
     }
 }

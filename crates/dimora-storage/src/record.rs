@@ -5,6 +5,7 @@
 //! record = CRC-32 | payload length u32 | kind u8 | payload
 //! ```
 //!
+//! The header's layout is the same in all versions, and `format.rs` lists those of each kind.
 //! A record's checksum covers the salt and the record's offset. So a misdirected write fails it,
 //! and a bank cannot craft a payment reference that recovery mistakes for a record.
 
@@ -16,9 +17,7 @@ use dimora_types::{Digest, decode, encode};
 
 use crate::disk::DiskFile;
 use crate::error::{IoContext, Result, StorageError};
-
-/// The version of the disk format. The layout of the file header is the same in all versions.
-pub const FORMAT_VERSION: u32 = 1;
+use crate::format::{get_format_version, is_derived};
 
 pub(crate) const FILE_HEADER_BYTES: u64 = 56;
 pub(crate) const RECORD_HEADER_BYTES: usize = 9;
@@ -83,6 +82,7 @@ struct FileHeader {
 pub(crate) struct RecordFile {
     pub name: String,
     pub salt: u64,
+    pub version: u32,
     file: Arc<dyn DiskFile>,
 }
 
@@ -94,9 +94,10 @@ impl RecordFile {
         cluster_id: Digest,
         salt: u64,
     ) -> Result<Self> {
+        let version = get_format_version(name);
         let mut header = encode(&FileHeader {
             magic: MAGIC,
-            version: FORMAT_VERSION,
+            version,
             cluster_id,
             salt,
         });
@@ -104,6 +105,7 @@ impl RecordFile {
         let file = Self {
             name: name.to_owned(),
             salt,
+            version,
             file,
         };
         file.write_at(0, &header)?;
@@ -114,6 +116,7 @@ impl RecordFile {
         let mut file = Self {
             name: name.to_owned(),
             salt: 0,
+            version: 0,
             file,
         };
         let bytes = file.read_bytes(0, FILE_HEADER_BYTES as usize)?;
@@ -121,10 +124,15 @@ impl RecordFile {
         if header.magic != MAGIC || checksum != crc32fast::hash(&encode(&header)) {
             return Err(file.report_damage(0));
         }
-        if header.version != FORMAT_VERSION {
+        let newest_version = get_format_version(name);
+        if header.version != newest_version && is_derived(name) {
+            return Err(file.report_damage(0));
+        }
+        if !(1..=newest_version).contains(&header.version) {
             return Err(StorageError::UnknownVersion {
                 file: file.name,
                 version: header.version,
+                newest_version,
             });
         }
         if header.cluster_id != cluster_id {
@@ -136,6 +144,7 @@ impl RecordFile {
             });
         }
         file.salt = header.salt;
+        file.version = header.version;
         Ok(file)
     }
 
@@ -158,6 +167,11 @@ impl RecordFile {
 
     pub fn sync(&self) -> Result<()> {
         self.file.sync().add_context("sync", &self.name)
+    }
+
+    pub fn get_creation_id(&self) -> Result<Option<u128>> {
+        let id = self.file.get_creation_id();
+        id.add_context("read the metadata of", &self.name)
     }
 
     pub fn release_cache(&self) {

@@ -1,28 +1,34 @@
-//! Brings the log, the journal and the executor to one consistent height after any stop.
+//! Brings the log, the journal and the executor to one consistent state after any stop.
 //!
-//! A torn tail is cut. If durable data is lost, the node may have signed messages that it no
-//! longer knows. Recovery then records that in a marker file, empties the journal, and starts a
-//! new segment after the last block that the executor reached. It deletes no block: a damaged
-//! segment stays for repair, and segments beyond the executor get the suffix `.damaged`.
-
-use std::sync::Arc;
+//! A torn tail is cut. Damage to the log and damage to the journal are kept apart, because only
+//! the second loses votes:
+//!
+//! - A damaged journal is recorded in a marker file and replaced with an empty one.
+//! - A damaged log keeps its journal and every intact record. The damaged segment is sealed for
+//!   the scrub to repair, and the executor waits for the blocks that it lacks.
+//!
+//! Nothing is deleted: a file that cannot stay gets the suffix `.damaged`.
 
 use dimora_types::{Height, RecoveredState};
 
 use crate::commit::Sequences;
 use crate::error::{Result, tolerate_damage};
 use crate::executor::Executor;
-use crate::journal::{JOURNAL_NAME, Journal};
+use crate::format::get_format_version;
+use crate::journal::{JOURNAL_NAME, Journal, JournalContent};
 use crate::log::{LogAppender, LogReader, SEGMENT_NAMES, SegmentScan};
 
-/// Exists from the discovery of damage until the core replaces the journal.
+/// Exists from the loss of the journal until the core replaces it.
 pub(crate) const DAMAGE_MARKER_NAME: &str = "recovering";
+
+/// The same for lost records of the log.
+pub(crate) const LOG_DAMAGE_MARKER_NAME: &str = "log-damage";
 
 pub(crate) struct RecoveredFiles {
     pub appender: LogAppender,
     pub log_sequence: u64,
     pub journal: Journal,
-    pub is_damaged: bool,
+    pub has_damage_marker: bool,
 }
 
 pub(crate) fn recover(
@@ -30,87 +36,133 @@ pub(crate) fn recover(
     executor: &mut Executor,
 ) -> Result<(RecoveredFiles, RecoveredState)> {
     let directory = &log.directory;
-    let is_new = log.list_segments().is_empty();
-    let scan = log.activate_last_segment()?;
+    let newest_height = log.list_segments().pop();
+    let mut scan = log.activate_last_segment()?;
     if let Some(scan) = &scan {
         // A checkpoint that replay writes must not be ahead of the durable log.
         scan.segment.file.sync()?;
     }
-    executor.replay_log()?;
     let height = executor.ledger().height();
-    let intact_scan =
-        scan.filter(|scan| scan.damage_offset.is_none() && scan.last_height() == height);
-    let resumed = intact_scan.map(|scan| tolerate_damage(resume_files(log, &scan)));
-    let (mut files, journal_records) = match resumed.transpose()?.flatten() {
-        Some(resumed) => resumed,
+    if height + 1 < log.get_first_height() {
+        tracing::warn!(
+            height,
+            "the checkpoint is lost and the log is pruned, so the node needs every later block from \
+             a peer; if all peers prune, restore a snapshot with `dimora backup restore`"
+        );
+        scan = None;
+    }
+    let scanned_height = scan.as_ref().map(SegmentScan::last_height);
+    let ends_at_newest_commit = scan.as_ref().is_some_and(|scan| {
+        Some(scan.segment.first_height) == newest_height && scan.last_height() >= height
+    });
+    let mut sequences = scan.as_ref().map(|it| it.sequences).unwrap_or_default();
+    let content = Journal::read(directory, sequences, ends_at_newest_commit);
+    let has_journal = directory.contains_file(JOURNAL_NAME)?;
+    let content = match content {
+        Err(error) if error.is_damage() && !has_journal => None,
+        content => tolerate_damage(content)?,
+    };
+    // The first start creates the journal before the log, and may have stopped between the two.
+    let is_new = newest_height.is_none()
+        && height == 0
+        && match &content {
+            Some(content) => content.sequences.journal == 0,
+            None => !has_journal,
+        };
+    let is_log_intact = ends_at_newest_commit
+        && scan.as_ref().is_some_and(|it| it.damage_offset.is_none())
+        && (content.as_ref()).is_none_or(|it| it.sequences.log <= sequences.log);
+    if !is_log_intact && !is_new {
+        tracing::warn!(
+            "the log is damaged; the node keeps its intact records and fetches the rest"
+        );
+        directory.write_value(LOG_DAMAGE_MARKER_NAME, &height)?;
+    }
+    let (journal, journal_records) = resume_journal(log, content, is_new, &mut sequences)?;
+
+    let intact_scan = scan.as_ref().filter(|scan| {
+        let file = &scan.segment.file;
+        is_log_intact && file.version == get_format_version(&file.name)
+    });
+    let appender = match intact_scan {
+        Some(scan) => LogAppender::resume(scan)?,
+        None if scanned_height >= Some(height) => {
+            let last_proposal = scan.as_ref().and_then(|it| it.last_proposal.clone());
+            let appender = LogAppender::create(directory, last_proposal)?;
+            start_segment(log, appender, scan.as_ref(), sequences)?
+        }
         None => {
-            if !(is_new && height == 0 && is_journal_unused(log)?) {
-                tracing::warn!(height, "durable data was lost; the log continues from here");
-                directory.write_value(DAMAGE_MARKER_NAME, &height)?;
-            }
-            (restart_files(log, executor)?, Vec::new())
+            let appender = LogAppender::create(directory, executor.last_proposal().cloned())?;
+            start_segment(log, appender, scan.as_ref(), sequences)?
         }
     };
-    files.is_damaged = directory.contains_file(DAMAGE_MARKER_NAME)?;
+    executor.execute_log(appender.last_height())?;
+
     let state = RecoveredState {
-        last_proposal: executor.last_proposal().cloned(),
-        pending_batches: files.appender.list_pending_batches(),
+        last_proposal: appender.last_proposal().cloned(),
+        pending_batches: appender.list_pending_batches(),
         journal_records,
-        is_damaged: files.is_damaged,
-        is_log_damaged: false,
+        is_damaged: directory.contains_file(DAMAGE_MARKER_NAME)?,
+        is_log_damaged: directory.contains_file(LOG_DAMAGE_MARKER_NAME)?,
+    };
+    let files = RecoveredFiles {
+        appender,
+        log_sequence: sequences.log,
+        journal,
+        has_damage_marker: state.is_damaged || state.is_log_damaged,
     };
     Ok((files, state))
 }
 
-fn resume_files(log: &LogReader, scan: &SegmentScan) -> Result<(RecoveredFiles, Vec<Vec<u8>>)> {
-    let (journal, records) = Journal::recover(&log.directory, scan.sequences)?;
-    let (appender, log_sequence) = (LogAppender::resume(scan)?, scan.sequences.log);
-    Ok((
-        RecoveredFiles {
-            appender,
-            log_sequence,
-            journal,
-            is_damaged: false,
-        },
-        records,
-    ))
-}
-
-/// The first start creates the journal before the log, and may have stopped between the two.
-fn is_journal_unused(log: &LogReader) -> Result<bool> {
-    if !log.directory.contains_file(JOURNAL_NAME)? {
-        return Ok(true);
+/// Raises `sequences` to those of the journal, which a damaged log may lack.
+fn resume_journal(
+    log: &LogReader,
+    content: Option<JournalContent>,
+    is_new: bool,
+    sequences: &mut Sequences,
+) -> Result<(Journal, Vec<Vec<u8>>)> {
+    let directory = &log.directory;
+    if let Some(content) = content {
+        sequences.log = sequences.log.max(content.sequences.log);
+        sequences.journal = content.sequences.journal;
+        return content.resume(directory);
     }
-    let recovered = tolerate_damage(Journal::recover(&log.directory, Sequences::default()))?;
-    Ok(recovered.is_some_and(|(journal, _)| journal.sequence == 0))
+    if !is_new {
+        tracing::warn!("the journal is lost, so the node abstains until its votes are obsolete");
+        directory.write_value(DAMAGE_MARKER_NAME, &log.get_last_height())?;
+        directory.quarantine_file(JOURNAL_NAME)?;
+    }
+    Ok((Journal::replace(directory, &[], *sequences)?, Vec::new()))
 }
 
-fn restart_files(log: &LogReader, executor: &Executor) -> Result<RecoveredFiles> {
-    let journal = Journal::replace(&log.directory, &[], Sequences::default())?;
-    quarantine_segments(log, executor.ledger().height() + 1)?;
-    let last_proposal = executor.last_proposal().map(Arc::clone);
-    let mut appender = LogAppender::create(&log.directory, last_proposal)?;
-    log.activate_segment(appender.publish(&log.directory, Sequences::default())?);
-    Ok(RecoveredFiles {
-        appender,
-        log_sequence: 0,
-        journal,
-        is_damaged: false,
-    })
+/// Makes the segment of `appender` the active one, with the pending batches of `scan`.
+fn start_segment(
+    log: &LogReader,
+    mut appender: LogAppender,
+    scan: Option<&SegmentScan>,
+    sequences: Sequences,
+) -> Result<LogAppender> {
+    let mut first_quarantined_height = appender.last_height() + 1;
+    if let Some(scan) = scan {
+        for (_, batch) in scan.read_pending_batches()? {
+            appender.add_batch(&batch);
+        }
+        if scan.segment.first_height == first_quarantined_height {
+            // It holds no block, and the new segment replaces it atomically.
+            appender.copy_certificates(&scan.segment)?;
+            first_quarantined_height += 1;
+        }
+    }
+    quarantine_segments(log, first_quarantined_height)?;
+    log.activate_segment(appender.publish(&log.directory, sequences)?);
+    Ok(appender)
 }
 
 fn quarantine_segments(log: &LogReader, first_height: Height) -> Result<()> {
-    for height in log
-        .list_segments()
-        .into_iter()
-        .rev()
-        .filter(|height| *height >= first_height)
-    {
-        let name = SEGMENT_NAMES.format_name(height);
+    let heights = log.list_segments().into_iter().rev();
+    for height in heights.filter(|height| *height >= first_height) {
         for directory in log.list_directories() {
-            if directory.contains_file(&name)? {
-                directory.rename_file(&name, &format!("{name}.damaged"))?;
-            }
+            directory.quarantine_file(&SEGMENT_NAMES.format_name(height))?;
         }
         log.forget_segment(height);
     }

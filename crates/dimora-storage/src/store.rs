@@ -5,18 +5,25 @@ use std::sync::Arc;
 
 use dimora_types::{ClusterFile, RecoveredState};
 
+use crate::backup::restore_in_place;
+use crate::directory::DataDirectory;
 use crate::disk::{Disk, FileDisk};
-use crate::error::{IoContext, Result};
+use crate::error::{IoContext, Result, StorageError};
 use crate::executor::Executor;
-use crate::log::LogReader;
+use crate::identity::{Origin, Purpose, inspect_archive, inspect_directory, write_identity};
+use crate::log::{ArchiveList, LogReader};
+use crate::maintenance::REBUILD_PREFIX;
 use crate::options::StoreOptions;
-use crate::reader::Reader;
+use crate::reader::{Reader, StoreSettings};
 use crate::recovery::recover;
+use crate::staging::{finish_commit, open_committed};
+use crate::state::StateSource;
+use crate::verify::VerifyError;
 use crate::writer::LogWriter;
 
 pub struct Store {
     pub writer: LogWriter,
-    /// Has executed every block in the log.
+    /// Has executed every block in the log, unless [`Reader::get_awaited_height`] names one.
     pub executor: Executor,
     pub reader: Reader,
     pub recovered: RecoveredState,
@@ -24,24 +31,30 @@ pub struct Store {
 
 impl Store {
     /// Opens `disk`, which may be empty, and recovers from any crash or damage. Everything that
-    /// it returns is durable.
+    /// it returns is durable. A directory that it refuses stays unchanged.
     pub fn open(disk: Arc<dyn Disk>, cluster: &ClusterFile, options: StoreOptions) -> Result<Self> {
-        let log = Arc::new(LogReader::open_disks(
-            disk,
-            options.archive.clone(),
-            cluster,
-            options.seed,
-        )?);
+        let directory = DataDirectory::new(disk, *cluster.cluster_id(), options.seed);
+        claim_directories(&directory, cluster, &options)?;
+        let mut log = LogReader::open(directory.clone(), options.archive.clone())?;
+        log.exclude_unchecked_segments()?;
+        let log = Arc::new(log);
         for directory in log.list_directories() {
             directory.remove_temporary_files()?;
             // A process that crashed may have renamed a file without syncing the directory.
             directory.sync()?;
         }
-        let mut executor = Executor::open(log.clone(), log.directory.clone(), cluster, &options)?;
+        directory.with_prefix(REBUILD_PREFIX).remove_all_files()?;
+        let source = StateSource::open(directory, cluster, &options)?;
+        let mut executor = Executor::open(log.clone(), source)?;
         let (files, recovered) = recover(&log, &mut executor)?;
         let reader = Reader {
             log: log.clone(),
             state: executor.readable_state().clone(),
+            last_backup_time: Arc::default(),
+            settings: Arc::new(StoreSettings {
+                cluster: cluster.clone(),
+                options: options.clone(),
+            }),
         };
         Ok(Self {
             writer: LogWriter::new(log, files, &options)?,
@@ -62,4 +75,40 @@ impl Store {
             FileDisk::open_exclusive(path).add_context("open", &path.display().to_string())?;
         Self::open(Arc::new(disk), cluster, options)
     }
+}
+
+/// Checks that the directories are the owner's, restores a copy, and writes the owner's name.
+fn claim_directories(
+    directory: &DataDirectory,
+    cluster: &ClusterFile,
+    options: &StoreOptions,
+) -> Result<()> {
+    let owner = options.owner.as_ref();
+    let archive = options
+        .archive
+        .clone()
+        .map(|disk| directory.with_disk(disk));
+    if let Some(archive) = &archive {
+        inspect_archive(archive, owner)?;
+    }
+    let origin = inspect_directory(&open_committed(directory)?, cluster, owner)?;
+    if let (Origin::OwnUnnamed, Some(archive)) = (origin, &archive) {
+        ArchiveList::write_whole_list(directory, archive)?;
+    }
+    if origin == Origin::Copy {
+        tracing::warn!("the data directory is an unchecked copy, so the node restores it first");
+        let report =
+            restore_in_place(directory, cluster, options).map_err(|error| match error {
+                VerifyError::Storage(error @ StorageError::Io { .. }) if !error.is_damage() => {
+                    error
+                }
+                error => StorageError::RefusedCopy(Box::new(error)),
+            })?;
+        tracing::info!(?report, "the copy is restored");
+    }
+    finish_commit(directory)?;
+    write_identity(directory, Purpose::Data, cluster, owner)?;
+    archive.map_or(Ok(()), |archive| {
+        write_identity(&archive, Purpose::Archive, cluster, owner)
+    })
 }

@@ -1,6 +1,7 @@
 //! The group commit. After a crash it is whole, in the log only, or absent.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use dimora_types::{BlockCertificate, GroupCommit};
 
@@ -9,7 +10,7 @@ use crate::error::{Result, StorageError};
 use crate::journal::Journal;
 use crate::log::{LogAppender, LogReader};
 use crate::options::StoreOptions;
-use crate::recovery::{DAMAGE_MARKER_NAME, RecoveredFiles};
+use crate::recovery::{DAMAGE_MARKER_NAME, LOG_DAMAGE_MARKER_NAME, RecoveredFiles};
 use crate::worker::Worker;
 
 /// Certificates wait for the next write to the log. At this limit they cause one.
@@ -45,7 +46,7 @@ impl LogWriter {
             journal: files.journal,
             unwritten_certificates: Vec::new(),
             segment_bytes: options.segment_bytes,
-            has_damage_marker: files.is_damaged,
+            has_damage_marker: files.has_damage_marker,
             has_failed: false,
             sync_worker: Worker::start("storage-sync", options.uses_threads)?,
         })
@@ -106,10 +107,12 @@ impl LogWriter {
 
     /// Returns true if the log has a commit to write.
     fn encode_log_records(&mut self, group: &GroupCommit, is_final: bool) -> Result<bool> {
-        if self.appender.is_full(self.segment_bytes) {
+        let is_seal_requested = self.log.is_seal_requested.load(Ordering::Relaxed);
+        if is_seal_requested || self.appender.is_full(self.segment_bytes) {
             self.appender = self.appender.create_successor(&self.log.directory)?;
             self.log
                 .activate_segment(self.appender.publish(&self.log.directory, self.sequences)?);
+            self.log.is_seal_requested.store(false, Ordering::Relaxed);
         }
         group
             .batches
@@ -153,6 +156,7 @@ impl LogWriter {
         self.journal = Journal::replace(&self.log.directory, records, self.sequences)?;
         if std::mem::take(&mut self.has_damage_marker) {
             self.log.directory.remove_file(DAMAGE_MARKER_NAME)?;
+            self.log.directory.remove_file(LOG_DAMAGE_MARKER_NAME)?;
             self.log.directory.sync()?;
         }
         Ok(())

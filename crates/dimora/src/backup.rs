@@ -1,29 +1,42 @@
 //! `dimora backup`: copies a node's ledger out of and into a data directory.
 
+use std::fmt::Write as _;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
-use dimora_storage::{BackupReport, BackupScope, FileDisk, VerifyOptions, copy_store};
-use dimora_types::ClusterFile;
+use dimora_client::{Client, ClientConfig, read_wall_clock};
+use dimora_storage::{
+    BackupOptions, BackupScope, Disk, FileDisk, RestoreReport, create_backup, record_backup_time,
+    restore_backup,
+};
+use tokio::runtime::Handle;
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::ClusterOptions;
 use crate::output::{Output, print_diagnostic};
-use crate::verify_ledger::{open_source, verify_directory};
+use crate::signals::wait_for_termination;
+use crate::verify_ledger::{
+    create_progress_bar, describe_completeness, open_source, report_failure,
+};
 
 pub const CREATE_EXAMPLE: &str = "\
 Example:
   dimora backup create demo/node-0/data backup-1 --cluster demo/cluster.toml
   dimora verify ledger backup-1 --cluster demo/cluster.toml";
 
+/// The longest wait for the nodes, each time that a restore asks them.
+const NODE_TIMEOUT: Duration = Duration::from_secs(5);
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Copy a node's ledger, also while the node runs
     #[command(after_help = CREATE_EXAMPLE)]
     Create(CreateOptions),
-    /// Verify a backup and copy it into an empty data directory
+    /// Build a data directory from the certified blocks of a backup
     #[command(after_help = "\
 Example:
   dimora backup restore backup-1 demo/node-0/data --cluster demo/cluster.toml")]
@@ -34,14 +47,14 @@ Example:
 pub struct CreateOptions {
     /// The node's data directory
     data_dir: PathBuf,
-    /// A new or empty directory
+    /// A new or empty directory, or an earlier backup, to which only what is new is copied
     backup_dir: PathBuf,
     #[command(flatten)]
     cluster: ClusterOptions,
     /// The node's archive directory, whose segments are copied too
     #[arg(long, value_name = "DIR")]
     archive: Option<PathBuf>,
-    /// Copy only the state, its indexes and the newest blocks: enough for a node to join
+    /// Copy only the state and the newest blocks: enough for a node to join
     #[arg(long)]
     snapshot: bool,
 }
@@ -54,73 +67,170 @@ pub struct RestoreOptions {
     data_dir: PathBuf,
     #[command(flatten)]
     cluster: ClusterOptions,
-    /// Do not verify the backup, because `verify ledger` has already
+    /// Execute from the checkpoint and skip the banks' signatures. The certificate is still checked
     #[arg(long)]
     skip_verification: bool,
 }
 
 impl Command {
-    pub fn run(self, output: Output) -> CommandResult {
-        let (report, target) = match self {
-            Self::Create(options) => {
-                let scope = if options.snapshot {
-                    BackupScope::Snapshot
-                } else {
-                    BackupScope::Full
-                };
-                let (cluster, archive) = (options.cluster.load()?, options.archive.as_deref());
-                let (source, target) = (&options.data_dir, options.backup_dir);
-                let report = copy_directory(source, archive, &target, &cluster, scope)?;
-                if scope == BackupScope::Full && report.first_height > 1 {
-                    print_diagnostic(format_args!(
-                        "warning: the backup lacks blocks 1 to {}; if the node has an archive \
-                         directory, pass --archive",
-                        report.first_height - 1
-                    ));
-                }
-                (report, target)
-            }
-            Self::Restore(options) => {
-                let (cluster, source, target) = (
-                    options.cluster.load()?,
-                    &options.backup_dir,
-                    options.data_dir,
-                );
-                if !options.skip_verification {
-                    verify_directory(source, &cluster, VerifyOptions::default(), output)?;
-                }
-                (
-                    copy_directory(source, None, &target, &cluster, BackupScope::Full)?,
-                    target,
-                )
-            }
+    pub async fn run(self, output: Output) -> CommandResult {
+        match self {
+            Self::Create(options) => options.run(output).await,
+            Self::Restore(options) => options.run(output).await,
+        }
+    }
+}
+
+impl CreateOptions {
+    async fn run(self, output: Output) -> CommandResult {
+        let (cluster, source) = (self.cluster.load()?, open_source(&self.data_dir)?);
+        let mut options = BackupOptions {
+            archive: self.archive.as_deref().map(open_source).transpose()?,
+            ..BackupOptions::default()
         };
-        let BackupReport {
-            first_height,
-            checkpoint_height,
-            segment_count,
-            copied_bytes,
-        } = report;
+        if self.snapshot {
+            options.scope = BackupScope::Snapshot;
+        }
+        let (start_time, job_cluster) = (read_wall_clock(), cluster.clone());
+        let job = move |target, is_cancelled| {
+            options.is_cancelled = is_cancelled;
+            create_backup(source, target, &job_cluster, &options)
+        };
+        let (data_dir, backup_dir) = (self.data_dir.display(), self.backup_dir.display());
+        let report = (write_directory(&self.backup_dir, job).await?)
+            .with_context(|| format!("cannot copy {data_dir} to {backup_dir}"))?;
+        if !self.snapshot && report.first_height > 1 {
+            print_diagnostic(format_args!(
+                "warning: the backup lacks blocks 1 to {}; if the node has an archive directory, \
+                 pass --archive",
+                report.first_height - 1
+            ));
+        }
+        let disk = Arc::new(FileDisk::open(&self.data_dir)?);
+        if let Err(error) = record_backup_time(disk, &cluster, start_time) {
+            print_diagnostic(format_args!(
+                "warning: the node cannot report the age of this backup: {error}"
+            ));
+        }
         let text = format!(
-            "Copied {copied_bytes} bytes to {}: {segment_count} log segments from block \
-             {first_height}, and the checkpoint at block {checkpoint_height}",
-            target.display()
+            "Copied {} bytes to {backup_dir}, and kept {} from the earlier backup: blocks {} to {} \
+             in {} log segments, and the checkpoint at block {}",
+            report.copied_bytes,
+            report.reused_bytes,
+            report.first_height,
+            report.last_height,
+            report.segment_count,
+            report.checkpoint_height,
         );
         output.print(&report, text)?;
         Ok(ExitStatus::Success)
     }
 }
 
-fn copy_directory(
-    source: &Path,
-    archive: Option<&Path>,
-    target: &Path,
-    cluster: &ClusterFile,
-    scope: BackupScope,
-) -> Result<BackupReport> {
-    let (source_disk, archive) = (open_source(source)?, archive.map(open_source).transpose()?);
-    let target_disk = FileDisk::open_exclusive(target)
-        .with_context(|| format!("cannot open directory {}", target.display()))?;
-    copy_store(source_disk, archive, Arc::new(target_disk), cluster, scope)
-        .with_context(|| format!("cannot copy {} to {}", source.display(), target.display()))
+impl RestoreOptions {
+    async fn run(self, output: Output) -> CommandResult {
+        let config = ClientConfig {
+            timeout: NODE_TIMEOUT,
+            ..ClientConfig::default()
+        };
+        let client = Client::new_observer(self.cluster.create_context()?, config);
+        if !client.cluster().unproven_updates().is_empty()
+            && let Err(error) = client.update_cluster().await
+        {
+            print_diagnostic(format_args!(
+                "warning: the cluster file has updates without receipts, which do not count: {error}"
+            ));
+        }
+        let (source, cluster) = (open_source(&self.backup_dir)?, client.cluster());
+        let (runtime, progress) = (Handle::current(), create_progress_bar("blocks restored")?);
+        let job = move |target, is_cancelled| {
+            let fetch_certificate = |height| {
+                let result = runtime.block_on(client.fetch_certificate(height));
+                let warn = |error: &_| {
+                    print_diagnostic(format_args!("no certificate for block {height}: {error}"));
+                };
+                result.inspect_err(warn).ok()
+            };
+            let options = dimora_storage::RestoreOptions {
+                checks_every_block: !self.skip_verification,
+                fetch_certificate: &fetch_certificate,
+                report_height: &|height| progress.set_position(height),
+                is_cancelled,
+                ..Default::default()
+            };
+            let result = restore_backup(source, target, &cluster, &options);
+            progress.finish_and_clear();
+            result
+        };
+        let report = match write_directory(&self.data_dir, job).await? {
+            Ok(report) => report,
+            Err(error) => return report_failure("restore", &self.backup_dir, error, output),
+        };
+        output.print(&report, format_restore(&report, &self.data_dir)?)?;
+        Ok(ExitStatus::Success)
+    }
+}
+
+/// Runs `job` on the locked directory `path`, with a flag that SIGINT and SIGTERM set. If the job
+/// fails, a directory that was created for it is removed.
+async fn write_directory<T: Send + 'static, E: Send + 'static>(
+    path: &Path,
+    job: impl FnOnce(Arc<dyn Disk>, Arc<AtomicBool>) -> Result<T, E> + Send + 'static,
+) -> Result<Result<T, E>> {
+    let (is_new, is_cancelled) = (!path.exists(), Arc::new(AtomicBool::new(false)));
+    let job_flag = is_cancelled.clone();
+    let signal_task = tokio::spawn(async move {
+        is_cancelled.store(wait_for_termination().await.is_ok(), Ordering::Relaxed);
+    });
+    let disk = FileDisk::open_exclusive(path)
+        .with_context(|| format!("cannot open directory {}", path.display()))?;
+    let result = tokio::task::spawn_blocking(move || job(Arc::new(disk), job_flag)).await?;
+    signal_task.abort();
+    if result.is_err() && is_new {
+        // The job's error matters more, and only an empty directory is removed.
+        let _ = std::fs::remove_dir(path);
+    }
+    Ok(result)
+}
+
+fn format_restore(report: &RestoreReport, target: &Path) -> Result<String> {
+    let RestoreReport {
+        first_height,
+        last_height,
+        ..
+    } = report;
+    let mut text = match (last_height, report.is_certificate_from_peers) {
+        (0, _) => "Restored no block".to_owned(),
+        (_, true) => {
+            format!("Restored blocks {first_height} to {last_height}, certified by the nodes,")
+        }
+        (_, false) => format!("Restored the certified blocks {first_height} to {last_height}"),
+    };
+    write!(text, " to {}", target.display())?;
+    if report.cut_block_count > 0 {
+        write!(
+            text,
+            "\nCut blocks {} to {}, which no certificate under the cluster file's unrevoked keys \
+             covers. They stay in the backup, and the node fetches the genuine ones from its peers.",
+            last_height + 1,
+            last_height + report.cut_block_count
+        )?;
+    }
+    if report.checkpoint_height > 0 {
+        write!(
+            text,
+            "\nEvidence up to block {}, and history that no running hash proves, were not taken. \
+             The node rebuilds them once it holds every block from 1.",
+            report.checkpoint_height
+        )?;
+    }
+    if report.forged_history_count > 0 {
+        write!(
+            text,
+            "\nRefused the history of {} accounts, which contradicts the state hash.",
+            report.forged_history_count
+        )?;
+    }
+    text.push_str(describe_completeness(report.completeness));
+    Ok(text)
 }

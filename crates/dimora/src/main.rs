@@ -101,7 +101,7 @@ impl Command {
             Self::Status(command) => command.run(output).await,
             Self::Watchdog(command) => command.run(output).await,
             Self::Verify(command) => command.run(output),
-            Self::Backup(command) => command.run(output),
+            Self::Backup(command) => command.run(output).await,
             Self::Receipt(command) => command.run(output).await,
             Self::Admin(command) => command.run(output).await,
             Self::Keygen(command) => command.run(output),

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result};
 use clap::Args;
 use dimora_storage::{
-    Disk, FileDisk, LedgerReport, StorageError, VerifyError, VerifyOptions, verify_ledger,
+    Completeness, Disk, FileDisk, LedgerReport, StorageError, VerifyError, VerifyOptions,
+    verify_ledger,
 };
-use dimora_types::ClusterFile;
 use indicatif::ProgressBar;
 use serde_json::json;
 
@@ -43,7 +43,14 @@ impl Command {
             scratch_directory: self.scratch_dir,
             ..VerifyOptions::default()
         };
-        let report = verify_directory(&self.data_dir, &self.cluster.load()?, options, output)?;
+        let (cluster, source) = (self.cluster.load()?, open_source(&self.data_dir)?);
+        let progress = create_progress_bar("blocks verified")?;
+        let result = verify_ledger(source, &cluster, options, |_, _| progress.inc(1));
+        progress.finish_and_clear();
+        let report = match result {
+            Ok(report) => report,
+            Err(error) => return report_failure("verify", &self.data_dir, error, output),
+        };
         let mut value = serde_json::to_value(&report)?;
         value["is_valid"] = true.into();
         output.print(&value, format_report(&report)?)?;
@@ -58,27 +65,28 @@ pub fn open_source(path: &Path) -> Result<Arc<dyn Disk>> {
     })?))
 }
 
-/// An invalid ledger is an error with [`ExitStatus::Rejected`].
-pub fn verify_directory(
+pub fn create_progress_bar(message: &'static str) -> Result<ProgressBar> {
+    let style = indicatif::ProgressStyle::with_template("{human_pos} {msg} ({elapsed})")?;
+    Ok(ProgressBar::no_length()
+        .with_message(message)
+        .with_style(style))
+}
+
+/// Returns an error, with [`ExitStatus::Rejected`] if the ledger in `path` is at fault.
+pub fn report_failure(
+    action: &str,
     path: &Path,
-    cluster: &ClusterFile,
-    options: VerifyOptions,
+    error: VerifyError,
     output: Output,
-) -> Result<LedgerReport> {
-    let progress = ProgressBar::no_length().with_message("blocks verified");
-    progress.set_style(indicatif::ProgressStyle::with_template(
-        "{human_pos} {msg} ({elapsed})",
-    )?);
-    let result = verify_ledger(open_source(path)?, cluster, options, |_, _| progress.inc(1));
-    progress.finish_and_clear();
-    let error = match result {
-        Ok(report) => return Ok(report),
-        Err(error) => error,
-    };
+) -> CommandResult {
     let status = match &error {
-        VerifyError::NoLog | VerifyError::Storage(StorageError::UnknownVersion { .. }) => {
-            ExitStatus::BadInput
-        }
+        VerifyError::NoLog
+        | VerifyError::Storage(
+            StorageError::UnknownVersion { .. }
+            | StorageError::NonEmptyTarget(_)
+            | StorageError::NoSpace { .. }
+            | StorageError::Cancelled,
+        ) => ExitStatus::BadInput,
         VerifyError::Storage(cause @ StorageError::Io { .. }) if !cause.is_damage() => {
             ExitStatus::BadInput
         }
@@ -92,42 +100,64 @@ pub fn verify_directory(
     }
     let hint = match error {
         VerifyError::Chain { .. } | VerifyError::Certificate(_) => {
-            "; if a node's key has been replaced, check that --cluster is the updated file"
+            "; if a node's key has been replaced, run `dimora cluster update`"
         }
         _ => "",
     };
     Err(status.into_error(format!(
-        "cannot verify the ledger in {}: {error}{hint}",
+        "cannot {action} the ledger in {}: {error}{hint}",
         path.display()
     )))
 }
 
+pub fn describe_completeness(completeness: Completeness) -> &'static str {
+    match completeness {
+        Completeness::NotABackup => "",
+        Completeness::Complete => "\nThe backup is complete.",
+        Completeness::Unknown => {
+            "\nThe backup has no manifest, so its completeness is unknown: later blocks may be missing."
+        }
+    }
+}
+
 fn format_report(report: &LedgerReport) -> Result<String> {
-    let LedgerReport {
-        first_height,
-        last_height,
-        certified_height,
-        ..
-    } = report;
-    let mut text = format!(
-        "Valid ledger: blocks {first_height} to {last_height}, certified up to {certified_height}\n\
-         {} requests with {} transfers\nChain hash: {}",
-        report.request_count, report.transfer_count, report.chain_hash
-    );
-    match report.state_hash {
-        Some(state_hash) => write!(text, "\nState hash: {state_hash}")?,
-        None if *first_height > 1 => text.push_str(
-            "\nNot replayed, because the log does not start at block 1: outcomes and unique ids \
-             were not checked. If the node has an archive directory, pass --archive.",
+    let mut text = match report.certified_header {
+        Some(header) => format!(
+            "Valid ledger: blocks {} to {}, which a certificate covers\n\
+             {} requests with {} transfers\nChain hash: {}\nState hash: {}",
+            report.first_height,
+            header.height,
+            report.certified_request_count,
+            report.certified_transfer_count,
+            header.chain_hash,
+            header.state_hash
         ),
-        None => {}
+        None => "No block has a certificate under unrevoked keys.".to_owned(),
+    };
+    if report.uncertified_block_count > 0 {
+        write!(
+            text,
+            "\nNot proved: blocks {} to {}, with {} transfers, which no such certificate covers. A \
+             restore cuts them.",
+            report.last_height + 1 - report.uncertified_block_count,
+            report.last_height,
+            report.transfer_count - report.certified_transfer_count
+        )?;
+    }
+    if report.first_height > 1 {
+        text.push_str(
+            "\nNot replayed, because the log does not start at block 1: outcomes, unique ids, \
+             evidence and history without a running hash were not checked. If the node has an \
+             archive directory, pass --archive.",
+        );
     }
     if report.is_checkpoint_unconfirmed {
         text.push_str(
-            "\nThe log has no certificate for the checkpoint's block, so its accounts and id window \
-             were not confirmed. A node that starts on a wrong checkpoint halts at its first block.",
+            "\nNot proved: the checkpoint's accounts and id window, which no such certificate \
+             covers. A restore needs a certificate from the running nodes.",
         );
     }
+    text.push_str(describe_completeness(report.completeness));
     if report.torn_tail_bytes > 0 {
         write!(
             text,

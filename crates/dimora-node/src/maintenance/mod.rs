@@ -1,4 +1,5 @@
-//! The maintenance thread: retention, the scrub and its repairs, and the disk space warning.
+//! The maintenance thread: retention, the scrub and its repairs, the history's rebuild, and the
+//! disk space warning.
 //!
 //! Nothing here is needed for ordering, so a failure is logged and retried, and never stops the
 //! node.
@@ -9,7 +10,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_storage::{Maintenance, Reader, RepairError, ScrubStep, StorageError};
+use dimora_storage::{
+    LOW_SPACE_PERCENT, Maintenance, Reader, RepairError, ScrubStep, StorageError,
+};
 use dimora_types::{Height, NodeId};
 use peer_source::PeerSource;
 pub use peer_source::RepairInbox;
@@ -25,7 +28,8 @@ use crate::peers::OutboundLinks;
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETENTION_INTERVAL: Duration = Duration::from_secs(1);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
-const LOW_SPACE_PERCENT: u64 = 15;
+/// How long the history's rebuild works before the other tasks get a turn.
+const REBUILD_TURN: Duration = Duration::from_millis(200);
 
 /// The delay after a scrub pass. It is the shorter one while damage remains, doubling each time.
 const MIN_PASS_DELAY: Duration = Duration::from_secs(1);
@@ -72,12 +76,28 @@ pub fn spawn_maintenance(
     })
 }
 
+/// Repeats `execute` while it waits for a damaged block. Returns `None` if the node stops meanwhile.
+pub fn wait_for_repair<T>(
+    stop_signal: &CancellationToken,
+    mut execute: impl FnMut() -> Result<T, StorageError>,
+) -> Result<Option<T>, StorageError> {
+    loop {
+        match execute() {
+            Err(StorageError::AwaitingRepair(_)) if stop_signal.is_cancelled() => return Ok(None),
+            Err(StorageError::AwaitingRepair(_)) => std::thread::sleep(STOP_POLL_INTERVAL),
+            result => return result.map(Some),
+        }
+    }
+}
+
 impl MaintenanceThread {
     fn run_tasks(mut self) {
-        let tasks: [Task; 3] = [
+        let tasks: [Task; 5] = [
             Self::check_space,
             Self::apply_retention,
             Self::scrub_segment,
+            Self::repair_awaited_block,
+            Self::rebuild_history,
         ];
         let mut schedule = tasks.map(|task| (task, Instant::now()));
         while !self.stop_signal.is_cancelled() {
@@ -116,12 +136,38 @@ impl MaintenanceThread {
     }
 
     fn apply_retention(&mut self) -> Result<Duration, StorageError> {
+        self.maintenance.read_backup_time()?;
         let has_moved = self.maintenance.process_sealed_segments()?;
         Ok(if has_moved {
             Duration::ZERO
         } else {
             RETENTION_INTERVAL
         })
+    }
+
+    fn repair_awaited_block(&mut self) -> Result<Duration, StorageError> {
+        if self.maintenance.prioritize_awaited_block()
+            && let ScrubStep::Damaged(heights) = self.maintenance.scrub_next_segment()?
+        {
+            if self.repair_blocks(heights.clone())? {
+                return Ok(Duration::ZERO);
+            }
+            tracing::warn!(
+                ?heights,
+                "execution waits for these blocks; if no node has them, restore a backup"
+            );
+        }
+        Ok(RETENTION_INTERVAL)
+    }
+
+    fn rebuild_history(&mut self) -> Result<Duration, StorageError> {
+        let start = Instant::now();
+        while self.maintenance.rebuild_history()? {
+            if start.elapsed() >= REBUILD_TURN {
+                return Ok(Duration::ZERO);
+            }
+        }
+        Ok(RETENTION_INTERVAL)
     }
 
     fn scrub_segment(&mut self) -> Result<Duration, StorageError> {
@@ -133,6 +179,7 @@ impl MaintenanceThread {
                 self.unrepaired_count += i64::from(!self.repair_blocks(heights)?);
                 Ok(Duration::ZERO)
             }
+            ScrubStep::AwaitingSeal => Ok(MIN_PASS_DELAY),
             ScrubStep::PassComplete => {
                 let unrepaired_count = std::mem::take(&mut self.unrepaired_count);
                 self.context.metrics.damaged_segments.set(unrepaired_count);

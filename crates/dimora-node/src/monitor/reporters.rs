@@ -1,7 +1,7 @@
 //! The tasks that keep the service status current and send it to the peers.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use dimora_consensus::{Envelope, Recipient};
 use dimora_storage::Reader;
@@ -38,7 +38,7 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
     loop {
         service.set_storage_figures(StorageFigures {
             oldest_block_height: reader.get_first_height(),
-            backup_age: None,
+            backup_age: read_backup_age(&reader),
         });
         let is_available = context.check_availability().is_ok();
         let status = service.build_service_status(is_available, Instant::now());
@@ -48,4 +48,9 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
         });
         tokio::time::sleep(REPORT_INTERVAL).await;
     }
+}
+
+fn read_backup_age(reader: &Reader) -> Option<Duration> {
+    let since_epoch = Duration::from_millis(reader.get_last_backup_time()?.0);
+    Some((UNIX_EPOCH + since_epoch).elapsed().unwrap_or_default())
 }

@@ -10,6 +10,7 @@ use super::CoreEvent;
 use crate::context::Context;
 use crate::error::NodeError;
 use crate::lifecycle::Threads;
+use crate::maintenance::wait_for_repair;
 
 /// The core stops acking and delivering while execution is behind, which bounds the queue.
 /// Dropping this handle writes a checkpoint and ends the thread.
@@ -29,6 +30,7 @@ pub fn spawn_executor(
 ) -> Result<BlockQueue, NodeError> {
     let (sender, blocks) = mpsc::channel::<(Arc<Block>, Instant)>();
     let context = context.clone();
+    let stop_signal = threads.stop_signal().clone();
     threads.spawn("execute", move || {
         let metrics = &context.metrics;
         context.command_inbox.record_ledger(&executor, Vec::new());
@@ -41,7 +43,8 @@ pub fn spawn_executor(
             metrics
                 .execution_delay_ms
                 .set_usage((start - queued_at).as_millis() as usize);
-            let executed = executor.compute_result(&block)?;
+            let result = wait_for_repair(&stop_signal, || executor.compute_result(&block));
+            let Some(executed) = result? else { break };
             metrics
                 .execution_seconds
                 .observe(start.elapsed().as_secs_f64());

@@ -57,12 +57,14 @@ async fn node_joins_from_a_running_peers_snapshot_and_serves_in_a_bare_quorum() 
         FileDisk::open_read_only(&source).unwrap(),
         FileDisk::open(&path).unwrap(),
     );
-    copy_store(
+    create_backup(
         Arc::new(source),
-        None,
         Arc::new(target),
         &cluster.spec.file,
-        BackupScope::Snapshot,
+        &BackupOptions {
+            scope: BackupScope::Snapshot,
+            ..BackupOptions::default()
+        },
     )
     .unwrap();
     assert!(!path.join(FIRST_SEGMENT_NAME).exists());

@@ -75,7 +75,10 @@ impl Simulation {
             Task::Maintain => return self.run_maintenance(host),
             Task::Input(input) => self.deliver_input(host, input),
             Task::Commit { writes, then_send } => self.commit_writes(host, &writes, then_send)?,
-            Task::Execute(block) => self.execute_block(host, block)?,
+            Task::Execute(block) => {
+                process.unexecuted_blocks.push_back(block);
+                self.execute_blocks(host)?;
+            }
             Task::Submit { request, is_resend } => self.admit_request(host, request, is_resend),
         }
         self.schedule_poll(host, now + self.config.poll_delay);
@@ -204,6 +207,20 @@ impl Simulation {
             self.send_envelope(host, envelope)?;
         }
         self.deliver_input(host, Input::Durable);
+        Ok(())
+    }
+
+    pub(super) fn execute_blocks(&mut self, host: usize) -> CheckResult {
+        while let Some(process) = &mut self.hosts[host].process
+            && let Some(block) = process.unexecuted_blocks.front().cloned()
+        {
+            match process.executor.execute_log(block.height() - 1) {
+                Ok(true) => drop(process.unexecuted_blocks.pop_front()),
+                Ok(false) => break,
+                Err(error) => return self.handle_storage_error(host, &error),
+            }
+            self.execute_block(host, block)?;
+        }
         Ok(())
     }
 

@@ -90,6 +90,8 @@ pub struct Process {
     pub connected_peers: Vec<bool>,
     /// The tasks that became due during a pause.
     pub deferred_tasks: Vec<Task>,
+    /// Blocks that are due. They stay here while execution waits for the repair of an earlier one.
+    pub unexecuted_blocks: std::collections::VecDeque<Arc<Block>>,
     /// Executed blocks that hold a request of `waiting_requests` and lack a certificate.
     pub uncertified_blocks: BTreeMap<Height, (Arc<Block>, ExecutedBlock)>,
     pub waiting_requests: HashSet<Digest>,

@@ -216,6 +216,7 @@ impl Simulation {
             executor_busy_until: self.now,
             connected_peers: vec![false; self.committee.node_count()],
             deferred_tasks: Vec::new(),
+            unexecuted_blocks: Default::default(),
             uncertified_blocks: BTreeMap::new(),
             waiting_requests: HashSet::new(),
         });

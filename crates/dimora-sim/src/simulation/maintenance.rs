@@ -44,8 +44,10 @@ impl RepairSource for PeerDisk {
 impl Simulation {
     pub(super) fn run_maintenance(&mut self, host: usize) -> CheckResult {
         self.schedule_task(host, self.now + MAINTENANCE_INTERVAL, Task::Maintain);
-        self.maintain_store(host)
-            .or_else(|error| self.handle_storage_error(host, &error))
+        match self.maintain_store(host) {
+            Ok(()) => self.execute_blocks(host),
+            Err(error) => self.handle_storage_error(host, &error),
+        }
     }
 
     /// Only a disk that has been damaged is scrubbed, because a pass reads the whole log.
@@ -57,9 +59,10 @@ impl Simulation {
             match self.get_process(host).maintenance.scrub_next_segment()? {
                 ScrubStep::Intact { .. } => {}
                 ScrubStep::Damaged(heights) => self.repair_blocks(host, heights)?,
-                ScrubStep::PassComplete => break,
+                ScrubStep::AwaitingSeal | ScrubStep::PassComplete => break,
             }
         }
+        while self.get_process(host).maintenance.rebuild_history()? {}
         Ok(())
     }
 

@@ -124,7 +124,11 @@ fn restart_after_catching_up_does_not_hide_an_old_disk() -> TestResult {
 #[test]
 fn one_flipped_bit_changes_no_answer() -> TestResult {
     let mut report_count = 0;
-    for seed in 0..24 {
+    // Only a bit of the journal's current content costs votes, so that may take further seeds.
+    for seed in 0..200 {
+        if seed >= 24 && report_count > 0 {
+            break;
+        }
         let (mut simulation, _) = start_cluster(build_small_config(seed, 4))?;
         simulation.run_for(from_s(1))?;
         simulation.damage_disk(NODE, DiskDamage::FlipBits { bit_count: 1 });
@@ -132,10 +136,7 @@ fn one_flipped_bit_changes_no_answer() -> TestResult {
         check_bare_quorum(&mut simulation, NODE, from_s(15))?;
         report_count += usize::from(has_reported_loss(&simulation, NODE));
     }
-    assert!(
-        report_count > 0,
-        "no flipped bit hit the journal or the newest segment"
-    );
+    assert!(report_count > 0, "no flipped bit hit the journal");
     Ok(())
 }
 

@@ -1,12 +1,17 @@
 //! [`Disk`] on a directory of the local file system.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use super::{Disk, DiskFile, DiskSpace};
+
+/// Payments are stored in clear, so only the owner may read them.
+const FILE_MODE: u32 = 0o600;
+const DIRECTORY_MODE: u32 = 0o700;
 
 /// A directory of the local file system.
 pub struct FileDisk {
@@ -60,7 +65,8 @@ impl FileDisk {
         options
             .read(true)
             .write(self.is_writable)
-            .create_new(is_new);
+            .create_new(is_new)
+            .mode(FILE_MODE);
         Ok(Arc::new(options.open(self.directory.join(name))?))
     }
 }
@@ -70,7 +76,10 @@ fn create_directory(directory: &Path) -> io::Result<()> {
         return Ok(());
     };
     create_directory(parent)?;
-    fs::create_dir_all(directory)?;
+    DirBuilder::new()
+        .recursive(true)
+        .mode(DIRECTORY_MODE)
+        .create(directory)?;
     File::open(parent)?.sync_all()
 }
 
@@ -106,6 +115,10 @@ impl Disk for FileDisk {
         File::open(&self.directory)?.sync_all()
     }
 
+    fn get_device_id(&self) -> io::Result<Option<u64>> {
+        Ok(Some(fs::metadata(&self.directory)?.dev()))
+    }
+
     fn get_space(&self) -> io::Result<Option<DiskSpace>> {
         let statistics = fs4::statvfs(&self.directory)?;
         Ok(Some(DiskSpace {
@@ -134,6 +147,14 @@ impl DiskFile for File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    /// The inode number and the birth time in nanoseconds. No copy or archive tool can set them.
+    fn get_creation_id(&self) -> io::Result<Option<u128>> {
+        let metadata = self.metadata()?;
+        let birth_time = metadata.created().ok();
+        let birth_time = birth_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok(birth_time.map(|time| time.as_nanos() << 64 | u128::from(metadata.ino())))
     }
 
     #[cfg(target_os = "linux")]

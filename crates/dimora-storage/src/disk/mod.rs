@@ -5,11 +5,13 @@
 //! unsynced changes may survive, and an unsynced write may be torn at any byte.
 
 mod file;
+mod prefixed;
 
 use std::io;
 use std::sync::Arc;
 
 pub use file::FileDisk;
+pub(crate) use prefixed::PrefixedDisk;
 
 /// One flat directory. File names contain no path separator.
 pub trait Disk: Send + Sync {
@@ -35,6 +37,11 @@ pub trait Disk: Send + Sync {
     fn get_space(&self) -> io::Result<Option<DiskSpace>> {
         Ok(None)
     }
+
+    /// Returns a number that the directories of one file system share, or `None` if it is unknown.
+    fn get_device_id(&self) -> io::Result<Option<u64>> {
+        Ok(None)
+    }
 }
 
 /// An open file. It follows its content through renames.
@@ -53,6 +60,12 @@ pub trait DiskFile: Send + Sync {
 
     /// Makes the content and the size durable.
     fn sync(&self) -> io::Result<()>;
+
+    /// Returns a number that stays with this file through renames, that no copy of it has, and that
+    /// nobody could predict before its creation. `None` if the file system has no such number.
+    fn get_creation_id(&self) -> io::Result<Option<u128>> {
+        Ok(None)
+    }
 
     /// Advises that the synced content will not be read soon. It changes no content.
     fn release_cache(&self) {}

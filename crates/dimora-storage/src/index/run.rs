@@ -52,13 +52,15 @@ pub(super) fn get_bucket_offset(index: u64) -> u64 {
 }
 
 pub(crate) fn remove_runs(directory: &DataDirectory, numbers: &[u64]) -> Result<()> {
-    let mut names = numbers.iter().map(|number| RUN_NAMES.format_name(*number));
+    let mut names = numbers
+        .iter()
+        .map(|number| directory.run_names.format_name(*number));
     names.try_for_each(|name| directory.remove_file(&name))
 }
 
 impl Run {
     pub fn open(directory: &DataDirectory, descriptor: RunDescriptor) -> Result<Self> {
-        let file = directory.open_file(&RUN_NAMES.format_name(descriptor.number))?;
+        let file = directory.open_file(&directory.run_names.format_name(descriptor.number))?;
         let has_valid_counts = (1..=descriptor.size_bytes / BUCKET_BYTES as u64)
             .contains(&descriptor.bucket_count)
             && descriptor.entry_count <= descriptor.size_bytes;

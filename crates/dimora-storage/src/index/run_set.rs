@@ -206,6 +206,14 @@ impl RunSet {
         self.merge_slots.clear();
     }
 
+    /// Takes over the removal of the runs of `replaced`, which is no longer read.
+    pub fn supersede(&mut self, replaced: &mut Self) {
+        replaced.stop_merges();
+        let numbers = replaced.runs.iter().map(|run| run.descriptor.number);
+        self.obsolete_numbers.extend(numbers);
+        self.obsolete_numbers.append(&mut replaced.obsolete_numbers);
+    }
+
     pub fn take_obsolete_numbers(&mut self) -> Vec<u64> {
         std::mem::take(&mut self.obsolete_numbers)
     }

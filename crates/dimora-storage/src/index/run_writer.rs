@@ -1,7 +1,7 @@
 //! Writes a run from entries in hash order, with constant memory.
 
 use super::bucket::{Bucket, FilterMask, compute_bucket_count, select_bucket};
-use super::run::{RUN_NAMES, Run, RunDescriptor, get_bucket_offset};
+use super::run::{Run, RunDescriptor, get_bucket_offset};
 use crate::directory::DataDirectory;
 use crate::error::Result;
 use crate::record::{RawBytes, RecordFile, RecordKind};
@@ -43,7 +43,7 @@ impl OutputRegion {
 
 impl RunWriter {
     pub fn create(directory: &DataDirectory, number: u64, max_entry_count: u64) -> Result<Self> {
-        let file = directory.create_file(&RUN_NAMES.format_name(number))?;
+        let file = directory.create_file(&directory.run_names.format_name(number))?;
         let bucket_count = compute_bucket_count(max_entry_count);
         let data_offset = get_bucket_offset(bucket_count);
         Ok(Self {

@@ -12,7 +12,7 @@ use super::segment::{
 };
 use crate::commit::{CommitWriter, Sequences};
 use crate::directory::DataDirectory;
-use crate::error::{Result, StorageError};
+use crate::error::{Result, StorageError, tolerate_damage};
 use crate::record::RecordKind;
 
 /// A full segment is sealed only once the pending batches, which the next segment repeats, are
@@ -103,6 +103,10 @@ impl LogAppender {
             .iter()
             .for_each(|batch| successor.add_batch(batch));
         Ok(successor)
+    }
+
+    pub fn last_proposal(&self) -> Option<&Arc<SignedProposal>> {
+        self.last_proposal.as_ref()
     }
 
     pub fn last_height(&self) -> Height {
@@ -229,6 +233,17 @@ impl LogAppender {
         self.new_offsets
             .certificates
             .insert(certificate.header.height, offset);
+    }
+
+    /// Adds the intact certificates of `segment`.
+    pub fn copy_certificates(&mut self, segment: &Segment) -> Result<()> {
+        for offset in segment.table.certificates.values() {
+            let certificate = segment.file.read_value(*offset, RecordKind::Certificate);
+            if let Some(certificate) = tolerate_damage(certificate)? {
+                self.add_certificate(&certificate);
+            }
+        }
+        Ok(())
     }
 
     pub fn take_new_offsets(&mut self) -> SegmentTable {

@@ -6,12 +6,14 @@
 //! block. So recovery reads one segment, and any sealed segment can be moved or rewritten alone.
 
 mod appender;
+mod archive_list;
 mod batch_record;
 mod reader;
 mod request_table;
 mod segment;
 
 pub(crate) use appender::LogAppender;
+pub(crate) use archive_list::{ARCHIVE_LIST_NAME, ArchiveList};
 pub(crate) use batch_record::OPTIONAL_BATCH_BYTES;
 pub(crate) use reader::{LogReader, read_table};
 pub(crate) use segment::{SEGMENT_NAMES, Segment, SegmentScan, StoredBlock, TABLE_NAMES};

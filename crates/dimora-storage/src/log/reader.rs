@@ -5,10 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
-use dimora_types::{Block, BlockCertificate, ClusterFile, Height, SignedProposal};
+use dimora_types::{Block, BlockCertificate, Height, SignedProposal};
 use parking_lot::Mutex;
 
+use super::archive_list::{ARCHIVE_LIST_NAME, ArchiveList};
 use super::segment::{SEGMENT_NAMES, Segment, SegmentScan, SegmentTable, StoredBlock, TABLE_NAMES};
 use crate::commit::FIRST_RECORD_OFFSET;
 use crate::directory::DataDirectory;
@@ -22,6 +24,8 @@ const MAX_OPEN_SEGMENT_COUNT: usize = 8;
 pub(crate) struct LogReader {
     pub directory: DataDirectory,
     pub archive: Option<DataDirectory>,
+    /// Set by the scrub, which can repair only a sealed segment, and cleared by the writer.
+    pub is_seal_requested: AtomicBool,
     state: Mutex<LogState>,
 }
 
@@ -30,6 +34,7 @@ struct LogState {
     /// Of all segments, the active one included.
     first_heights: BTreeSet<Height>,
     active: Option<Segment>,
+    archive_list: ArchiveList,
     open_segments: VecDeque<Arc<Segment>>,
     /// Certificates that wait for the next write to the log.
     unwritten_certificates: BTreeMap<Height, Arc<BlockCertificate>>,
@@ -45,13 +50,7 @@ impl LogState {
 }
 
 impl LogReader {
-    pub fn open_disks(
-        disk: Arc<dyn Disk>,
-        archive: Option<Arc<dyn Disk>>,
-        cluster: &ClusterFile,
-        seed: u128,
-    ) -> Result<Self> {
-        let directory = DataDirectory::new(disk, *cluster.cluster_id(), seed);
+    pub fn open(directory: DataDirectory, archive: Option<Arc<dyn Disk>>) -> Result<Self> {
         let archive = archive.map(|disk| directory.with_disk(disk));
         let mut state = LogState::default();
         for directory in archive.iter().chain([&directory]) {
@@ -63,8 +62,38 @@ impl LogReader {
         Ok(Self {
             directory,
             archive,
+            is_seal_requested: AtomicBool::new(false),
             state: Mutex::new(state),
         })
+    }
+
+    /// Leaves out the archived segments that this node has neither written nor checked.
+    pub fn exclude_unchecked_segments(&mut self) -> Result<()> {
+        let Some(archive) = &self.archive else {
+            return Ok(());
+        };
+        let state = self.state.get_mut();
+        state.archive_list = ArchiveList::open(&self.directory, archive)?;
+        let unchecked_heights = &state.archive_list.unchecked_heights;
+        (state.first_heights).retain(|height| !unchecked_heights.contains(height));
+        let local_heights = self.directory.list_numbers(SEGMENT_NAMES)?;
+        (state.first_heights).extend(local_heights.into_iter().filter(|height| *height > 0));
+        Ok(())
+    }
+
+    /// Returns the first height of the last unchecked segment of the archive in `heights`.
+    pub fn find_unchecked_segment(&self, heights: Range<Height>) -> Option<Height> {
+        let state = self.state.lock();
+        let mut found = state.archive_list.unchecked_heights.range(heights);
+        found.next_back().copied()
+    }
+
+    /// Records that this node has written `segment` to the archive.
+    pub fn add_archived_segment(&self, segment: &Segment) -> Result<()> {
+        let (first_height, file) = (segment.first_height, &segment.file);
+        let list = (self.state.lock().archive_list).add_segment(first_height, file)?;
+        self.directory
+            .write_value_with_copy(ARCHIVE_LIST_NAME, &list)
     }
 
     /// Returns the first height of every segment, in ascending order.
@@ -103,13 +132,13 @@ impl LogReader {
         [&self.directory].into_iter().chain(&self.archive)
     }
 
-    /// Scans the newest segment and makes it the active one. Returns `None` if there is none, or
-    /// if its file header is damaged; the newest readable segment is then the active one.
+    /// Scans the newest segment whose position in the chain is readable, and makes it the active one.
     pub fn activate_last_segment(&self) -> Result<Option<SegmentScan>> {
-        for (age, first_height) in self.list_segments().into_iter().rev().enumerate() {
-            if let Some(scan) = tolerate_damage(self.scan_segment(first_height))? {
+        for first_height in self.list_segments().into_iter().rev() {
+            let scan = tolerate_damage(self.scan_segment(first_height))?;
+            if let Some(scan) = scan.filter(|scan| scan.last_height() >= first_height - 1) {
                 self.activate_segment(scan.segment.clone());
-                return Ok((age == 0).then_some(scan));
+                return Ok(Some(scan));
             }
         }
         Ok(None)
@@ -289,8 +318,13 @@ impl LogReader {
     }
 
     fn open_file(&self, name: &str) -> Result<(&DataDirectory, RecordFile)> {
+        let is_unchecked = |height| {
+            self.find_unchecked_segment(height..Height::saturating_add(height, 1))
+                .is_some()
+        };
+        let is_excluded = || SEGMENT_NAMES.parse_name(name).is_some_and(is_unchecked);
         match (self.directory.open_file(name), &self.archive) {
-            (Err(error), Some(archive)) if error.is_damage() => {
+            (Err(error), Some(archive)) if error.is_damage() && !is_excluded() => {
                 Ok((archive, archive.open_file(name)?))
             }
             (result, _) => Ok((&self.directory, result?)),

@@ -12,7 +12,7 @@ use dimora_types::{
 use super::batch_record::BatchDecoder;
 use crate::commit::{CommitScanner, Sequences};
 use crate::directory::NamePattern;
-use crate::error::{Result, StorageError};
+use crate::error::{Result, StorageError, tolerate_damage};
 use crate::record::{Record, RecordFile, RecordKind};
 
 pub(crate) const SEGMENT_NAMES: NamePattern = NamePattern {
@@ -152,7 +152,7 @@ pub(crate) struct SegmentScan {
 }
 
 impl SegmentScan {
-    /// Verifies every checksum. Damaged commits are skipped.
+    /// Verifies every checksum. Damaged records are skipped.
     pub fn scan_file(file: RecordFile, first_height: Height) -> Result<Self> {
         let mut scanner = CommitScanner::new(&file)?;
         let mut scan = Self {
@@ -179,8 +179,11 @@ impl SegmentScan {
             if scanner.has_stopped_at_damage()? {
                 scan.damage_offset.get_or_insert(scan.valid_bytes);
             }
-            if !scanner.skip_damage()? {
+            let Some(records) = scanner.skip_damage()? else {
                 return Ok(scan);
+            };
+            for record in records {
+                scan.add_record(record)?;
             }
         }
     }
@@ -207,18 +210,27 @@ impl SegmentScan {
         Ok(())
     }
 
+    pub fn check_damage(&self) -> Result<()> {
+        let file = &self.segment.file;
+        self.damage_offset
+            .map_or(Ok(()), |offset| Err(file.report_damage(offset)))
+    }
+
     pub fn last_height(&self) -> Height {
         self.last_proposal
             .as_ref()
             .map_or(0, |proposal| proposal.height())
     }
 
-    /// Returns the batches above the last block's cut with their offsets, in the order of writing.
+    /// Returns the intact batches above the last block's cut with their offsets, in the order of writing.
     pub fn read_pending_batches(&self) -> Result<Vec<(u64, Arc<SignedBatch>)>> {
         let (mut batches, mut decoder) = (Vec::new(), BatchDecoder::new(self.segment.file.clone()));
         for &offset in &self.unreferenced_batches {
-            let batch = decoder.decode_batch(&decoder.read_record(offset)?, None)?;
-            if is_above_cut(&batch, self.last_proposal.as_deref()) {
+            let stored = decoder.read_record(offset);
+            let batch = stored.and_then(|stored| decoder.decode_batch(&stored, None));
+            if let Some(batch) = tolerate_damage(batch)?
+                && is_above_cut(&batch, self.last_proposal.as_deref())
+            {
                 batches.push((offset, batch));
             }
         }

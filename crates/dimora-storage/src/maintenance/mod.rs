@@ -2,12 +2,18 @@
 //!
 //! It has no clock or thread of its own. The caller runs one step at a time and sets the pace.
 
+mod adoption;
 mod compaction;
+mod history_rebuild;
 mod repair;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
-use dimora_types::Height;
+use dimora_types::{Height, Timestamp};
+use history_rebuild::HistoryRebuild;
+pub(crate) use history_rebuild::REBUILD_PREFIX;
 pub use repair::{RepairError, RepairSource};
 
 use crate::commit::Sequences;
@@ -15,7 +21,7 @@ use crate::directory::DataDirectory;
 use crate::disk::DiskSpace;
 use crate::error::{IoContext, Result, StorageError, tolerate_damage};
 use crate::log::{LogAppender, LogReader, SEGMENT_NAMES, Segment, TABLE_NAMES, read_table};
-use crate::reader::Reader;
+use crate::reader::{BACKUP_TIME_NAMES, Reader};
 
 /// A gap in the log is fetched from its end in segments of this many blocks.
 const MAX_FETCHED_BLOCK_COUNT: u64 = 1024;
@@ -43,7 +49,10 @@ pub enum ScrubStep {
     },
     /// These blocks need [`Maintenance::repair_blocks`].
     Damaged(Range<Height>),
-    /// Every sealed segment has been visited. The next step starts another pass.
+    /// The active segment is damaged. The next group commit seals it, and a step after that
+    /// reports its blocks.
+    AwaitingSeal,
+    /// Every segment has been visited. The next step starts another pass.
     PassComplete,
 }
 
@@ -54,6 +63,9 @@ pub struct Maintenance {
     scrubbed_from: Height,
     /// The segments below this height need no table from memory and no compaction.
     processed_below: Height,
+    history_rebuild: Option<HistoryRebuild>,
+    /// The first heights of unchecked archived segments that do not fit the hash chain.
+    rejected_heights: BTreeSet<Height>,
 }
 
 impl Maintenance {
@@ -68,6 +80,8 @@ impl Maintenance {
             retention,
             scrubbed_from: Height::MAX,
             processed_below,
+            history_rebuild: None,
+            rejected_heights: BTreeSet::new(),
         })
     }
 
@@ -78,6 +92,13 @@ impl Maintenance {
             .disk
             .get_space()
             .add_context("measure", "the data directory")
+    }
+
+    /// Updates [`Reader::get_last_backup_time`], which another process sets.
+    pub fn read_backup_time(&self) -> Result<()> {
+        let mut times = self.reader.log.directory.list_numbers(BACKUP_TIME_NAMES)?;
+        *self.reader.last_backup_time.lock() = times.pop().map(Timestamp);
+        Ok(())
     }
 
     /// Compacts newly sealed segments, saves their tables, and applies the retention to at most
@@ -133,10 +154,17 @@ impl Maintenance {
         let Some(file) = tolerate_damage(log.directory.open_file(&name))? else {
             return Ok(false);
         };
+        if log
+            .find_unchecked_segment(first_height..first_height + 1)
+            .is_some()
+        {
+            archive.quarantine_file(&name)?;
+        }
         archive.copy_file(&file)?;
         let segment =
             crate::log::SegmentScan::scan_file(archive.open_file(&name)?, first_height)?.segment;
         save_table(archive, &segment)?;
+        log.add_archived_segment(&segment)?;
         // This closes the local file, so that removing it frees its space.
         log.insert_segment(segment);
         remove_segment(&log.directory, first_height)?;
@@ -153,10 +181,26 @@ impl Maintenance {
         Ok(true)
     }
 
-    /// Verifies every checksum of the next sealed segment. Unless the store prunes, blocks before
+    /// If execution waits for a block, makes its segment the next to be scrubbed, and returns true.
+    pub fn prioritize_awaited_block(&mut self) -> bool {
+        let ranges = self.reader.log.list_sealed_ranges();
+        let Some(height) = self.reader.get_awaited_height() else {
+            return false;
+        };
+        let range = ranges.iter().find(|range| range.contains(&height));
+        self.scrubbed_from = range.map_or(Height::MAX, |range| range.end);
+        true
+    }
+
+    /// Verifies every checksum of the next segment. Unless the store prunes, blocks before
     /// the first segment count as damaged, so a node that joined from a snapshot fetches them.
     pub fn scrub_next_segment(&mut self) -> Result<ScrubStep> {
         let log = &self.reader.log;
+        if self.scrubbed_from == Height::MAX
+            && let Some(first_height) = log.list_segments().pop()
+        {
+            return self.scrub_active_segment(first_height);
+        }
         let ranges = log.list_sealed_ranges();
         let Some(heights) = ranges
             .into_iter()
@@ -165,7 +209,7 @@ impl Maintenance {
             let first_height = log.get_first_height();
             let keeps_history = !matches!(self.retention, Retention::Prune { .. });
             if keeps_history && first_height > 1 && self.scrubbed_from >= first_height {
-                return Ok(self.report_gap(1..first_height));
+                return self.report_gap(1..first_height);
             }
             self.scrubbed_from = Height::MAX;
             return Ok(ScrubStep::PassComplete);
@@ -178,8 +222,11 @@ impl Maintenance {
         let stored_end = blocks
             .last_key_value()
             .map_or(heights.start, |(height, _)| height.saturating_add(1));
-        if heights.end.saturating_sub(stored_end) > MAX_FETCHED_BLOCK_COUNT {
-            return Ok(self.report_gap(stored_end..heights.end));
+        let gap = stored_end.min(heights.end)..heights.end;
+        if gap.end - gap.start > MAX_FETCHED_BLOCK_COUNT
+            || log.find_unchecked_segment(gap.clone()).is_some()
+        {
+            return self.report_gap(gap);
         }
         if scan.damage_offset.is_some()
             || scan.valid_bytes != size_bytes
@@ -194,13 +241,33 @@ impl Maintenance {
         Ok(ScrubStep::Intact { size_bytes })
     }
 
+    /// A commit that is being written looks like a torn tail, which is no damage.
+    fn scrub_active_segment(&mut self, first_height: Height) -> Result<ScrubStep> {
+        let log = &self.reader.log;
+        let scan = tolerate_damage(log.scan_segment(first_height))?;
+        let Some(scan) = scan.filter(|scan| scan.damage_offset.is_none()) else {
+            log.is_seal_requested.store(true, Ordering::Relaxed);
+            return Ok(ScrubStep::AwaitingSeal);
+        };
+        self.scrubbed_from = first_height;
+        Ok(ScrubStep::Intact {
+            size_bytes: scan.valid_bytes,
+        })
+    }
+
     /// Reports the end of `gap`. The pass returns to the rest only if the repair succeeds.
-    fn report_gap(&mut self, gap: Range<Height>) -> ScrubStep {
+    fn report_gap(&mut self, gap: Range<Height>) -> Result<ScrubStep> {
+        let unchecked_height = self.reader.log.find_unchecked_segment(gap.clone());
+        if let Some(first_height) = unchecked_height
+            && let Some(size_bytes) = self.adopt_segment(first_height..gap.end)?
+        {
+            return Ok(ScrubStep::Intact { size_bytes });
+        }
         let start = gap
             .start
             .max(gap.end.saturating_sub(MAX_FETCHED_BLOCK_COUNT));
         self.scrubbed_from = self.scrubbed_from.min(start);
-        ScrubStep::Damaged(start..gap.end)
+        Ok(ScrubStep::Damaged(start..gap.end))
     }
 }
 
@@ -212,6 +279,9 @@ fn install_segment(
 ) -> Result<()> {
     let segment = appender.publish(directory, Sequences::default())?;
     save_table(directory, &segment)?;
+    if !std::ptr::eq(directory, &log.directory) {
+        log.add_archived_segment(&segment)?;
+    }
     log.insert_segment(segment);
     Ok(())
 }

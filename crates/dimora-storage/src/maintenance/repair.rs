@@ -7,11 +7,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use dimora_types::{
-    Block, BlockCertificate, Committee, Digest, Height, SignedBatch, SignedProposal,
+    Block, BlockCertificate, ChainError, Committee, Digest, Height, SignedBatch, SignedProposal,
+    admit_block, admit_certificate, admit_proposal,
 };
 
 use super::{Maintenance, install_segment};
-use crate::chain::{ChainError, assemble_block};
+use crate::directory::DataDirectory;
 use crate::error::StorageError;
 use crate::log::LogAppender;
 
@@ -45,11 +46,22 @@ impl Maintenance {
         committee: &Committee,
         source: &mut dyn RepairSource,
     ) -> Result<(), RepairError> {
+        let log = self.reader.log.clone();
+        let opened = log.open_segment_file(heights.start);
+        let directory = opened.map_or(&log.directory, |(directory, _)| directory);
+        self.write_segment(directory, heights, committee, source)
+    }
+
+    pub(super) fn write_segment(
+        &mut self,
+        directory: &DataDirectory,
+        heights: Range<Height>,
+        committee: &Committee,
+        source: &mut dyn RepairSource,
+    ) -> Result<(), RepairError> {
         let log = &self.reader.log;
         let expected_last = log.read_segment_start(heights.end)?;
         let mut parent = self.find_parent(heights.start, committee, source)?;
-        let opened = log.open_segment_file(heights.start);
-        let directory = opened.map_or(&log.directory, |(directory, _)| directory);
         let mut appender = LogAppender::create(directory, parent.clone())?;
         for height in heights.clone() {
             let (block, certificate) = match self.reader.read_block(height)? {
@@ -65,7 +77,8 @@ impl Maintenance {
                     cause: ChainError::WrongParent,
                 });
             }
-            appender.add_block(&block)?;
+            // The compact form stores no field of a batch that its digest does not cover.
+            appender.add_compact_block(&block)?;
             certificate.inspect(|certificate| appender.add_certificate(certificate));
             parent = Some(block.proposal);
             appender.sync_large_commit()?;
@@ -100,7 +113,7 @@ impl Maintenance {
         }
         let fetched = source.fetch_proposal(height).map(|(proposal, _)| proposal);
         let proposal =
-            fetched.filter(|p| p.height() == height && p.is_authentic(&committee.with_all_keys()));
+            fetched.filter(|p| p.height() == height && admit_proposal(committee, p).is_ok());
         proposal.map(Some).ok_or(RepairError::Unavailable(height))
     }
 }
@@ -114,15 +127,10 @@ fn fetch_block(
     let (proposal, certificate) = source
         .fetch_proposal(height)
         .ok_or(RepairError::Unavailable(height))?;
-    let block = assemble_block(committee, parent, proposal, |digest| {
+    let block = admit_block(committee, parent, proposal, |digest| {
         source.fetch_batch(digest)
     });
     let block = block.map_err(|cause| RepairError::Chain { height, cause })?;
-    let certificate = certificate.filter(|certificate| {
-        certificate.header.chain_hash == block.proposal.digest()
-            && certificate
-                .verify(&committee.at_height(certificate.header.height))
-                .is_ok()
-    });
+    let certificate = certificate.and_then(|it| admit_certificate(committee, &block.proposal, it));
     Ok((block, certificate))
 }

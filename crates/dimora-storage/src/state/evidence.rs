@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use dimora_types::{Evidence, View};
+use parking_lot::Mutex;
 
+use super::ReadableState;
 use crate::directory::{DataDirectory, NamePattern};
 use crate::error::{Result, tolerate_damage};
 
@@ -16,37 +18,61 @@ pub(crate) const EVIDENCE_NAMES: NamePattern = NamePattern {
 };
 
 /// The views that have evidence, with the evidence itself until it is in a file.
+#[derive(Default)]
 pub(crate) struct EvidenceSet(BTreeMap<View, Option<Box<Evidence>>>);
 
+/// Returns `unsaved`, or else reads the file of `view`.
+pub(crate) fn load_evidence(
+    directory: &DataDirectory,
+    view: View,
+    unsaved: Option<Box<Evidence>>,
+) -> Result<Evidence> {
+    match unsaved {
+        Some(evidence) => Ok(*evidence),
+        None => directory.read_value(&EVIDENCE_NAMES.format_name(view.0)),
+    }
+}
+
+/// Writes the files of the evidence that has none.
+pub(super) fn save_evidence(readable: &Mutex<ReadableState>) -> Result<()> {
+    let state = readable.lock();
+    let (directory, unsaved) = (state.directory.clone(), state.evidence.list_unsaved());
+    drop(state);
+    for (view, evidence) in unsaved {
+        directory.write_value(&EVIDENCE_NAMES.format_name(view.0), &evidence)?;
+        readable.lock().evidence.0.insert(view, None);
+    }
+    Ok(())
+}
+
 impl EvidenceSet {
-    /// Removes damaged files, which would make every later backup invalid. They are not rebuilt,
-    /// because that takes an execution of the whole log, and the other nodes serve the evidence.
-    pub(super) fn open(directory: &DataDirectory) -> Result<Self> {
-        let mut views = BTreeMap::new();
+    /// Sets damaged files aside, and returns true if there was one.
+    pub(super) fn open(directory: &DataDirectory) -> Result<(Self, bool)> {
+        let (mut views, mut is_damaged) = (BTreeMap::new(), false);
         for view in directory.list_numbers(EVIDENCE_NAMES)? {
-            let name = EVIDENCE_NAMES.format_name(view);
-            if tolerate_damage(directory.read_value::<Evidence>(&name))?.is_some() {
+            if tolerate_damage(load_evidence(directory, View(view), None))?.is_some() {
                 views.insert(View(view), None);
             } else {
-                directory.remove_file(&name)?;
+                directory.quarantine_file(&EVIDENCE_NAMES.format_name(view))?;
+                is_damaged = true;
             }
         }
-        Ok(Self(views))
+        Ok((Self(views), is_damaged))
     }
 
-    pub(super) fn insert(&mut self, view: View, evidence: Evidence) {
+    pub(super) fn count_files(&self) -> u64 {
+        self.0.values().filter(|it| it.is_none()).count() as u64
+    }
+
+    pub fn insert(&mut self, view: View, evidence: Evidence) {
         self.0.insert(view, Some(Box::new(evidence)));
     }
 
-    pub(super) fn list_unsaved(&self) -> Vec<(View, Evidence)> {
+    fn list_unsaved(&self) -> Vec<(View, Evidence)> {
         let entries = self.0.iter();
         entries
             .filter_map(|(view, evidence)| Some((*view, *evidence.clone()?)))
             .collect()
-    }
-
-    pub(super) fn mark_saved(&mut self, views: &[View]) {
-        self.0.extend(views.iter().map(|view| (*view, None)));
     }
 
     /// Returns up to `limit` views from `first_view`, each with its evidence if it has no file yet.

@@ -1,12 +1,21 @@
 //! Account history: complete chunks in an index, and each account's last chunk in memory.
+//!
+//! Entries carry their sequence numbers. One that the history has is ignored, and those that it has
+//! never seen are marked as missing. So it may be ahead of the ledger or behind it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::BorshSerialize;
+use dimora_ledger::Ledger;
 use dimora_types::{BankId, Currency, Height};
 
+use super::history_checkpoint::HistoryCheckpoint;
 use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT};
 use super::history_queue::{HistoryQueue, QueuedEntry};
+use crate::directory::DataDirectory;
 use crate::error::Result;
-use crate::index::{Index, IndexContext, IndexPolicy, Key, KeyHasher, Lookup, RunDescriptor};
+use crate::index::{Index, IndexContext, IndexPolicy, Key, KeyHasher, Lookup};
 
 /// Execution never reads history, so its filters stay on disk and its loss stops no payment.
 const POLICY: IndexPolicy = IndexPolicy {
@@ -21,42 +30,118 @@ pub(crate) struct History {
     /// By bank, then in the order of first use.
     pub(super) tails: Vec<Vec<AccountTail>>,
     pub(super) queue: HistoryQueue,
+    pub(super) context: IndexContext,
+    hash_secret: u128,
+    /// Entries or evidence are missing that an execution from block 1 would restore.
+    pub is_incomplete: bool,
 }
 
 impl History {
     pub(super) fn open(
-        context: IndexContext,
-        hasher: KeyHasher,
-        runs: &[RunDescriptor],
-        tails: Vec<Vec<AccountTail>>,
+        run_directory: DataDirectory,
+        checkpoint: HistoryCheckpoint,
+        uses_threads: bool,
     ) -> Result<Self> {
+        let context = IndexContext {
+            directory: run_directory,
+            next_run_number: Arc::new(AtomicU64::new(checkpoint.next_run_number)),
+            uses_threads,
+        };
+        Self::open_in_context(context, checkpoint)
+    }
+
+    fn open_in_context(context: IndexContext, checkpoint: HistoryCheckpoint) -> Result<Self> {
+        let hasher = KeyHasher::new(checkpoint.hash_secret);
         Ok(Self {
-            index: Index::open(context, hasher, POLICY, runs)?,
-            tails,
+            index: Index::open(context.clone(), hasher, POLICY, &checkpoint.runs)?,
+            tails: checkpoint.tails,
             queue: HistoryQueue::default(),
+            context,
+            hash_secret: checkpoint.hash_secret,
+            is_incomplete: checkpoint.is_incomplete,
         })
+    }
+
+    /// Returns an empty history whose runs can take the place of this one's.
+    pub fn create_replacement(&self) -> Result<Self> {
+        let checkpoint = HistoryCheckpoint {
+            hash_secret: self.hash_secret,
+            ..HistoryCheckpoint::default()
+        };
+        Self::open_in_context(self.context.clone(), checkpoint)
+    }
+
+    /// `replacement` must have every entry that this history has taken from its queue.
+    pub fn replace_content(&mut self, replacement: &mut Self) {
+        replacement.apply_queue();
+        std::mem::swap(&mut self.index, &mut replacement.index);
+        std::mem::swap(&mut self.tails, &mut replacement.tails);
+        self.index.run_set.supersede(&mut replacement.index.run_set);
+        self.is_incomplete = false;
+    }
+
+    /// Returns the checkpoint without its runs, which the index's flush lists.
+    pub(super) fn capture_checkpoint(&self, evidence_count: u64) -> HistoryCheckpoint {
+        HistoryCheckpoint {
+            hash_secret: self.hash_secret,
+            next_run_number: self.context.next_run_number.load(Ordering::Relaxed),
+            runs: Vec::new(),
+            tails: self.tails.clone(),
+            evidence_count,
+            is_incomplete: self.is_incomplete,
+        }
+    }
+
+    pub fn stop_merges(&mut self) {
+        self.index.run_set.stop_merges();
+    }
+
+    /// Marks the entries of `ledger` that the history has not seen as missing.
+    pub(super) fn skip_to_ledger(&mut self, ledger: &Ledger) {
+        self.apply_queue();
+        for bank in (1..ledger.directory().next_bank_id().0).map(BankId) {
+            for account in ledger.get_accounts(bank) {
+                if account.entry_count > self.get_entry_count(bank, account.currency) {
+                    self.skip_entries(bank, account.currency, account.entry_count, ledger.height());
+                }
+            }
+        }
     }
 
     /// Must precede every read of the tails or the index.
     pub fn apply_queue(&mut self) {
         let blocks = std::mem::take(&mut *self.queue.lock());
-        for entry in blocks.iter().flatten() {
-            match entry {
-                QueuedEntry::Whole(bank, entry) => {
-                    let append = |tail: &mut AccountTail| tail.append_whole_entry(entry);
-                    self.update_tail(*bank, entry.currency, entry.height, append);
+        blocks.iter().flatten().for_each(|it| self.apply_entry(it));
+    }
+
+    #[inline]
+    fn apply_entry(&mut self, entry: &QueuedEntry) {
+        match entry {
+            QueuedEntry::StartHash {
+                bank,
+                currency,
+                sequence,
+                hash,
+            } => {
+                let tail = ensure_tail(&mut self.tails, *bank, *currency);
+                if tail.entry_count + 1 == *sequence && tail.bytes.is_empty() {
+                    tail.append_start_hash(hash);
                 }
-                QueuedEntry::Pointer {
-                    bank,
-                    currency,
-                    sequence,
-                    content,
-                    source,
-                } => {
-                    let append =
-                        |tail: &mut AccountTail| tail.append_pointer(*sequence, content, *source);
-                    self.update_tail(*bank, *currency, content.height, append);
-                }
+            }
+            QueuedEntry::Whole(bank, entry) => {
+                let append = |tail: &mut AccountTail| tail.append_whole_entry(entry);
+                self.update_tail(*bank, entry.currency, entry.sequence, entry.height, append);
+            }
+            QueuedEntry::Pointer {
+                bank,
+                currency,
+                sequence,
+                content,
+                source,
+            } => {
+                let append =
+                    |tail: &mut AccountTail| tail.append_pointer(*sequence, content, *source);
+                self.update_tail(*bank, *currency, *sequence, content.height, append);
             }
         }
     }
@@ -67,23 +152,50 @@ impl History {
         &mut self,
         bank: BankId,
         currency: Currency,
+        sequence: u64,
         height: Height,
         append_entry: impl FnOnce(&mut AccountTail),
     ) {
-        let bank_index = bank.0 as usize;
-        if bank_index >= self.tails.len() {
-            self.tails.resize(bank_index + 1, Vec::new());
+        let mut tail = ensure_tail(&mut self.tails, bank, currency);
+        if sequence <= tail.entry_count {
+            return;
         }
-        let tails = &mut self.tails[bank_index];
-        let tail = match tails.iter().position(|tail| tail.currency == currency) {
-            Some(index) => &mut tails[index],
-            None => tails.push_mut(AccountTail::new(currency)),
-        };
+        if sequence - 1 > tail.entry_count {
+            self.skip_entries(bank, currency, sequence - 1, height);
+            tail = ensure_tail(&mut self.tails, bank, currency);
+        }
         append_entry(tail);
         if tail.entry_count.is_multiple_of(CHUNK_ENTRY_COUNT) {
             let key = encode_key(bank, currency, tail.entry_count / CHUNK_ENTRY_COUNT - 1);
             self.index.insert(&key, &tail.bytes, height);
             tail.start_chunk();
+        }
+    }
+
+    #[cold]
+    fn skip_entries(&mut self, bank: BankId, currency: Currency, count: u64, height: Height) {
+        self.is_incomplete = true;
+        let tail = ensure_tail(&mut self.tails, bank, currency);
+        if let Some((chunk_number, bytes)) = tail.skip_entries(count) {
+            let key = encode_key(bank, currency, chunk_number);
+            self.index.insert(&key, &bytes, height);
+        }
+    }
+
+    /// Stores a chunk of an account. Its newest one must come first.
+    pub(super) fn insert_chunk(&mut self, bank: BankId, mut chunk: AccountTail, height: Height) {
+        if chunk.entry_count.is_multiple_of(CHUNK_ENTRY_COUNT) {
+            let key = encode_key(
+                bank,
+                chunk.currency,
+                chunk.entry_count / CHUNK_ENTRY_COUNT - 1,
+            );
+            self.index.insert(&key, &chunk.bytes, height);
+            chunk.start_chunk();
+        }
+        let tail = ensure_tail(&mut self.tails, bank, chunk.currency);
+        if tail.entry_count < chunk.entry_count {
+            *tail = chunk;
         }
     }
 
@@ -116,7 +228,24 @@ impl History {
     }
 }
 
-fn encode_key(bank: BankId, currency: Currency, chunk_number: u64) -> Key {
+#[inline]
+fn ensure_tail(
+    tails: &mut Vec<Vec<AccountTail>>,
+    bank: BankId,
+    currency: Currency,
+) -> &mut AccountTail {
+    let bank_index = bank.0 as usize;
+    if bank_index >= tails.len() {
+        tails.resize(bank_index + 1, Vec::new());
+    }
+    let tails = &mut tails[bank_index];
+    match tails.iter().position(|tail| tail.currency == currency) {
+        Some(index) => &mut tails[index],
+        None => tails.push_mut(AccountTail::new(currency)),
+    }
+}
+
+pub(super) fn encode_key(bank: BankId, currency: Currency, chunk_number: u64) -> Key {
     let mut key = Key::default();
     (bank, currency, chunk_number)
         .serialize(&mut &mut key[..])

@@ -6,12 +6,19 @@
 use std::sync::Arc;
 
 use dimora_ledger::{Posting, TransferSource};
-use dimora_types::{AccountEntry, BankId, Currency, Direction};
+use dimora_types::{AccountEntry, BankId, Currency, Digest, Direction};
 use parking_lot::Mutex;
 
 use super::history_chunk::EntryContent;
 
 pub(super) enum QueuedEntry {
+    /// The account's running hash before the entry `sequence`, which starts a chunk.
+    StartHash {
+        bank: BankId,
+        currency: Currency,
+        sequence: u64,
+        hash: Box<Digest>,
+    },
     Whole(BankId, Box<AccountEntry>),
     Pointer {
         bank: BankId,
@@ -32,6 +39,16 @@ pub(super) fn append_entries(posting: &Posting<'_>, entries: &mut Vec<QueuedEntr
         (Direction::Credit, posting.credit),
     ];
     for (direction, side) in sides {
+        if let Some(side) = side
+            && let Some(hash) = side.start_hash
+        {
+            entries.push(QueuedEntry::StartHash {
+                bank: side.bank,
+                currency: posting.currency,
+                sequence: side.sequence,
+                hash: Box::new(hash),
+            });
+        }
         let (Some(side), Some(source)) = (side, posting.source) else {
             let entry = posting.to_entry(direction);
             entries.extend(entry.map(|(bank, entry)| QueuedEntry::Whole(bank, entry.into())));

@@ -1,56 +1,50 @@
 //! What execution derives from the log: the ledger, the id index, account history and evidence.
 
 mod checkpoint;
+mod entry_resolver;
 mod evidence;
 mod history;
+mod history_check;
+mod history_checkpoint;
 mod history_chunk;
 mod history_queue;
+mod readable;
 mod restore;
+mod stored;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-pub(crate) use checkpoint::{CHECKPOINT_NAME, Checkpoint, CheckpointJob, FlushedRuns};
+pub(crate) use checkpoint::{CHECKPOINT_NAME, Checkpoint, CheckpointJob};
 use dimora_ledger::{
     ExecuteError, Ledger, LedgerStore, PageRecords, Posting, RecordLocation, TransferSource,
 };
-use dimora_types::{
-    Block, ClusterFile, Evidence, Height, Outcome, SignedProposal, TransferKey, TransferRecord,
-    View,
-};
-pub(crate) use evidence::{EVIDENCE_NAMES, EvidenceSet};
+use dimora_types::{Block, Evidence, Outcome, SignedProposal, TransferKey, TransferRecord, View};
+pub(crate) use entry_resolver::EntryResolver;
+pub(crate) use evidence::{EVIDENCE_NAMES, EvidenceSet, load_evidence};
 pub(crate) use history::History;
-pub(crate) use history_chunk::{CHUNK_ENTRY_COUNT, ChunkEntry, EntryContent, decode_chunk};
+pub(crate) use history_check::import_history;
+pub(crate) use history_checkpoint::{HISTORY_NAME, HISTORY_RUN_NAMES, write_history_checkpoint};
+pub(crate) use history_chunk::{CHUNK_ENTRY_COUNT, decode_chunk};
 use history_queue::{HistoryQueue, QueuedEntry};
 use parking_lot::Mutex;
-pub(crate) use restore::{IdIndexSource, rebuild_state, restore_state};
+pub(crate) use readable::ReadableState;
+pub(crate) use restore::StateSource;
+pub(crate) use stored::{StoredHistory, StoredState, retry_read};
 
-use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
-use crate::ids::IdIndex;
-use crate::index::{IndexContext, KeyHasher};
-use crate::options::StoreOptions;
+use crate::ids::{FlushedIds, IdIndex};
+use crate::index::IndexContext;
 use crate::worker::{JobHandle, Worker};
 
 /// The history's thread is woken once this many entries are queued.
 const DUE_HISTORY_ENTRY_COUNT: usize = 8192;
-
-/// The part of the state that readers on other threads see.
-pub(crate) struct ReadableState {
-    pub history: History,
-    pub evidence: EvidenceSet,
-    /// The height of the durable checkpoint. A restart needs no block up to it.
-    pub checkpoint_height: Height,
-    /// The blocks below this height are pruned, so history that points at them can go too.
-    pub pruned_below: Height,
-}
 
 pub(crate) struct State {
     pub ledger: Ledger,
     pub last_proposal: Option<Arc<SignedProposal>>,
     pub readable: Arc<Mutex<ReadableState>>,
     pub ids: IdIndex,
-    hash_secret: u128,
     context: IndexContext,
     history_queue: HistoryQueue,
     /// The entries that have been queued since `history_job` started.
@@ -67,40 +61,27 @@ struct StateAccess<'a> {
 
 impl State {
     /// Opens the state that `checkpoint` describes.
-    pub fn open(
-        directory: &DataDirectory,
-        cluster: &ClusterFile,
-        options: &StoreOptions,
-        checkpoint: Checkpoint,
-    ) -> Result<Self> {
+    fn open(source: &StateSource, checkpoint: Checkpoint) -> Result<Self> {
+        let options = &source.options;
         let context = IndexContext {
-            directory: directory.clone(),
+            directory: source.directory.clone(),
             next_run_number: Arc::new(AtomicU64::new(checkpoint.next_run_number)),
             uses_threads: options.uses_threads,
         };
-        let hasher = KeyHasher::new(checkpoint.hash_secret);
-        let readable = ReadableState {
-            checkpoint_height: checkpoint.height(),
-            pruned_below: 0,
-            history: History::open(
-                context.clone(),
-                hasher,
-                &checkpoint.history_runs,
-                checkpoint.tails,
-            )?,
-            evidence: EvidenceSet::open(directory)?,
-        };
-        let ledger = Ledger::decode_snapshot(cluster, &checkpoint.ledger)?;
+        let ledger = Ledger::decode_snapshot(&source.cluster, &checkpoint.ledger)?;
+        let ids = IdIndex::open(context.clone(), options, checkpoint.ids, &ledger)?;
+        let readable = &mut *source.readable.lock();
+        readable.checkpoint_height = ledger.height();
+        readable.history.skip_to_ledger(&ledger);
         Ok(Self {
-            ids: IdIndex::open(context.clone(), options, checkpoint.ids, &ledger)?,
+            ids,
             ledger,
             last_proposal: checkpoint.last_proposal,
             history_queue: readable.history.queue.clone(),
             new_entry_count: 0,
             history_job: None,
             history_worker: Worker::start("storage-history", options.uses_threads)?,
-            readable: Arc::new(Mutex::new(readable)),
-            hash_secret: checkpoint.hash_secret,
+            readable: source.readable.clone(),
             context,
         })
     }
@@ -135,39 +116,20 @@ impl State {
 
     /// Captures the state, and drops the runs that have expired.
     pub fn start_checkpoint(&mut self) -> CheckpointJob {
-        let mut readable = self.readable.lock();
         let ids = self.ids.start_flush(self.ledger.id_log());
-        readable.history.apply_queue();
-        let pruned_below = readable.pruned_below;
-        let history = readable.history.index.start_flush(pruned_below);
-        let checkpoint = Checkpoint {
-            last_proposal: self.last_proposal.clone(),
-            ledger: self.ledger.encode_snapshot(),
-            hash_secret: self.hash_secret,
-            next_run_number: self.context.next_run_number.load(Ordering::Relaxed),
-            ids: Default::default(),
-            history_runs: Vec::new(),
-            tails: readable.history.tails.clone(),
-        };
-        let (directory, evidence) = (
-            self.context.directory.clone(),
-            readable.evidence.list_unsaved(),
-        );
         CheckpointJob {
-            directory,
-            checkpoint,
+            directory: self.context.directory.clone(),
+            checkpoint: Checkpoint {
+                next_run_number: self.context.next_run_number.load(Ordering::Relaxed),
+                ..Checkpoint::new(self.last_proposal.clone(), &self.ledger)
+            },
             ids,
-            history,
-            evidence,
+            readable: self.readable.clone(),
         }
     }
 
-    pub fn finish_checkpoint(&mut self, flushed: FlushedRuns) {
-        let mut readable = self.readable.lock();
-        self.ids.finish_flush(flushed.ids);
-        readable.history.index.finish_flush(flushed.history);
-        readable.checkpoint_height = flushed.height;
-        readable.evidence.mark_saved(&flushed.evidence_views);
+    pub fn finish_checkpoint(&mut self, flushed: FlushedIds) {
+        self.ids.finish_flush(flushed);
         // A merge may be due now.
         self.new_entry_count = DUE_HISTORY_ENTRY_COUNT;
     }
@@ -191,23 +153,19 @@ impl State {
         Ok(())
     }
 
-    pub fn stop_merges(&mut self) {
-        drop(self.history_job.take().map(|job| job.wait_for_result()));
-        self.ids.run_set.stop_merges();
-        self.readable.lock().history.index.run_set.stop_merges();
+    pub fn wait_for_history(&mut self) -> Result<()> {
+        let job = self.history_job.take();
+        job.map_or(Ok(()), |job| job.wait_for_result())
     }
 
-    /// Verifies the newest runs of both indexes, and then the newest files of the id log, that
-    /// fit in `budget_bytes`.
+    /// Verifies the newest id runs, and then the newest files of the id log, that fit in
+    /// `budget_bytes`.
     fn verify_newest_files(&self, mut budget_bytes: u64) -> Result<()> {
         let mut try_reserve = |size_bytes| {
             let remaining_bytes = budget_bytes.checked_sub(size_bytes);
             remaining_bytes.map(|bytes| budget_bytes = bytes).is_some()
         };
-        let mut runs = self.ids.run_set.runs().to_vec();
-        runs.extend_from_slice(self.readable.lock().history.index.run_set.runs());
-        runs.sort_unstable_by_key(|run| std::cmp::Reverse(run.descriptor.number));
-        for run in runs {
+        for run in self.ids.run_set.runs().iter().rev() {
             if try_reserve(run.descriptor.size_bytes) {
                 run.verify_checksums()?;
             }

@@ -1,63 +1,99 @@
 //! Opens the state from the best source that is not damaged: the whole checkpoint, the checkpoint
 //! without its id index, or genesis.
 
-use dimora_types::ClusterFile;
+use std::sync::Arc;
 
-use super::{CHECKPOINT_NAME, Checkpoint, State};
-use crate::directory::DataDirectory;
+use dimora_types::ClusterFile;
+use parking_lot::Mutex;
+
+use super::{CHECKPOINT_NAME, Checkpoint, ReadableState, State};
+use crate::directory::{COPY_SUFFIX, DataDirectory};
 use crate::error::{Result, tolerate_damage};
-use crate::ids::IdCheckpoint;
+use crate::ids::{IdCheckpoint, PAGE_FILE_NAMES};
 use crate::index::{RUN_NAMES, remove_runs};
 use crate::options::StoreOptions;
 
+/// What opening a state needs.
+pub(crate) struct StateSource {
+    /// Holds the derived files. It differs from the log's directory outside a running store.
+    pub directory: DataDirectory,
+    pub cluster: ClusterFile,
+    pub options: StoreOptions,
+    pub readable: Arc<Mutex<ReadableState>>,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum IdIndexSource {
+enum IdIndexSource {
     Checkpoint,
     IdLog,
 }
 
-/// Returns `None` if there is no checkpoint, or if it or one of its newest files is damaged.
-pub(crate) fn restore_state(
-    directory: &DataDirectory,
-    cluster: &ClusterFile,
-    options: &StoreOptions,
-    source: IdIndexSource,
-) -> Result<Option<State>> {
-    let restore = || {
-        let mut checkpoint: Checkpoint = directory.read_value(CHECKPOINT_NAME)?;
-        if source == IdIndexSource::IdLog {
-            checkpoint.ids = IdCheckpoint::default();
-            directory.write_value(CHECKPOINT_NAME, &checkpoint)?;
+impl StateSource {
+    /// Opens the history and the evidence in `directory`.
+    pub fn open(
+        directory: DataDirectory,
+        cluster: &ClusterFile,
+        options: &StoreOptions,
+    ) -> Result<Self> {
+        super::stored::migrate_checkpoint(&directory)?;
+        Ok(Self {
+            readable: Arc::new(Mutex::new(ReadableState::open(&directory, options)?)),
+            directory,
+            cluster: cluster.clone(),
+            options: options.clone(),
+        })
+    }
+
+    /// `has_first_block` tells whether the log could rebuild a damaged checkpoint.
+    pub fn open_state(&self, has_first_block: bool) -> Result<State> {
+        let restored = self.restore_state(IdIndexSource::Checkpoint)?;
+        restored.map_or_else(|| self.rebuild_state(has_first_block), Ok)
+    }
+
+    /// Returns the checkpoint's state with a new id index, or else the genesis state.
+    pub fn rebuild_state(&self, has_first_block: bool) -> Result<State> {
+        if let Some(state) = self.restore_state(IdIndexSource::IdLog)? {
+            return Ok(state);
         }
-        remove_other_runs(directory, &checkpoint.list_run_numbers())?;
-        let state = State::open(directory, cluster, options, checkpoint)?;
-        state.verify_newest_files(options.startup_verification_bytes)?;
-        Ok(state)
-    };
-    if !directory.contains_file(CHECKPOINT_NAME)? {
-        return Ok(None);
+        let directory = &self.directory;
+        let mut names = vec![
+            format!("{CHECKPOINT_NAME}{COPY_SUFFIX}"),
+            CHECKPOINT_NAME.to_owned(),
+        ];
+        for pattern in [PAGE_FILE_NAMES, RUN_NAMES] {
+            let numbers = directory.list_numbers(pattern)?.into_iter();
+            names.extend(numbers.map(|number| pattern.format_name(number)));
+        }
+        for name in names {
+            if has_first_block {
+                directory.remove_file(&name)?;
+            } else {
+                directory.quarantine_file(&name)?;
+            }
+        }
+        directory.sync()?;
+        State::open(self, Checkpoint::create_genesis(&self.cluster))
     }
-    tolerate_damage(restore())
-}
 
-/// Returns the checkpoint's state with a new id index, or else the genesis state.
-pub(crate) fn rebuild_state(
-    directory: &DataDirectory,
-    cluster: &ClusterFile,
-    options: &StoreOptions,
-) -> Result<State> {
-    if let Some(state) = restore_state(directory, cluster, options, IdIndexSource::IdLog)? {
-        return Ok(state);
+    /// Returns `None` if there is no checkpoint, or if it or one of its newest files is damaged.
+    fn restore_state(&self, source: IdIndexSource) -> Result<Option<State>> {
+        let directory = &self.directory;
+        let restore = || {
+            let mut checkpoint: Checkpoint = directory.repair_value(CHECKPOINT_NAME)?;
+            if source == IdIndexSource::IdLog {
+                checkpoint.ids = IdCheckpoint::default();
+                directory.write_value_with_copy(CHECKPOINT_NAME, &checkpoint)?;
+            }
+            let mut numbers = directory.list_numbers(RUN_NAMES)?;
+            numbers.retain(|number| checkpoint.ids.runs.iter().all(|run| run.number != *number));
+            remove_runs(directory, &numbers)?;
+            let state = State::open(self, checkpoint)?;
+            state.verify_newest_files(self.options.startup_verification_bytes)?;
+            Ok(state)
+        };
+        if !directory.contains_value(CHECKPOINT_NAME)? {
+            return Ok(None);
+        }
+        tolerate_damage(restore())
     }
-    directory.remove_file(CHECKPOINT_NAME)?;
-    directory.sync()?;
-    remove_other_runs(directory, &[])?;
-    let checkpoint = Checkpoint::create_genesis(cluster, options.seed);
-    State::open(directory, cluster, options, checkpoint)
-}
-
-fn remove_other_runs(directory: &DataDirectory, kept_numbers: &[u64]) -> Result<()> {
-    let mut numbers = directory.list_numbers(RUN_NAMES)?;
-    numbers.retain(|number| !kept_numbers.contains(number));
-    remove_runs(directory, &numbers)
 }

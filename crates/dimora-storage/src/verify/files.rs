@@ -1,71 +1,70 @@
 //! Verifies the checksums of a directory's files.
 
-use dimora_types::ClusterFile;
+use dimora_types::{Evidence, Height};
 use rayon::prelude::*;
 
 use super::VerifyError;
 use crate::commit::{Commit, CommitScanner};
-use crate::directory::DataDirectory;
-use crate::error::Result;
+use crate::directory::{COPY_SUFFIX, DataDirectory};
+use crate::error::{Result, StorageError};
+use crate::identity::IDENTITY_NAME;
 use crate::ids::PageFile;
 use crate::index::Run;
 use crate::journal::JOURNAL_NAME;
-use crate::log::{LogReader, SegmentScan};
-use crate::state::{CHECKPOINT_NAME, Checkpoint, EVIDENCE_NAMES};
+use crate::log::LogReader;
+use crate::record::{FILE_HEADER_BYTES, RecordKind};
+use crate::state::{CHECKPOINT_NAME, EVIDENCE_NAMES, HISTORY_NAME, StoredHistory, StoredState};
 
-/// Returns the checkpoint, if there is one. Without `checks_files` a damaged one is ignored.
-pub(super) fn read_checkpoint(
+/// Checks the files that execution derives, and both copies of each value that has two.
+pub(super) fn check_derived_files(
     directory: &DataDirectory,
-    cluster: &ClusterFile,
-    checks_files: bool,
-) -> Result<Option<Checkpoint>> {
-    if !directory.contains_file(CHECKPOINT_NAME)? {
-        return Ok(None);
+    state: Option<&StoredState>,
+    history: Option<&StoredHistory>,
+) -> Result<()> {
+    for name in directory.list_files()? {
+        let first_name = name.strip_suffix(COPY_SUFFIX).unwrap_or(&name);
+        if [CHECKPOINT_NAME, HISTORY_NAME, IDENTITY_NAME].contains(&first_name) {
+            let file = directory.open_file(&name)?;
+            file.read_record(FILE_HEADER_BYTES, RecordKind::Value)?;
+        } else if EVIDENCE_NAMES.parse_name(&name).is_some() {
+            directory.read_value::<Evidence>(&name)?;
+        }
     }
-    if !checks_files {
-        return crate::error::tolerate_damage(directory.read_value(CHECKPOINT_NAME));
+    if let Some(state) = state {
+        state.id_runs.iter().try_for_each(Run::verify_checksums)?;
+        let page_files = state.page_files.par_iter();
+        page_files.try_for_each(PageFile::verify_digest)?;
     }
-    let (checkpoint, files) = Checkpoint::read_with_files(directory, cluster)?;
-    let mut runs = files.id_runs.iter().chain(&files.history_runs);
-    runs.try_for_each(Run::verify_checksums)?;
-    let page_files = files.page_files.par_iter();
-    page_files.try_for_each(PageFile::verify_digest)?;
-    for view in directory.list_numbers(EVIDENCE_NAMES)? {
-        directory.read_value::<dimora_types::Evidence>(&EVIDENCE_NAMES.format_name(view))?;
-    }
-    Ok(Some(checkpoint))
+    let mut history_runs = history.into_iter().flat_map(|it| it.runs.iter());
+    history_runs.try_for_each(Run::verify_checksums)
 }
 
-/// Activates the last segment and returns the length of its torn tail.
-pub(super) fn open_log(
+/// Activates the last segment and returns the length of its torn tail. The log must reach the commit
+/// `durable_sequence` and the block `manifest_height`.
+pub(crate) fn open_log(
     log: &LogReader,
     durable_sequence: u64,
+    manifest_height: Height,
     checks_files: bool,
 ) -> Result<u64, VerifyError> {
     let first_height = log.list_segments().pop().ok_or(VerifyError::NoLog)?;
     let scan = log.scan_segment(first_height)?;
-    let torn_tail_bytes = scan
-        .segment
-        .file
-        .get_size()?
-        .saturating_sub(scan.valid_bytes);
-    check_scan(&scan)?;
-    if scan.sequences.log < durable_sequence {
+    let size_bytes = scan.segment.file.get_size()?;
+    let torn_tail_bytes = size_bytes.saturating_sub(scan.valid_bytes);
+    scan.check_damage()?;
+    if scan.sequences.log < durable_sequence || scan.last_height() < manifest_height {
         return Err(scan.segment.file.report_damage(scan.valid_bytes).into());
     }
     log.activate_segment(scan.segment);
+    if log.get_last_height() < first_height - 1 {
+        return Err(StorageError::MissingBlock(first_height).into());
+    }
     if checks_files {
         for heights in log.list_sealed_ranges() {
-            check_scan(&log.scan_segment(heights.start)?)?;
+            log.scan_segment(heights.start)?.check_damage()?;
         }
     }
     Ok(torn_tail_bytes)
-}
-
-fn check_scan(scan: &SegmentScan) -> Result<()> {
-    scan.damage_offset.map_or(Ok(()), |offset| {
-        Err(scan.segment.file.report_damage(offset))
-    })
 }
 
 /// Returns the last log commit that the journal proves to have been durable. A backup has no

@@ -1,5 +1,6 @@
 //! Offline verification of a data directory or a backup. It writes nothing to either.
 
+mod blocks;
 mod files;
 mod replay;
 mod unique_ids;
@@ -7,25 +8,24 @@ mod unique_ids;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+pub(crate) use blocks::{BlockGroups, find_certificate};
 use dimora_ledger::{InvariantError, Ledger};
 use dimora_types::{
-    Block, BlockCertificateError, BlockHeader, ClusterFile, Digest, Height, SignedProposal,
-    TransferKey,
+    BankId, Block, BlockCertificateError, BlockHeader, ChainError, ClusterFile, Currency, Digest,
+    Height, TransferKey, View, admit_certificate,
 };
-use rayon::prelude::*;
+pub(crate) use files::open_log;
 use replay::Replay;
+pub(crate) use replay::install_checkpoint;
 
-use crate::chain::{ChainError, check_block};
+use crate::backup::{Completeness, check_completeness};
 use crate::directory::DataDirectory;
 use crate::disk::{Disk, FileDisk};
 use crate::error::{IoContext, StorageError};
 use crate::executed_block::ExecutedBlock;
 use crate::log::LogReader;
-use crate::state::Checkpoint;
-
-/// Signatures are checked on all cores, for about this many bytes of blocks at a time.
-const GROUP_BYTES: usize = 8 << 20;
-const MAX_GROUP_BLOCK_COUNT: usize = 256;
+use crate::staging::open_committed;
+use crate::state::{EVIDENCE_NAMES, StoredHistory, StoredState, load_evidence};
 
 #[derive(Debug, thiserror::Error)]
 pub enum VerifyError {
@@ -43,6 +43,15 @@ pub enum VerifyError {
     WrongResult(Height),
     #[error("the checkpoint differs from the ledger at block {0}")]
     WrongCheckpoint(Height),
+    #[error(
+        "no certificate under unrevoked keys covers the checkpoint at block {0}, and no f+1 nodes \
+         have supplied one"
+    )]
+    UncertifiedCheckpoint(Height),
+    #[error("the {currency} history of bank {bank} differs from the ledger")]
+    WrongHistory { bank: BankId, currency: Currency },
+    #[error("the evidence of view {0} differs from the ledger")]
+    WrongEvidence(View),
     #[error("after block {height}, {cause}")]
     Invariant {
         height: Height,
@@ -59,7 +68,9 @@ pub struct VerifyOptions {
     /// Where the replay keeps its indexes: about 100 bytes per transfer in the id window. The
     /// default is the system's temporary directory.
     pub scratch_directory: Option<PathBuf>,
-    /// Checks the hash chain's signatures and every request's. It takes most of the time.
+    /// An empty disk to use instead of `scratch_directory`, without threads, as in a simulation.
+    pub scratch_disk: Option<Arc<dyn Disk>>,
+    /// Checks every request's signature and every certificate. It takes most of the time.
     pub checks_signatures: bool,
     /// Checks every checksum of every file, also where replay does not read.
     pub checks_files: bool,
@@ -70,6 +81,7 @@ impl Default for VerifyOptions {
         Self {
             archive: None,
             scratch_directory: None,
+            scratch_disk: None,
             checks_signatures: true,
             checks_files: true,
         }
@@ -80,8 +92,16 @@ impl Default for VerifyOptions {
 pub struct LedgerReport {
     pub first_height: Height,
     pub last_height: Height,
-    /// The last block with a certificate, which covers all earlier ones.
+    /// The last block with a certificate under unrevoked keys, which covers all earlier ones.
     pub certified_height: Height,
+    /// The blocks after it. Their signatures are valid, but nothing shows that they were committed.
+    /// They count in every field whose name does not start with `certified`.
+    pub uncertified_block_count: u64,
+    pub certified_request_count: u64,
+    pub certified_transfer_count: u64,
+    /// The result of the block at `certified_height`.
+    pub certified_header: Option<BlockHeader>,
+    pub completeness: Completeness,
     pub request_count: u64,
     /// As ordered, so a resent transfer counts again.
     pub transfer_count: u64,
@@ -89,8 +109,8 @@ pub struct LedgerReport {
     /// The state after the last block. `None` if the log does not start at block 1: such a log
     /// cannot be replayed, so outcomes and the uniqueness of ids are not checked.
     pub state_hash: Option<Digest>,
-    /// True if no replay and no certificate confirms the checkpoint's state and id window. A node
-    /// that starts on a forged one halts at its first block.
+    /// True if the log does not start at block 1 and no certificate covers the checkpoint. A restore
+    /// then needs one from the nodes.
     pub is_checkpoint_unconfirmed: bool,
     /// An unfinished write at the end of the log, which the next start cuts.
     pub torn_tail_bytes: u64,
@@ -116,56 +136,68 @@ pub fn verify_ledger(
     mut visit: impl FnMut(&Block, &ExecutedBlock),
 ) -> Result<LedgerReport, VerifyError> {
     // A running node keeps writing, so the files that refer to the log are read before it.
-    let directory = DataDirectory::new(disk.clone(), *cluster.cluster_id(), 0);
-    let checkpoint = files::read_checkpoint(&directory, cluster, options.checks_files)?;
-    let durable_sequence = if options.checks_files {
-        files::check_journal(&directory)?
-    } else {
-        0
+    let directory = open_committed(&DataDirectory::new(disk, *cluster.cluster_id(), 0))?;
+    let (completeness, manifest_height) = check_completeness(&directory)?;
+    let (mut history, mut durable_sequence, mut evidence_views) = (None, 0, Vec::new());
+    let state = match StoredState::read(&directory, cluster) {
+        Err(error) if error.is_damage() && !options.checks_files => None,
+        result => result?,
     };
-    let log = Arc::new(LogReader::open_disks(
-        disk,
-        options.archive.clone(),
-        cluster,
-        0,
-    )?);
-    let mut report = LedgerReport {
-        torn_tail_bytes: files::open_log(&log, durable_sequence, options.checks_files)?,
-        first_height: log.get_first_height(),
-        last_height: log.get_last_height(),
-        ..LedgerReport::default()
-    };
-    let snapshot = checkpoint
-        .as_ref()
-        .map(|checkpoint| decode_ledger(checkpoint, cluster))
-        .transpose()?;
-    let checkpoint_height = snapshot.as_ref().map_or(0, Ledger::height);
-    if !(report.first_height - 1..=report.last_height).contains(&checkpoint_height) {
-        let missing_height = checkpoint_height.min(report.last_height) + 1;
+    if options.checks_files {
+        history = StoredHistory::read(&directory)?;
+        evidence_views = directory.list_numbers(EVIDENCE_NAMES)?;
+        files::check_derived_files(&directory, state.as_ref(), history.as_ref())?;
+        durable_sequence = files::check_journal(&directory)?;
+    }
+    let log = Arc::new(LogReader::open(directory.clone(), options.archive.clone())?);
+    let torn_tail_bytes = open_log(
+        &log,
+        durable_sequence,
+        manifest_height,
+        options.checks_files,
+    )?;
+    let certified_header = find_certificate(&log, cluster)?.0.map(|it| it.header);
+    let certified_height = certified_header.map_or(0, |header| header.height);
+    let (first_height, last_height) = (log.get_first_height(), log.get_last_height());
+    let snapshot = state.as_ref().map(|state| &state.ledger);
+    let checkpoint_height = snapshot.map_or(0, Ledger::height);
+    if !(first_height - 1..=last_height).contains(&checkpoint_height) {
+        let missing_height = checkpoint_height.min(last_height) + 1;
         return Err(StorageError::MissingBlock(missing_height).into());
     }
-    let mut replay = (report.first_height == 1)
-        .then(|| Replay::start(&log, cluster, &options))
-        .transpose()?;
-    report.is_checkpoint_unconfirmed = replay.is_none();
-    let mut parent = log.read_segment_start(report.first_height)?;
-    let mut next_height = report.first_height;
-    while next_height <= report.last_height {
-        let blocks = read_group(&log, next_height, report.last_height)?;
-        if options.checks_signatures {
-            check_signatures(cluster, parent.as_deref(), &blocks)?;
-        }
+    let is_whole = first_height == 1;
+    let mut report = LedgerReport {
+        first_height,
+        last_height,
+        certified_height,
+        certified_header,
+        uncertified_block_count: last_height - certified_height.max(first_height - 1),
+        completeness,
+        is_checkpoint_unconfirmed: !is_whole
+            && checkpoint_height.max(first_height) > certified_height,
+        torn_tail_bytes,
+        ..LedgerReport::default()
+    };
+    let mut replay = if is_whole {
+        Some(Replay::start(&log, None, cluster, &options)?)
+    } else if report.is_checkpoint_unconfirmed || is_certified(&log, cluster, checkpoint_height)? {
+        None
+    } else {
+        // Only a later block's certificate can confirm the checkpoint.
+        Some(Replay::start(&log, state.as_ref(), cluster, &options)?)
+    };
+    let mut groups = BlockGroups::new(&log, cluster, last_height, options.checks_signatures)?;
+    while let Some(blocks) = groups.read_group()? {
         for block in &blocks {
+            let is_due = is_whole || block.height() > checkpoint_height;
             let executed = replay
                 .as_mut()
-                .map(|replay| replay.execute(block))
-                .transpose()?;
+                .filter(|_| is_due)
+                .map(|it| it.execute(block));
+            let executed = executed.transpose()?;
             let header = executed.as_ref().map(|executed| executed.header);
-            let is_certified =
-                check_result(&log, cluster, block, header, snapshot.as_ref(), &options)?;
-            report.is_checkpoint_unconfirmed &=
-                !is_certified || block.height() != checkpoint_height;
-            report.add_block(block, header, is_certified);
+            check_result(&log, cluster, block, header, snapshot, &options)?;
+            report.add_block(block, header.filter(|_| is_whole));
             executed.inspect(|executed| visit(block, executed));
         }
         if let Some(ledger) = replay.as_ref().map(|replay| replay.executor.ledger()) {
@@ -174,76 +206,85 @@ pub fn verify_ledger(
                 .check_invariants()
                 .map_err(|cause| VerifyError::Invariant { height, cause })?;
         }
-        next_height += blocks.len() as u64;
-        parent = blocks.last().map(|block| block.proposal.clone());
+    }
+    match (&mut replay, snapshot, &history) {
+        (Some(replay), ..) if is_whole => {
+            compare_records(replay, &directory, history.as_ref(), &evidence_views)?;
+        }
+        (_, Some(ledger), Some(history)) => check_running_hashes(history, ledger, &log)?,
+        _ => {}
     }
     Ok(report)
 }
 
 impl LedgerReport {
-    fn add_block(&mut self, block: &Block, header: Option<BlockHeader>, is_certified: bool) {
+    fn add_block(&mut self, block: &Block, header: Option<BlockHeader>) {
         self.request_count += block.request_count() as u64;
         self.transfer_count += block.transfer_count() as u64;
         self.chain_hash = block.proposal.digest();
         self.state_hash = header.map(|header| header.state_hash);
-        if is_certified {
-            self.certified_height = block.height();
+        if block.height() == self.certified_height {
+            self.certified_request_count = self.request_count;
+            self.certified_transfer_count = self.transfer_count;
         }
     }
 }
 
-fn decode_ledger(checkpoint: &Checkpoint, cluster: &ClusterFile) -> Result<Ledger, StorageError> {
-    Ok(Ledger::decode_snapshot(cluster, &checkpoint.ledger)?)
-}
-
-fn read_group(log: &LogReader, first: Height, last: Height) -> Result<Vec<Block>, StorageError> {
-    let (mut blocks, mut bytes) = (Vec::new(), 0);
-    for height in (first..=last).take(MAX_GROUP_BLOCK_COUNT) {
-        let block = log.read_block(height)?;
-        bytes += block
-            .batches
-            .iter()
-            .map(|batch| batch.payload_bytes())
-            .sum::<usize>();
-        blocks.push(block);
-        if bytes >= GROUP_BYTES {
-            break;
-        }
-    }
-    Ok(blocks)
-}
-
-fn check_signatures(
+/// Returns true if block `height` has a certificate of its own under unrevoked keys.
+fn is_certified(
+    log: &LogReader,
     cluster: &ClusterFile,
-    parent: Option<&SignedProposal>,
-    blocks: &[Block],
-) -> Result<(), VerifyError> {
-    let check = |(index, block): (usize, &Block)| {
-        let parent = index
-            .checked_sub(1)
-            .map_or(parent, |index| Some(&blocks[index].proposal));
-        let height = block.height();
-        check_block(cluster.committee(), parent, block)
-            .map_err(|cause| VerifyError::Chain { height, cause })?;
-        let is_valid = block
-            .batches
-            .par_iter()
-            .all(|b| b.verify_requests(cluster.cluster_id()));
-        if is_valid {
-            Ok(())
-        } else {
-            Err(VerifyError::ForgedRequest(height))
-        }
+    height: Height,
+) -> Result<bool, VerifyError> {
+    let is_held = height >= log.get_first_height();
+    let Some(certificate) = log.read_certificate(height)?.filter(|_| is_held) else {
+        return Ok(false);
     };
-    let first_error = blocks
-        .par_iter()
-        .enumerate()
-        .find_map_first(|item| check(item).err());
-    first_error.map_or(Ok(()), Err)
+    let proposal = log.find_block(height)?.record.proposal;
+    Ok(admit_certificate(cluster.committee(), &proposal, certificate).is_some())
 }
 
-/// Compares the block's certificate, its replayed header and the checkpoint, as far as each
-/// exists. Returns true if the block has a certificate.
+/// Compares the stored history and evidence with those of a replay from block 1.
+fn compare_records(
+    replay: &mut Replay,
+    directory: &DataDirectory,
+    history: Option<&StoredHistory>,
+    evidence_views: &[u64],
+) -> Result<(), VerifyError> {
+    replay.executor.wait_for_background_work()?;
+    let derived = &mut *replay.executor.readable_state().lock();
+    if let Some(history) = history
+        && let Some((bank, currency)) = history.find_difference(&mut derived.history)?
+    {
+        return Err(VerifyError::WrongHistory { bank, currency });
+    }
+    for view in evidence_views.iter().copied().map(View) {
+        let listed = derived.evidence.list_views(view, 1).pop();
+        let expected =
+            listed.map(|(view, unsaved)| load_evidence(&derived.directory, view, unsaved));
+        if expected.transpose()? != Some(load_evidence(directory, view, None)?) {
+            return Err(VerifyError::WrongEvidence(view));
+        }
+    }
+    Ok(())
+}
+
+fn check_running_hashes(
+    history: &StoredHistory,
+    ledger: &Ledger,
+    log: &LogReader,
+) -> Result<(), VerifyError> {
+    for account in ledger.list_histories() {
+        if !history.check_running_hash(&account, log, |_, _| Ok(()))? {
+            let (bank, currency) = (account.bank, account.currency);
+            return Err(VerifyError::WrongHistory { bank, currency });
+        }
+    }
+    Ok(())
+}
+
+/// Compares the block's certificate, its replayed header and the checkpoint, as far as each exists.
+/// A certificate under a revoked key must fit too, though it proves nothing.
 fn check_result(
     log: &LogReader,
     cluster: &ClusterFile,
@@ -251,12 +292,12 @@ fn check_result(
     replayed: Option<BlockHeader>,
     snapshot: Option<&Ledger>,
     options: &VerifyOptions,
-) -> Result<bool, VerifyError> {
+) -> Result<(), VerifyError> {
     let height = block.height();
     let certificate = log.read_certificate(height)?;
     if let Some(certificate) = &certificate {
         if options.checks_signatures {
-            certificate.verify(&cluster.committee().at_height(certificate.header.height))?;
+            certificate.verify(&cluster.committee().with_all_keys())?;
         }
         if certificate.header.chain_hash != block.proposal.digest()
             || replayed.is_some_and(|header| header != certificate.header)
@@ -271,5 +312,5 @@ fn check_result(
     {
         return Err(VerifyError::WrongCheckpoint(height));
     }
-    Ok(certificate.is_some())
+    Ok(())
 }

@@ -1,71 +1,233 @@
-//! Backup, restore and joining from a snapshot.
+//! A backup is complete or refused, and a repeated one copies only what is new.
 
+use std::io;
 use std::sync::Arc;
 
 use dimora_sim::{Random, SimulatedDisk};
-use dimora_storage::{BackupScope, StorageError, copy_store};
+use dimora_storage::*;
+use dimora_types::Timestamp;
 
-use crate::script::Script;
+use crate::damage::prune_store;
+use crate::restore::restore_disk;
+use crate::script::{Script, flip_bit, list_files, read_file, read_files};
+
+pub fn write_backup(
+    script: &Script,
+    source: &SimulatedDisk,
+    target: &SimulatedDisk,
+    scope: BackupScope,
+) -> Result<BackupReport, StorageError> {
+    let options = BackupOptions {
+        scope,
+        ..BackupOptions::default()
+    };
+    let (source, target) = (Arc::new(source.clone()), Arc::new(target.clone()));
+    create_backup(source, target, &script.cluster.file, &options)
+}
 
 pub fn copy_disk(script: &Script, source: &SimulatedDisk, scope: BackupScope) -> SimulatedDisk {
     let target = SimulatedDisk::default();
-    let report = copy_store(
-        Arc::new(source.clone()),
-        None,
-        Arc::new(target.clone()),
-        &script.cluster.file,
-        scope,
-    )
-    .unwrap();
+    let report = write_backup(script, source, &target, scope).unwrap();
     target.lose_power(&mut Random::new(1));
-    let first_height = script.verify_disk(&target).unwrap().first_height;
-    assert_eq!(report.first_height, first_height);
+    let verified = script.verify_disk(&target).unwrap();
+    assert_eq!(
+        (
+            verified.first_height,
+            verified.last_height,
+            verified.completeness
+        ),
+        (
+            report.first_height,
+            report.last_height,
+            Completeness::Complete
+        )
+    );
     target
 }
 
 #[test]
-fn a_restored_backup_has_the_ledger_and_distrusts_its_votes() {
-    let (script, disk) = (Script::new(40), SimulatedDisk::default());
-    let mut running = script.open_store(&disk).unwrap();
-    script.advance_store(&mut running, 30);
+fn a_repeated_backup_copies_only_what_is_new_and_keeps_pruned_blocks() {
+    let (script, disk) = (Script::new(60), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 50);
     let backup = copy_disk(&script, &disk, BackupScope::Full);
-    let report = script.verify_disk(&backup).unwrap();
-    assert_eq!(
-        report.state_hash,
-        Some(script.get_step(30).certificate.header.state_hash)
+    prune_store(&script.open_store(&disk).unwrap().reader, 2);
+    script.write_certified_blocks(&disk, 52);
+    let report = write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
+    assert!(report.copied_bytes * 3 < report.reused_bytes, "{report:?}");
+    let verified = script.verify_disk(&backup).unwrap();
+    assert_eq!((verified.first_height, verified.certified_height), (1, 52));
+
+    script.write_certified_blocks(&disk, 60);
+    prune_store(&script.open_store(&disk).unwrap().reader, 0);
+    let files = read_files(&backup);
+    let result = write_backup(&script, &disk, &backup, BackupScope::Full);
+    assert!(
+        matches!(result, Err(StorageError::BackupGap(53))),
+        "{result:?}"
     );
-    let mut store = script
-        .open_store(&copy_disk(&script, &backup, BackupScope::Full))
-        .unwrap();
-    assert!(store.recovered.is_damaged);
-    assert_eq!(store.executor.ledger().height(), 30);
-    script.advance_store(&mut store, 40);
-    script.check_reads(&store.reader);
+    assert!(read_files(&backup) == files);
 }
 
 #[test]
-fn a_node_joins_from_a_snapshot_and_fetches_older_blocks() {
-    let (script, disk) = (Script::new(40), SimulatedDisk::default());
-    script.advance_store(&mut script.open_store(&disk).unwrap(), 30);
-    let snapshot = copy_disk(&script, &disk, BackupScope::Snapshot);
-    assert!(script.verify_disk(&snapshot).unwrap().first_height > 20);
-    let mut store = script.open_store(&snapshot).unwrap();
-    script.advance_store(&mut store, 40);
-    script.repair_store(&store.reader);
-    script.check_reads(&store.reader);
-    assert_eq!(script.verify_disk(&snapshot).unwrap().first_height, 1);
+fn a_backup_that_is_killed_at_any_step_is_the_old_one_or_the_new_one() {
+    let (script, disk) = (Script::new(14), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 8);
+    let earlier = copy_disk(&script, &disk, BackupScope::Full).copy_image();
+    script.write_certified_blocks(&disk, 14);
+    let expected_names = list_files(&copy_disk(&script, &disk, BackupScope::Full), "");
+    for (image, old_height) in [
+        (SimulatedDisk::default().copy_image(), None),
+        (earlier, Some(8)),
+    ] {
+        for operation_count in 0.. {
+            let backup = SimulatedDisk::default();
+            backup.restore_image(image.clone());
+            backup.schedule_failure(operation_count);
+            let is_done = write_backup(&script, &disk, &backup, BackupScope::Full).is_ok();
+            backup.clear_failure();
+            backup.lose_power(&mut Random::new(operation_count));
+            let height = script
+                .verify_disk(&backup)
+                .ok()
+                .map(|it| it.certified_height);
+            assert!(
+                height == Some(14) || (!is_done && height == old_height),
+                "{height:?} after {operation_count} operations"
+            );
+            write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
+            assert_eq!(list_files(&backup, ""), expected_names, "{operation_count}");
+            if is_done {
+                break;
+            }
+        }
+    }
 }
 
 #[test]
-fn a_copy_never_overwrites_files() {
+fn a_backup_with_a_missing_or_cut_file_is_refused() {
+    let script = Script::new(30);
+    let backup = copy_disk(&script, &script.write_disk(), BackupScope::Full);
+    let image = backup.copy_image();
+    for name in list_files(&backup, "") {
+        for is_removed in [true, false] {
+            backup.restore_image(image.clone());
+            let size = read_file(&backup, &name).len() as u64;
+            match is_removed {
+                true => backup.remove_file(&name).unwrap(),
+                false => backup.open_file(&name).unwrap().set_size(size - 1).unwrap(),
+            }
+            let message = script.verify_disk(&backup).expect_err(&name).to_string();
+            assert!(message.contains(&name), "{message}");
+            assert!(restore_disk(&script, &backup, true).is_err(), "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_refused_backup_changes_nothing() {
+    let (script, older, newer) = (
+        Script::new(20),
+        SimulatedDisk::default(),
+        SimulatedDisk::default(),
+    );
+    script.write_certified_blocks(&older, 10);
+    script.write_certified_blocks(&newer, 20);
+    let (backup, empty) = (
+        copy_disk(&script, &newer, BackupScope::Full),
+        SimulatedDisk::default(),
+    );
+    flip_bit(&newer, &list_files(&newer, ".log")[2], 500);
+    for (source, target, scope, expected) in [
+        (
+            &older,
+            &backup,
+            BackupScope::Full,
+            "before the backup's block 20",
+        ),
+        (
+            &older,
+            &backup,
+            BackupScope::Snapshot,
+            "cannot replace each other",
+        ),
+        (&backup, &older, BackupScope::Full, "must be empty"),
+        (&newer, &empty, BackupScope::Full, "is damaged"),
+    ] {
+        let files = read_files(target);
+        let message = write_backup(&script, source, target, scope)
+            .unwrap_err()
+            .to_string();
+        assert!(message.contains(expected), "{message}");
+        assert!(read_files(target) == files, "{message}");
+    }
+}
+
+/// A simulated disk with a capacity and a device.
+struct SmallDisk(SimulatedDisk, DiskSpace, u64);
+
+impl Disk for SmallDisk {
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.create_file(name)
+    }
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.open_file(name)
+    }
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.0.list_files()
+    }
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
+        self.0.rename_file(source, target)
+    }
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.0.remove_file(name)
+    }
+    fn sync_directory(&self) -> io::Result<()> {
+        self.0.sync_directory()
+    }
+    fn get_space(&self) -> io::Result<Option<DiskSpace>> {
+        Ok(Some(self.1))
+    }
+    fn get_device_id(&self) -> io::Result<Option<u64>> {
+        Ok(Some(self.2))
+    }
+}
+
+#[test]
+fn a_backup_needs_space_and_leaves_the_nodes_disk_its_reserve() {
+    let script = Script::new(20);
+    let disk = script.write_disk();
+    for (device_id, available_bytes, fits) in [
+        (2, 10_000, false),
+        (2, 100_000, true),
+        (1, 160_000, false),
+        (1, 250_000, true),
+    ] {
+        let space = DiskSpace {
+            available_bytes,
+            total_bytes: 1_000_000,
+        };
+        let source = Arc::new(SmallDisk(disk.clone(), space, 1));
+        let target = Arc::new(SmallDisk(SimulatedDisk::default(), space, device_id));
+        let options = BackupOptions::default();
+        match create_backup(source, target.clone(), &script.cluster.file, &options) {
+            Err(StorageError::NoSpace { .. }) if !fits => {
+                assert!(list_files(&*target, "").is_empty())
+            }
+            result => assert!(result.is_ok() && fits, "{available_bytes}: {result:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_node_reads_the_time_of_its_last_backup() {
     let script = Script::new(2);
-    let (source, target) = (Arc::new(script.write_disk()), Arc::new(script.write_disk()));
-    let result = copy_store(
-        source,
-        None,
-        target,
-        &script.cluster.file,
-        BackupScope::Full,
-    );
-    assert!(matches!(result, Err(StorageError::NonEmptyTarget(_))));
+    let disk = script.write_disk();
+    let reader = script.open_store(&disk).unwrap().reader;
+    let maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    assert_eq!(reader.get_last_backup_time(), None);
+    for time in [Timestamp(2000), Timestamp(1000)] {
+        record_backup_time(Arc::new(disk.clone()), &script.cluster.file, time).unwrap();
+        maintenance.read_backup_time().unwrap();
+        assert_eq!(reader.get_last_backup_time(), Some(time));
+    }
 }

@@ -2,7 +2,7 @@
 
 use dimora_sim::SimulatedDisk;
 use dimora_storage::{Disk, HistoryPage, Store, StoreOptions};
-use dimora_types::{BankId, Currency, GroupCommit, HistoryRange, SignedRequest};
+use dimora_types::{BankId, Block, Currency, GroupCommit, HistoryRange, SignedRequest};
 
 use crate::script::{Script, create_options, flip_bit, list_files, read_file};
 
@@ -16,8 +16,15 @@ const FINAL_COMMIT_BYTES: usize = 46;
 fn check_healing(script: &Script, disk: &SimulatedDisk, stored_height: u64, context: &str) -> bool {
     let mut store = script.open_store(disk).unwrap();
     let is_damaged = store.recovered.is_damaged;
+    assert!(
+        !is_damaged || context.starts_with("journal"),
+        "{context} has cost the votes"
+    );
+    if !store.recovered.is_log_damaged {
+        assert_eq!(store.reader.get_last_height(), stored_height, "{context}");
+    }
+    let is_reported = is_damaged || store.recovered.is_log_damaged;
     if !is_damaged {
-        assert_eq!(store.executor.ledger().height(), stored_height, "{context}");
         let last_record = store.recovered.journal_records.last().unwrap();
         assert_eq!(last_record, &stored_height.to_le_bytes(), "{context}");
     }
@@ -29,15 +36,19 @@ fn check_healing(script: &Script, disk: &SimulatedDisk, stored_height: u64, cont
             .read_block(step.block.height())
             .unwrap()
             .expect(context);
-        assert_eq!(
-            (&block.proposal, &block.batches),
-            (&step.block.proposal, &step.block.batches)
-        );
+        // A repaired segment is compact, so it lacks the lane owners' signatures.
+        let list_contents = |block: &Block| -> Vec<_> {
+            block
+                .batches
+                .iter()
+                .map(|it| (it.signer(), it.digest()))
+                .collect()
+        };
+        assert_eq!(block.proposal, step.block.proposal);
+        assert_eq!(list_contents(&block), list_contents(&step.block));
     }
-    if !context.starts_with("evidence") {
-        script.check_reads(&store.reader);
-    }
-    is_damaged
+    script.check_reads(&store.reader);
+    is_reported
 }
 
 fn write_prefix(script: &Script, height: u64) -> SimulatedDisk {
@@ -61,10 +72,10 @@ fn a_flipped_bit_anywhere_heals() {
             disk.restore_image(image.clone());
             flip_bit(&disk, &name, offset);
             let context = format!("{name} at offset {offset}");
-            let is_damaged = check_healing(&script, &disk, stored_height, &context);
+            let is_reported = check_healing(&script, &disk, stored_height, &context);
             let holds_votes = name == "journal" || name == last_segment;
             if holds_votes && offset < size - FINAL_COMMIT_BYTES {
-                assert!(is_damaged, "{context} was not reported");
+                assert!(is_reported, "{context} was not reported");
             }
         }
     }
@@ -151,6 +162,19 @@ fn id_runs_that_are_damaged_while_running_are_rebuilt() {
         flip_bit(&disk, &name, 70);
     }
     script.advance_store(&mut store, 40);
+    for (&(bank, currency), entries) in &script.model.entries {
+        let range = HistoryRange {
+            bank,
+            currency,
+            first_sequence: 1,
+            entry_count: entries.len() as u32,
+        };
+        match store.reader.read_history(&range).unwrap() {
+            HistoryPage::Unavailable => assert!(store.reader.is_history_incomplete()),
+            page => assert_eq!(page, HistoryPage::Entries(entries.clone())),
+        }
+    }
+    script.repair_store(&store.reader);
     script.check_reads(&store.reader);
 }
 

@@ -28,7 +28,10 @@ fn run_until_failure(script: &Script, disk: &SimulatedDisk, mut acknowledged: He
 
 fn check_recovery(script: &Script, store: &Store, acknowledged: Height) {
     let (recovered, height) = (&store.recovered, store.executor.ledger().height());
-    assert!(!recovered.is_damaged, "a torn tail is not damage");
+    assert!(
+        !recovered.is_damaged && !recovered.is_log_damaged,
+        "a torn tail is not damage"
+    );
     assert!(
         height >= acknowledged,
         "block {acknowledged} was acknowledged, but the log ends at {height}"
@@ -114,7 +117,9 @@ fn a_crash_while_recovering_from_damage_does_not_hide_the_damage() {
     let script = Script::new(BLOCK_COUNT);
     let disk = script.write_disk();
     flip_bit(&disk, &list_files(&disk, ".log")[1], 500);
-    flip_bit(&disk, "checkpoint", 100);
+    for name in ["checkpoint", "checkpoint.copy", "journal"] {
+        flip_bit(&disk, name, 100);
+    }
     let image = disk.copy_image();
     for operation_count in 0.. {
         disk.restore_image(image.clone());

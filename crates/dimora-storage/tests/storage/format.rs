@@ -34,7 +34,8 @@ fn the_fixture_of_format_1_opens_and_continues() {
     );
     assert_eq!(report.unwrap().certified_height, FIXTURE_HEIGHT - 1);
     let mut store = Store::open_directory(directory.path(), &cluster, create_options()).unwrap();
-    assert!(!store.recovered.is_damaged);
+    assert!(!store.recovered.is_damaged && !store.recovered.is_log_damaged);
+    assert!(!store.reader.is_history_incomplete());
     assert_eq!(store.executor.ledger().height(), FIXTURE_HEIGHT);
     let script = Script::generate_with_upgrade(FIXTURE_HEIGHT + 8, 4, 3600, FIXTURE_HEIGHT + 4);
     script.advance_store(&mut store, script.last_height());
@@ -71,7 +72,7 @@ fn an_unknown_version_is_refused_by_name() {
         let message = script.open_store(&disk).err().unwrap().to_string();
         assert_eq!(
             message,
-            format!("{name} has disk format version 99; this program reads 1")
+            format!("{name} has disk format version 99; this program reads up to 2")
         );
     }
 }

@@ -16,7 +16,7 @@ const PAGE_RECORD_BYTES: usize = 9 + 4096;
 
 fn create_snapshot(script: &Script, height: Height) -> SimulatedDisk {
     let disk = SimulatedDisk::default();
-    script.advance_store(&mut script.open_store(&disk).unwrap(), height);
+    script.write_certified_blocks(&disk, height);
     copy_disk(script, &disk, BackupScope::Snapshot)
 }
 
@@ -55,8 +55,8 @@ fn a_forged_id_window_fails_verification_and_is_never_executed_on() {
         matches!(&error, VerifyError::Storage(StorageError::Damaged { file, .. }) if *file == name),
         "{error}"
     );
-    let store = script.open_store(&snapshot).unwrap();
-    assert_eq!(store.executor.ledger().height(), 0);
+    let result = script.open_store(&snapshot);
+    assert!(matches!(result, Err(StorageError::RefusedCopy(_))));
 }
 
 #[test]
@@ -80,12 +80,8 @@ fn lost_id_runs_are_rebuilt_without_the_old_blocks() {
     let script = Script::generate(60, 40, 3600);
     let snapshot = create_snapshot(&script, 30);
     script.advance_store(&mut script.open_store(&snapshot).unwrap(), 31);
-    let history_names = list_files(
-        &copy_disk(&script, &snapshot, BackupScope::Snapshot),
-        ".run",
-    );
     let mut id_names = list_files(&snapshot, ".run");
-    id_names.retain(|name| !history_names.contains(name));
+    id_names.retain(|name| name.starts_with("index"));
     assert!(!id_names.is_empty());
     for name in id_names {
         snapshot.remove_file(&name).unwrap();

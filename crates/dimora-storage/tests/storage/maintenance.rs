@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
-use dimora_types::{BankId, Currency, HistoryRange};
+use dimora_types::{BankId, ChainError, Currency, HistoryRange};
 
 use crate::script::{Script, ScriptSource, create_options, flip_bit, list_files, read_file};
 
@@ -147,8 +147,8 @@ fn pruning_keeps_the_blocks_that_a_restart_replays() {
 }
 
 #[test]
-fn a_pruned_store_stops_when_its_id_index_is_damaged() {
-    let (script, disk) = (Script::new(60), SimulatedDisk::default());
+fn a_pruned_store_stops_when_its_id_log_is_damaged() {
+    let (script, disk) = (Script::generate(60, 40, 3600), SimulatedDisk::default());
     let options = StoreOptions {
         id_filter_bytes: 0,
         ..create_options()
@@ -162,7 +162,7 @@ fn a_pruned_store_stops_when_its_id_index_is_damaged() {
         },
     )
     .unwrap();
-    list_files(&disk, ".run")
+    list_files(&disk, ".pages")
         .iter()
         .for_each(|name| flip_bit(&disk, name, 70));
     let result = (41..=60).try_for_each(|height| {

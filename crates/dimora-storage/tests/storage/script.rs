@@ -161,6 +161,15 @@ impl Script {
 
     /// Commits and executes the blocks that `store` lacks, up to `last_height`.
     pub fn advance_store(&self, store: &mut Store, last_height: Height) {
+        if store.reader.get_awaited_height().is_some() {
+            self.repair_store(&store.reader);
+            assert!(
+                store
+                    .executor
+                    .execute_log(store.reader.get_last_height())
+                    .unwrap()
+            );
+        }
         for height in store.executor.ledger().height() + 1..=last_height {
             store.writer.commit(&self.build_group(height)).unwrap();
             self.execute_block(store, height).unwrap();
@@ -174,6 +183,18 @@ impl Script {
         self.advance_store(&mut store, self.last_height());
         store.writer.close().unwrap();
         disk
+    }
+
+    /// Brings `disk` to `height`, with the certificate of that block, and closes it.
+    pub fn write_certified_blocks(&self, disk: &SimulatedDisk, height: Height) {
+        let mut store = self.open_store(disk).unwrap();
+        self.advance_store(&mut store, height);
+        let group = GroupCommit {
+            certificates: vec![self.get_step(height).certificate.clone()],
+            ..GroupCommit::default()
+        };
+        store.writer.commit(&group).unwrap();
+        store.writer.close().unwrap();
     }
 
     /// Compares every account's history, in pages that cross chunk boundaries, and the evidence.
@@ -209,14 +230,18 @@ impl Script {
         )
     }
 
-    /// Runs one scrub pass, and returns the number of repairs.
+    /// Runs one scrub pass and any rebuild of the history, and returns the number of repairs.
     pub fn repair_store(&self, reader: &Reader) -> usize {
         let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
         let mut repair_count = 0;
         loop {
             match maintenance.scrub_next_segment().unwrap() {
                 ScrubStep::Intact { .. } => {}
-                ScrubStep::PassComplete => return repair_count,
+                ScrubStep::AwaitingSeal => panic!("the active segment is damaged"),
+                ScrubStep::PassComplete => {
+                    while maintenance.rebuild_history().unwrap() {}
+                    return repair_count;
+                }
                 ScrubStep::Damaged(heights) => {
                     let (committee, mut source) =
                         (self.cluster.file.committee(), ScriptSource(self));
@@ -351,6 +376,23 @@ pub fn read_file(disk: &dyn Disk, name: &str) -> Vec<u8> {
     let mut bytes = vec![0; file.get_size().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
     bytes
+}
+
+pub fn read_files(disk: &dyn Disk) -> Vec<(String, Vec<u8>)> {
+    let names = list_files(disk, "").into_iter();
+    names
+        .map(|name| (name.clone(), read_file(disk, &name)))
+        .collect()
+}
+
+/// Applies `edit` to the only record of the file `name`, and corrects its checksum.
+pub fn forge_value(disk: &dyn Disk, name: &str, edit: impl FnOnce(&mut [u8])) {
+    let mut bytes = read_file(disk, name);
+    edit(&mut bytes[65..]);
+    let salt = u64::from_le_bytes(*bytes[44..].first_chunk().unwrap());
+    let checksum = crc32fast::hash(&[&(salt ^ 56).to_le_bytes(), &bytes[60..]].concat());
+    bytes[56..60].copy_from_slice(&checksum.to_le_bytes());
+    disk.open_file(name).unwrap().write_at(0, &bytes).unwrap();
 }
 
 pub fn flip_bit(disk: &dyn Disk, name: &str, offset: usize) {

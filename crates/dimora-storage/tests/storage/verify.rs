@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dimora_ledger::testing::derive_test_key;
 use dimora_sim::SimulatedDisk;
-use dimora_storage::{ChainError, VerifyError};
+use dimora_storage::VerifyError;
 use dimora_types::*;
 
 use crate::script::{Script, certify_header, flip_bit, list_files, read_file};

@@ -1,6 +1,7 @@
 //! `verify ledger` and `backup` on the data of real nodes.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use crate::fixture::{Fixture, wait_until};
 
@@ -18,7 +19,8 @@ fn a_running_nodes_backup_verifies_and_restores() {
         run("verify ledger node-0/data --json").expect_json(0)["transfer_count"] != 0
     });
     run("backup create node-0/data backup").expect_code(0);
-    run("backup create node-0/data backup").expect_error(2, "must be empty");
+    run("backup create node-0/data backup").expect_code(0);
+    run("backup create node-0/data banks").expect_error(2, "must be empty");
     run("backup restore backup node-0/data").expect_error(2, "in use by another process");
     send();
 
@@ -38,6 +40,15 @@ fn a_running_nodes_backup_verifies_and_restores() {
     fs::write(&segment_path, bytes).unwrap();
     run("verify ledger backup").expect_error(1, "segment-000000000001.log is damaged");
     run("backup restore backup restored").expect_error(1, "is damaged");
+    assert!(!fixture.get_path("restored").exists());
+    for directory in ["backup", "node-0/data"] {
+        let path = fixture.get_path(directory);
+        let files = fs::read_dir(&path).unwrap().map(|it| it.unwrap().path());
+        // A running node may remove a file meanwhile.
+        for metadata in files.chain([path]).filter_map(|it| it.metadata().ok()) {
+            assert_eq!(metadata.mode() & 0o077, 0, "{directory}");
+        }
+    }
     run("verify ledger banks").expect_error(2, "holds no log segment");
     run("verify ledger absent").expect_error(2, "cannot open directory absent");
 }

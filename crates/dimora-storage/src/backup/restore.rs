@@ -1,0 +1,283 @@
+//! Builds a data directory from a copy that anyone may have written (T1).
+//!
+//! It keeps the blocks up to the last one that is certified under unrevoked keys, writes them anew,
+//! and derives the state by executing them: from block 1, or from the copy's checkpoint, which counts
+//! only if the result has the certified state hash. Nothing is visible before that comparison.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use dimora_types::{Block, BlockCertificate, ClusterFile, Height, admit_certificate};
+
+use super::create::check_cancellation;
+use super::manifest::{Completeness, MANIFEST_NAME, check_completeness};
+use super::space::check_space;
+use crate::commit::Sequences;
+use crate::directory::DataDirectory;
+use crate::disk::Disk;
+use crate::error::{StorageError, tolerate_damage};
+use crate::executor::Executor;
+use crate::format::is_store_file;
+use crate::identity::{IDENTITY_NAME, Purpose, write_identity};
+use crate::log::{LogAppender, LogReader, SEGMENT_NAMES};
+use crate::options::StoreOptions;
+use crate::recovery::DAMAGE_MARKER_NAME;
+use crate::staging::{RetiredFiles, Staging, is_uncommitted, open_committed};
+use crate::state::{StateSource, StoredHistory, StoredState, import_history};
+use crate::verify::{BlockGroups, VerifyError, find_certificate, install_checkpoint, open_log};
+
+#[derive(Clone)]
+pub struct RestoreOptions<'a> {
+    pub store: StoreOptions,
+    /// Executes from block 1 if the copy starts there, and checks the banks' signatures. Otherwise
+    /// the restore relies on the certificate for both.
+    pub checks_every_block: bool,
+    /// Asks the nodes for a certificate of a block. It is called only if the copy's do not suffice.
+    pub fetch_certificate: &'a dyn Fn(Height) -> Option<BlockCertificate>,
+    pub report_height: &'a dyn Fn(Height),
+    /// Setting it ends the work with [`StorageError::Cancelled`].
+    pub is_cancelled: Arc<AtomicBool>,
+}
+
+impl Default for RestoreOptions<'_> {
+    fn default() -> Self {
+        Self {
+            store: StoreOptions::default(),
+            checks_every_block: true,
+            fetch_certificate: &|_| None,
+            report_height: &|_| {},
+            is_cancelled: Arc::default(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct RestoreReport {
+    pub first_height: Height,
+    /// The last restored block, which a certificate covers.
+    pub last_height: Height,
+    /// The later blocks of the copy, which no certificate under unrevoked keys covers.
+    pub cut_block_count: u64,
+    /// The height of the copy's checkpoint if execution started there, and otherwise 0.
+    pub checkpoint_height: Height,
+    pub is_certificate_from_peers: bool,
+    /// The accounts whose history in the copy contradicts the state hash.
+    pub forged_history_count: u64,
+    pub completeness: Completeness,
+    pub segment_count: u64,
+    pub copied_bytes: u64,
+}
+
+/// Restores `source` into the empty `target`, which stays empty on any failure.
+pub fn restore_backup(
+    source: Arc<dyn Disk>,
+    target: Arc<dyn Disk>,
+    cluster: &ClusterFile,
+    options: &RestoreOptions<'_>,
+) -> Result<RestoreReport, VerifyError> {
+    let target = DataDirectory::new(target, *cluster.cluster_id(), options.store.seed);
+    let mut names = open_committed(&target)?.list_files()?;
+    names.retain(|name| !is_uncommitted(name));
+    if let Some(name) = names.pop() {
+        return Err(StorageError::NonEmptyTarget(name).into());
+    }
+    let source = open_committed(&target.with_disk(source))?;
+    let staging = Staging::begin(&target)?;
+    let report = build_directory(&source, &staging.files, cluster, options)?;
+    staging.commit(&RetiredFiles::default())?;
+    Ok(report)
+}
+
+/// Restores a copy that was put in the place of a data directory. Those of its files that hold
+/// something which the result lacks get the suffix `.damaged`.
+pub(crate) fn restore_in_place(
+    directory: &DataDirectory,
+    cluster: &ClusterFile,
+    options: &StoreOptions,
+) -> Result<RestoreReport, VerifyError> {
+    let staging = Staging::begin(directory)?;
+    let options = RestoreOptions {
+        store: options.clone(),
+        ..RestoreOptions::default()
+    };
+    let report = build_directory(directory, &staging.files, cluster, &options)?;
+    let first_heights = directory.list_numbers(SEGMENT_NAMES)?;
+    let last_kept = first_heights
+        .iter()
+        .rfind(|it| **it <= report.last_height + 1);
+    let is_superseded = |name: &String| match SEGMENT_NAMES.parse_name(name) {
+        Some(height) => report.cut_block_count == 0 || Some(&height) < last_kept,
+        None if name == MANIFEST_NAME || name.starts_with(IDENTITY_NAME) => true,
+        None => report.checkpoint_height == 0 && !name.starts_with(crate::journal::JOURNAL_NAME),
+    };
+    let mut names = directory.list_files()?;
+    names.retain(|name| is_store_file(name) || name.starts_with(IDENTITY_NAME));
+    let (removed_names, quarantined_names) = names.into_iter().partition(is_superseded);
+    staging.commit(&RetiredFiles {
+        removed_names,
+        quarantined_names,
+    })?;
+    Ok(report)
+}
+
+fn build_directory(
+    source: &DataDirectory,
+    target: &DataDirectory,
+    cluster: &ClusterFile,
+    options: &RestoreOptions<'_>,
+) -> Result<RestoreReport, VerifyError> {
+    let (completeness, manifest_height) = check_completeness(source)?;
+    let log = LogReader::open(source.clone(), None)?;
+    let first_height = log.get_first_height();
+    let mut state = match StoredState::read(source, cluster) {
+        _ if first_height == 1 && options.checks_every_block => None,
+        result => result?,
+    };
+    open_log(&log, 0, manifest_height, true)?;
+    check_space(target, source.measure_files(is_store_file)?, None)?;
+
+    let required_height = match &state {
+        _ if first_height == 1 => 0,
+        Some(state) => state.ledger.height().max(first_height),
+        None => return Err(StorageError::MissingBlock(1).into()),
+    };
+    let (anchor, is_certificate_from_peers) = find_anchor(&log, cluster, required_height, options)?;
+    let last_height = anchor.as_ref().map_or(0, |anchor| anchor.header.height);
+    if last_height < required_height {
+        return Err(VerifyError::UncertifiedCheckpoint(required_height));
+    }
+    state.take_if(|state| state.ledger.height() > last_height);
+    let mut report = RestoreReport {
+        first_height,
+        last_height,
+        cut_block_count: log.get_last_height() - last_height,
+        checkpoint_height: state.as_ref().map_or(0, |state| state.ledger.height()),
+        is_certificate_from_peers,
+        completeness,
+        ..RestoreReport::default()
+    };
+
+    let state_source = StateSource::open(target.clone(), cluster, &options.store)?;
+    if let Some(state) = &state {
+        install_checkpoint(state, &log, target)?;
+        let stored = tolerate_damage(StoredHistory::read(source))?.flatten();
+        let history = &state_source.readable;
+        report.forged_history_count =
+            import_history(stored.as_ref(), &state.ledger, &log, history)?;
+    }
+    let target_log = Arc::new(LogReader::open(target.clone(), None)?);
+    let mut executor = Executor::open(target_log, state_source)?;
+    if executor.ledger().height() != report.checkpoint_height {
+        return Err(VerifyError::WrongCheckpoint(report.checkpoint_height));
+    }
+    if let Some(anchor) = &anchor {
+        copy_blocks(&log, target, anchor, &mut executor, cluster, options)?;
+        if executor.ledger().state_hash() != anchor.header.state_hash {
+            return Err(VerifyError::WrongCheckpoint(report.checkpoint_height));
+        }
+    }
+    executor.write_checkpoint()?;
+    LogAppender::create(target, executor.last_proposal().cloned())?
+        .publish(target, Sequences::default())?;
+    drop(executor);
+    target.remove_temporary_files()?;
+    target.write_value(DAMAGE_MARKER_NAME, &last_height)?;
+    write_identity(target, Purpose::Data, cluster, None)?;
+    report.segment_count = target.list_numbers(SEGMENT_NAMES)?.len() as u64;
+    report.copied_bytes = target.measure_files(is_store_file)?;
+    Ok(report)
+}
+
+/// Returns the certificate of the last block to keep, and true if the peers have supplied it. They
+/// are asked if a later block has a certificate that does not count, or if `required_height` is not
+/// covered.
+fn find_anchor(
+    log: &LogReader,
+    cluster: &ClusterFile,
+    required_height: Height,
+    options: &RestoreOptions<'_>,
+) -> Result<(Option<Arc<BlockCertificate>>, bool), VerifyError> {
+    let (anchor, claimed_height) = find_certificate(log, cluster)?;
+    let anchor_height = anchor.as_ref().map_or(0, |anchor| anchor.header.height);
+    let last_height = log.get_last_height();
+    let mut heights = vec![last_height, claimed_height, required_height];
+    heights.retain(|height| (anchor_height + 1..=last_height).contains(height));
+    heights.sort_unstable_by_key(|height| std::cmp::Reverse(*height));
+    heights.dedup();
+    if claimed_height.max(required_height) > anchor_height {
+        for height in heights {
+            let proposal = log.find_block(height)?.record.proposal;
+            let fetched = (options.fetch_certificate)(height).map(Arc::new);
+            let admitted =
+                fetched.and_then(|it| admit_certificate(cluster.committee(), &proposal, it));
+            if admitted.is_some() {
+                return Ok((admitted, true));
+            }
+        }
+    }
+    Ok((anchor, false))
+}
+
+/// Writes the blocks up to `anchor` into segments with the same boundaries, and executes those that
+/// follow the checkpoint.
+fn copy_blocks(
+    log: &LogReader,
+    target: &DataDirectory,
+    anchor: &Arc<BlockCertificate>,
+    executor: &mut Executor,
+    cluster: &ClusterFile,
+    options: &RestoreOptions<'_>,
+) -> Result<(), VerifyError> {
+    let (first_heights, last_height) = (log.list_segments(), anchor.header.height);
+    let mut groups = BlockGroups::new(log, cluster, last_height, options.checks_every_block)?;
+    let mut appender = LogAppender::create(target, groups.parent().cloned())?;
+    while let Some(blocks) = groups.read_group()? {
+        check_cancellation(&options.is_cancelled)?;
+        for block in &blocks {
+            let height = block.height();
+            if first_heights[1..].binary_search(&height).is_ok() {
+                appender.publish(target, Sequences::default())?;
+                appender = appender.create_successor(target)?;
+            }
+            appender.add_compact_block(block)?;
+            let stored = match height == last_height {
+                true => Some(anchor.clone()),
+                false => log.read_certificate(height)?,
+            };
+            if let Some(certificate) = execute_block(block, stored, executor, cluster)? {
+                appender.add_certificate(&certificate);
+            }
+            appender.sync_large_commit()?;
+        }
+        (options.report_height)(appender.last_height());
+    }
+    if appender.last_proposal().map(|it| it.digest()) != Some(anchor.header.chain_hash) {
+        return Err(VerifyError::WrongResult(last_height));
+    }
+    appender.publish(target, Sequences::default())?;
+    Ok(())
+}
+
+/// Executes `block` unless the checkpoint covers it. Returns `certificate` if it is worth keeping:
+/// one that needs a revoked key only if execution has confirmed its header.
+fn execute_block(
+    block: &Block,
+    certificate: Option<Arc<BlockCertificate>>,
+    executor: &mut Executor,
+    cluster: &ClusterFile,
+) -> Result<Option<Arc<BlockCertificate>>, VerifyError> {
+    let is_new = block.height() > executor.ledger().height();
+    let executed = is_new.then(|| executor.execute(block)).transpose()?;
+    let (Some(certificate), committee) = (certificate, cluster.committee()) else {
+        return Ok(None);
+    };
+    let is_confirmed = executed.map(|executed| executed.header == certificate.header);
+    if is_confirmed == Some(true) {
+        let is_signed = certificate.verify(&committee.with_all_keys()).is_ok();
+        return Ok(is_signed.then_some(certificate));
+    }
+    match admit_certificate(committee, &block.proposal, certificate) {
+        Some(_) if is_confirmed == Some(false) => Err(VerifyError::WrongResult(block.height())),
+        admitted => Ok(admitted),
+    }
+}

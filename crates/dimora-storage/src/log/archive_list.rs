@@ -1,0 +1,73 @@
+//! The archived segments that this node has written or checked (T1).
+//!
+//! Anyone may have filled the archive directory. So the data directory lists the files that count,
+//! and the log ignores the others until the scrub has tied them to its hash chain.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dimora_types::Height;
+
+use super::SEGMENT_NAMES;
+use crate::directory::DataDirectory;
+use crate::error::{Result, tolerate_damage};
+use crate::record::RecordFile;
+
+pub(crate) const ARCHIVE_LIST_NAME: &str = "archive-list";
+
+/// A file's salt, and its creation id, which a copy with the same salt lacks.
+type Fingerprint = (u64, Option<u128>);
+
+#[derive(Default)]
+pub(crate) struct ArchiveList {
+    fingerprints: BTreeMap<Height, Fingerprint>,
+    /// The first heights of the archive's other segments.
+    pub unchecked_heights: BTreeSet<Height>,
+}
+
+fn read_fingerprint(file: &RecordFile) -> Result<Fingerprint> {
+    Ok((file.salt, file.get_creation_id()?))
+}
+
+fn read_fingerprints(archive: &DataDirectory) -> Result<BTreeMap<Height, Option<Fingerprint>>> {
+    let read = |height| {
+        let file = tolerate_damage(archive.open_file(&SEGMENT_NAMES.format_name(height)))?;
+        Ok((height, file.as_ref().map(read_fingerprint).transpose()?))
+    };
+    let heights = archive.list_numbers(SEGMENT_NAMES)?;
+    heights.into_iter().map(read).collect()
+}
+
+impl ArchiveList {
+    /// Lists every segment of `archive`, for a directory of format 1, which has no list.
+    pub fn write_whole_list(directory: &DataDirectory, archive: &DataDirectory) -> Result<()> {
+        let found = read_fingerprints(archive)?.into_iter();
+        let fingerprints: BTreeMap<_, _> = found.filter_map(|(key, it)| Some((key, it?))).collect();
+        directory.write_value_with_copy(ARCHIVE_LIST_NAME, &fingerprints)
+    }
+
+    pub fn open(directory: &DataDirectory, archive: &DataDirectory) -> Result<Self> {
+        let mut list = Self::default();
+        if directory.contains_value(ARCHIVE_LIST_NAME)? {
+            let stored = tolerate_damage(directory.repair_value(ARCHIVE_LIST_NAME))?;
+            list.fingerprints = stored.unwrap_or_default();
+        }
+        for (height, fingerprint) in read_fingerprints(archive)? {
+            if fingerprint.is_none() || list.fingerprints.get(&height) != fingerprint.as_ref() {
+                list.unchecked_heights.insert(height);
+            }
+        }
+        Ok(list)
+    }
+
+    /// Returns the content to store.
+    pub fn add_segment(
+        &mut self,
+        first_height: Height,
+        file: &RecordFile,
+    ) -> Result<BTreeMap<Height, Fingerprint>> {
+        self.fingerprints
+            .insert(first_height, read_fingerprint(file)?);
+        self.unchecked_heights.remove(&first_height);
+        Ok(self.fingerprints.clone())
+    }
+}

@@ -1,0 +1,104 @@
+//! Rebuilds the account history and the evidence by a second execution of the log from block 1.
+//!
+//! The running history keeps serving what it has, and is replaced once the second execution has
+//! reached the end of the log. A restart begins again.
+
+use std::sync::Arc;
+
+use dimora_types::{Height, View};
+use parking_lot::Mutex;
+
+use super::Maintenance;
+use crate::directory::DataDirectory;
+use crate::error::Result;
+use crate::executor::Executor;
+use crate::reader::Reader;
+use crate::state::{ReadableState, StateSource, load_evidence, write_history_checkpoint};
+
+/// Starts the names of the second execution's checkpoint, id log and id index.
+pub(crate) const REBUILD_PREFIX: &str = "rebuild-";
+
+const STEP_BLOCK_COUNT: Height = 64;
+
+pub(super) struct HistoryRebuild {
+    executor: Executor,
+    directory: DataDirectory,
+}
+
+impl Maintenance {
+    /// Does one step of a rebuild if the history is incomplete and the log starts at block 1.
+    /// Returns true if the next step can follow at once.
+    pub fn rebuild_history(&mut self) -> Result<bool> {
+        let reader = &self.reader;
+        // After an error the rebuild is dropped, and the next call starts another.
+        let mut rebuild = match self.history_rebuild.take() {
+            Some(rebuild) => rebuild,
+            None if reader.is_history_incomplete() && reader.get_first_height() == 1 => {
+                HistoryRebuild::start(reader)?
+            }
+            None => return Ok(false),
+        };
+        let height = rebuild.executor.ledger().height();
+        if height + 1 < reader.get_first_height() {
+            rebuild.remove_files()?;
+            return Ok(false);
+        }
+        let last_height = reader.get_last_height();
+        let step_height = last_height.min(height + STEP_BLOCK_COUNT);
+        let has_advanced = rebuild.executor.execute_log(step_height)?;
+        if has_advanced && step_height == last_height && rebuild.replace_history(reader)? {
+            rebuild.remove_files()?;
+            tracing::info!("the account history and the evidence are rebuilt");
+            return Ok(false);
+        }
+        self.history_rebuild = Some(rebuild);
+        Ok(has_advanced)
+    }
+}
+
+impl HistoryRebuild {
+    fn start(reader: &Reader) -> Result<Self> {
+        tracing::info!("the account history is incomplete; rebuilding it from block 1");
+        let directory = reader.log.directory.with_prefix(REBUILD_PREFIX);
+        directory.remove_all_files()?;
+        let history = reader.state.lock().history.create_replacement()?;
+        let source = StateSource {
+            readable: Arc::new(Mutex::new(ReadableState::new(&directory, history))),
+            directory: directory.clone(),
+            cluster: reader.settings.cluster.clone(),
+            options: reader.settings.options.clone(),
+        };
+        let executor = Executor::open(reader.log.clone(), source)?;
+        Ok(Self {
+            executor,
+            directory,
+        })
+    }
+
+    /// Returns false if a damaged block keeps the rebuild from the end of the log.
+    fn replace_history(&mut self, reader: &Reader) -> Result<bool> {
+        let flush_lock = reader.state.lock().flush_lock.clone();
+        let flush_guard = flush_lock.lock();
+        let mut state = reader.state.lock();
+        // Under the lock the running history takes no entry, and it has none beyond the log.
+        if !self.executor.execute_log(reader.get_last_height())? {
+            return Ok(false);
+        }
+        self.executor.wait_for_background_work()?;
+        let rebuilt = &mut *self.executor.readable_state().lock();
+        state.history.replace_content(&mut rebuilt.history);
+        let evidence = rebuilt.evidence.list_views(View(0), usize::MAX);
+        for (view, unsaved) in evidence {
+            let evidence = load_evidence(&self.directory, view, unsaved)?;
+            state.evidence.insert(view, evidence);
+        }
+        drop((state, flush_guard));
+        write_history_checkpoint(&reader.state)?;
+        Ok(true)
+    }
+
+    fn remove_files(self) -> Result<()> {
+        drop(self.executor);
+        self.directory.remove_all_files()
+    }
+}

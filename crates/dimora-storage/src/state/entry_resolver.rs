@@ -1,0 +1,123 @@
+//! Turns stored history entries into whole ones.
+
+use dimora_ledger::TransferSource;
+use dimora_types::{AccountEntry, BankId, Direction, Height, Transfer};
+
+use super::history_chunk::{ChunkEntry, EntryContent};
+use crate::error::{Result, StorageError};
+use crate::log::{LogReader, StoredBlock};
+use crate::record::RecordFile;
+
+/// Reads the transfers that history entries point at. Neighbouring entries often share one request.
+pub(crate) struct EntryResolver<'a> {
+    log: &'a LogReader,
+    sparse_file: Option<RecordFile>,
+    block: Option<StoredBlock>,
+    /// The height and the index of the request that holds `payer` and `transfers`.
+    request_position: Option<(Height, u32)>,
+    payer: Option<BankId>,
+    transfers: Vec<Transfer>,
+}
+
+impl<'a> EntryResolver<'a> {
+    pub fn new(log: &'a LogReader) -> Self {
+        Self {
+            log,
+            sparse_file: None,
+            block: None,
+            request_position: None,
+            payer: None,
+            transfers: Vec::new(),
+        }
+    }
+
+    /// Returns `None` if an entry is missing, or if its block is pruned or damaged.
+    pub fn resolve_entries<'e>(
+        &mut self,
+        first_sequence: u64,
+        stored_entries: impl Iterator<Item = &'e ChunkEntry>,
+    ) -> Result<Option<Vec<AccountEntry>>> {
+        let mut entries = Vec::new();
+        for (sequence, stored) in (first_sequence..=u64::MAX).zip(stored_entries) {
+            entries.push(match stored {
+                ChunkEntry::Missing => return Ok(None),
+                ChunkEntry::Whole(entry) => (**entry).clone(),
+                ChunkEntry::Pointer(content, source) => {
+                    match self.build_entry(sequence, *content, *source) {
+                        Err(error) if error.is_damage() => return Ok(None),
+                        result => result?,
+                    }
+                }
+            });
+        }
+        Ok(Some(entries))
+    }
+
+    fn build_entry(
+        &mut self,
+        sequence: u64,
+        content: EntryContent,
+        source: TransferSource,
+    ) -> Result<AccountEntry> {
+        let EntryContent {
+            kind,
+            direction,
+            height,
+            time,
+            balance,
+        } = content;
+        let found = self.read_transfer(height, source)?;
+        let (payer, transfer) = found.ok_or(StorageError::MissingBlock(height))?;
+        let counterparty = Some(if direction == Direction::Debit {
+            transfer.payee
+        } else {
+            payer
+        });
+        let Transfer {
+            id,
+            amount,
+            currency,
+            reference,
+            ..
+        } = transfer;
+        Ok(AccountEntry {
+            sequence,
+            height,
+            time,
+            kind,
+            direction,
+            counterparty,
+            id,
+            amount,
+            currency,
+            balance,
+            reference,
+        })
+    }
+
+    fn read_transfer(
+        &mut self,
+        height: Height,
+        source: TransferSource,
+    ) -> Result<Option<(BankId, Transfer)>> {
+        let position = (height, source.request_index);
+        if self.request_position != Some(position) {
+            let block = match &mut self.block {
+                Some(block) if block.record.proposal.height() == height => block,
+                slot => slot.insert(
+                    self.log
+                        .find_block_sparsely(height, &mut self.sparse_file)?,
+                ),
+            };
+            let request = block.read_request(source.request_index)?;
+            (self.payer, self.transfers) =
+                (request.submitter().as_bank(), request.transfers().collect());
+            self.request_position = Some(position);
+        }
+        Ok(self.payer.zip(
+            self.transfers
+                .get(usize::from(source.transfer_index))
+                .cloned(),
+        ))
+    }
+}

@@ -1,0 +1,136 @@
+//! Checks the account history of a copy: against each account's running hash, or against the history
+//! that an execution from block 1 has derived.
+
+use dimora_ledger::{AccountHistory, HistoryHasher, Ledger};
+use dimora_types::{BankId, Currency};
+use parking_lot::Mutex;
+
+use super::history::encode_key;
+use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT, Chunk, ChunkEntry, decode_chunk};
+use super::{EntryResolver, History, ReadableState, StoredHistory, write_history_checkpoint};
+use crate::error::{Result, tolerate_damage};
+use crate::index::{KeyHasher, Lookup};
+use crate::log::LogReader;
+
+/// An import writes a run after this many chunks, which bounds its memory.
+const FLUSH_CHUNK_COUNT: u64 = 1 << 16;
+
+impl StoredHistory {
+    fn find_tail(&self, bank: BankId, currency: Currency) -> Option<&AccountTail> {
+        let mut tails = self.checkpoint.tails.get(bank.0 as usize)?.iter();
+        tails.find(|tail| tail.currency == currency)
+    }
+
+    /// Returns `None` if the chunk is absent or damaged.
+    fn read_chunk(&self, bank: BankId, currency: Currency, number: u64) -> Result<Option<Chunk>> {
+        let lookup = match self.find_tail(bank, currency) {
+            Some(tail) if tail.entry_count / CHUNK_ENTRY_COUNT == number => {
+                Lookup::InMemory(tail.bytes.clone())
+            }
+            _ => {
+                let key = encode_key(bank, currency, number);
+                Lookup::InRuns {
+                    runs: self.runs.clone(),
+                    hash: KeyHasher::new(self.checkpoint.hash_secret).hash_key(&key),
+                    key,
+                }
+            }
+        };
+        let bytes = tolerate_damage(lookup.read_value())?.flatten();
+        Ok(bytes.and_then(|bytes| decode_chunk(&bytes).ok()))
+    }
+
+    /// Calls `visit` with the account's chunks, newest first, for as long as each leads to the
+    /// running hash after it. Returns false if one that could be read does not.
+    pub fn check_running_hash(
+        &self,
+        account: &AccountHistory,
+        log: &LogReader,
+        mut visit: impl FnMut(u64, Chunk) -> Result<()>,
+    ) -> Result<bool> {
+        let (mut expected_hash, mut resolver) = (account.hash, EntryResolver::new(log));
+        let first_number = account.uncovered_count.div_ceil(CHUNK_ENTRY_COUNT);
+        for number in (first_number..account.entry_count.div_ceil(CHUNK_ENTRY_COUNT)).rev() {
+            let previous_count = number * CHUNK_ENTRY_COUNT;
+            let count = CHUNK_ENTRY_COUNT.min(account.entry_count - previous_count) as usize;
+            let chunk = self.read_chunk(account.bank, account.currency, number)?;
+            let Some(mut chunk) = chunk.filter(|chunk| chunk.entries.len() >= count) else {
+                break;
+            };
+            chunk.entries.truncate(count);
+            let entries = resolver.resolve_entries(previous_count + 1, chunk.entries.iter())?;
+            let (Some(start_hash), Some(entries)) = (chunk.start_hash, entries) else {
+                break;
+            };
+            let mut hasher = HistoryHasher::new(start_hash);
+            for (sequence, entry) in (previous_count + 1..).zip(&entries) {
+                if (entry.sequence, entry.currency) != (sequence, account.currency) {
+                    return Ok(false);
+                }
+                hasher.add_entry(entry);
+            }
+            if hasher.finish() != expected_hash {
+                return Ok(false);
+            }
+            expected_hash = start_hash;
+            visit(number, chunk)?;
+        }
+        Ok(true)
+    }
+
+    /// Returns an account with an entry that `derived` lacks or contradicts.
+    pub fn find_difference(&self, derived: &mut History) -> Result<Option<(BankId, Currency)>> {
+        derived.apply_queue();
+        for (bank, tails) in (0..).map(BankId).zip(&self.checkpoint.tails) {
+            for tail in tails {
+                let currency = tail.currency;
+                if tail.entry_count > derived.get_entry_count(bank, currency) {
+                    return Ok(Some((bank, currency)));
+                }
+                for number in 0..tail.entry_count.div_ceil(CHUNK_ENTRY_COUNT) {
+                    let stored = self.read_chunk(bank, currency, number)?.unwrap_or_default();
+                    let bytes = derived
+                        .start_chunk_lookup(bank, currency, number)
+                        .read_value()?;
+                    let expected = decode_chunk(&bytes.unwrap_or_default()).unwrap_or_default();
+                    let is_wrong = |(index, entry): (usize, &ChunkEntry)| {
+                        *entry != ChunkEntry::Missing && expected.entries.get(index) != Some(entry)
+                    };
+                    if stored.entries.iter().enumerate().any(is_wrong) {
+                        return Ok(Some((bank, currency)));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Fills the empty history of `readable` with the chunks of `stored` that the running hashes of
+/// `ledger` prove. Returns the number of accounts whose stored history contradicts them.
+pub(crate) fn import_history(
+    stored: Option<&StoredHistory>,
+    ledger: &Ledger,
+    log: &LogReader,
+    readable: &Mutex<ReadableState>,
+) -> Result<u64> {
+    // The evidence up to the checkpoint is missing in any case.
+    readable.lock().history.is_incomplete = ledger.height() > 0;
+    let Some(stored) = stored else {
+        return Ok(0);
+    };
+    let (mut forged_count, mut chunk_count) = (0, 0);
+    for account in ledger.list_histories() {
+        let is_genuine = stored.check_running_hash(&account, log, |number, chunk| {
+            let tail = AccountTail::from_chunk(account.currency, number, &chunk);
+            (readable.lock().history).insert_chunk(account.bank, tail, ledger.height());
+            chunk_count += 1;
+            if chunk_count % FLUSH_CHUNK_COUNT == 0 {
+                write_history_checkpoint(readable)?;
+            }
+            Ok(())
+        })?;
+        forged_count += u64::from(!is_genuine);
+    }
+    Ok(forged_count)
+}

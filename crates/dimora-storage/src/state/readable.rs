@@ -1,0 +1,101 @@
+//! The part of the state that readers on other threads see. Execution never reads it, so damage
+//! here stops no payment: the missing parts are refused until they are rebuilt.
+
+use std::sync::Arc;
+
+use dimora_types::Height;
+use parking_lot::Mutex;
+
+use super::history_checkpoint::{HISTORY_NAME, HISTORY_RUN_NAMES, HistoryCheckpoint};
+use super::{EvidenceSet, History};
+use crate::directory::DataDirectory;
+use crate::error::{Result, tolerate_damage};
+use crate::index::Run;
+use crate::options::StoreOptions;
+
+pub(crate) struct ReadableState {
+    /// Holds the history's checkpoint and the evidence.
+    pub directory: DataDirectory,
+    pub history: History,
+    pub evidence: EvidenceSet,
+    /// The height of the durable checkpoint. A restart needs no block up to it.
+    pub checkpoint_height: Height,
+    /// The blocks below this height are pruned, so history that points at them can go too.
+    pub pruned_below: Height,
+    /// The damaged or missing block for which execution waits.
+    pub awaited_height: Option<Height>,
+    /// Held while the history's checkpoint is written or the history is replaced.
+    pub flush_lock: Arc<Mutex<()>>,
+}
+
+impl ReadableState {
+    pub fn new(directory: &DataDirectory, history: History) -> Self {
+        Self {
+            directory: directory.clone(),
+            history,
+            evidence: EvidenceSet::default(),
+            checkpoint_height: 0,
+            pruned_below: 0,
+            awaited_height: None,
+            flush_lock: Arc::default(),
+        }
+    }
+
+    /// Keeps whatever is readable. Files that are not get the suffix `.damaged`.
+    pub fn open(directory: &DataDirectory, options: &StoreOptions) -> Result<Self> {
+        let run_directory = directory.with_run_names(HISTORY_RUN_NAMES);
+        let mut unlisted_numbers = directory.list_numbers(HISTORY_RUN_NAMES)?;
+        let mut checkpoint = HistoryCheckpoint {
+            hash_secret: options.seed,
+            ..HistoryCheckpoint::default()
+        };
+        if directory.contains_value(HISTORY_NAME)? {
+            match tolerate_damage(directory.repair_value(HISTORY_NAME))? {
+                Some(stored) => checkpoint = stored,
+                None => unlisted_numbers.drain(..).try_for_each(|number| {
+                    directory.quarantine_file(&HISTORY_RUN_NAMES.format_name(number))
+                })?,
+            }
+        }
+        unlisted_numbers.retain(|number| checkpoint.runs.iter().all(|run| run.number != *number));
+        crate::index::remove_runs(&run_directory, &unlisted_numbers)?;
+
+        let (evidence, has_lost_evidence) = EvidenceSet::open(directory)?;
+        let has_damaged_run = check_runs(&run_directory, &mut checkpoint, options)?;
+        if has_lost_evidence
+            || evidence.count_files() < checkpoint.evidence_count
+            || has_damaged_run
+        {
+            checkpoint.is_incomplete = true;
+            directory.write_value_with_copy(HISTORY_NAME, &checkpoint)?;
+        }
+        let history = History::open(run_directory, checkpoint, options.uses_threads)?;
+        Ok(Self {
+            evidence,
+            ..Self::new(directory, history)
+        })
+    }
+}
+
+/// Drops the runs that do not open, and verifies the newest ones. Returns true on any damage.
+fn check_runs(
+    directory: &DataDirectory,
+    checkpoint: &mut HistoryCheckpoint,
+    options: &StoreOptions,
+) -> Result<bool> {
+    let (mut budget_bytes, mut is_damaged) = (options.startup_verification_bytes, false);
+    for index in (0..checkpoint.runs.len()).rev() {
+        let descriptor = checkpoint.runs[index];
+        let Some(run) = tolerate_damage(Run::open(directory, descriptor))? else {
+            directory.quarantine_file(&HISTORY_RUN_NAMES.format_name(descriptor.number))?;
+            checkpoint.runs.remove(index);
+            is_damaged = true;
+            continue;
+        };
+        if let Some(remaining_bytes) = budget_bytes.checked_sub(descriptor.size_bytes) {
+            budget_bytes = remaining_bytes;
+            is_damaged |= tolerate_damage(run.verify_checksums())?.is_none();
+        }
+    }
+    Ok(is_damaged)
+}

@@ -1,0 +1,136 @@
+//! Reads the derived files of a directory in either checkpoint version, and migrates version 1.
+//!
+//! Version 1 holds the history too, with its runs among those of the id index. A node that prunes
+//! could not rebuild that history, so it is migrated.
+
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use dimora_ledger::Ledger;
+use dimora_types::{ClusterFile, SignedProposal};
+
+use super::history_checkpoint::{HISTORY_NAME, HISTORY_RUN_NAMES, HistoryCheckpoint};
+use super::history_chunk::AccountTail;
+use super::{CHECKPOINT_NAME, Checkpoint};
+use crate::directory::DataDirectory;
+use crate::error::{Result, StorageError, tolerate_damage};
+use crate::ids::{IdCheckpoint, PageFile};
+use crate::index::{RUN_NAMES, Run, RunDescriptor};
+
+#[derive(BorshDeserialize)]
+struct CheckpointVersion1 {
+    last_proposal: Option<Arc<SignedProposal>>,
+    ledger: Vec<u8>,
+    hash_secret: u128,
+    next_run_number: u64,
+    ids: IdCheckpoint,
+    history_runs: Vec<RunDescriptor>,
+    tails: Vec<Vec<AccountTail>>,
+}
+
+/// A checkpoint with its open files, which stay readable if a running node removes them.
+pub(crate) struct StoredState {
+    pub checkpoint: Checkpoint,
+    pub ledger: Ledger,
+    pub page_files: Vec<PageFile>,
+    /// Without those that do not open, since an index is rebuilt.
+    pub id_runs: Vec<Run>,
+}
+
+/// The same for the history.
+pub(crate) struct StoredHistory {
+    pub checkpoint: HistoryCheckpoint,
+    pub runs: Arc<Vec<Run>>,
+}
+
+/// A running node may replace a checkpoint and remove its files between two reads, so a failure is
+/// final only if it repeats.
+pub(crate) fn retry_read<T>(read: impl Fn() -> Result<T>) -> Result<T> {
+    read().or_else(|_: StorageError| read()).or_else(|_| read())
+}
+
+fn read_version_1(directory: &DataDirectory) -> Result<Option<(Checkpoint, HistoryCheckpoint)>> {
+    match directory.open_file(CHECKPOINT_NAME) {
+        Ok(file) if file.version == 1 => {}
+        Err(error) if !error.is_damage() => return Err(error),
+        _ => return Ok(None),
+    }
+    let old: CheckpointVersion1 = directory.read_value(CHECKPOINT_NAME)?;
+    let checkpoint = Checkpoint {
+        last_proposal: old.last_proposal,
+        ledger: old.ledger,
+        next_run_number: old.next_run_number,
+        ids: old.ids,
+    };
+    let history = HistoryCheckpoint {
+        hash_secret: old.hash_secret,
+        next_run_number: old.next_run_number,
+        runs: old.history_runs,
+        tails: old.tails,
+        evidence_count: 0,
+        is_incomplete: false,
+    };
+    Ok(Some((checkpoint, history)))
+}
+
+/// The checkpoint is replaced last, so an interrupted migration is repeated.
+pub(crate) fn migrate_checkpoint(directory: &DataDirectory) -> Result<()> {
+    let Some((checkpoint, history)) = tolerate_damage(read_version_1(directory))?.flatten() else {
+        return Ok(());
+    };
+    for run in &history.runs {
+        let name = RUN_NAMES.format_name(run.number);
+        if directory.contains_file(&name)? {
+            directory.rename_file(&name, &HISTORY_RUN_NAMES.format_name(run.number))?;
+        }
+    }
+    directory.write_value_with_copy(HISTORY_NAME, &history)?;
+    directory.write_value_with_copy(CHECKPOINT_NAME, &checkpoint)
+}
+
+impl StoredState {
+    /// Returns `None` if there is no checkpoint.
+    pub fn read(directory: &DataDirectory, cluster: &ClusterFile) -> Result<Option<Self>> {
+        if !directory.contains_value(CHECKPOINT_NAME)? {
+            return Ok(None);
+        }
+        retry_read(|| {
+            let checkpoint = match read_version_1(directory)? {
+                Some((checkpoint, _)) => checkpoint,
+                None => directory.read_value_or_copy(CHECKPOINT_NAME)?,
+            };
+            let ledger = Ledger::decode_snapshot(cluster, &checkpoint.ledger)?;
+            Ok(Some(Self {
+                id_runs: (checkpoint.ids.runs.iter())
+                    .filter_map(|run| Run::open(directory, *run).ok())
+                    .collect(),
+                page_files: PageFile::open_all(directory, ledger.id_log())?,
+                checkpoint,
+                ledger,
+            }))
+        })
+    }
+}
+
+impl StoredHistory {
+    /// Returns `None` if there is no history.
+    pub fn read(directory: &DataDirectory) -> Result<Option<Self>> {
+        retry_read(|| {
+            let (checkpoint, run_names) = match read_version_1(directory)? {
+                Some((_, history)) => (history, RUN_NAMES),
+                None if !directory.contains_value(HISTORY_NAME)? => return Ok(None),
+                None => (
+                    directory.read_value_or_copy(HISTORY_NAME)?,
+                    HISTORY_RUN_NAMES,
+                ),
+            };
+            let run_directory = directory.with_run_names(run_names);
+            let runs = checkpoint.runs.iter();
+            let runs = runs.map(|run| Run::open(&run_directory, *run));
+            Ok(Some(Self {
+                runs: Arc::new(runs.collect::<Result<_>>()?),
+                checkpoint,
+            }))
+        })
+    }
+}

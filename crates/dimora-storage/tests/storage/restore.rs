@@ -1,0 +1,281 @@
+//! A restore keeps what a certificate covers, whoever wrote the copy and however it is installed.
+
+use std::sync::Arc;
+
+use dimora_ledger::testing::derive_test_key;
+use dimora_sim::{Random, SimulatedDisk};
+use dimora_storage::*;
+use dimora_types::*;
+
+use crate::backup::{copy_disk, write_backup};
+use crate::damage::prune_store;
+use crate::script::{Script, create_options, forge_value, list_files, read_files};
+
+fn restore_with(
+    cluster: &ClusterFile,
+    source: &SimulatedDisk,
+    target: &SimulatedDisk,
+    options: RestoreOptions<'_>,
+) -> Result<RestoreReport, VerifyError> {
+    let options = RestoreOptions {
+        store: create_options(),
+        ..options
+    };
+    restore_backup(
+        Arc::new(source.clone()),
+        Arc::new(target.clone()),
+        cluster,
+        &options,
+    )
+}
+
+pub fn restore_disk(
+    script: &Script,
+    source: &SimulatedDisk,
+    checks_every_block: bool,
+) -> Result<(SimulatedDisk, RestoreReport), VerifyError> {
+    let target = SimulatedDisk::default();
+    let options = RestoreOptions {
+        checks_every_block,
+        ..RestoreOptions::default()
+    };
+    let result = restore_with(&script.cluster.file, source, &target, options);
+    assert!(result.is_ok() || list_files(&target, "").is_empty());
+    target.lose_power(&mut Random::new(1));
+    Ok((target, result?))
+}
+
+fn create_copy(script: &Script, height: Height, scope: BackupScope) -> SimulatedDisk {
+    let disk = SimulatedDisk::default();
+    script.write_certified_blocks(&disk, height);
+    copy_disk(script, &disk, scope)
+}
+
+/// Returns how many entries `reader` serves, and checks each of them.
+fn count_served_entries(script: &Script, reader: &Reader) -> usize {
+    let mut count = 0;
+    for (&(bank, currency), entries) in &script.model.entries {
+        for entry in entries {
+            let range = HistoryRange {
+                bank,
+                currency,
+                first_sequence: entry.sequence,
+                entry_count: 1,
+            };
+            if let HistoryPage::Entries(page) = reader.read_history(&range).unwrap() {
+                assert_eq!(page, std::slice::from_ref(entry));
+                count += 1;
+            }
+        }
+    }
+    count
+}
+
+#[test]
+fn a_restored_node_distrusts_its_votes_and_ends_with_every_record() {
+    let script = Script::new(40);
+    for scope in [BackupScope::Full, BackupScope::Snapshot] {
+        for checks_every_block in [true, false] {
+            let copy = create_copy(&script, 30, scope);
+            let (disk, report) = restore_disk(&script, &copy, checks_every_block).unwrap();
+            assert_eq!((report.last_height, report.cut_block_count), (30, 0));
+            assert_eq!(report.first_height > 20, scope == BackupScope::Snapshot);
+            let mut store = script.open_store(&disk).unwrap();
+            assert!(store.recovered.is_damaged);
+            assert_eq!(store.executor.ledger().height(), 30);
+            script.advance_store(&mut store, 40);
+            count_served_entries(&script, &store.reader);
+            script.repair_store(&store.reader);
+            script.check_reads(&store.reader);
+            assert_eq!(script.verify_disk(&disk).unwrap().first_height, 1);
+            drop(store);
+            script.check_reads(&script.open_store(&disk).unwrap().reader);
+        }
+    }
+}
+
+#[test]
+fn blocks_without_a_certificate_are_cut_also_from_a_copy_that_is_put_in_place() {
+    let (script, disk) = (Script::new(10), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 10);
+    let mut store = script.open_store(&disk).unwrap();
+    let mut block = (*script.get_step(10).block).clone();
+    for _ in 0..20 {
+        let time = script.get_step(10).certificate.header.time;
+        block = script.cluster.build_block(Some(&block), time, Vec::new());
+        let blocks = vec![Arc::new(block.clone())];
+        store
+            .writer
+            .commit(&GroupCommit {
+                blocks,
+                ..GroupCommit::default()
+            })
+            .unwrap();
+        store.executor.execute(&block).unwrap();
+    }
+    store.executor.write_checkpoint().unwrap();
+    let backup = copy_disk(&script, &disk, BackupScope::Full);
+    let verified = script.verify_disk(&backup).unwrap();
+    assert_eq!(
+        (verified.certified_height, verified.uncertified_block_count),
+        (10, 20)
+    );
+    for checks_every_block in [true, false] {
+        let (restored, report) = restore_disk(&script, &backup, checks_every_block).unwrap();
+        assert_eq!((report.last_height, report.cut_block_count), (10, 20));
+        assert_eq!(
+            script
+                .open_store(&restored)
+                .unwrap()
+                .reader
+                .get_last_height(),
+            10
+        );
+    }
+    let store = script.open_store(&backup).unwrap();
+    assert_eq!(
+        (
+            store.reader.get_last_height(),
+            store.executor.ledger().height()
+        ),
+        (10, 10)
+    );
+    assert!(!list_files(&backup, ".log.damaged").is_empty());
+}
+
+#[test]
+fn a_snapshot_with_another_node_table_is_refused() {
+    let script = Script::new(30);
+    let snapshot = create_copy(&script, 30, BackupScope::Snapshot);
+    let key = derive_test_key(Submitter::Node(NodeId(2))).public_key().0;
+    forge_value(&snapshot, "checkpoint", |bytes| {
+        let offset = bytes.windows(32).position(|it| it == key).unwrap();
+        bytes[offset..][..32].copy_from_slice(&SecretKey::from_seed([9; 32]).public_key().0);
+    });
+    let files = read_files(&snapshot);
+    assert!(script.verify_disk(&snapshot).is_err());
+    assert!(restore_disk(&script, &snapshot, true).is_err());
+    assert!(matches!(
+        script.open_store(&snapshot),
+        Err(StorageError::RefusedCopy(_))
+    ));
+    assert!(read_files(&snapshot) == files);
+}
+
+#[test]
+fn an_uncertified_snapshot_needs_a_matching_certificate_from_the_nodes() {
+    let (script, fork) = (Script::generate(30, 40, 3600), Script::new(30));
+    let snapshot = copy_disk(&script, &script.write_disk(), BackupScope::Snapshot);
+    for (peers, is_restored) in [(None, false), (Some(&fork), false), (Some(&script), true)] {
+        let fetch_certificate = |height| Some((*peers?.get_step(height).certificate).clone());
+        let options = RestoreOptions {
+            fetch_certificate: &fetch_certificate,
+            ..RestoreOptions::default()
+        };
+        match restore_with(
+            &script.cluster.file,
+            &snapshot,
+            &SimulatedDisk::default(),
+            options,
+        ) {
+            Ok(report) => {
+                assert!(is_restored && report.is_certificate_from_peers && report.last_height == 30)
+            }
+            Err(error) => {
+                assert!(!is_restored && matches!(error, VerifyError::UncertifiedCheckpoint(30)))
+            }
+        }
+    }
+}
+
+#[test]
+fn a_pruned_backup_keeps_the_history_that_the_running_hashes_prove() {
+    let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 30);
+    let reader = script.open_store(&disk).unwrap().reader;
+    prune_store(&reader, 2);
+    let backup = copy_disk(&script, &disk, BackupScope::Full);
+    let (restored, report) = restore_disk(&script, &backup, true).unwrap();
+    assert!(report.first_height > 1 && report.forged_history_count == 0);
+    let restored_count =
+        count_served_entries(&script, &script.open_store(&restored).unwrap().reader);
+    // Each of the three accounts may lose the rest of the chunk in which its history starts.
+    assert!(
+        restored_count > 300 && restored_count + 3 * 64 > count_served_entries(&script, &reader)
+    );
+}
+
+/// Every changed byte of the newest entries is either found or harmless.
+#[test]
+fn a_forged_history_is_never_served() {
+    let (script, disk) = (Script::new(30), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 30);
+    let mut store = script.open_store(&disk).unwrap();
+    store.executor.write_checkpoint().unwrap();
+    for is_pruned in [false, true] {
+        if is_pruned {
+            prune_store(&store.reader, 6);
+        }
+        let backup = SimulatedDisk::default();
+        write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
+        let (image, mut found_count) = (backup.copy_image(), 0);
+        for distance in (30..200).step_by(7) {
+            backup.restore_image(image.clone());
+            forge_value(&backup, "history", |bytes| {
+                bytes[bytes.len() - distance] ^= 2
+            });
+            let result = script.verify_disk(&backup);
+            found_count += u32::from(matches!(result, Err(VerifyError::WrongHistory { .. })));
+            let (restored, _) = restore_disk(&script, &backup, false).unwrap();
+            for disk in [&restored, &backup] {
+                count_served_entries(&script, &script.open_store(disk).unwrap().reader);
+            }
+        }
+        assert!(found_count > 0);
+    }
+}
+
+#[test]
+fn a_restore_that_is_killed_at_any_step_is_whole_or_refused() {
+    let script = Script::new(12);
+    let backup = create_copy(&script, 12, BackupScope::Full);
+    for (operation_count, is_in_place) in (0..).step_by(3).flat_map(|it| [(it, false), (it, true)])
+    {
+        let disk = SimulatedDisk::default();
+        let restore = || {
+            restore_with(
+                &script.cluster.file,
+                &backup,
+                &disk,
+                RestoreOptions::default(),
+            )
+        };
+        if is_in_place {
+            disk.restore_image(backup.copy_image());
+        }
+        disk.schedule_failure(operation_count);
+        let is_done = if is_in_place {
+            script.open_store(&disk).is_ok()
+        } else {
+            restore().is_ok()
+        };
+        disk.clear_failure();
+        disk.lose_power(&mut Random::new(operation_count));
+        let is_empty = list_files(&disk, "").is_empty();
+        if is_empty
+            || matches!(
+                script.open_store(&disk),
+                Err(StorageError::InterruptedRestore)
+            )
+        {
+            assert!(!is_in_place && !is_done);
+            restore().unwrap();
+        }
+        let store = script.open_store(&disk).unwrap();
+        assert!(store.recovered.is_damaged);
+        script.check_reads(&store.reader);
+        if is_done && is_in_place {
+            return;
+        }
+    }
+}
