@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""Plants each bug of bugs.toml in a copy of the workspace, and runs seeds until one fails.
+"""Plants each bug of bugs.toml in a copy of the workspace, and runs seeds or the search until it shows.
 
-Prints one Markdown table row per bug. A bug counts as caught only if the failing seed passes on
-the unmodified code. Exits with 1 if a bug is missed.
+Prints one Markdown table row per bug. A bug counts as caught only if the failing seed or trial passes
+on the unmodified code. Exits with 1 if a bug is missed.
 """
 
 import argparse
+import json
 import re
 import shutil
 import subprocess
@@ -14,10 +15,17 @@ import tempfile
 import tomllib
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypedDict
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 WORKSPACE = SCRIPT_DIRECTORY.parents[2]
 FAILURE_PATTERN = re.compile(r"^seed (\d+): (\w+) is violated", re.MULTILINE)
+MAX_GENERATION_COUNT = 100
+
+
+class SearchOptions(TypedDict):
+    node_count: int
+    violation: str
 
 
 @dataclass(frozen=True)
@@ -25,11 +33,26 @@ class Bug:
     name: str
     summary: str
     edits: list[list[str]]
+    search: SearchOptions | None
+
+
+@dataclass(frozen=True)
+class Failure:
+    label: str
+    violation: str
+    # The simulator's arguments that repeat the failure.
+    arguments: list[str]
 
 
 def load_bugs() -> list[Bug]:
     tables = tomllib.loads((SCRIPT_DIRECTORY / "bugs.toml").read_text())
-    return [Bug(name, **table) for name, table in tables.items()]
+    bugs = []
+    for name, table in tables.items():
+        sources = [*table.get("includes", []), name]
+        edits = [edit for source in sources for edit in tables[source]["edits"]]
+        if not table.get("is_fragment"):
+            bugs.append(Bug(name, table["summary"], edits, table.get("search")))
+    return bugs
 
 
 def compute_edited_files(bug: Bug, workspace: Path) -> dict[Path, str]:
@@ -65,7 +88,7 @@ def build_simulator(workspace: Path, job_count: int) -> Path:
     return workspace / "target/simulation/dimora-sim"
 
 
-def find_failure(binary: Path, seeds: range, job_count: int) -> tuple[int, str] | None:
+def find_failing_seed(binary: Path, seeds: range, job_count: int) -> Failure | None:
     """Returns the lowest failing seed and the property that it violates."""
     command = [str(binary), "run", f"--first={seeds.start}", f"--count={len(seeds)}"]
     command += [f"--jobs={job_count}", "--max-failures=1"]
@@ -75,14 +98,37 @@ def find_failure(binary: Path, seeds: range, job_count: int) -> tuple[int, str] 
     ]
     if result.returncode != 0 and not failures:
         sys.exit(f"the simulator exited with {result.returncode}: {result.stderr}")
-    return min(failures, default=None)
+    if not failures:
+        return None
+    seed, violation = min(failures)
+    return Failure(f"seed {seed}", violation, ["run", f"--first={seed}", "--count=1"])
+
+
+def find_failing_trial(
+    binary: Path, options: SearchOptions, trial_path: Path, job_count: int
+) -> Failure | None:
+    """Returns the first trial with the expected violation, and writes it to `trial_path`."""
+    command = [str(binary), "search", f"--nodes={options['node_count']}"]
+    command += [f"--until={options['violation']}", f"--jobs={job_count}"]
+    command += [f"--generations={MAX_GENERATION_COUNT}"]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    if not result.stdout:
+        sys.exit(f"the simulator exited with {result.returncode}: {result.stderr}")
+    report = json.loads(result.stdout.splitlines()[0])
+    if report["violation"] is None:
+        return None
+    trial_path.write_text(json.dumps(report["trial"]))
+    print(json.dumps(report), file=sys.stderr)
+    arguments = ["attack", f"--file={trial_path}", "--checks=invariants"]
+    violation = report["violation"].split()[0]
+    return Failure(f"trial {report['index']}", violation, arguments)
 
 
 def run_bugs(bugs: list[Bug], workspace: Path, seed_count: int, job_count: int) -> bool:
     """Returns True if every bug is caught."""
     unmodified = workspace / "unmodified-simulator"
     shutil.copy(build_simulator(workspace, job_count), unmodified)
-    print("| bug | first failing seed | violation |\n|---|---|---|")
+    print("| bug | first failure | violation |\n|---|---|---|")
     caught_count = 0
     for bug in bugs:
         contents = compute_edited_files(bug, workspace)
@@ -92,14 +138,18 @@ def run_bugs(bugs: list[Bug], workspace: Path, seed_count: int, job_count: int) 
         binary = build_simulator(workspace, job_count)
         for path, content in originals.items():
             path.write_text(content)
-        failure = find_failure(binary, range(seed_count), job_count)
+        if bug.search is None:
+            failure = find_failing_seed(binary, range(seed_count), job_count)
+        else:
+            trial_path = workspace / "trial.json"
+            failure = find_failing_trial(binary, bug.search, trial_path, job_count)
         if failure is None:
-            print(f"| {bug.summary} | MISSED in {seed_count} seeds | |", flush=True)
+            print(f"| {bug.summary} | MISSED | |", flush=True)
             continue
-        seed, violation = failure
-        if find_failure(unmodified, range(seed, seed + 1), 1):
-            sys.exit(f"seed {seed} fails on the unmodified code too")
-        print(f"| {bug.summary} | {seed} | `{violation}` |", flush=True)
+        command = [str(unmodified), *failure.arguments]
+        if subprocess.run(command, capture_output=True, check=False).returncode != 0:
+            sys.exit(f"{failure.label} fails on the unmodified code too")
+        print(f"| {bug.summary} | {failure.label} | `{failure.violation}` |", flush=True)
         caught_count += 1
     return caught_count == len(bugs)
 

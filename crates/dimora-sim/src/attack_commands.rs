@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use dimora_sim::adversary::coalition::Attack;
-use dimora_sim::{Checks, Search, Trial};
+use dimora_sim::{Candidate, Checks, Property, Search, Trial};
 use dimora_types::convert_to_ms;
 
 fn parse_node_count() -> impl TypedValueParser<Value = usize> {
@@ -49,6 +49,9 @@ pub struct SearchArguments {
     /// The most generations, of 32 trials each.
     #[arg(long, default_value = "30")]
     generations: NonZeroUsize,
+    /// Stops at a violation of this property only [default: of any invariant]
+    #[arg(long, hide_possible_values = true)]
+    until: Option<Property>,
     /// The number of threads [default: one per core]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
@@ -118,36 +121,28 @@ pub fn run_search(arguments: &SearchArguments) -> Result<bool> {
     let thread_count = arguments.jobs.map_or(0, usize::from);
     (rayon::ThreadPoolBuilder::new().num_threads(thread_count)).build_global()?;
     let mut search = Search::new(arguments.seed, arguments.nodes);
+    let is_expected = |candidate: &&Candidate| {
+        let property = candidate.violation.as_ref().map(|it| it.property);
+        property.is_some() && (arguments.until.is_none() || arguments.until == property)
+    };
     for _ in 0..arguments.generations.get() {
         search.run_generation();
-        let (candidates, best) = (
-            &search.candidates,
-            search.get_best().context("no trial ran")?,
-        );
-        let accuser_counts = candidates.iter().map(|it| it.max_accuser_count);
-        eprintln!(
-            "{} trials: longest wait {:.2?}, {} with a veto, up to {} complaints about a correct primary",
-            candidates.len(),
-            best.longest_wait,
-            candidates.iter().filter(|it| it.has_veto).count(),
-            accuser_counts.max().unwrap_or(0)
-        );
-        if best.violation.is_some() {
+        print_progress(&search);
+        if search.candidates.iter().any(|it| is_expected(&it)) {
             break;
         }
     }
     let candidates = search.candidates.iter();
-    let mut reported: Vec<_> = candidates
-        .clone()
-        .filter(|it| it.violation.is_some())
-        .collect();
+    let mut reported: Vec<_> = candidates.clone().filter(is_expected).collect();
     if reported.is_empty() {
-        reported.extend(search.get_best());
-        reported.extend(candidates.max_by_key(|it| it.compute_wait_per_mille()));
-        reported.dedup_by(|left, right| left.trial == right.trial);
+        let valid = candidates.clone().filter(|it| it.violation.is_none());
+        reported.extend(valid.clone().max_by_key(|it| it.longest_wait));
+        reported.extend(valid.max_by_key(|it| it.compute_wait_per_mille()));
+        reported.dedup_by_key(|candidate| candidate.index);
     }
-    for candidate in &reported {
+    for candidate in reported {
         let line = serde_json::json!({
+            "index": candidate.index,
             "violation": candidate.violation.as_ref().map(ToString::to_string),
             "longest_wait_ms": convert_to_ms(candidate.longest_wait),
             "max_wait_ms": convert_to_ms(candidate.trial.get_max_wait()),
@@ -155,7 +150,26 @@ pub fn run_search(arguments: &SearchArguments) -> Result<bool> {
         });
         println!("{line}");
     }
-    Ok(reported
-        .iter()
-        .all(|it| it.violation.is_none() && it.longest_wait <= it.trial.get_max_wait()))
+    let is_harmless =
+        |it: &Candidate| it.violation.is_none() && it.longest_wait <= it.trial.get_max_wait();
+    Ok(search.candidates.iter().all(is_harmless))
+}
+
+fn print_progress(search: &Search) {
+    let candidates = search.candidates.iter();
+    eprintln!(
+        "{} trials: longest wait {:.2?}, {} with a veto, up to {} complaints about a correct primary",
+        candidates.len(),
+        candidates
+            .clone()
+            .map(|it| it.longest_wait)
+            .max()
+            .unwrap_or_default(),
+        candidates.clone().filter(|it| it.has_veto).count(),
+        candidates
+            .clone()
+            .map(|it| it.max_accuser_count)
+            .max()
+            .unwrap_or(0)
+    );
 }

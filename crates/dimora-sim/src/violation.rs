@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use crate::Simulation;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+#[value(rename_all = "snake_case")]
 pub enum Property {
     /// Correct nodes commit the same blocks and compute the same results (P2, P5).
     Agreement,

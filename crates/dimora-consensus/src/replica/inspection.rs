@@ -14,6 +14,8 @@ pub struct Inspection {
     /// Set once the node has voted to end the view.
     pub is_leaving_view: bool,
     pub accepted_tip: Option<Tip>,
+    /// The last proposal that the watchdog has counted, in any view.
+    pub counted_tip: Tip,
     /// The proposal of the highest prepare certificate.
     pub lock: Option<Arc<SignedProposal>>,
     /// The greatest height known to be committed.
@@ -37,6 +39,7 @@ impl Replica {
             view: master.view(),
             is_leaving_view: master.votes().voted_view.master > master.view().master,
             accepted_tip: master.get_accepted().map(|proposal| proposal.tip()),
+            counted_tip: self.proposer.reported_tip,
             lock: master.lock().map(|lock| lock.proposal.clone()),
             committed_height: self.delivery.committed_height(),
             logged_height: self.delivery.height(),

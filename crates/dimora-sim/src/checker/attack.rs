@@ -76,9 +76,11 @@ impl AttackMonitor {
         self.accepted_tips
             .retain(|_, tip| tip.view == view && find_dissenter(tip.value).is_some());
         for sample in nodes.iter().filter(|sample| sample.state.view == view) {
-            let Some(value) = sample.state.accepted_tip else {
+            // A tip that the watchdog has not counted cannot make its node a veto.
+            let value = sample.state.counted_tip;
+            if sample.state.accepted_tip != Some(value) {
                 continue;
-            };
+            }
             let tip = Timed {
                 value,
                 view,

@@ -23,6 +23,8 @@ const TRIAL_DURATION_S: u64 = 12;
 
 #[derive(Clone, Debug)]
 pub struct Candidate {
+    /// The number of trials before this one.
+    pub index: usize,
     pub trial: Trial,
     pub longest_wait: Duration,
     /// The most correct nodes that complained about a correct primary at one time.
@@ -32,9 +34,10 @@ pub struct Candidate {
 }
 
 impl Candidate {
-    fn evaluate_trial(trial: Trial) -> Self {
+    fn evaluate_trial(index: usize, trial: Trial) -> Self {
         let run = trial.run(Checks::Invariants);
         Self {
+            index,
             trial,
             longest_wait: run.get_longest_wait(),
             max_accuser_count: run.simulation.record().max_accuser_count,
@@ -120,13 +123,9 @@ impl Search {
                 false => self.draw_mutation(),
             })
             .collect();
-        let candidates = trials.into_par_iter().map(Candidate::evaluate_trial);
+        let first_index = self.candidates.len();
+        let candidates = (trials.into_par_iter().enumerate())
+            .map(|(offset, trial)| Candidate::evaluate_trial(first_index + offset, trial));
         self.candidates.par_extend(candidates);
-    }
-
-    /// Returns the first candidate that violates an invariant, or else the one with the longest wait.
-    pub fn get_best(&self) -> Option<&Candidate> {
-        let violating = self.candidates.iter().find(|it| it.violation.is_some());
-        violating.or(self.candidates.iter().max_by_key(|it| it.longest_wait))
     }
 }

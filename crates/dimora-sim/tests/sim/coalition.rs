@@ -108,9 +108,21 @@ fn attack_checks_notice_a_long_wait_a_lost_quorum_and_a_replaced_correct_primary
 fn first_generation_of_the_search_finds_no_violation_and_its_best_trial_replays() {
     let mut search = Search::new(0, 4);
     search.run_generation();
-    let best = search.get_best().unwrap();
+    for candidate in &search.candidates {
+        let text = serde_json::to_string(&candidate.trial).unwrap();
+        assert!(
+            candidate.violation.is_none(),
+            "{text}: {:?}",
+            candidate.violation
+        );
+    }
+    let best = search
+        .candidates
+        .iter()
+        .max_by_key(|it| it.longest_wait)
+        .unwrap();
     let text = serde_json::to_string(&best.trial).unwrap();
-    assert!(best.violation.is_none(), "{text}: {:?}", best.violation);
+
     assert!(best.longest_wait > from_s(1));
     let trial: Trial = serde_json::from_str(&text).unwrap();
     assert_eq!(
