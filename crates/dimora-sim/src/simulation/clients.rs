@@ -1,7 +1,7 @@
 //! The path of a request: from a bank through an entry node, and back as a verified receipt.
 //!
-//! Like the client library, a bank resends through one more node at each timeout or refusal, and
-//! moves to the node whose lane carried its request.
+//! Like the client library, a bank resends through a second node after a timeout or a refusal, and
+//! through f+1 soon after. It moves to the node whose lane carried its request.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +18,8 @@ use crate::record::Completion;
 use crate::violation::{CheckResult, require};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+/// The time from the first resend until f+1 nodes have the request.
+const SPREAD_DELAY: Duration = Duration::from_millis(300);
 /// The interval once every node has been tried.
 const BACKOFF_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -116,7 +118,7 @@ impl Simulation {
     /// Makes the next attempt, unless the request has a receipt or has had more attempts than
     /// `attempt_count` by now.
     pub(super) fn send_attempt(&mut self, digest: Digest, attempt_count: usize) {
-        let node_count = self.committee.node_count();
+        let (node_count, max_faulty) = (self.committee.node_count(), self.committee.max_faulty());
         let pending = self.pending_requests.get_mut(&digest);
         let Some(pending) = pending.filter(|pending| pending.attempt_count == attempt_count) else {
             return;
@@ -127,10 +129,12 @@ impl Simulation {
             (pending.first_node.index() + offset) % node_count,
             pending.request.clone(),
         );
-        let timeout = if offset < node_count {
-            RESEND_INTERVAL
-        } else {
-            BACKOFF_INTERVAL
+        let timeout = match offset {
+            0 => RESEND_INTERVAL,
+            1 if offset < max_faulty => SPREAD_DELAY,
+            _ if offset < max_faulty => Duration::ZERO,
+            _ if offset < node_count => RESEND_INTERVAL,
+            _ => BACKOFF_INTERVAL,
         };
         let resend = Step::Resend {
             request: digest,
