@@ -149,7 +149,9 @@ def run_bugs(bugs: list[Bug], workspace: Path, seed_count: int, job_count: int) 
         command = [str(unmodified), *failure.arguments]
         if subprocess.run(command, capture_output=True, check=False).returncode != 0:
             sys.exit(f"{failure.label} fails on the unmodified code too")
-        print(f"| {bug.summary} | {failure.label} | `{failure.violation}` |", flush=True)
+        print(
+            f"| {bug.summary} | {failure.label} | `{failure.violation}` |", flush=True
+        )
         caught_count += 1
     return caught_count == len(bugs)
 
