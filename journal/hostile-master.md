@@ -77,9 +77,21 @@ All but the last have a test.
 Seed 2033 of 3,000 then stalled a correct lane: no peer acked its next batch. Peers stored at most 20 KiB of a lane in that
 configuration, and evidence with two new-view messages can be larger. A lane now takes one batch beyond its budget, and the seed passes.
 
-## Four hostile primaries in under 5 s: not found
+## Four hostile primaries in a row
 
-The cooldown must tolerate a pause of 3 s, so the first costs 3.5 s, and the first receipt under a correct primary 0.2 s.
+Simulated at 13 nodes in the cooldown, one seed each. A late successor shows its first proposal to one node just before the
+timeout. That node is a veto until the others have fetched the proposal, and the successor resigns before they commit it.
+
+| change | silent | late successors, worst of 6 timings | silent, with hidden acks and starved nodes |
+|---|---|---|---|
+| a new-view timeout of 600 ms | 5.84 s | 6.29 s | 6.05 s |
+| **500 ms, and the first proposal is relayed with its certificates** | 5.53 s | 5.44 s | 5.73 s |
+
+The two changes were not run apart. The timeout accounts for 0.3 s in every column. The relay also spares the voters of a correct
+successor a fetch of hidden certificates, which is the longest delay that hostile nodes can add to it, and so pays for the shorter
+timeout. The first primary can still play the late proposal once: 5.66 s.
+
+Under 5 s was not found. The cooldown must tolerate a pause of 3 s, so the first costs 3.5 s, and the first receipt under a correct primary 0.2 s.
 That leaves 0.43 s for each of three successors, of which the complaints and votes take 0.1 s.
 
 | idea | why not |
@@ -87,4 +99,5 @@ That leaves 0.43 s for each of three successors, of which the complaints and vot
 | a new-view timeout of 330 ms | a correct successor needs up to 0.32 s at the peak on real processes |
 | a shorter timeout for each further successor | the correct one comes last, and gets the shortest |
 | a separate, short timeout for the new-view message | a hostile successor sends that in time |
+| a timeout that ends soon after a backup has committed in the new view | hostile nodes can speed up a backup and leave the successor waiting for a slow node |
 | the primary of the best backup succeeds | hostile nodes can lead their backups well, and would steer the succession |

@@ -75,7 +75,7 @@ pub const RECONNECTION_GRACE: Duration = Duration::from_secs(2);
 /// `no_progress`: the master commits nothing for this long although it has work.
 pub const NO_PROGRESS: Duration = Duration::from_secs(5);
 /// `no_progress`: a new primary has not proposed the backlog after this long (R3).
-pub const NEW_VIEW_TIMEOUT: Duration = Duration::from_millis(600);
+pub const NEW_VIEW_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Returns the least `measured_ms` with which a correct node complains under `rule`, or `None` if
 /// `rule` rests on a proof and not on complaints.

@@ -117,6 +117,12 @@ impl Instance {
         self.get_proposal(self.accepted_height)
     }
 
+    /// Returns the proposal above the base of the view, once it is accepted.
+    pub fn get_accepted_first(&self) -> Option<&Arc<SignedProposal>> {
+        let height = self.new_view.as_ref()?.base_tip().height + 1;
+        (self.get_proposal(height)).filter(|_| height <= self.accepted_height)
+    }
+
     pub fn has_unaccepted_proposal(&self) -> bool {
         (self.chain.as_ref()).is_some_and(|chain| chain.tip().height > self.accepted_height)
     }

@@ -116,6 +116,7 @@ impl Replica {
             self.instances[id.index()].accept_proposals(&self.lanes, admits_time, self.now.uptime);
             if id.is_master() {
                 self.report_accepted_proposal();
+                self.relay_first_proposal();
             }
             for phase in [Phase::Prepare, Phase::Commit] {
                 if let Some(certificate) = self.instances[id.index()].form_certificate(phase) {

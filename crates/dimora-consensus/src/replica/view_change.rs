@@ -24,6 +24,8 @@ const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 pub struct ViewChangeState {
     /// Set when a statement has voted for a view beyond this node's.
     pub has_new_votes: bool,
+    /// The last master view whose first proposal this node has relayed.
+    pub relayed_view: InstanceView,
     /// When each instance next sends its view change.
     send_at: Vec<Duration>,
 }
@@ -32,6 +34,7 @@ impl ViewChangeState {
     pub fn new(instance_count: usize) -> Self {
         Self {
             has_new_votes: false,
+            relayed_view: InstanceView::default(),
             send_at: vec![Duration::ZERO; instance_count],
         }
     }

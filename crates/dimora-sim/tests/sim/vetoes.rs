@@ -118,6 +118,37 @@ fn successor_has_not_taken_over_although_its_base_covers_the_backlog() -> TestRe
     Ok(())
 }
 
+struct ServeOneNode(NodeId);
+
+impl Behavior for ServeOneNode {
+    fn filter_send(&mut self, peer: NodeId, _: &PeerMessage, context: &mut Context) -> Verdict {
+        if peer == self.0 || context.view == View(0) {
+            Verdict::Pass
+        } else {
+            Verdict::Drop
+        }
+    }
+}
+
+#[test]
+fn first_proposal_that_a_successor_sends_to_one_node_commits_without_a_fetch() -> TestResult {
+    let mut simulation = Simulation::new(SimulationConfig::new(4, 4));
+    simulation.check_progress(from_s(5))?;
+    let committee = simulation.committee().clone();
+    let [primary, successor] = [0, 1].map(|view| committee.get_master_primary(View(view)));
+    for node in committee.nodes() {
+        let filter = DropInputs(|message| matches!(message, PeerMessage::Fetch(_)));
+        add_behavior(&simulation, node, filter);
+    }
+    simulation.mark_faulty(successor);
+    add_behavior(&simulation, successor, ServeOneNode(primary));
+    simulation.resign_primary(primary);
+    simulation.run_for(from_ms(500))?;
+    let mut blocks = simulation.history().blocks();
+    assert!(blocks.any(|block| block.proposal.view.master == View(1)));
+    Ok(())
+}
+
 struct SendOnce(Option<PeerMessage>);
 
 impl Behavior for SendOnce {

@@ -51,7 +51,7 @@ fn the_new_view_timeout_doubles_after_five_failures() {
             observer.run(5000, propose_nothing).unwrap().0
         })
         .collect();
-    assert_eq!(timeouts_ms, [600, 600, 600, 600, 600, 1200, 1200]);
+    assert_eq!(timeouts_ms, [500, 500, 500, 500, 500, 1000, 1000]);
 }
 
 #[test]
@@ -65,7 +65,7 @@ fn a_successor_must_propose_the_backlog() {
         true
     };
     assert_eq!(
-        observer.run(600, hold_lane).unwrap().1.rule,
+        observer.run(500, hold_lane).unwrap().1.rule,
         Rule::NoProgress
     );
 }
@@ -139,5 +139,5 @@ fn lane_whose_batches_are_ordered_slowly_does_not_lengthen_the_new_view_timeout(
     heights[0] = observer.height - 700 / STEP_MS;
     (observer.watchdog).record_commit(InstanceId(1), &heights, observer.now);
     observer.watchdog.record_view(View(1), observer.now);
-    assert_eq!(observer.run(5000, propose_nothing).unwrap().0, 600);
+    assert_eq!(observer.run(5000, propose_nothing).unwrap().0, 500);
 }
