@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    AccountEntry, Block, BlockCertificate, ClusterFile, Evidence, Height, HistoryRange,
-    MAX_PAGE_ENTRY_COUNT, Timestamp, View,
+    AccountEntry, BankId, Block, BlockCertificate, ClusterFile, Currency, Evidence, Height,
+    HistoryRange, MAX_PAGE_ENTRY_COUNT, Timestamp, View,
 };
 use parking_lot::Mutex;
 
@@ -12,7 +12,9 @@ use crate::directory::NamePattern;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::log::LogReader;
 use crate::options::StoreOptions;
-use crate::state::{CHUNK_ENTRY_COUNT, EntryResolver, ReadableState, decode_chunk, load_evidence};
+use crate::state::{
+    CHUNK_ENTRY_COUNT, ChunkEntry, EntryResolver, ReadableState, decode_chunk, load_evidence,
+};
 
 #[derive(Clone)]
 pub struct Reader {
@@ -62,7 +64,30 @@ impl Reader {
 
     /// Returns true while entries or evidence are missing for a reason other than pruning.
     pub fn is_history_incomplete(&self) -> bool {
-        self.state.lock().history.is_incomplete
+        let first_height = self.get_first_height();
+        self.state.lock().history.lost_height >= first_height
+    }
+
+    /// Returns true if the account's entry `sequence`, which exists, is known to belong to a block
+    /// before [`Self::get_first_height`]. An entry that damage has made unreadable is not.
+    pub fn is_entry_pruned(&self, bank: BankId, currency: Currency, sequence: u64) -> Result<bool> {
+        let index = sequence.saturating_sub(1);
+        let lookup = {
+            let history = &mut self.state.lock().history;
+            history.apply_queue();
+            if index >= history.get_entry_count(bank, currency) {
+                return Ok(false);
+            }
+            history.start_chunk_lookup(bank, currency, index / CHUNK_ENTRY_COUNT)
+        };
+        let bytes = self.record_damage(lookup.read_value())?.flatten();
+        let chunk = bytes.and_then(|bytes| decode_chunk(&bytes).ok());
+        let entries = chunk.unwrap_or_default().entries;
+        Ok(match entries.get((index % CHUNK_ENTRY_COUNT) as usize) {
+            Some(ChunkEntry::Whole(entry)) => entry.height < self.get_first_height(),
+            Some(ChunkEntry::Pointer(content, _)) => content.height < self.get_first_height(),
+            Some(ChunkEntry::Missing) | None => !self.is_history_incomplete(),
+        })
     }
 
     /// When the last complete backup began, as of [`crate::Maintenance::read_backup_time`].
@@ -74,7 +99,8 @@ impl Reader {
     fn record_damage<T>(&self, result: Result<T>) -> Result<Option<T>> {
         let value = tolerate_damage(result)?;
         if value.is_none() {
-            self.state.lock().history.is_incomplete = true;
+            let last_height = self.get_last_height();
+            self.state.lock().history.record_loss(last_height);
         }
         Ok(value)
     }

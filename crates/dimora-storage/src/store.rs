@@ -47,6 +47,7 @@ impl Store {
         let source = StateSource::open(directory, cluster, &options)?;
         let mut executor = Executor::open(log.clone(), source)?;
         let (files, recovered) = recover(&log, &mut executor)?;
+        (executor.readable_state().lock()).bound_loss(log.get_last_height());
         let reader = Reader {
             log: log.clone(),
             state: executor.readable_state().clone(),

@@ -32,8 +32,9 @@ pub(crate) struct History {
     pub(super) queue: HistoryQueue,
     pub(super) context: IndexContext,
     hash_secret: u128,
-    /// Entries or evidence are missing that an execution from block 1 would restore.
-    pub is_incomplete: bool,
+    /// Entries or evidence of blocks up to this height are missing, which an execution from block 1
+    /// would restore. 0 if nothing is.
+    pub lost_height: Height,
 }
 
 impl History {
@@ -58,7 +59,7 @@ impl History {
             queue: HistoryQueue::default(),
             context,
             hash_secret: checkpoint.hash_secret,
-            is_incomplete: checkpoint.is_incomplete,
+            lost_height: checkpoint.lost_height,
         })
     }
 
@@ -77,7 +78,7 @@ impl History {
         std::mem::swap(&mut self.index, &mut replacement.index);
         std::mem::swap(&mut self.tails, &mut replacement.tails);
         self.index.run_set.supersede(&mut replacement.index.run_set);
-        self.is_incomplete = false;
+        self.lost_height = 0;
     }
 
     /// Returns the checkpoint without its runs, which the index's flush lists.
@@ -88,8 +89,12 @@ impl History {
             runs: Vec::new(),
             tails: self.tails.clone(),
             evidence_count,
-            is_incomplete: self.is_incomplete,
+            lost_height: self.lost_height,
         }
+    }
+
+    pub fn record_loss(&mut self, height: Height) {
+        self.lost_height = self.lost_height.max(height);
     }
 
     pub fn stop_merges(&mut self) {
@@ -174,7 +179,7 @@ impl History {
 
     #[cold]
     fn skip_entries(&mut self, bank: BankId, currency: Currency, count: u64, height: Height) {
-        self.is_incomplete = true;
+        self.record_loss(height);
         let tail = ensure_tail(&mut self.tails, bank, currency);
         if let Some((chunk_number, bytes)) = tail.skip_entries(count) {
             let key = encode_key(bank, currency, chunk_number);

@@ -115,7 +115,7 @@ pub(crate) fn import_history(
     readable: &Mutex<ReadableState>,
 ) -> Result<u64> {
     // The evidence up to the checkpoint is missing in any case.
-    readable.lock().history.is_incomplete = ledger.height() > 0;
+    readable.lock().history.record_loss(ledger.height());
     let Some(stored) = stored else {
         return Ok(0);
     };

@@ -4,6 +4,7 @@
 //! entries that it has.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_types::Height;
 use parking_lot::Mutex;
 
 use super::ReadableState;
@@ -27,8 +28,9 @@ pub(crate) struct HistoryCheckpoint {
     pub tails: Vec<Vec<AccountTail>>,
     /// The number of evidence files, which shows when one is gone.
     pub evidence_count: u64,
-    /// Entries or evidence are missing that an execution from block 1 would restore.
-    pub is_incomplete: bool,
+    /// Entries or evidence of blocks up to this height are missing, which an execution from block 1
+    /// would restore. 0 if nothing is.
+    pub lost_height: Height,
 }
 
 /// Makes the history and the evidence durable. It holds the lock of `readable` only while it captures the state.

@@ -13,6 +13,9 @@ use crate::error::{Result, tolerate_damage};
 use crate::index::Run;
 use crate::options::StoreOptions;
 
+/// Marks a loss until the log is open and its end can take this place.
+const UNKNOWN_HEIGHT: Height = Height::MAX;
+
 pub(crate) struct ReadableState {
     /// Holds the history's checkpoint and the evidence.
     pub directory: DataDirectory,
@@ -41,6 +44,13 @@ impl ReadableState {
         }
     }
 
+    /// A loss that the start has found can be of no block after `last_height`.
+    pub fn bound_loss(&mut self, last_height: Height) {
+        if self.history.lost_height == UNKNOWN_HEIGHT {
+            self.history.lost_height = last_height;
+        }
+    }
+
     /// Keeps whatever is readable. Files that are not get the suffix `.damaged`.
     pub fn open(directory: &DataDirectory, options: &StoreOptions) -> Result<Self> {
         let run_directory = directory.with_run_names(HISTORY_RUN_NAMES);
@@ -66,7 +76,7 @@ impl ReadableState {
             || evidence.count_files() < checkpoint.evidence_count
             || has_damaged_run
         {
-            checkpoint.is_incomplete = true;
+            checkpoint.lost_height = UNKNOWN_HEIGHT;
             directory.write_value_with_copy(HISTORY_NAME, &checkpoint)?;
         }
         let history = History::open(run_directory, checkpoint, options.uses_threads)?;

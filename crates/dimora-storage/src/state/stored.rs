@@ -68,7 +68,7 @@ fn read_version_1(directory: &DataDirectory) -> Result<Option<(Checkpoint, Histo
         runs: old.history_runs,
         tails: old.tails,
         evidence_count: 0,
-        is_incomplete: false,
+        lost_height: 0,
     };
     Ok(Some((checkpoint, history)))
 }

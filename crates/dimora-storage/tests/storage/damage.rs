@@ -137,3 +137,28 @@ fn a_repair_stores_no_altered_signer() {
     let batch = &reader.read_block(1).unwrap().unwrap().batches[0];
     assert_eq!(batch.signer(), batch.lane());
 }
+
+/// A search by date may skip pruned entries, and must never skip damaged ones.
+#[test]
+fn only_entries_before_the_first_block_count_as_pruned() {
+    let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 30);
+    let reader = script.open_store(&disk).unwrap().reader;
+    prune_store(&reader, 2);
+    let entries = &script.model.entries[&(BankId(1), Currency::EUR)];
+    let count_pruned = || {
+        let is_pruned = |entry: &&AccountEntry| {
+            let result = reader.is_entry_pruned(BankId(1), Currency::EUR, entry.sequence);
+            let is_pruned = result.unwrap();
+            assert!(!is_pruned || entry.height < reader.get_first_height());
+            is_pruned
+        };
+        entries.iter().filter(is_pruned).count()
+    };
+    let expected_count = entries.partition_point(|it| it.height < reader.get_first_height());
+    assert_eq!(count_pruned(), expected_count);
+    for name in [list_files(&disk, ".log"), list_files(&disk, ".run")].concat() {
+        disk.open_file(&name).unwrap().set_size(100).unwrap();
+    }
+    assert!(count_pruned() < expected_count);
+}
