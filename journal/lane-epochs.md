@@ -63,3 +63,11 @@ quorum, so it could never reach those floors.
 
 The backups had the same fault: a floor needed a lock above it, which f+1 waiting nodes prevent in every
 later view. A node now votes in a backup's next view. That can forget a backup's lock, which nothing executes.
+
+## Damage to the log alone
+
+A node whose journal is intact keeps its votes, and only ends its own epoch. In 400 simulated runs that
+killed all nodes and flipped a bit in the newest segment on f+1 to f+3 of them, 399 healed. In the other, two
+flips hit the last commit, which recovery takes for a torn write and cuts together with a statement that had
+been sent. Keeping that statement was rejected: after a real torn write it acks batches that were never
+synced, and a power loss on f+1 nodes could then certify a batch that no correct node holds.

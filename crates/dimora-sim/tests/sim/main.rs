@@ -14,6 +14,7 @@ mod key_change;
 mod lane_epochs;
 mod lane_isolation;
 mod ledger_time;
+mod log_damage;
 mod lost_certificates;
 mod regressions;
 mod rejoining;
