@@ -109,6 +109,12 @@ pub fn run_attack(arguments: &AttackArguments) -> Result<bool> {
         record.refusal_count,
         simulation.history().height()
     );
+    if let Some(slowest) = record.completions.iter().max_by_key(|it| it.wait()) {
+        println!(
+            "the slowest receipt: sent at {:.2?}, answered at {:.2?} from lane {} in block {} of view {}",
+            slowest.submitted_at, slowest.completed_at, slowest.lane, slowest.height, slowest.view
+        );
+    }
     if let Err(violation) = &run.result {
         println!("{violation}");
     }
