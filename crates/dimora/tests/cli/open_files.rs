@@ -2,7 +2,10 @@
 
 use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 
+use dimora_transport::{Channel, Dialer, Endpoint, TcpConnector};
+use dimora_types::{ClientMessage, ClusterFile, NodeId, SecretKey};
 use rustix::process::Signal;
 
 use crate::fixture::{Fixture, wait_until};
@@ -68,4 +71,48 @@ fn connections_leave_a_node_the_files_that_its_storage_needs() {
         "{file_count} open files"
     );
     assert!(node.0.try_wait().unwrap().is_none());
+}
+
+#[tokio::test]
+async fn idle_connections_of_some_banks_lock_nobody_out() {
+    let cluster = Fixture::start_cluster(4);
+    cluster.signal_node(3, Signal::KILL);
+    wait_until("node 3 is down", || {
+        cluster.get_status()["voting_node_count"] == 3
+    });
+    let _node = Process(
+        build_node_command(&cluster, 160)
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap(),
+    );
+    cluster
+        .run("status --cluster cluster.toml --wait 60s")
+        .expect_code(0);
+    let file = ClusterFile::from_toml(&cluster.read_file("cluster.toml")).unwrap();
+    let endpoints = Endpoint::list_for_node(&file, NodeId(3));
+    let connect = async |key_path: &str| {
+        let key = Arc::new(SecretKey::from_text(&cluster.read_file(key_path)).unwrap());
+        let dialer = Dialer::new(*file.cluster_id(), key, Arc::new(TcpConnector));
+        dialer
+            .connect_any(&endpoints, Channel::Client, 1024)
+            .await
+            .unwrap()
+    };
+
+    let mut earlier = connect("operators/operator-1.key").await;
+    let mut idle_connections = Vec::new();
+    for bank in (1..=3).cycle().take(3 * 32) {
+        idle_connections.push(connect(&format!("banks/bank-{bank}.key")).await);
+    }
+    let mut later = connect("operators/operator-2.key").await;
+    for connection in [&mut earlier, &mut later] {
+        connection
+            .writer
+            .write_message(&ClientMessage::Ping)
+            .await
+            .unwrap();
+        connection.reader.read_frame().await.unwrap();
+    }
+    assert!(idle_connections[0].reader.read_frame().await.is_err());
 }
