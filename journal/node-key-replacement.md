@@ -22,6 +22,8 @@ While a key retires it opens no connection, and relayed signatures under it stil
 
 The first design had clients fetch updates when a receipt failed to verify. It is simpler to leave the node's replies out of receipts while its key retires. A bank with the old file then never sees the new key until the operators say so. With at most f such nodes, f+1 correct repliers remain.
 
+That still left every bank a step before the revocation, and a revoked key a trust anchor for old heights. Both were removed later: see [cluster-file-updates.md](cluster-file-updates.md).
+
 ## Locks that the revocation overtakes
 
 A hostile node can sign with its retiring key up to the revocation, and then end the view. This was first left open as a stall of a few blocks. It is permanent: every lock holds the key, no base verifies, and nothing commits that could renew the locks. The simulator showed it at 4 nodes.

@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use dimora_types::{
-    AccountEntry, Answer, Evidence, HistoryRange, NodeId, NodeQuery, Refusal, ReplicaStatus, View,
+    AccountEntry, Answer, Currency, Evidence, HistoryRange, NodeId, NodeQuery, Refusal,
+    ReplicaStatus, Timestamp, View,
 };
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -83,6 +84,48 @@ impl Client {
         receiver
             .await
             .map_err(|_| NodeFailure::Unreachable("the client is closed".to_owned()))?
+    }
+
+    /// Succeeds if f+1 nodes know that this bank's entry `sequence` is before `time`.
+    pub(crate) async fn check_entry_before(
+        &self,
+        currency: Currency,
+        sequence: u64,
+        time: Timestamp,
+    ) -> Result<(), ClientError> {
+        let (bank, cluster) = (self.bank()?, self.cluster());
+        let (committee, query) = (
+            cluster.committee(),
+            NodeQuery::EntryTime {
+                bank,
+                currency,
+                sequence,
+            },
+        );
+        let ask_node = |node| {
+            self.query_node(node, query.clone())
+                .map(move |result| (node, result))
+        };
+        let mut answers: FuturesUnordered<_> = committee.nodes().map(ask_node).collect();
+        let (mut match_count, mut denial_count, mut failures) = (0, 0, NodeFailures::default());
+        while let Some((node, result)) = answers.next().await {
+            match result {
+                Ok(Answer::EntryTime(bound)) if bound < time => match_count += 1,
+                Ok(_) | Err(NodeFailure::Refused(Refusal::Pruned)) => denial_count += 1,
+                Err(failure) => failures.0.push((node, failure)),
+            }
+            if match_count >= committee.weak_quorum() {
+                return Ok(());
+            }
+            if denial_count >= committee.quorum() {
+                return Err(ClientError::Refused(Refusal::Pruned));
+            }
+        }
+        // The nodes that did not answer could still complete the agreement.
+        Err(ClientError::Timeout {
+            timeout: self.timeout(),
+            failures,
+        })
     }
 
     /// Returns the entries that f+1 nodes send alike, so that one of them is correct.

@@ -6,7 +6,7 @@
 
 use dimora_types::{
     AccountEntry, AccountState, Balance, Currency, Height, HistoryRange, MAX_PAGE_ENTRY_COUNT,
-    Outcome, Query, Timestamp,
+    Outcome, Query, Refusal, Timestamp,
 };
 
 use crate::client::{Client, Verified};
@@ -115,7 +115,8 @@ impl StatementReader {
     }
 
     /// Returns the number of entries whose ledger time is before `time`, by binary search. An entry
-    /// whose time was later undone counts at the time to which the ledger fell.
+    /// whose time was later undone counts at the time to which the ledger fell. It fails with
+    /// [`Refusal::Pruned`] only if an entry at or after `time` may be pruned.
     pub async fn count_entries_before(&self, time: Timestamp) -> Result<u64, ClientError> {
         let extract_falls = |outcome: &Outcome| match outcome {
             Outcome::TimeFalls(falls) => Some(falls.clone()),
@@ -127,14 +128,25 @@ impl StatementReader {
             .await?
             .value;
         let (mut low, mut high) = (0, self.account.entry_count);
+        let mut is_last_pruned = false;
         while low < high {
             let middle = low + (high - low) / 2;
-            let entry = &self.fetch_entries(middle, 1).await?[0];
-            if falls.correct_time(entry.height, entry.time) < time {
-                low = middle + 1;
+            let entry_time = match self.fetch_entries(middle, 1).await {
+                Ok(entries) => Some(falls.correct_time(entries[0].height, entries[0].time)),
+                Err(ClientError::Refused(Refusal::Pruned)) => None,
+                Err(error) => return Err(error),
+            };
+            if entry_time < Some(time) {
+                (low, is_last_pruned) = (middle + 1, entry_time.is_none());
             } else {
                 high = middle;
             }
+        }
+        // The search has assumed that each pruned entry is earlier, and the last one decides that.
+        if is_last_pruned {
+            self.client
+                .check_entry_before(self.account.currency, low, time)
+                .await?;
         }
         Ok(low)
     }

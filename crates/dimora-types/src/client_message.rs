@@ -14,7 +14,7 @@ use crate::currency::Currency;
 use crate::encoding::decode_list;
 use crate::evidence::Evidence;
 use crate::hash::Digest;
-use crate::ids::{BankId, Height, View};
+use crate::ids::{BankId, Height, Timestamp, View};
 use crate::receipt::OutcomeProof;
 use crate::request::SignedRequest;
 use crate::status::ReplicaStatus;
@@ -64,6 +64,12 @@ pub enum NodeQuery {
     },
     /// Open to any key: the header of an executed block, signed with the node's current key.
     Reply { height: Height },
+    /// Open like [`Self::History`]: a time that the entry is not after, even if it is pruned.
+    EntryTime {
+        bank: BankId,
+        currency: Currency,
+        sequence: u64,
+    },
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
@@ -119,6 +125,7 @@ pub enum Answer {
         #[borsh(deserialize_with = "decode_list::<MAX_PAGE_UPDATE_COUNT, _>")] Vec<ClusterUpdate>,
     ),
     Reply(Box<Reply>),
+    EntryTime(Timestamp),
 }
 
 /// Why one node does not serve a submission or a query. It is never an outcome of the ledger.

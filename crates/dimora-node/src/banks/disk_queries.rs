@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use dimora_storage::{HistoryPage, Reader, StorageError};
-use dimora_types::{Answer, HistoryRange, Refusal};
+use dimora_types::{AccountEntry, Answer, BankId, Currency, HistoryRange, Refusal, Timestamp};
 use tokio::sync::Semaphore;
 
 use super::member::Member;
@@ -15,6 +15,9 @@ const READER_THREAD_COUNT: usize = 2;
 
 /// The entries of one slice. Each can cost the decoding of a whole request.
 const SLICE_ENTRY_COUNT: u32 = 128;
+
+/// The oldest blocks that are searched for a certificate, which holds the block's time.
+const MAX_CERTIFICATE_SEARCH_COUNT: usize = 256;
 
 pub type DiskResult<T> = Result<Result<T, Refusal>, StorageError>;
 
@@ -65,15 +68,43 @@ impl DiskReader {
                 entry_count: SLICE_ENTRY_COUNT.min(range.entry_count - offset),
                 ..range
             };
-            let read_slice = move |reader: &Reader| {
-                Ok(match reader.read_history(&slice)? {
-                    HistoryPage::Entries(entries) => Ok(entries),
-                    HistoryPage::NotReady => Err(Refusal::NotReady),
-                    HistoryPage::Unavailable => Err(Refusal::Pruned),
-                })
-            };
-            entries.extend(self.read(member, read_slice).await?);
+            entries.extend(
+                self.read(member, move |reader| read_entries(reader, &slice))
+                    .await?,
+            );
         }
         Ok(Answer::History(entries))
     }
+}
+
+fn read_entries(reader: &Reader, range: &HistoryRange) -> DiskResult<Vec<AccountEntry>> {
+    Ok(match reader.read_history(range)? {
+        HistoryPage::Entries(entries) => Ok(entries),
+        HistoryPage::NotReady => Err(Refusal::NotReady),
+        HistoryPage::Unavailable => Err(Refusal::Pruned),
+    })
+}
+
+/// Returns the entry's time or, if it is pruned, the time of one of the oldest blocks.
+pub fn read_entry_time(
+    reader: &Reader,
+    bank: BankId,
+    currency: Currency,
+    sequence: u64,
+) -> DiskResult<Timestamp> {
+    let range = HistoryRange {
+        bank,
+        currency,
+        first_sequence: sequence,
+        entry_count: 1,
+    };
+    let result = read_entries(reader, &range)?.map(|entries| entries[0].time);
+    if result == Err(Refusal::Pruned) && reader.is_entry_pruned(bank, currency, sequence)? {
+        for height in (reader.get_first_height()..).take(MAX_CERTIFICATE_SEARCH_COUNT) {
+            if let Some(certificate) = reader.read_certificate(height)? {
+                return Ok(Ok(certificate.header.time));
+            }
+        }
+    }
+    Ok(result)
 }

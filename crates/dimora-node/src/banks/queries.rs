@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use super::buffers::BufferAccount;
-use super::disk_queries::{DiskReader, DiskResult};
+use super::disk_queries::{DiskReader, DiskResult, read_entry_time};
 use super::member::Member;
 use super::outbox::Outbox;
 use super::quota::Quota;
@@ -132,6 +132,21 @@ impl QuerySession {
                 }
                 self.spawn_query(id, quota, async move {
                     service.disk.read_history(&member, range).await
+                })
+            }
+            NodeQuery::EntryTime {
+                bank,
+                currency,
+                sequence,
+            } => {
+                authorize(Submitter::Bank(bank))?;
+                let read = move |reader: &Reader| read_entry_time(reader, bank, currency, sequence);
+                self.spawn_query(id, quota, async move {
+                    service
+                        .disk
+                        .read(&member, read)
+                        .await
+                        .map(Answer::EntryTime)
                 })
             }
             NodeQuery::Reply { height } => self.spawn_query(id, quota, async move {

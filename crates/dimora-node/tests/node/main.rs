@@ -10,4 +10,5 @@ mod fixture;
 mod maintenance;
 mod monitoring;
 mod peer_links;
+mod pruned_history;
 mod settlement;
