@@ -136,7 +136,7 @@ impl StatementReader {
                 Err(ClientError::Refused(Refusal::Pruned)) => None,
                 Err(error) => return Err(error),
             };
-            if entry_time < Some(time) {
+            if entry_time.is_none_or(|entry_time| entry_time < time) {
                 (low, is_last_pruned) = (middle + 1, entry_time.is_none());
             } else {
                 high = middle;

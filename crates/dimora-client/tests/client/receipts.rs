@@ -69,6 +69,16 @@ async fn old_receipt_does_not_answer_a_new_read() {
 }
 
 #[tokio::test]
+async fn old_receipt_does_not_answer_a_repeated_call() {
+    let mock = MockCluster::start().await;
+    let (client, transfer) = (mock.create_client(1), create_transfer(1, 2, 100));
+    let first = client.send_transfer(transfer.clone()).await.unwrap();
+    mock.set_lie(0, Lie::StaleReceipt);
+    let second = client.send_transfer(transfer).await.unwrap();
+    assert!(second.height() > first.height() && second.value.is_duplicate);
+}
+
+#[tokio::test]
 async fn ignored_request_is_an_error_and_not_a_rejection() {
     let mock = MockCluster::start().await;
     let context = ClusterContext::new(mock.cluster.file.clone());

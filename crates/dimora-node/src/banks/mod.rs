@@ -3,6 +3,7 @@
 //! Invariant: each connection that waits for an admitted request gets a receipt or a refusal.
 //! A refusal is never an outcome: the request may still settle.
 
+mod admission;
 mod buffers;
 mod disk_queries;
 mod member;

@@ -6,22 +6,18 @@
 use std::convert::Infallible;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_transport::{Connection, FrameWriter, Incoming, TransportError};
-use dimora_types::{
-    ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeMessage, PublicKey, Refusal, SignedRequest, decode,
-};
+use dimora_types::{ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeMessage, PublicKey, decode};
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout};
 
+use super::BankService;
 use super::buffers::{BufferAccount, ChargedReader};
 use super::member::Member;
 use super::outbox::Outbox;
-use super::pending::Registration;
 use super::queries::QuerySession;
-use super::{BankService, Submission};
 use crate::token_bucket::TokenBucket;
 use crate::updates::KnownUpdates;
 
@@ -224,7 +220,10 @@ impl Session<'_> {
         let response = match message {
             ClientMessage::Submit { request, is_resend } => {
                 let request_digest = request.digest();
-                let Err(refusal) = self.admit_request(request, is_resend) else {
+                let Err(refusal) =
+                    self.service
+                        .admit_request(&self.key, &self.outbox, request, is_resend)
+                else {
                     return 0;
                 };
                 context.metrics.refusals.record(&refusal);
@@ -279,65 +278,6 @@ impl Session<'_> {
             self.flush().await?;
         }
         Ok(byte_count)
-    }
-
-    fn admit_request(&self, request: Arc<SignedRequest>, is_resend: bool) -> Result<(), Refusal> {
-        let (service, now) = (self.service, Instant::now());
-        let directory = &service.context.directory;
-        if directory
-            .read()
-            .authenticate(request.submitter(), &request.public_key())
-            .is_err()
-        {
-            return Err(Refusal::UnknownKey);
-        }
-        // Otherwise anyone could use up a bank's limits, or replay its read and see the outcome.
-        if request.public_key() != self.key {
-            return Err(Refusal::NotAuthorized);
-        }
-        service.context.check_availability()?;
-        let member = service.get_member(&self.key);
-        let status = service.context.get_status();
-        let certification_ms = status.certification_baseline_ms + status.certification_delay_ms;
-        let submitter = request.submitter().as_bank();
-        let is_active_bank = submitter.is_some_and(|id| {
-            directory
-                .read()
-                .get_bank(id)
-                .is_some_and(|it| !it.is_suspended)
-        });
-        if !is_active_bank {
-            member.charge_restricted(&request, now)?;
-        }
-        member.charge_request(
-            &request,
-            Duration::from_millis(certification_ms.max(1)),
-            now,
-        )?;
-        if is_resend
-            && let Some(receipt) = service
-                .recent_receipts
-                .lock()
-                .find_receipt(&request.digest())
-        {
-            self.outbox.push(receipt);
-            return Ok(());
-        }
-        if service
-            .pending
-            .lock()
-            .register(&request, &self.outbox, now)?
-            == Registration::New
-        {
-            let is_suspect = member.is_suspect(now);
-            service.verifier.push_submission(Submission {
-                request,
-                is_resend,
-                member,
-                is_suspect,
-            });
-        }
-        Ok(())
     }
 
     /// Tells the client what was wrong with its frame, if anything was.

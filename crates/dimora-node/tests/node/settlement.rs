@@ -81,3 +81,21 @@ async fn node_with_an_empty_disk_catches_up_and_serves_in_a_bare_quorum() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn nodes_sign_an_old_header_again_but_no_forged_one() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client(1);
+    let result = client.send_transfer(create_transfer(2, 1)).await;
+    let genuine = result.unwrap().receipt.certificate;
+    let committee = cluster.spec.file.committee();
+    wait_until("f+1 nodes have logged the certificate", async || {
+        let certificate = client.fetch_certificate(genuine.header.height).await;
+        certificate.is_ok_and(|it| it.header == genuine.header && it.verify(committee).is_ok())
+    })
+    .await;
+    let mut forged = dimora_types::BlockCertificate::clone(&genuine);
+    forged.header.outcome_root.0[0] ^= 1;
+    let error = client.renew_certificate(&forged).await.unwrap_err();
+    assert!(error.to_string().contains("another block"), "{error}");
+}

@@ -64,10 +64,13 @@ impl SubmitOptions {
             .transpose()?;
 
         let answer = client.execute(&Operation::Admin(command.clone())).await;
-        let answer = answer.context(
-            "the command has no receipt and may have executed; submit the same file again, and do \
-             not sign it under another number",
-        )?;
+        // A node that refuses a request can have ordered it all the same.
+        let answer = answer.map_err(|error| {
+            ExitStatus::Unknown.into_error(format!(
+                "{error}; the command has no receipt and may have executed, so submit the same \
+                 file again, and do not sign it under another number"
+            ))
+        })?;
         let Outcome::Admin(result) = &answer.value else {
             bail!(
                 "the ledger's outcome is not that of a command: {:?}",
