@@ -1,5 +1,4 @@
-//! The strategies that have a name. Each ends by holding requests or by resigning, so a core that
-//! refuses its first moves still has to replace the primary.
+//! The strategies that have a name. Each goes on when the correct nodes refuse one of its moves.
 
 use serde::{Deserialize, Serialize};
 

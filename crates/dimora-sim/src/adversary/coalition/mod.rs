@@ -7,6 +7,7 @@
 
 mod attacks;
 mod branch;
+mod filters;
 mod forgery;
 mod hidden_tip;
 mod lane_filler;
@@ -35,7 +36,7 @@ use super::{Behavior, Context, Verdict};
 
 pub(super) struct Coalition {
     spec: CoalitionSpec,
-    /// The state of the running process, and its uptime at the last call.
+    /// The state of the running process, and its uptime at the last call. A lower one means a restart.
     member: Option<(Member, Duration)>,
 }
 
