@@ -4,6 +4,7 @@
 //! key change that it has not executed yet.
 
 mod file;
+mod inbox;
 mod log;
 #[cfg(test)]
 mod tests;
@@ -13,19 +14,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_storage::{Executor, Reader};
+use dimora_storage::Reader;
 use dimora_transport::{Dialer, TransportError, UpdateSource};
-use dimora_types::{
-    Block, ClusterFile, ClusterUpdate, Height, MAX_PAGE_UPDATE_COUNT, NodeId, Operation,
-    SignedCommand, Submitter,
-};
+use dimora_types::{ClusterFile, ClusterUpdate, Height, MAX_PAGE_UPDATE_COUNT, NodeId};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 pub use self::file::load_updates;
-use self::log::{LedgerReport, UpdateLog};
+pub use self::inbox::CommandInbox;
+use self::inbox::list_commands;
+use self::log::UpdateLog;
 use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::error::NodeError;
@@ -54,67 +54,6 @@ impl KnownUpdates {
         let updates = proven[start..].iter().chain(pending);
         updates.take(MAX_PAGE_UPDATE_COUNT).cloned().collect()
     }
-}
-
-/// Passes executed commands from the executor to the [`UpdateService`].
-#[derive(Default)]
-pub struct CommandInbox {
-    /// The last executed sequence number that was reported, and what has not been taken yet.
-    state: Mutex<(u64, Option<LedgerReport>)>,
-    signal: Notify,
-}
-
-impl CommandInbox {
-    /// `executor` has just executed `block`.
-    pub fn record_block(&self, executor: &Executor, block: &Block) {
-        let commands = list_commands(block);
-        if !commands.is_empty() {
-            self.record_ledger(executor, commands);
-        }
-    }
-
-    pub fn record_ledger(&self, executor: &Executor, commands: Vec<SignedCommand>) {
-        let (ledger, (last_sequence, report)) = (executor.ledger(), &mut *self.state.lock());
-        let report = report.get_or_insert_with(|| LedgerReport {
-            directory: ledger.directory().clone(),
-            executed: Vec::new(),
-            submitted: Default::default(),
-        });
-        report.directory = ledger.directory().clone();
-        (report.executed).extend(ledger.list_executed_commands(*last_sequence));
-        *last_sequence = report
-            .executed
-            .last()
-            .map_or(*last_sequence, |it| it.sequence);
-        let submitted = commands
-            .into_iter()
-            .filter(|it| it.sequence <= *last_sequence);
-        report
-            .submitted
-            .extend(submitted.map(|it| (it.sequence, it)));
-        self.signal.notify_one();
-    }
-
-    async fn take_report(&self) -> LedgerReport {
-        loop {
-            if let Some(report) = self.state.lock().1.take() {
-                return report;
-            }
-            self.signal.notified().await;
-        }
-    }
-}
-
-/// Returns the block's commands that change the members, executed or not.
-fn list_commands(block: &Block) -> Vec<SignedCommand> {
-    let requests = block.requests();
-    requests
-        .filter(|request| matches!(request.submitter(), Submitter::Operator(_)))
-        .filter_map(|request| match request.decode_operation() {
-            Operation::Admin(command) if command.action.changes_directory() => Some(command),
-            _ => None,
-        })
-        .collect()
 }
 
 /// It runs on a thread of its own, so it may block on the disk.

@@ -152,7 +152,7 @@ fn a_node_key_is_replaced_and_revoked_and_history_still_verifies() {
         .run(&format!(
             "verify ledger node-{node}/data --cluster outdated.toml"
         ))
-        .expect_error(1, "check that --cluster is the updated file");
+        .expect_error(1, "run `dimora cluster update`");
 }
 
 #[test]

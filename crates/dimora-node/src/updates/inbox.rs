@@ -1,0 +1,68 @@
+//! Passes executed commands from the executor's thread to the update service.
+
+use dimora_storage::Executor;
+use dimora_types::{Block, Operation, SignedCommand, Submitter};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::log::LedgerReport;
+
+#[derive(Default)]
+pub struct CommandInbox {
+    /// The last executed sequence number that was reported, and what has not been taken yet.
+    state: Mutex<(u64, Option<LedgerReport>)>,
+    signal: Notify,
+}
+
+impl CommandInbox {
+    /// `executor` has just executed `block`.
+    pub fn record_block(&self, executor: &Executor, block: &Block) {
+        let commands = list_commands(block);
+        if !commands.is_empty() {
+            self.record_ledger(executor, commands);
+        }
+    }
+
+    pub fn record_ledger(&self, executor: &Executor, commands: Vec<SignedCommand>) {
+        let (ledger, (last_sequence, report)) = (executor.ledger(), &mut *self.state.lock());
+        let report = report.get_or_insert_with(|| LedgerReport {
+            directory: ledger.directory().clone(),
+            executed: Vec::new(),
+            submitted: Default::default(),
+        });
+        report.directory = ledger.directory().clone();
+        (report.executed).extend(ledger.list_executed_commands(*last_sequence));
+        *last_sequence = report
+            .executed
+            .last()
+            .map_or(*last_sequence, |it| it.sequence);
+        let submitted = commands
+            .into_iter()
+            .filter(|it| it.sequence <= *last_sequence);
+        report
+            .submitted
+            .extend(submitted.map(|it| (it.sequence, it)));
+        self.signal.notify_one();
+    }
+
+    pub(super) async fn take_report(&self) -> LedgerReport {
+        loop {
+            if let Some(report) = self.state.lock().1.take() {
+                return report;
+            }
+            self.signal.notified().await;
+        }
+    }
+}
+
+/// Returns the block's commands that change the members, executed or not.
+pub(super) fn list_commands(block: &Block) -> Vec<SignedCommand> {
+    let requests = block.requests();
+    requests
+        .filter(|request| matches!(request.submitter(), Submitter::Operator(_)))
+        .filter_map(|request| match request.decode_operation() {
+            Operation::Admin(command) if command.action.changes_directory() => Some(command),
+            _ => None,
+        })
+        .collect()
+}
