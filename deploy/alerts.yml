@@ -120,7 +120,7 @@ groups:
           summary: "{{ $labels.instance }} has no backup from the last two days"
 
       - alert: DimoraProblem
-        expr: dimora_problems{kind!="unfinished_key_change"} > 0
+        expr: dimora_problems{kind!~"unfinished_key_change|incomplete_history"} > 0
         for: 1m
         labels: { severity: critical }
         annotations:

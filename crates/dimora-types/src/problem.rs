@@ -44,15 +44,27 @@ pub enum Problem {
          revoke that key once the node votes with the new one"
     )]
     UnfinishedKeyChange { node: NodeId },
+    #[error(
+        "execution waits for block {height}, which is damaged on this node's disk, until a peer \
+         supplies it; if none has it, restore this node from a backup"
+    )]
+    AwaitingRepair { height: Height },
+    #[error(
+        "this node lacks some account history or evidence; it rebuilds them once it has every \
+         block and free space, and otherwise banks read them from other nodes"
+    )]
+    IncompleteHistory,
 }
 
 impl Problem {
     /// The kinds whose series the `problems` metric has from the start.
-    pub const KINDS: [&str; 4] = [
+    pub const KINDS: [&str; 6] = [
         "wrong_clock",
         "duplicate_process",
         "block_unavailable",
         "unfinished_key_change",
+        "awaiting_repair",
+        "incomplete_history",
     ];
 
     /// Returns `None` for a problem of the node that reports it.
@@ -72,6 +84,8 @@ impl Problem {
             Self::DuplicateProcess { .. } => "duplicate_process",
             Self::BlockUnavailable { .. } => "block_unavailable",
             Self::UnfinishedKeyChange { .. } => "unfinished_key_change",
+            Self::AwaitingRepair { .. } => "awaiting_repair",
+            Self::IncompleteHistory => "incomplete_history",
         }
     }
 }

@@ -147,6 +147,7 @@ fn convert_node_error(error: NodeError) -> anyhow::Error {
     match error {
         NodeError::Listen { .. }
         | NodeError::OpenFileLimit { .. }
+        | NodeError::Open { .. }
         | NodeError::DataDirectory { .. } => error.into(),
         // A restart cannot succeed, so the systemd unit does not attempt one after this status.
         NodeError::KeyReplaced(_) | NodeError::Halted(_) => ExitStatus::Rejected.into_error(error),

@@ -52,7 +52,7 @@ impl Command {
             Err(error) => return report_failure("verify", &self.data_dir, error, output),
         };
         let mut value = serde_json::to_value(&report)?;
-        value["is_valid"] = true.into();
+        value["is_valid"] = (report.certified_height > 0 || report.last_height == 0).into();
         output.print(&value, format_report(&report)?)?;
         Ok(ExitStatus::Success)
     }

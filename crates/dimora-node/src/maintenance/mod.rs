@@ -193,7 +193,7 @@ impl MaintenanceThread {
         }
     }
 
-    /// Tries each peer once. Returns true on success.
+    /// Starts with each peer once, since any may supply a wrong block. Returns true on success.
     fn repair_blocks(&mut self, heights: Range<Height>) -> Result<bool, StorageError> {
         let committee = &self.context.current_nodes.borrow().committee().clone();
         for _ in 0..self.peers.len() {
@@ -202,7 +202,7 @@ impl MaintenanceThread {
                 &self.context,
                 &self.outbound,
                 &self.stop_signal,
-                peer,
+                &self.peers,
                 heights.end,
             );
             match self
@@ -210,13 +210,14 @@ impl MaintenanceThread {
                 .repair_blocks(heights.clone(), committee, &mut source)
             {
                 Ok(()) => {
-                    tracing::info!(?heights, %peer, "a damaged or missing log segment is repaired");
+                    tracing::info!(?heights, "a damaged or missing log segment is repaired");
                     self.context.metrics.repaired_segments.inc();
                     return Ok(true);
                 }
                 Err(RepairError::Storage(error)) if error.is_damage() => break,
                 Err(RepairError::Storage(error)) => return Err(error),
                 Err(_) if self.stop_signal.is_cancelled() => return Ok(false),
+                Err(RepairError::Unavailable(_)) => break,
                 Err(error) => tracing::debug!(?heights, %peer, %error, "a repair failed"),
             }
             self.peers.rotate_left(1);

@@ -1,8 +1,8 @@
-//! Fetches old blocks from one peer for a repair, with the messages that catch-up uses.
+//! Fetches old blocks from peers for a repair, with the messages that catch-up uses.
 //!
 //! The core ignores blocks that it has delivered, so the links pass a copy of them here.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -83,7 +83,8 @@ pub struct PeerSource<'a> {
     inbox: &'a RepairInbox,
     outbound: &'a OutboundLinks,
     stop_signal: &'a CancellationToken,
-    peer: NodeId,
+    /// The first is asked. It moves to the end if it lacks a block, since each may lack another.
+    peers: VecDeque<NodeId>,
     end_height: Height,
     /// It drops to 1 when a response exceeds its limit.
     request_block_count: u16,
@@ -95,7 +96,7 @@ impl<'a> PeerSource<'a> {
         context: &'a Context,
         outbound: &'a OutboundLinks,
         stop_signal: &'a CancellationToken,
-        peer: NodeId,
+        peers: &[NodeId],
         end_height: Height,
     ) -> Self {
         let (inbox, request_block_count) = (&context.repair_inbox, MAX_BLOCK_FETCH_COUNT);
@@ -103,7 +104,7 @@ impl<'a> PeerSource<'a> {
             inbox,
             outbound,
             stop_signal,
-            peer,
+            peers: peers.iter().copied().collect(),
             end_height,
             request_block_count,
         }
@@ -115,7 +116,7 @@ impl<'a> PeerSource<'a> {
             .saturating_sub(first_height)
             .min(self.request_block_count.into());
         *self.inbox.response.lock() = Some(Response {
-            peer: self.peer,
+            peer: self.peers[0],
             heights: first_height..first_height + count,
             requested_at: Instant::now(),
             size_bytes: 0,
@@ -129,7 +130,7 @@ impl<'a> PeerSource<'a> {
             filter: BatchFilter::default(),
         });
         self.outbound.send(&Envelope {
-            recipient: Recipient::Node(self.peer),
+            recipient: Recipient::Node(self.peers[0]),
             message,
         });
     }
@@ -161,10 +162,8 @@ impl<'a> PeerSource<'a> {
         }
         None
     }
-}
 
-impl RepairSource for PeerSource<'_> {
-    fn fetch_proposal(&mut self, height: Height) -> Option<FetchedProposal> {
+    fn fetch_from_first_peer(&mut self, height: Height) -> Option<FetchedProposal> {
         loop {
             if !self.check_response(|response| response.heights.contains(&height)) {
                 self.request_blocks(height);
@@ -178,6 +177,19 @@ impl RepairSource for PeerSource<'_> {
             self.request_block_count = 1;
             *self.inbox.response.lock() = None;
         }
+    }
+}
+
+impl RepairSource for PeerSource<'_> {
+    fn fetch_proposal(&mut self, height: Height) -> Option<FetchedProposal> {
+        for _ in 0..self.peers.len() {
+            if let Some(found) = self.fetch_from_first_peer(height) {
+                return Some(found);
+            }
+            self.peers.rotate_left(1);
+            *self.inbox.response.lock() = None;
+        }
+        None
     }
 
     fn fetch_batch(&mut self, digest: &Digest) -> Option<Arc<SignedBatch>> {

@@ -39,6 +39,8 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
         service.set_storage_figures(StorageFigures {
             oldest_block_height: reader.get_first_height(),
             backup_age: read_backup_age(&reader),
+            awaited_height: reader.get_awaited_height(),
+            is_history_incomplete: reader.is_history_incomplete(),
         });
         let is_available = context.check_availability().is_ok();
         let status = service.build_service_status(is_available, Instant::now());

@@ -29,6 +29,8 @@ const WATCHDOG_WARM_UP: Duration = Duration::from_millis(1500);
 pub struct StorageFigures {
     pub oldest_block_height: Height,
     pub backup_age: Option<Duration>,
+    pub awaited_height: Option<Height>,
+    pub is_history_incomplete: bool,
 }
 
 /// An unbroken period in which the core has reported that it votes in a quorum.
@@ -132,6 +134,12 @@ impl ServiceMonitor {
         status.nodes[status.node.index()].service =
             Some(self.build_service_status(is_available, now));
         let state = self.0.lock();
+        if let Some(height) = state.storage.awaited_height {
+            status.problems.push(Problem::AwaitingRepair { height });
+        }
+        if state.storage.is_history_incomplete {
+            status.problems.push(Problem::IncompleteHistory);
+        }
         for (peer, (received_at, service)) in &state.peer_reports {
             let node = &mut status.nodes[peer.index()];
             if node.role.is_some() && now - *received_at < PEER_REPORT_TIMEOUT {

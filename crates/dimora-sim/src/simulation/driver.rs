@@ -228,6 +228,11 @@ impl Simulation {
         let process = self.get_process(host);
         let executed = match process.executor.execute(&block) {
             Ok(executed) => executed,
+            // The block has met a damaged index, whose rebuild needs an earlier block.
+            Err(dimora_storage::StorageError::AwaitingRepair(_)) => {
+                process.unexecuted_blocks.push_front(block);
+                return Ok(());
+            }
             Err(error) => return self.handle_storage_error(host, &error),
         };
         let header = executed.header;

@@ -11,22 +11,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{ClusterFile, Height, Timestamp};
 
 use super::manifest::{MANIFEST_NAME, Manifest, check_completeness, read_manifest};
+use super::source::Source;
 use super::space::check_space;
 use crate::directory::DataDirectory;
 use crate::disk::Disk;
-use crate::error::{IoContext, Result, StorageError, tolerate_damage};
+use crate::error::{IoContext, Result, StorageError};
 use crate::identity::IDENTITY_NAME;
-use crate::log::{LogReader, SEGMENT_NAMES, SegmentScan};
+use crate::log::SEGMENT_NAMES;
 use crate::reader::BACKUP_TIME_NAMES;
 use crate::record::RecordFile;
 use crate::staging::{RetiredFiles, Staging, is_uncommitted, open_committed};
-use crate::state::{
-    CHECKPOINT_NAME, Checkpoint, EVIDENCE_NAMES, HISTORY_NAME, HISTORY_RUN_NAMES, StoredHistory,
-    StoredState, retry_read,
-};
-
-/// This many of the oldest segments are opened at once, since a running node may prune them.
-const MAX_OPEN_SEGMENT_COUNT: usize = 128;
+use crate::state::retry_read;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum BackupScope {
@@ -69,17 +64,6 @@ pub struct BackupReport {
     pub copied_bytes: u64,
     /// The size of the files that an earlier backup in the same directory had copied.
     pub reused_bytes: u64,
-}
-
-/// The source at one moment.
-struct Source {
-    state: Option<StoredState>,
-    history: Option<StoredHistory>,
-    log: LogReader,
-    /// The first heights of the segments to copy, with the files that are open already.
-    segments: Vec<(Height, Option<RecordFile>)>,
-    /// The first heights of the earlier backup's segments that stay.
-    kept_heights: Vec<Height>,
 }
 
 /// Makes `target`, which is empty or an earlier backup, a backup of `source`. On any failure it
@@ -205,132 +189,5 @@ fn read_earlier_manifest(target: &DataDirectory, scope: BackupScope) -> Result<O
         (None, Some(name)) => Err(StorageError::NonEmptyTarget(name)),
         (Some(manifest), _) if manifest.scope != scope => Err(StorageError::OtherScope),
         _ => Ok(manifest),
-    }
-}
-
-impl Source {
-    fn open(
-        directory: &DataDirectory,
-        cluster: &ClusterFile,
-        options: &BackupOptions,
-        earlier_heights: &[Height],
-    ) -> Result<Self> {
-        let state = StoredState::read(directory, cluster)?;
-        // A restore rebuilds the history, so its damage must not prevent a backup of the ledger.
-        let history = tolerate_damage(StoredHistory::read(directory))?.flatten();
-        let log = LogReader::open(directory.clone(), options.archive.clone())?;
-        let mut heights = log.list_segments();
-        let checkpoint_height = state.as_ref().map_or(0, |state| state.ledger.height());
-        if heights
-            .first()
-            .is_none_or(|first| *first > checkpoint_height + 1)
-        {
-            return Err(StorageError::MissingBlock(checkpoint_height + 1));
-        }
-        let find_segment = |heights: &[Height], height| {
-            (heights.partition_point(|first| *first <= height)).saturating_sub(1)
-        };
-        let mut kept_heights = Vec::new();
-        if options.scope == BackupScope::Snapshot {
-            // The checkpoint's own block is kept, because its certificate authenticates the state.
-            heights.drain(..find_segment(&heights, checkpoint_height));
-        } else if let [earlier_first, .., earlier_last] | [earlier_first @ earlier_last] =
-            earlier_heights
-        {
-            // The earlier backup's last segment was still growing. It keeps what the source has pruned.
-            let new_heights = heights.split_off(find_segment(&heights, *earlier_last));
-            kept_heights.extend(earlier_heights.iter().filter(|it| **it < new_heights[0]));
-            heights.retain(|height| height < earlier_first);
-            heights.extend(new_heights);
-        }
-        let mut segments = Vec::new();
-        for (index, height) in heights.into_iter().enumerate() {
-            let opened = (index < MAX_OPEN_SEGMENT_COUNT).then(|| log.open_segment_file(height));
-            segments.push((height, opened.transpose()?.map(|(_, file)| file)));
-        }
-        Ok(Self {
-            state,
-            history,
-            log,
-            segments,
-            kept_heights,
-        })
-    }
-
-    fn open_segment(&self, index: usize) -> Result<RecordFile> {
-        match &self.segments[index] {
-            (_, Some(file)) => Ok(file.clone()),
-            (height, None) => Ok(self.log.open_segment_file(*height)?.1),
-        }
-    }
-
-    /// Returns the files that never change or only grow, with their names in the backup.
-    fn list_state_files(&self, directory: &DataDirectory) -> Result<Vec<(String, RecordFile)>> {
-        let mut files = Vec::new();
-        for pages in self.state.iter().flat_map(|state| &state.page_files) {
-            files.push((pages.file.name.clone(), pages.file.clone()));
-        }
-        for run in self.history.iter().flat_map(|history| history.runs.iter()) {
-            let name = HISTORY_RUN_NAMES.format_name(run.descriptor.number);
-            files.push((name, run.file.clone()));
-        }
-        for view in directory.list_numbers(EVIDENCE_NAMES)? {
-            let name = EVIDENCE_NAMES.format_name(view);
-            files.extend(tolerate_damage(directory.open_file(&name))?.map(|file| (name, file)));
-        }
-        Ok(files)
-    }
-
-    /// Checks the checksums of each copy, and that no block is missing. Returns the last height.
-    fn copy_segments(
-        &self,
-        target: &DataDirectory,
-        earlier_last_height: Height,
-        options: &BackupOptions,
-    ) -> Result<Height> {
-        let mut last_height = None;
-        for (index, (first_height, _)) in self.segments.iter().enumerate() {
-            check_cancellation(&options.is_cancelled)?;
-            if self
-                .kept_heights
-                .first()
-                .is_some_and(|kept| kept < first_height)
-            {
-                last_height = last_height.max(Some(earlier_last_height));
-            }
-            if let Some(height) = last_height.filter(|height| height + 1 < *first_height) {
-                return Err(StorageError::BackupGap(height + 1));
-            }
-            let file = self.open_segment(index)?;
-            target.copy_file(&file)?;
-            let scan = SegmentScan::scan_file(target.open_file(&file.name)?, *first_height)?;
-            scan.check_damage()?;
-            scan.segment.file.release_cache();
-            last_height = Some(scan.last_height());
-        }
-        let last_height = last_height.unwrap_or(0);
-        if last_height < earlier_last_height {
-            return Err(StorageError::OlderSource {
-                last_height,
-                earlier_last_height,
-            });
-        }
-        match &self.state {
-            Some(state) if state.ledger.height() > last_height => {
-                Err(StorageError::BackupGap(last_height + 1))
-            }
-            _ => Ok(last_height),
-        }
-    }
-
-    fn write_checkpoints(&self, target: &DataDirectory) -> Result<()> {
-        if let Some(history) = &self.history {
-            target.write_value(HISTORY_NAME, &history.checkpoint)?;
-        }
-        if let Some(state) = &self.state {
-            let checkpoint = Checkpoint::new(state.checkpoint.last_proposal.clone(), &state.ledger);
-            target.write_value(CHECKPOINT_NAME, &checkpoint)?;
-        }
-        Ok(())
     }
 }

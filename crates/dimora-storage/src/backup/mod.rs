@@ -3,6 +3,7 @@
 mod create;
 mod manifest;
 mod restore;
+mod source;
 mod space;
 
 pub use create::{BackupOptions, BackupReport, BackupScope, create_backup, record_backup_time};
@@ -11,3 +12,4 @@ pub(crate) use manifest::{MANIFEST_NAME, check_completeness};
 pub(crate) use restore::restore_in_place;
 pub use restore::{RestoreOptions, RestoreReport, restore_backup};
 pub use space::LOW_SPACE_PERCENT;
+pub(crate) use space::check_space;

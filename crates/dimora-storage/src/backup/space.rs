@@ -11,7 +11,7 @@ const MIN_RESERVE_BYTES: u64 = 256 << 20;
 
 /// `ledger_bytes` is the size of a node's ledger if `target` shares that node's disk. As much again
 /// must then stay free, up to the share at which the node warns.
-pub(super) fn check_space(
+pub(crate) fn check_space(
     target: &DataDirectory,
     required_bytes: u64,
     ledger_bytes: Option<u64>,

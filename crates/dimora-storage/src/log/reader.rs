@@ -53,12 +53,14 @@ impl LogReader {
     pub fn open(directory: DataDirectory, archive: Option<Arc<dyn Disk>>) -> Result<Self> {
         let archive = archive.map(|disk| directory.with_disk(disk));
         let mut state = LogState::default();
-        for directory in archive.iter().chain([&directory]) {
-            let numbers = directory.list_numbers(SEGMENT_NAMES)?.into_iter();
-            state
-                .first_heights
-                .extend(numbers.filter(|first_height| *first_height > 0));
+        let mut heights = directory.list_numbers(SEGMENT_NAMES)?;
+        if let Some(archive) = &archive {
+            // The active segment is never archived, so later ones are from another log.
+            let end_height = heights.last().copied().unwrap_or(Height::MAX);
+            let archived_heights = archive.list_numbers(SEGMENT_NAMES)?.into_iter();
+            heights.extend(archived_heights.filter(|height| *height < end_height));
         }
+        (state.first_heights).extend(heights.into_iter().filter(|height| *height > 0));
         Ok(Self {
             directory,
             archive,

@@ -9,8 +9,9 @@ use dimora_types::{Height, View};
 use parking_lot::Mutex;
 
 use super::Maintenance;
+use crate::backup::check_space;
 use crate::directory::DataDirectory;
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::executor::Executor;
 use crate::reader::Reader;
 use crate::state::{ReadableState, StateSource, load_evidence, write_history_checkpoint};
@@ -19,6 +20,7 @@ use crate::state::{ReadableState, StateSource, load_evidence, write_history_chec
 pub(crate) const REBUILD_PREFIX: &str = "rebuild-";
 
 const STEP_BLOCK_COUNT: Height = 64;
+const SPACE_CHECK_BLOCK_COUNT: Height = 1024;
 
 pub(super) struct HistoryRebuild {
     executor: Executor,
@@ -41,6 +43,10 @@ impl Maintenance {
         let height = rebuild.executor.ledger().height();
         if height + 1 < reader.get_first_height() {
             rebuild.remove_files()?;
+            return Ok(false);
+        }
+        if height % SPACE_CHECK_BLOCK_COUNT < STEP_BLOCK_COUNT && !rebuild.has_space()? {
+            self.history_rebuild = Some(rebuild);
             return Ok(false);
         }
         let last_height = reader.get_last_height();
@@ -73,6 +79,16 @@ impl HistoryRebuild {
             executor,
             directory,
         })
+    }
+
+    /// The rebuild pauses before it takes the space that the node needs.
+    fn has_space(&self) -> Result<bool> {
+        // A merge may remove a file meanwhile.
+        let used_bytes = self.directory.measure_files(|_| true).unwrap_or(0);
+        match check_space(&self.directory, 0, Some(used_bytes)) {
+            Err(StorageError::NoSpace { .. }) => Ok(false),
+            result => result.map(|()| true),
+        }
     }
 
     /// Returns false if a damaged block keeps the rebuild from the end of the log.

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod files;
+mod records;
 mod replay;
 mod unique_ids;
 
@@ -15,6 +16,7 @@ use dimora_types::{
     Height, TransferKey, View, admit_certificate,
 };
 pub(crate) use files::open_log;
+use records::{check_running_hashes, compare_records};
 use replay::Replay;
 pub(crate) use replay::install_checkpoint;
 
@@ -25,7 +27,7 @@ use crate::error::{IoContext, StorageError};
 use crate::executed_block::ExecutedBlock;
 use crate::log::LogReader;
 use crate::staging::open_committed;
-use crate::state::{EVIDENCE_NAMES, StoredHistory, StoredState, load_evidence};
+use crate::state::{EVIDENCE_NAMES, StoredHistory, StoredState};
 
 #[derive(Debug, thiserror::Error)]
 pub enum VerifyError {
@@ -48,6 +50,11 @@ pub enum VerifyError {
          have supplied one"
     )]
     UncertifiedCheckpoint(Height),
+    #[error(
+        "no block has a certificate under the cluster file's unrevoked keys; a restore asks the \
+         running nodes for one"
+    )]
+    NoCertificate,
     #[error("the {currency} history of bank {bank} differs from the ledger")]
     WrongHistory { bank: BankId, currency: Currency },
     #[error("the evidence of view {0} differs from the ledger")]
@@ -159,6 +166,10 @@ pub fn verify_ledger(
     let certified_header = find_certificate(&log, cluster)?.0.map(|it| it.header);
     let certified_height = certified_header.map_or(0, |header| header.height);
     let (first_height, last_height) = (log.get_first_height(), log.get_last_height());
+    // A node's own first blocks may still wait for their certificate.
+    if certified_header.is_none() && last_height > 0 && completeness != Completeness::NotABackup {
+        return Err(VerifyError::NoCertificate);
+    }
     let snapshot = state.as_ref().map(|state| &state.ledger);
     let checkpoint_height = snapshot.map_or(0, Ledger::height);
     if !(first_height - 1..=last_height).contains(&checkpoint_height) {
@@ -242,45 +253,6 @@ fn is_certified(
     };
     let proposal = log.find_block(height)?.record.proposal;
     Ok(admit_certificate(cluster.committee(), &proposal, certificate).is_some())
-}
-
-/// Compares the stored history and evidence with those of a replay from block 1.
-fn compare_records(
-    replay: &mut Replay,
-    directory: &DataDirectory,
-    history: Option<&StoredHistory>,
-    evidence_views: &[u64],
-) -> Result<(), VerifyError> {
-    replay.executor.wait_for_background_work()?;
-    let derived = &mut *replay.executor.readable_state().lock();
-    if let Some(history) = history
-        && let Some((bank, currency)) = history.find_difference(&mut derived.history)?
-    {
-        return Err(VerifyError::WrongHistory { bank, currency });
-    }
-    for view in evidence_views.iter().copied().map(View) {
-        let listed = derived.evidence.list_views(view, 1).pop();
-        let expected =
-            listed.map(|(view, unsaved)| load_evidence(&derived.directory, view, unsaved));
-        if expected.transpose()? != Some(load_evidence(directory, view, None)?) {
-            return Err(VerifyError::WrongEvidence(view));
-        }
-    }
-    Ok(())
-}
-
-fn check_running_hashes(
-    history: &StoredHistory,
-    ledger: &Ledger,
-    log: &LogReader,
-) -> Result<(), VerifyError> {
-    for account in ledger.list_histories() {
-        if !history.check_running_hash(&account, log, |_, _| Ok(()))? {
-            let (bank, currency) = (account.bank, account.currency);
-            return Err(VerifyError::WrongHistory { bank, currency });
-        }
-    }
-    Ok(())
 }
 
 /// Compares the block's certificate, its replayed header and the checkpoint, as far as each exists.

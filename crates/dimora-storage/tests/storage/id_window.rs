@@ -8,7 +8,7 @@ use dimora_sim::SimulatedDisk;
 use dimora_storage::{BackupScope, Disk, StorageError, Store, StoreOptions, VerifyError};
 use dimora_types::*;
 
-use crate::backup::copy_disk;
+use crate::backup::{copy_disk, write_backup};
 use crate::script::{Script, create_options, list_files, read_file};
 
 const FILE_HEADER_BYTES: usize = 56;
@@ -64,8 +64,15 @@ fn only_a_certificate_of_its_block_confirms_a_snapshot() {
     let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
     let mut store = script.open_store(&disk).unwrap();
     script.advance_store(&mut store, 30);
-    let verify_snapshot = || script.verify_disk(&copy_disk(&script, &disk, BackupScope::Snapshot));
-    assert!(verify_snapshot().unwrap().is_checkpoint_unconfirmed);
+    let verify_snapshot = || {
+        let snapshot = SimulatedDisk::default();
+        write_backup(&script, &disk, &snapshot, BackupScope::Snapshot).unwrap();
+        script.verify_disk(&snapshot)
+    };
+    // The snapshot starts at the checkpoint's block, and the whole log has earlier certificates.
+    assert!(matches!(verify_snapshot(), Err(VerifyError::NoCertificate)));
+    crate::damage::prune_store(&store.reader, 1);
+    assert!(script.verify_disk(&disk).unwrap().is_checkpoint_unconfirmed);
     let group = GroupCommit {
         certificates: vec![script.get_step(30).certificate.clone()],
         ..GroupCommit::default()

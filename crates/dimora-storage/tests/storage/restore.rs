@@ -9,7 +9,7 @@ use dimora_types::*;
 
 use crate::backup::{copy_disk, write_backup};
 use crate::damage::prune_store;
-use crate::script::{Script, create_options, forge_value, list_files, read_files};
+use crate::script::{Script, create_options, forge_value, list_files, read_files, sign_as_node};
 
 fn restore_with(
     cluster: &ClusterFile,
@@ -165,7 +165,14 @@ fn a_snapshot_with_another_node_table_is_refused() {
 #[test]
 fn an_uncertified_snapshot_needs_a_matching_certificate_from_the_nodes() {
     let (script, fork) = (Script::generate(30, 40, 3600), Script::new(30));
-    let snapshot = copy_disk(&script, &script.write_disk(), BackupScope::Snapshot);
+    let snapshot = SimulatedDisk::default();
+    write_backup(
+        &script,
+        &script.write_disk(),
+        &snapshot,
+        BackupScope::Snapshot,
+    )
+    .unwrap();
     for (peers, is_restored) in [(None, false), (Some(&fork), false), (Some(&script), true)] {
         let fetch_certificate = |height| Some((*peers?.get_step(height).certificate).clone());
         let options = RestoreOptions {
@@ -277,5 +284,55 @@ fn a_restore_that_is_killed_at_any_step_is_whole_or_refused() {
         if is_done && is_in_place {
             return;
         }
+    }
+}
+
+/// Nodes 0 and 1 have signed every certificate of the script.
+#[test]
+fn a_certificate_under_a_revoked_key_covers_nothing() {
+    let (script, node) = (Script::new(10), NodeId(1));
+    let backup = create_copy(&script, 10, BackupScope::Full);
+    let mut directory = Directory::clone(script.cluster.file.directory());
+    let public_key = SecretKey::from_seed([9; 32]).public_key();
+    let revocation = Revocation {
+        last_height: 10,
+        last_view: View(0),
+    };
+    for action in [
+        AdminAction::SetNodeKey { node, public_key },
+        AdminAction::RevokeNodeKey { node, revocation },
+    ] {
+        directory.apply_action(&action).unwrap();
+    }
+    let cluster = script.cluster.file.with_newer_nodes(directory.nodes());
+    let result = verify_ledger(
+        Arc::new(backup.clone()),
+        &cluster,
+        VerifyOptions::default(),
+        |_, _| {},
+    );
+    assert!(
+        matches!(result, Err(VerifyError::NoCertificate)),
+        "{result:?}"
+    );
+    for (signer, expected_height) in [(NodeId(1), 0), (NodeId(2), 10)] {
+        let fetch_certificate = |height| {
+            let mut certificate = (*script.get_step(height).certificate).clone();
+            let reply = sign_as_node(&script.cluster, signer, certificate.header);
+            certificate.replies[1] = ReplySignature {
+                node: signer,
+                signature: *reply.signature(),
+            };
+            Some(certificate)
+        };
+        let options = RestoreOptions {
+            fetch_certificate: &fetch_certificate,
+            ..RestoreOptions::default()
+        };
+        let report = restore_with(&cluster, &backup, &SimulatedDisk::default(), options).unwrap();
+        assert_eq!(
+            (report.last_height, report.cut_block_count),
+            (expected_height, 10 - expected_height)
+        );
     }
 }

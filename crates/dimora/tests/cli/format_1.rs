@@ -13,7 +13,7 @@ const FIXTURE_BASE_PORT: u16 = 9300;
 const TRANSFER_COUNT_AT_BACKUP: u64 = 506;
 
 /// Copies the fixture in the layout of a local cluster, and moves its nodes to free ports.
-fn copy_fixture() -> Fixture {
+pub fn copy_fixture() -> Fixture {
     let fixture = Fixture::new();
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1/.");
     let mut copy = Command::new("cp");
@@ -34,7 +34,7 @@ fn copy_fixture() -> Fixture {
     fixture
 }
 
-fn start_fixture() -> Fixture {
+pub fn start_fixture() -> Fixture {
     let fixture = copy_fixture();
     fixture.run("local start --dir .").expect_code(0);
     run_with_cluster(&fixture, "cluster update --timeout 60s").expect_code(0);
@@ -51,7 +51,7 @@ fn read_statement(fixture: &Fixture, bank_number: u32) -> String {
     run.expect_code(0).stdout
 }
 
-fn assert_statements_unchanged(fixture: &Fixture) {
+pub fn assert_statements_unchanged(fixture: &Fixture) {
     for number in 1..=4 {
         let expected = fixture.read_file(&format!("statements/bank-{number}.csv"));
         let statement = read_statement(fixture, number);

@@ -1,9 +1,40 @@
 //! `verify ledger` and `backup` on the data of real nodes.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 
-use crate::fixture::{Fixture, wait_until};
+use crate::fixture::{Fixture, Run, wait_until};
+use crate::format_1::{assert_statements_unchanged, copy_fixture, start_fixture};
+
+const FILE_HEADER_BYTES: usize = 56;
+const CERTIFICATE_KIND: u8 = 5;
+
+fn run_with_cluster(fixture: &Fixture, arguments: &str) -> Run {
+    fixture.run(&format!("{arguments} --cluster cluster.toml"))
+}
+
+fn read_directory(fixture: &Fixture, name: &str) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(fixture.get_path(name))
+        .unwrap()
+        .map(|it| it.unwrap().path());
+    paths
+        .map(|path| (path.clone(), fs::read(path).unwrap()))
+        .collect()
+}
+
+fn correct_checksum(file: &mut [u8], record: Range<usize>) {
+    let salt = u64::from_le_bytes(*file[44..].first_chunk().unwrap());
+    let prefix = (salt ^ record.start as u64).to_le_bytes();
+    let checksum = crc32fast::hash(&[&prefix, &file[record.start + 4..record.end]].concat());
+    file[record.start..][..4].copy_from_slice(&checksum.to_le_bytes());
+}
+
+fn move_directory(fixture: &Fixture, source: &str, target: &str) {
+    fs::rename(fixture.get_path(source), fixture.get_path(target)).unwrap();
+}
 
 #[test]
 fn a_running_nodes_backup_verifies_and_restores() {
@@ -51,4 +82,104 @@ fn a_running_nodes_backup_verifies_and_restores() {
     }
     run("verify ledger banks").expect_error(2, "holds no log segment");
     run("verify ledger absent").expect_error(2, "cannot open directory absent");
+}
+
+/// First with the directories of format 1, which name no node, and then after their upgrade.
+#[test]
+fn nodes_refuse_each_others_directories_and_then_run_on_their_own() {
+    let fixture = copy_fixture();
+    let swap_directories = || {
+        move_directory(&fixture, "node-0/data", "spare");
+        move_directory(&fixture, "node-1/data", "node-0/data");
+        move_directory(&fixture, "spare", "node-1/data");
+    };
+    for _ in 0..2 {
+        swap_directories();
+        for (node, other) in [(0, 1), (1, 0)] {
+            let files = read_directory(&fixture, &format!("node-{node}/data"));
+            let run = fixture.run(&format!("node run --config node-{node}/node.toml"));
+            run.expect_error(2, &format!("belongs to node {other}"));
+            assert!(read_directory(&fixture, &format!("node-{node}/data")) == files);
+        }
+        swap_directories();
+        fixture.run("local start --dir .").expect_code(0);
+        run_with_cluster(&fixture, "cluster update --timeout 60s").expect_code(0);
+        assert_statements_unchanged(&fixture);
+        fixture.run("local stop --dir .").expect_code(0);
+    }
+}
+
+/// Without checkpoints, so that every node needs its own damaged blocks.
+#[test]
+fn flipped_bits_in_the_log_of_every_node_heal() {
+    let fixture = copy_fixture();
+    for node in 0..4 {
+        let path = fixture.get_path(&format!("node-{node}/data/segment-000000000001.log"));
+        let mut bytes = fs::read(&path).unwrap();
+        let offset = bytes.len() / 10 * (5 + node);
+        bytes[offset] ^= 1;
+        fs::write(&path, bytes).unwrap();
+        let checkpoint = path.with_file_name("checkpoint");
+        if checkpoint.exists() {
+            fs::remove_file(checkpoint).unwrap();
+        }
+    }
+    fixture.run("local start --dir .").expect_code(0);
+    run_with_cluster(&fixture, "cluster update --timeout 60s").expect_code(0);
+    assert_statements_unchanged(&fixture);
+    for node in 0..4 {
+        wait_until("the segment is repaired", || {
+            run_with_cluster(&fixture, &format!("verify ledger node-{node}/data")).code == 0
+        });
+    }
+}
+
+#[test]
+fn a_forged_statement_in_a_backup_of_format_1_is_named_and_never_served() {
+    let fixture = start_fixture();
+    let run = run_with_cluster(&fixture, "verify ledger backup").expect_code(0);
+    assert!(run.stdout.contains("completeness is unknown"), "{run:?}");
+
+    // The checkpoint ends with an account's newest entries, and 30 bytes that refer to them.
+    let path = fixture.get_path("backup/checkpoint");
+    let mut bytes = fs::read(&path).unwrap();
+    let offset = bytes.len() - 33;
+    bytes[offset] ^= 2;
+    let end = bytes.len();
+    correct_checksum(&mut bytes, FILE_HEADER_BYTES..end);
+    fs::write(&path, bytes).unwrap();
+    run_with_cluster(&fixture, "verify ledger backup").expect_error(1, "history of bank");
+
+    fixture.run("local stop --dir .").expect_code(0);
+    fs::remove_dir_all(fixture.get_path("node-1/data")).unwrap();
+    move_directory(&fixture, "backup", "node-1/data");
+    fixture.run("local start --dir .").expect_code(0);
+    wait_until("the node votes", || {
+        fixture.get_status()["voting_node_count"] == 4
+    });
+    run_with_cluster(&fixture, "verify ledger node-1/data").expect_code(0);
+    assert_statements_unchanged(&fixture);
+}
+
+#[test]
+fn a_restore_asks_the_nodes_if_no_certificate_of_the_backup_counts() {
+    let fixture = start_fixture();
+    let report = run_with_cluster(&fixture, "verify ledger backup --json").expect_json(0);
+    let path = fixture.get_path("backup/segment-000000000001.log");
+    let (mut bytes, mut start) = (fs::read(&path).unwrap(), FILE_HEADER_BYTES);
+    while start < bytes.len() {
+        let end =
+            start + 9 + u32::from_le_bytes(*bytes[start + 4..].first_chunk().unwrap()) as usize;
+        if bytes[start + 8] == CERTIFICATE_KIND {
+            bytes[end - 40] ^= 1;
+            correct_checksum(&mut bytes, start..end);
+        }
+        start = end;
+    }
+    fs::write(&path, bytes).unwrap();
+    run_with_cluster(&fixture, "verify ledger backup")
+        .expect_error(1, "no block has a certificate");
+    let restored = run_with_cluster(&fixture, "backup restore backup data --json").expect_json(0);
+    assert_eq!(restored["is_certificate_from_peers"], true);
+    assert!(restored["last_height"].as_u64() >= report["certified_height"].as_u64());
 }

@@ -1,0 +1,49 @@
+//! Checks the account history and the evidence of a directory, which no certificate covers directly.
+
+use dimora_ledger::Ledger;
+use dimora_types::View;
+
+use super::VerifyError;
+use super::replay::Replay;
+use crate::directory::DataDirectory;
+use crate::log::LogReader;
+use crate::state::{StoredHistory, load_evidence};
+
+/// Compares the stored history and evidence with those of a replay from block 1.
+pub(super) fn compare_records(
+    replay: &mut Replay,
+    directory: &DataDirectory,
+    history: Option<&StoredHistory>,
+    evidence_views: &[u64],
+) -> Result<(), VerifyError> {
+    replay.executor.wait_for_background_work()?;
+    let derived = &mut *replay.executor.readable_state().lock();
+    if let Some(history) = history
+        && let Some((bank, currency)) = history.find_difference(&mut derived.history)?
+    {
+        return Err(VerifyError::WrongHistory { bank, currency });
+    }
+    for view in evidence_views.iter().copied().map(View) {
+        let listed = derived.evidence.list_views(view, 1).pop();
+        let expected =
+            listed.map(|(view, unsaved)| load_evidence(&derived.directory, view, unsaved));
+        if expected.transpose()? != Some(load_evidence(directory, view, None)?) {
+            return Err(VerifyError::WrongEvidence(view));
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn check_running_hashes(
+    history: &StoredHistory,
+    ledger: &Ledger,
+    log: &LogReader,
+) -> Result<(), VerifyError> {
+    for account in ledger.list_histories() {
+        if !history.check_running_hash(&account, log, |_, _| Ok(()))? {
+            let (bank, currency) = (account.bank, account.currency);
+            return Err(VerifyError::WrongHistory { bank, currency });
+        }
+    }
+    Ok(())
+}
