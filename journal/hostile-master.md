@@ -77,6 +77,19 @@ All but the last have a test.
 Seed 2033 of 3,000 then stalled a correct lane: no peer acked its next batch. Peers stored at most 20 KiB of a lane in that
 configuration, and evidence with two new-view messages can be larger. A lane now takes one batch beyond its budget, and the seed passes.
 
+## A wait that spans two primaries
+
+The search found what the list had missed. A successor certifies a request in its own lane, so every resend is answered as already
+certified. It covers the backlog with the origin of a new epoch, which abandons the batch. The request is queued only then, and waits
+for a second term: 8.3 s (simulated, 13 nodes).
+
+| option | verdict |
+|---|---|
+| queue a copy when the batch stays uncommitted | every resend during a stall is ordered again, and the wait still adds up |
+| queue a copy when the origin is acked | alone, the owner asks for the epoch just before the view changes |
+| ack an origin only after the known certificates are committed | alone, the owner gets the origin certified first, hides that, and then shows the batch |
+| **the last two together** | an epoch can end only before a certificate has spread, and the copy is then queued at once. The same trial waits 4.67 s |
+
 ## Four hostile primaries in a row
 
 Simulated at 13 nodes in the cooldown, one seed each. A late successor shows its first proposal to one node just before the

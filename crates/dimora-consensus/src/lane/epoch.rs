@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use dimora_types::{Ack, Committee, SignedStatement, Tip, get_next_epoch_origin};
+use dimora_types::{Ack, Committee, Height, SignedStatement, Tip, get_next_epoch_origin};
 
 use super::Lane;
 use super::proof::Proof;
@@ -15,6 +15,22 @@ impl Lane {
     /// Returns the origin of the epoch after the one that the master has committed.
     pub fn get_next_origin(&self) -> Option<Tip> {
         get_next_epoch_origin(self.committed_height)
+    }
+
+    pub fn committed_height(&self) -> Height {
+        self.committed_height
+    }
+
+    /// Returns true if the next origin may have a certificate. That takes the acks of f+1 correct
+    /// nodes, which all nodes see even if the certificate is hidden.
+    pub fn is_epoch_ending<'a>(
+        &self,
+        statements: impl Iterator<Item = &'a Arc<SignedStatement>>,
+        committee: &Committee,
+    ) -> bool {
+        let origin = self.get_next_origin();
+        let acks = statements.filter(|it| Some(it.acks[self.id.index()].stored) == origin);
+        acks.count() >= committee.weak_quorum()
     }
 
     /// Leaves the current epoch for good, and returns whether the ack is new. The ack floor does

@@ -28,12 +28,14 @@ impl Replica {
             let is_requested = if owner == self.node {
                 is_own_epoch_over
             } else {
-                self.peers[owner]
-                    .statement
-                    .as_ref()
-                    .is_some_and(|statement| {
-                        Some(statement.acks[owner.index()].stored) == lane.get_next_origin()
-                    })
+                // Otherwise an owner could abandon a batch on which resends have waited for seconds.
+                lane.certified().height <= lane.committed_height()
+                    && self.peers[owner]
+                        .statement
+                        .as_ref()
+                        .is_some_and(|statement| {
+                            Some(statement.acks[owner.index()].stored) == lane.get_next_origin()
+                        })
             };
             if is_requested && self.role == Role::Voting && lane.ack_next_origin() {
                 self.commits.has_new_votes = true;
@@ -41,6 +43,20 @@ impl Replica {
             lane.certify_next_origin(self.peers.get_statements(), &self.committee);
         }
         self.report_certified_heights();
+        self.requeue_abandonable_resends();
+    }
+
+    /// A batch of an epoch that is ending may never be ordered, and a hostile primary decides when
+    /// that shows. So the resends that wait for one get their own copy now.
+    fn requeue_abandonable_resends(&mut self) {
+        for owner in self.committee.nodes() {
+            let lane = &self.lanes[owner.index()];
+            if lane.is_epoch_ending(self.peers.get_statements(), &self.committee) {
+                for request in self.resends.release_uncommitted_requests(owner, lane) {
+                    self.queue_request(request);
+                }
+            }
+        }
     }
 
     /// Returns true if this node's own lane needs a new epoch.

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Block, Digest, Height, SignedBatch, SignedRequest};
+use dimora_types::{Block, Digest, Height, NodeId, SignedBatch, SignedRequest};
 
 use crate::lane::Lane;
 
@@ -29,6 +29,8 @@ pub enum Stage {
 struct IndexedHeights {
     stored: Height,
     certified: Height,
+    /// The batches up to this height have left the index again, because their epoch is ending.
+    released: Height,
 }
 
 /// The hash maps are never iterated in an order that has an effect.
@@ -138,6 +140,28 @@ impl Resends {
                 .for_each(|heights| heights.stored = 0);
         }
         overdue
+    }
+
+    /// Stops relying on the certified batches of `lane` that are not committed, and returns the
+    /// awaited requests in them.
+    pub fn release_uncommitted_requests(
+        &mut self,
+        owner: NodeId,
+        lane: &Lane,
+    ) -> Vec<Arc<SignedRequest>> {
+        let mut height =
+            (self.indexed_heights[owner.index()].released).max(lane.committed_height());
+        let mut awaited = Vec::new();
+        while let Some(tip) = lane.store.get_certified_tip(height + 1)
+            && let Some(batch) = lane.store.find(tip)
+        {
+            let requests = batch.requests().iter();
+            awaited.extend(requests.filter(|it| self.forget_request(it)).cloned());
+            height = tip.height;
+        }
+        let heights = &mut self.indexed_heights[owner.index()];
+        (heights.released, heights.certified) = (height, heights.certified.max(height));
+        awaited
     }
 
     fn update_index(&mut self, lanes: &[Lane]) {

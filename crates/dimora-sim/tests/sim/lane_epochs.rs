@@ -178,27 +178,80 @@ impl Behavior for EndFirstEpoch {
     }
 }
 
-/// A node does not queue the resend of a request that it holds in a certified batch.
+/// Shows its acks to one node only.
+struct HideAcks(NodeId);
+
+impl Behavior for HideAcks {
+    fn filter_send(&mut self, peer: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
+        match message {
+            PeerMessage::Statement(_) if peer != self.0 => Verdict::Drop,
+            _ => Verdict::Pass,
+        }
+    }
+}
+
+#[test]
+fn owner_cannot_abandon_a_batch_whose_certificate_has_spread() -> TestResult {
+    let mut simulation = Simulation::new(build_small_config(3, 4));
+    simulation.check_progress(from_s(5))?;
+    simulation.mark_faulty(OWNER);
+    let holds: Vec<_> = (simulation.committee().nodes())
+        .map(|node| {
+            let handle = simulation.get_adversary(node).clone();
+            (handle.start_custom(Box::new(HoldFirstEpoch)), handle)
+        })
+        .collect();
+    let request = simulation.submit_probe(OWNER);
+    simulation.run_for(from_ms(400))?;
+    for node in simulation.committee().nodes() {
+        add_behavior(&simulation, node, RefuseRequest(request));
+    }
+    add_behavior(&simulation, OWNER, EndFirstEpoch);
+    simulation.run_for(from_ms(800))?;
+    assert_eq!(count_epoch_changes(&simulation, OWNER), 0);
+    holds.iter().for_each(|(id, handle)| handle.stop(*id));
+    assert!(simulation.run_until(from_s(2), |s| count_epoch_changes(s, OWNER) == 1)?);
+    let mut blocks = simulation.history().blocks();
+    assert!(blocks.any(|block| block.requests().any(|it| it.digest() == request)));
+    Ok(())
+}
+
+/// A node does not queue the resend of a request that it holds in a certified batch. Only `witness`
+/// knows the certificate, so the others follow the owner to its next epoch.
 #[test]
 fn resend_is_ordered_although_a_hostile_owner_abandons_its_certified_batch() -> TestResult {
     let mut simulation = Simulation::new(build_small_config(3, 4));
     simulation.check_progress(from_s(5))?;
+    simulation.run_for(from_ms(200))?;
     simulation.mark_faulty(OWNER);
+    let mut correct_nodes = simulation.get_correct_nodes();
+    let (witness, bystander) = (correct_nodes.remove(2), correct_nodes[1]);
     for node in simulation.committee().nodes() {
         add_behavior(&simulation, node, HoldFirstEpoch);
         add_behavior(&simulation, node, AdmitOnce::default());
+        let filter = DropInputs(|message| matches!(message, PeerMessage::CutCertificate(_)));
+        add_behavior(&simulation, node, filter);
     }
+    let filter =
+        DropInputs(|message| matches!(message, PeerMessage::Batch(it) if it.lane() == OWNER));
+    add_behavior(&simulation, bystander, filter);
+    let owner_handle = simulation.get_adversary(OWNER).clone();
+    let hidden_acks = owner_handle.start_custom(Box::new(HideAcks(witness)));
     let operation = Operation::Query {
         nonce: [1; 16],
         query: Query::Accounts,
     };
     let request = simulation.submit_operation(BankId(OWNER.0.into()), &operation);
-    simulation.run_for(from_ms(650))?;
+    for node in correct_nodes {
+        add_behavior(&simulation, node, RefuseRequest(request));
+    }
+    simulation.run_for(from_ms(1700))?;
     assert!(simulation.is_pending(&request));
     for node in simulation.committee().nodes() {
         add_behavior(&simulation, node, RefuseRequest(request));
     }
     add_behavior(&simulation, OWNER, EndFirstEpoch);
+    owner_handle.stop(hidden_acks);
     assert!(simulation.run_until(from_s(2), |s| !s.is_pending(&request))?);
     assert_eq!(count_epoch_changes(&simulation, OWNER), 1);
     Ok(())

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use dimora_consensus::Recipient;
 use dimora_sim::adversary::{Behavior, Context, Verdict};
-use dimora_sim::{Load, Simulation, SimulationConfig};
+use dimora_sim::{Checks, Load, Simulation, SimulationConfig, Trial};
 use dimora_types::{
     Complaint, Digest, Evidence, Finding, InstanceId, NodeId, PeerMessage, Proof, Proposal, Rule,
     SignedProposal, Timestamp, Tip, View,
@@ -191,4 +191,23 @@ fn stored_complaints_end_no_view_when_they_are_relayed_with_endorsements() -> Te
     assert_eq!(simulation.record().invalid_message_count, 3);
     assert_eq!(simulation.get_view(), View(0));
     Ok(())
+}
+
+/// The search found this trial. The primary certifies a request in its own lane, holds it within the
+/// cooldown's margin, abandons it with a new epoch, and only then stalls.
+#[test]
+fn resend_does_not_wait_for_a_batch_that_its_owner_abandons() {
+    let trial = serde_json::json!({
+        "seed": 3294, "node_count": 4, "member_offsets": [0], "duration_s": 12,
+        "is_scaled": false, "starts_in_cooldown": true,
+        "strategy": {"tactics": [], "terms": [{"bases": "hidden", "cycle": [], "opening": [
+            {"wait": {"duration_ms": 617}}, "hide_tip",
+            {"wait": {"duration_ms": 780}}, {"burst": {"window_percent": 1}},
+        ]}]},
+    });
+    let trial: Trial = serde_json::from_value(trial).unwrap();
+    let run = trial.run(Checks::Invariants);
+    assert!(run.result.is_ok(), "{:?}", run.result);
+    let wait = run.get_longest_wait();
+    assert!((from_s(3)..from_ms(4200)).contains(&wait), "{wait:?}");
 }
