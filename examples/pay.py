@@ -20,7 +20,7 @@ MAX_ATTEMPT_COUNT = 10
 RETRY_DELAY_S = 1
 # Longer than the gateway's own timeout, so that its answer arrives first.
 REQUEST_TIMEOUT_S = 30
-EXIT_CODES = {"settled": 0, "rejected": 1, "invalid": 2, "unknown": 3, "conflict": 3}
+EXIT_CODES = {"settled": 0, "rejected": 1, "invalid": 2, "unknown": 3, "conflict": 4}
 
 
 @dataclass(frozen=True)
@@ -38,7 +38,7 @@ class Gateway:
         request.add_unredirected_header("Authorization", f"Bearer {self.token}")
         # The default opener would send the token to the proxy in `http_proxy`.
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        for _ in range(MAX_ATTEMPT_COUNT):
+        for attempt_index in range(MAX_ATTEMPT_COUNT):
             try:
                 try:
                     response = opener.open(request, None, REQUEST_TIMEOUT_S)
@@ -47,9 +47,11 @@ class Gateway:
                 with response:
                     answer: dict[str, Any] = json.load(response)
                 if response.status not in RETRYABLE_HTTP_STATUSES:
-                    return answer
+                    # An error says nothing about an earlier attempt, which may have settled.
+                    return {"status": "unknown", **answer} if attempt_index else answer
                 cause = answer["message"]
-            except (OSError, http.client.HTTPException) as error:
+            # A proxy's error page is not JSON, and raises ValueError.
+            except (OSError, ValueError, http.client.HTTPException) as error:
                 cause = str(error)
             print(f"retrying: {cause}", file=sys.stderr)
             time.sleep(RETRY_DELAY_S)
@@ -65,7 +67,11 @@ def main() -> int:
     parser.add_argument("payee", help="name, BIC or clearing member id")
     parser.add_argument("amount", help="a decimal string such as 12.50")
     arguments = parser.parse_args()
-    gateway = Gateway(arguments.url, arguments.token_file.read_text().strip())
+    try:
+        gateway = Gateway(arguments.url, arguments.token_file.read_text().strip())
+    except OSError as error:
+        # An uncaught exception exits with 1, which means rejected.
+        parser.error(str(error))
 
     fields = ("id", "payee", "amount", "currency")
     transfer = {field: getattr(arguments, field) for field in fields}
@@ -76,7 +82,7 @@ def main() -> int:
     if status == "settled":
         for account in gateway.send_request("/v1/accounts").get("accounts", []):
             print(f"balance: {account['balance']} {account['currency']}")
-    return EXIT_CODES[status]
+    return EXIT_CODES.get(status, EXIT_CODES["unknown"])
 
 
 if __name__ == "__main__":

@@ -13,6 +13,9 @@ pub enum ExitStatus {
     BadInput = 2,
     /// The outcome is unknown, or the cluster is unavailable.
     Unknown = 3,
+    /// An id belongs to a transfer with other details. Callers retry after `Unknown` and use a new
+    /// id after `Rejected`, and neither is right here.
+    Conflict = 4,
 }
 
 /// An error that chooses its exit status.
@@ -60,7 +63,8 @@ impl From<TransferStatus> for ExitStatus {
         match status {
             TransferStatus::Settled | TransferStatus::Pending => Self::Success,
             TransferStatus::Rejected(_) => Self::Rejected,
-            TransferStatus::Unknown(_) | TransferStatus::Conflict(_) => Self::Unknown,
+            TransferStatus::Unknown(_) => Self::Unknown,
+            TransferStatus::Conflict(_) => Self::Conflict,
         }
     }
 }

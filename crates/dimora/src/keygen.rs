@@ -26,16 +26,18 @@ pub struct Command {
 impl Command {
     pub fn run(self, output: Output) -> CommandResult {
         let (key_path, public_path) = (&self.output, self.output.with_added_extension("pub"));
-        ensure!(
-            !key_path.exists(),
-            "{} exists, and a key is never replaced",
-            key_path.display()
-        );
+        for path in [key_path, &public_path] {
+            ensure!(
+                !path.exists(),
+                "{} exists, and a key is never replaced",
+                path.display()
+            );
+        }
         let public_file = OutputFile::create(&public_path)?;
         let key = SecretKey::generate();
         let public_key = key.public_key();
         write_key_file(key_path, &key)?;
-        public_file.commit(format!("{public_key}\n").as_bytes())?;
+        public_file.commit_new(format!("{public_key}\n").as_bytes())?;
 
         let (key_path, public_path) = (key_path.display(), public_path.display());
         let report = json!({

@@ -43,7 +43,7 @@ Example:
 
 Exit codes:
   0 success, 1 rejected or verification failed, 2 bad usage or input,
-  3 outcome unknown or cluster unavailable"
+  3 outcome unknown or cluster unavailable, 4 id in conflict: do not pay again"
 )]
 struct Arguments {
     /// Print the result as JSON

@@ -137,6 +137,10 @@ pub enum Problem {
     MissingCurrencyColumn,
     #[error("the header has two `{0}` columns")]
     DuplicateColumn(&'static str),
+    #[error(
+        "the row starts like a comment; delete it, or put its first cell in quotes to have it paid"
+    )]
+    CommentRow,
     #[error("the row looks like a transfer, but is above the header")]
     TransferAboveHeader,
     #[error("{text:?} in column {number} has no header; quote a cell that contains the delimiter")]

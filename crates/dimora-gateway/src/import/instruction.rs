@@ -59,11 +59,15 @@ pub fn parse_text_id(text: &str) -> Result<TransferId, Problem> {
     let text = text.trim();
     check_formula_wrapper(text)?;
     let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
-    let is_rounded = text.contains('+')
+    let is_rounded = text.contains(['+', '.', ','])
         && text.contains(['e', 'E'])
         && normalize_cell_number(text, None) != Err(NumberError::Malformed);
     let has_zero_decimals = (text.split_once(['.', ',']))
         .is_some_and(|(integer, fraction)| is_digits(integer) && matches!(fraction, "0" | "00"));
+    let has_digit_groups = text.split_once(',').is_some_and(|(first, rest)| {
+        let is_group = |group: &str| group.len() == 3 && is_digits(group);
+        first.len() <= 3 && is_digits(first) && rest.split(',').all(is_group)
+    });
     let is_formula = (text.strip_prefix('=')).is_some_and(|it| it.contains('"') || is_digits(it));
     let is_error_value = text.starts_with("##")
         || (text.starts_with('#') && (text.ends_with(['!', '?']) || text == "#N/A"));
@@ -76,6 +80,7 @@ pub fn parse_text_id(text: &str) -> Result<TransferId, Problem> {
         "" => return Err(Problem::EmptyText),
         _ if is_rounded => "is a number that a spreadsheet has rounded; format the column as text",
         _ if has_zero_decimals => "is a number with added decimals; format the column as text",
+        _ if has_digit_groups => "is a number with digit grouping; format the column as text",
         _ if is_error_value => "is a spreadsheet's error value",
         _ if is_formula || text.starts_with(['\'', '"', '‘', '’', '“', '„']) => {
             "starts like a formula or like quoted text; write the plain value"

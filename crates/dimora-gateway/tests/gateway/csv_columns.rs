@@ -42,6 +42,13 @@ fn unknown_column_is_refused_unless_it_is_empty_or_ignored_by_name() {
         "type",
         "due date",
         "金額",
+        "Extra cost",
+        "Project cost",
+        "Credit note",
+        "Note amount",
+        "Invoice due date",
+        "Payment code",
+        "Tag",
         "x",
     ];
     for name in names {
@@ -76,6 +83,18 @@ fn harmless_column_is_ignored_and_listed() {
         "Libellé",
         "Invoice date",
         "Beneficiary name",
+        "Contact person",
+        "Ansprechpartner",
+        "Shipping address",
+        "Notes for accounting",
+        "Payment reference",
+        "Date of invoice",
+        "Invoice date (DD/MM/YYYY)",
+        "Fecha de factura",
+        "Rechnungs-Nr.",
+        "Centre de coût",
+        "Approved by",
+        "Unnamed: 0",
     ];
     for name in names {
         let input = build_file(name, "12 High Street");
@@ -103,10 +122,20 @@ fn title_that_states_another_unit_is_refused() {
         "Amounts in thousands",
         "Zahlungen (TEUR)",
         "Value date: 2999-01-01",
+        "Execute on 30 June 2999.",
+        "Amounts in US dollars",
+        "Amounts in $",
+        "Amounts in minor units",
+        "Beträge in Cent",
+        "Currency: TRY",
     ] {
         assert!(import(title).unwrap_err().starts_with("row 1: the title"));
     }
-    import("Payments in EUR, January").unwrap();
+    for title in ["Payments in EUR, January", "All payments in euros (€)"] {
+        import(title).unwrap();
+    }
+    let input = "Currency: USD\nid,payee,amount,currency\nA,bank-2,7.00,\n";
+    import_with_options(input, &build_euro_options()).unwrap_err();
 }
 
 #[test]

@@ -18,6 +18,15 @@ fn unquoted_delimiter_does_not_change_an_amount_or_an_id() {
         "id,payee,reference,amount,note\nB,b,Invoices 7,8,100.00,\n",
         "id,payee,amount,reference\nB,b,7,25\nA,b,1.00,x\n",
         "id,payee,amount,reference\nA,b,1.00,x\nB,b,4711\n",
+        "id,payee,amount,reference\nA,b,1.25,x\nB,b,7,250\n",
+        "id,payee,amount,reference\nB,b,7,250\nA,b,1\n",
+        "id,payee,amount,reference\nB,b,7,5\nA,b,1.00,x\n",
+        "id,payee,amount,reference\nB,b,7,000\n",
+        "id,payee,amount,reference\nA,b,7,25\nB,b,8,00\n",
+        "id,payee,amount,reference\nA,b,€1.25,x\nB,b,€7,250\n",
+        "id,payee,amount,reference\nB,b,7,250 EUR\n",
+        "id,payee,amount,reference\nA,b,1.25,x\nB,b,7 250,10\n",
+        "id,payee,currency,amount,reference\nA,b,JPY,1,x\nB,b,JPY,7,250\n",
         "payee,amount,reference,id,note\nb,1,x,A,\nb,5,Rent, May,B,\n",
     ] {
         let error = import_in_euros(input).unwrap_err();
@@ -25,6 +34,8 @@ fn unquoted_delimiter_does_not_change_an_amount_or_an_id() {
     }
     for input in [
         "id,payee,amount,reference\nA,b,7,250\n",
+        "id,payee,amount,reference\nA,b,7,250\nB,b,8.5,251\nC,b,9,\n",
+        "id,payee,amount,reference\nA,b,7.00,x\nB,b,1500,251\nC,b,9,\"252\"\nD,b,9,12 May\n",
         "id,payee,amount,reference\nA,b,\"7\",250.10\n",
         "id,payee,amount,reference\nA,b,7.00,Rent,\nB,b,8.00,,\n",
     ] {
@@ -39,6 +50,7 @@ fn truncated_file_is_refused_or_pays_the_same() {
         "id,payee,currency,amount\nA,b,EUR,1.00\nB,bank-12,EUR,34500.25\n",
         "id,payee,currency,amount\nA,b,EUR,1.00\nB,bank-12,EUR,\"34,500.25\"\n",
         "id;payee;amount\nA;b;1,00\nB;bank-12;3.450,25\n",
+        "id;payee;amount\nA;b;1,5\nC;b;2\nB;bank-12;3.450,25\n",
         "id,payee,currency,amount\nB,bank-12,JPY,34500\n",
         "id,payee,amount,currency\nB,bank-12,34500.25,USD\n",
         "id,amount,payee\nB,34500.25,bank-12\n",
@@ -62,6 +74,7 @@ fn complete_last_row_needs_no_line_end() {
         "id,payee,amount\nA,b,\"125\"",
         "id,payee,amount\nA,b,125 EUR",
         "id,payee,amount,currency\nA,b,125,EUR",
+        "id,payee,amount,currency,,\nA,b,125,EUR,,",
         "id,payee,amount,currency,reference\nA,b,125,EUR",
     ] {
         assert!(import_in_euros(input).unwrap()[0].contains("|125.00 EUR|"));
@@ -75,6 +88,8 @@ fn id_that_a_spreadsheet_has_altered_is_refused() {
         "'0815",
         "815.0",
         "8.15e+20",
+        "8.15E20",
+        "\"8,150\"",
         "#REF!",
         "A\u{200b}1",
         "\u{feff}A",
@@ -93,5 +108,16 @@ fn quoted_reference_may_have_lines_with_delimiters() {
     for (header, row) in [("amount,currency", "3.00,EUR"), ("amount", "3.00")] {
         let input = format!("id,payee,{header},reference\nA,b,{row},\"Orders\n71, 72, 75\"\n");
         assert!(import_in_euros(&input).unwrap()[0].ends_with("|3.00 EUR|Orders 71, 72, 75"));
+    }
+}
+
+#[test]
+fn row_that_is_commented_out_is_not_paid() {
+    let build = |id| format!("id,payee,amount,currency\n{id},b,1,EUR\n");
+    for id in ["#INV-1", "# 17", "//17"] {
+        assert_refused(build(id), "row 2: the row starts like a comment");
+    }
+    for id in ["#17", "\"#INV-1\""] {
+        assert_eq!(import_file(build(id)).len(), 1);
     }
 }

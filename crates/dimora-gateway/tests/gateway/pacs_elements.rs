@@ -81,6 +81,7 @@ fn header_can_say_that_a_message_is_no_order() {
         ("AppHdr/BizPrcgDt", "2999-01-01T00:00:00Z", "DT04"),
         ("AppHdr/Hold", "true", "not known"),
         ("Header/PossibleDuplicate", "true", "possible duplicate"),
+        ("Header/PDIndication", "TRUE", "possible duplicate"),
     ] {
         assert_refused(wrap(path, text, &message), cause);
     }

@@ -101,6 +101,12 @@ impl Reporter {
                  Keep the ids of all others.",
             );
         }
+        if duplicate > conflict && self.format == FileFormat::Iso20022 {
+            print_diagnostic(
+                "The ledger compares no customer details. If a duplicate reuses the UETR of another \
+                 customer's payment, its creditor was not paid.",
+            );
+        }
         if conflict > 0 {
             print_diagnostic(
                 "An id in conflict belongs to an earlier transfer with other details. Do not pay \
@@ -120,9 +126,10 @@ impl Reporter {
         if unknown > self.old_transfer_count {
             print_retry_advice(retry_deadline);
         }
-        Ok(match (rejected, unknown + conflict) {
-            (0, 0) => ExitStatus::Success,
-            (_, 0) => ExitStatus::Rejected,
+        Ok(match (rejected, conflict, unknown) {
+            (0, 0, 0) => ExitStatus::Success,
+            (_, 0, 0) => ExitStatus::Rejected,
+            (_, _, 0) => ExitStatus::Conflict,
             _ => ExitStatus::Unknown,
         })
     }

@@ -203,3 +203,15 @@ fn interrupted_import_reports_its_progress() {
         "{stderr}"
     );
 }
+
+#[test]
+fn dry_run_lists_the_ignored_columns() {
+    let fixture = Fixture::new();
+    fixture.write_file(
+        "row.csv",
+        "id,payee,amount,currency,Contact person,lot\nA,bank-2,1,EUR,Ann,7\n",
+    );
+    let run = fixture.run("transfer import row.csv --dry-run --ignore-column lot");
+    let expected = r#"Ignored columns: ["Contact person", "lot"]"#;
+    assert!(run.expect_code(0).stdout.contains(expected));
+}

@@ -22,7 +22,7 @@ fn transfer_settles_once_and_its_receipt_verifies_offline() {
     }
     let conflict = format!("transfer send --to bank-2 --amount 13 --id {id}");
     assert_eq!(
-        cluster.run_as_bank(1, &conflict).expect_json(3)["reason"],
+        cluster.run_as_bank(1, &conflict).expect_json(4)["reason"],
         "id_conflict"
     );
     let uncovered = cluster.run_as_bank(1, "transfer send --to DIMOZZ03 --amount 1000000");

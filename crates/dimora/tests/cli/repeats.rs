@@ -118,6 +118,7 @@ fn reused_uetr_with_another_creditor_is_marked_as_a_duplicate() {
     for (creditor, is_duplicate) in [("Ann", false), ("Ben", true)] {
         fixture.write_file("message.xml", &build_message(&now, "5", creditor));
         let run = fixture.run(&format!("transfer import message.xml {BANK_1}"));
+        assert_eq!(run.stderr.contains("creditor was not paid"), is_duplicate);
         assert_eq!(
             run.expect_code(0).stdout.contains("<Cd>DUPL</Cd>"),
             is_duplicate
@@ -144,7 +145,7 @@ fn conflict_has_the_first_outcome_and_advises_no_new_payment() {
             !run.stderr.contains("same command") && !run.stderr.contains("new id"),
             "{run:?}"
         );
-        let answer = run.expect_json(3).pointer(pointer).unwrap().clone();
+        let answer = run.expect_json(4).pointer(pointer).unwrap().clone();
         assert_eq!(
             [&answer["status"], &answer["first_status"]],
             ["conflict", "settled"]
@@ -260,6 +261,14 @@ fn refusal_of_a_former_key_is_unknown_and_not_retryable() {
         gateway.post_json("/v1/transfers", &body, 403)["status"],
         "unknown"
     );
+    let answer = gateway.post_json("/v1/bulk-transfers", &json!({ "transfers": [body] }), 403);
+    assert_eq!(answer["transfers"][0]["status"], "unknown");
+    let resolution = json!({ "payer": "bank-2", "id": "INV-2", "decision": "accept" });
+    assert_eq!(
+        gateway.post_json("/v1/resolutions", &resolution, 403)["status"],
+        "unknown"
+    );
+    gateway.get_json("/v1/accounts", 403);
 
     let answer = fixture
         .run_as_bank(9, &format!("{send} {options}"))

@@ -61,3 +61,12 @@ fn the_example_client_ignores_the_proxy_variables() {
     assert!(output.status.success(), "{output:?}");
     assert_eq!(proxy.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
 }
+
+#[test]
+fn keygen_replaces_no_public_key() {
+    let fixture = Fixture::new();
+    fixture.write_file("bank.key.pub", "earlier");
+    (fixture.run("keygen --output bank.key")).expect_error(2, "bank.key.pub exists");
+    assert_eq!(fixture.read_file("bank.key.pub"), "earlier");
+    assert!(!fixture.get_path("bank.key").exists());
+}

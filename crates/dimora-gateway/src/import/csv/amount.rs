@@ -57,16 +57,11 @@ pub fn parse_amount(
     separator: Option<DecimalSeparator>,
 ) -> Result<Amount, Problem> {
     let (number, unit) = split_unit(cell);
-    if !unit.is_empty() && !unit.eq_ignore_ascii_case(currency.as_str()) {
-        let symbol = unit.to_lowercase();
-        let is_own_symbol = (CURRENCY_SYMBOLS.iter())
-            .any(|(other, codes)| *other == symbol && codes.contains(currency.as_str()));
-        if !is_own_symbol {
-            return Err(Problem::OtherCurrency {
-                unit: unit.to_owned(),
-                currency,
-            });
-        }
+    if !unit.is_empty() && !is_currency_unit(unit, currency) {
+        return Err(Problem::OtherCurrency {
+            unit: unit.to_owned(),
+            currency,
+        });
     }
     // `1.250` in a comma-delimited file is the canonical form of a three-decimal currency.
     let is_canonical = currency.decimal_count() == 3 && delimiter == b',' && !number.contains(',');
@@ -76,6 +71,14 @@ pub fn parse_amount(
         cause,
     })?;
     Ok(Amount::parse_positive(&number, currency)?)
+}
+
+/// Returns true if `unit` is the code or a symbol of `currency`.
+pub fn is_currency_unit(unit: &str, currency: Currency) -> bool {
+    let symbol = unit.to_lowercase();
+    unit.eq_ignore_ascii_case(currency.as_str())
+        || (CURRENCY_SYMBOLS.iter())
+            .any(|(other, codes)| *other == symbol && codes.contains(currency.as_str()))
 }
 
 /// Returns the number, and the word or symbol before or after it, which may be empty.

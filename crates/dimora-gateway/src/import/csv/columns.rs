@@ -5,6 +5,7 @@
 use unicode_normalization::UnicodeNormalization as _;
 use unicode_normalization::char::is_combining_mark;
 
+use super::harmless_names::is_harmless_name;
 use crate::import::agents::AliasKind;
 use crate::import::dates::DateKind;
 
@@ -58,38 +59,14 @@ const KNOWN_NAMES: [(ColumnKind, &str); 7] = [
     ),
 ];
 
-/// Words for what cannot change a payment between banks: notes, addresses, customers, bookkeeping.
-const HARMLESS_WORDS: &str = "\
-    note notes comment comments remark remarks memo description text purpose narrative \
-    remittance reference ref extra info information tag tags label row index \
-    address addr street city town zip postcode postal country region province email mail phone \
-    telephone tel mobile fax contact website name customer client supplier vendor company iban \
-    subject message details author county building house floor suite location \
-    department dept team project category centre center invoice po contract \
-    notiz notizen kommentar bemerkung bemerkungen anmerkung beschreibung verwendungszweck \
-    adresse anschrift strasse straße ort stadt plz land telefon kunde kundennummer lieferant \
-    abteilung kostenstelle projekt kategorie rechnung rechnungsnummer rechnungsdatum \
-    remarque remarques commentaire commentaires libelle motif rue ville pays nom fournisseur facture \
-    nota notas comentario comentarios observaciones descripcion concepto direccion calle ciudad \
-    pais telefono nombre cliente proveedor departamento factura \
-    commento descrizione causale indirizzo citta paese nome fornitore fattura \
-    observacoes descricao endereco cidade \
-    opmerking opmerkingen omschrijving adres straat plaats naam klant afdeling factuur";
-
-/// Words that may accompany a harmless word, as in `payee address line 2`.
-const QUALIFIER_WORDS: &str = "payee beneficiary creditor debtor recipient internal our your billing \
-    cost first last full line number no nr num id code e of de du";
-
-/// Whole names whose words are not all harmless.
-const HARMLESS_NAMES: &str =
-    "invoicedate ordernumber orderno orderid createdby preparedby enteredby";
-
 pub fn classify_column(name: &str) -> ColumnKind {
     match name.to_ascii_lowercase().as_str() {
         "id" => return ColumnKind::Id,
         "payee" => return ColumnKind::Payee,
         "amount" => return ColumnKind::Amount,
         "reference" => return ColumnKind::Reference,
+        // The names that spreadsheets and pandas give to a column of row numbers.
+        "#" | "unnamed: 0" => return ColumnKind::Ignored,
         _ => {}
     }
     let words = split_words(name);
@@ -97,12 +74,7 @@ pub fn classify_column(name: &str) -> ColumnKind {
     if let Some((kind, _)) = KNOWN_NAMES.iter().find(|(_, names)| is_listed(names, &key)) {
         return *kind;
     }
-    let is_harmless = |word: &String| is_listed(HARMLESS_WORDS, word.trim_end_matches(is_digit));
-    let is_qualifier =
-        |word: &String| is_listed(QUALIFIER_WORDS, word) || word.chars().all(is_digit);
-    let has_only_harmless_words = words.iter().any(is_harmless)
-        && (words.iter()).all(|word| is_harmless(word) || is_qualifier(word));
-    if has_only_harmless_words || is_listed(HARMLESS_NAMES, &key) {
+    if is_harmless_name(&words) {
         ColumnKind::Ignored
     } else {
         ColumnKind::Unknown
@@ -112,10 +84,6 @@ pub fn classify_column(name: &str) -> ColumnKind {
 /// Returns true if the space-separated `list` has `word`.
 pub fn is_listed(list: &str, word: &str) -> bool {
     list.split(' ').any(|item| item == word)
-}
-
-fn is_digit(character: char) -> bool {
-    character.is_ascii_digit()
 }
 
 /// Splits at separators and at a capital after a small letter. Drops case and accents.
@@ -129,7 +97,7 @@ pub fn split_words(text: &str) -> Vec<String> {
         spaced.extend(character.to_lowercase());
         previous = character;
     }
-    let words = spaced.split(|it: char| it.is_whitespace() || "_-./():#,".contains(it));
+    let words = spaced.split(|it: char| it.is_whitespace() || "_-./():#,°".contains(it));
     let words = words.filter(|word| !word.is_empty());
     words.map(str::to_owned).collect()
 }

@@ -3,9 +3,9 @@
 
 use dimora_types::Currency;
 
-use super::amount::split_unit;
+use super::amount::{is_currency_unit, split_unit};
 use super::columns::ColumnKind;
-use super::header::Header;
+use super::header::{Column, Header};
 use super::rows::Row;
 use crate::import::error::{ImportError, Location, Problem};
 use crate::import::number::{NumberError, normalize_cell_number};
@@ -15,11 +15,16 @@ use crate::import::number::{NumberError, normalize_cell_number};
 pub struct DamageDetector {
     /// The number of cells in the first row below the header.
     first_cell_count: Option<usize>,
+    /// The decimal separator of the last amount that had one.
     previous_decimal_separator: Option<char>,
     /// An amount such as `12.50` shows that the file's author writes all decimals.
     has_padded_amount: bool,
-    /// The error for the first whole amount that could be part of a shifted row.
-    suspect_amount: Option<ImportError>,
+    /// The column after the amount has text or is omitted in some row, so digits in it are unusual.
+    has_text_after_amount: bool,
+    /// The first row whose whole amount could continue in the next cell.
+    split_row: Option<ImportError>,
+    /// The first row whose whole amount could be the cell after a missing one.
+    short_row: Option<ImportError>,
 }
 
 impl DamageDetector {
@@ -50,7 +55,7 @@ impl DamageDetector {
     }
 
     /// In `A,bank-2,12,50` and in `A,bank-2,4711`, the number of cells shows no damage. Such a row is
-    /// refused if other amounts in the file are padded with decimals.
+    /// refused if it differs from the file's other rows.
     pub fn check_decimals(
         &mut self,
         row: &Row<'_>,
@@ -58,22 +63,39 @@ impl DamageDetector {
         currency: Currency,
     ) -> Result<(), ImportError> {
         let (amount, next) = (row.get_cell(header.amount), row.get_cell(header.amount + 1));
+        let (number, _) = split_unit(amount);
+        let location = Location::Row(row.number);
         self.has_padded_amount |=
-            amount.ends_with('0') && find_decimal_separator(amount, currency).is_some();
-        let is_whole = currency.decimal_count() > 0
-            && !row.is_quoted(header.amount)
-            && amount.bytes().all(|byte| byte.is_ascii_digit());
-        if is_whole && self.suspect_amount.is_none() {
-            let may_continue = header.delimiter == b','
-                && matches!(next.len(), 2 | 3)
-                && next.bytes().all(|byte| byte.is_ascii_digit());
-            // A valid currency after the amount shows that no cell before it is missing.
-            let may_lack_cell = row.cell_count() < header.columns.len()
-                && header.currency.is_none_or(|index| index < header.amount);
-            self.suspect_amount = (may_continue || may_lack_cell)
-                .then(|| Problem::UnpaddedAmount(amount.to_owned()).at(Location::Row(row.number)));
+            number.ends_with('0') && find_decimal_separator(number, currency).is_some();
+        // `1,000` and `980,00`: no reference consists of zeros.
+        let is_zero = next.len() > 1 && next.bytes().all(|byte| byte == b'0');
+        self.has_text_after_amount |=
+            !is_digits(next) && (!next.is_empty() || row.cell_count() <= header.amount + 1);
+
+        if !row.is_quoted(header.amount) && !number.contains(['.', ',']) {
+            if header.delimiter == b','
+                && !row.is_quoted(header.amount + 1)
+                && can_continue(number, next, currency)
+            {
+                let (amount, next) = (amount.to_owned(), next.to_owned());
+                let error = Problem::ShiftedAmount { amount, next }.at(location);
+                if is_zero {
+                    return Err(error);
+                }
+                self.split_row.get_or_insert(error);
+            } else if currency.decimal_count() > 0
+                && row.cell_count() < header.columns.len()
+                // A valid currency after the amount shows that no cell before it is missing.
+                && header.currency.is_none_or(|index| index < header.amount)
+                && is_digits(amount)
+            {
+                let problem = || Problem::UnpaddedAmount(amount.to_owned()).at(location);
+                self.short_row.get_or_insert_with(problem);
+            }
         }
-        let error = self.suspect_amount.take_if(|_| self.has_padded_amount);
+        let is_split_unusual = self.has_padded_amount || self.has_text_after_amount;
+        let error = (self.split_row.take_if(|_| is_split_unusual))
+            .or_else(|| self.short_row.take_if(|_| self.has_padded_amount));
         error.map_or(Ok(()), Err)
     }
 
@@ -86,12 +108,18 @@ impl DamageDetector {
     ) -> Result<(), Problem> {
         let (number, unit) = split_unit(row.get_cell(header.amount));
         let decimals = find_decimal_separator(number, currency);
-        let previous_separator = std::mem::replace(&mut self.previous_decimal_separator, decimals);
+        let previous_separator = self.previous_decimal_separator;
+        // A separator before fewer than three digits does not group them.
+        let separator = number.chars().rev().take(3).find(|it| ".,".contains(*it));
+        self.previous_decimal_separator = decimals.or(separator).or(previous_separator);
         if row.has_line_end {
             return Ok(());
         }
         let last_index = row.cell_count() - 1;
-        let is_expendable = |kind| matches!(kind, ColumnKind::Reference | ColumnKind::Ignored);
+        let is_expendable = |column: &Column| {
+            matches!(column.kind, ColumnKind::Reference | ColumnKind::Ignored)
+                || column.name.is_empty()
+        };
         let mut absent_columns = header.columns.iter().skip(last_index + 1);
         let last_cell = row.get_cell(last_index);
         let is_last_cell_complete = match header.columns.get(last_index).map(|it| it.kind) {
@@ -102,15 +130,41 @@ impl DamageDetector {
                     || decimals.is_some_and(|it| previous_separator.is_none_or(|other| other == it))
             }
             Some(ColumnKind::Id | ColumnKind::Payee) => false,
-            Some(kind) => is_expendable(kind) || !last_cell.is_empty(),
+            Some(_) => is_expendable(&header.columns[last_index]) || !last_cell.is_empty(),
             None => true,
         };
-        if is_last_cell_complete && absent_columns.all(|column| is_expendable(column.kind)) {
+        if is_last_cell_complete && absent_columns.all(is_expendable) {
             Ok(())
         } else {
             Err(Problem::CutRow(last_cell.to_owned()))
         }
     }
+}
+
+/// Refuses a row that its author has commented out, which would be paid under an altered id.
+pub fn check_comment(row: &Row<'_>) -> Result<(), Problem> {
+    let cell = row.get_cell(0);
+    // `#1001` is an id.
+    let has_marker =
+        cell.starts_with("//") || cell.strip_prefix('#').is_some_and(|rest| !is_digits(rest));
+    if has_marker && !row.is_quoted(0) {
+        return Err(Problem::CommentRow);
+    }
+    Ok(())
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// Returns true if `next` could be the decimals or the next digit group of the whole `number`.
+fn can_continue(number: &str, next: &str, currency: Currency) -> bool {
+    let (digits, unit) = split_unit(next);
+    let is_group = digits.len() == 3 && number.len() <= 3;
+    is_digits(digits)
+        && next.starts_with(digits)
+        && (unit.is_empty() || is_currency_unit(unit, currency))
+        && (is_group || digits.len() <= currency.decimal_count() as usize)
 }
 
 /// Returns the decimal separator of `number` if it has all the decimals of `currency`.

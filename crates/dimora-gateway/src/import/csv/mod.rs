@@ -6,32 +6,32 @@
 mod amount;
 mod columns;
 mod damage;
+mod harmless_names;
 mod header;
 mod rows;
 mod table;
+mod title;
 
 use std::io::BufRead;
 
-use dimora_types::{Currency, Timestamp};
+use dimora_types::Timestamp;
 
 use self::amount::parse_amount;
-use self::columns::{ColumnKind, is_listed, split_words};
-use self::damage::DamageDetector;
+use self::columns::{ColumnKind, is_listed};
+use self::damage::{DamageDetector, check_comment};
 pub use self::header::{Header, find_header};
 use self::rows::{Row, RowReader};
 pub use self::table::{TableRow, read_table};
+use self::title::is_instruction;
 use super::ImportOptions;
 use super::agents::{AgentCheck, AliasKind, Party};
-use super::dates::{DateKind, TimeRange};
+use super::dates::TimeRange;
 use super::error::{ImportError, Location, Problem, name_field};
 use super::instruction::{
     Instruction, OriginalIds, check_formula_wrapper, normalize_reference, parse_text_id,
 };
 
 const FALSE_WORDS: &str = "false no n 0 nein falsch non faux falso nee";
-/// Words by which a title states that the amounts are not in major units.
-const SCALE_WORDS: &str = "thousands millions cents pence 000s '000 teur keur meur tausend \
-    tsd millionen mio milliers centimes miles millones migliaia milioni";
 
 pub fn read_csv(
     input: impl BufRead,
@@ -49,6 +49,7 @@ pub fn read_csv(
         } else if row.number > header.row_number && row.iter_cells().any(|cell| !cell.is_empty()) {
             detector.check_shape(&row, header).map_err(locate)?;
             let mut instruction = parse_payment(&row, header, options).map_err(locate)?;
+            check_comment(&row).map_err(locate)?;
             let checks = read_other_cells(&row, header, now, &mut instruction).map_err(locate)?;
             let end = detector.check_end(&row, header, instruction.currency);
             end.map_err(locate)?;
@@ -69,25 +70,11 @@ fn check_title(
     if parse_payment(row, header, options).is_ok() {
         return Err(Problem::TransferAboveHeader);
     }
-    let is_other_currency = |word: &str| {
-        let currency = word.parse::<Currency>();
-        header.currency.is_none() && currency.is_ok_and(|it| Some(it) != options.currency)
-    };
-    let is_future_date = |word: &str| {
-        // A bare number is more often a batch number than a date.
-        let result = TimeRange::parse(word, DateKind::Settlement, now);
-        word.contains(['-', '.', '/']) && matches!(result, Err(Problem::FutureSettlement(_)))
-    };
-    for cell in row.iter_cells() {
-        let has_scale = (split_words(cell).iter()).any(|word| is_listed(SCALE_WORDS, word));
-        if has_scale
-            || cell.split([' ', ':']).any(is_future_date)
-            || (cell.split(|it: char| !it.is_alphabetic())).any(is_other_currency)
-        {
-            return Err(Problem::InstructionInTitle(cell.to_owned()));
-        }
-    }
-    Ok(())
+    let mut cells = row.iter_cells();
+    let instruction = cells.find(|cell| is_instruction(cell, options.currency, now));
+    instruction.map_or(Ok(()), |cell| {
+        Err(Problem::InstructionInTitle(cell.to_owned()))
+    })
 }
 
 fn parse_payment(

@@ -31,12 +31,14 @@ const MESSAGE_ROOTS: [(&str, &str, Block); 3] = [
     ("FinInstnCdtTrf", "pacs.009", Block::Pacs009Transaction),
 ];
 /// How envelopes mark a copy or a repeat outside a business application header.
-const ENVELOPE_FLAGS: [&str; 5] = [
+const ENVELOPE_FLAGS: [&str; 7] = [
     "CpyDplct",
     "PssblDplct",
     "PossibleDuplicate",
     "IsPossibleDuplicate",
+    "IsDuplicate",
     "PDE",
+    "PDIndication",
 ];
 
 struct PacsReader<R, F> {
