@@ -40,6 +40,10 @@ impl CommittedProposals {
         self.proposals.get(&height).map(|(proposal, _)| proposal)
     }
 
+    pub fn count_proposals(&self) -> usize {
+        self.proposals.len()
+    }
+
     pub fn get_last_height(&self) -> Option<Height> {
         self.proposals.keys().next_back().copied()
     }

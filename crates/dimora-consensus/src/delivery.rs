@@ -56,6 +56,11 @@ impl Delivery {
         self.tip.height
     }
 
+    /// Returns the numbers of committed proposals that await their data, and of recent blocks.
+    pub fn count_proposals(&self) -> (usize, usize) {
+        (self.committed.count_proposals(), self.recent.len())
+    }
+
     pub fn agreed_height(&self) -> Height {
         self.agreed_height
     }

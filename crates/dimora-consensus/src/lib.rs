@@ -28,4 +28,4 @@ mod tally;
 pub use api::*;
 pub use config::*;
 pub use journal::JournalRecord;
-pub use replica::{Inspection, MAX_BLOCK_FETCH_COUNT, Replica, ReplicaOptions};
+pub use replica::{Inspection, MAX_BLOCK_FETCH_COUNT, Replica, ReplicaOptions, TableSizes};

@@ -72,6 +72,12 @@ impl ReplyCollector {
         }
     }
 
+    /// Returns the numbers of heights with replies up to the last executed block and above it.
+    pub fn count_heights(&self) -> (usize, usize) {
+        let future_count = self.collections.range(self.executed_height + 1..).count();
+        (self.collections.len() - future_count, future_count)
+    }
+
     pub fn executed_height(&self) -> Height {
         self.executed_height
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use dimora_types::NodeId;
 
-use crate::adversary::BehaviorSpec;
 use crate::adversary::coalition::Strategy;
+use crate::adversary::{BehaviorSpec, Collusion, Identity};
 use crate::network::LinkConditions;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +41,12 @@ pub enum Fault {
         members: Vec<NodeId>,
         strategy: Strategy,
     },
+    /// The members run `collusion` with the keys of `signers`, and count as faulty from then on.
+    Collusion {
+        members: Vec<NodeId>,
+        signers: Vec<Identity>,
+        collusion: Collusion,
+    },
     /// A second process runs with the node's key and a copy of its disk. It exchanges data and
     /// votes with the nodes in `side`, and the first process with the others. The node counts as
     /// faulty from then on.
@@ -64,4 +70,28 @@ pub enum DiskDamage {
     FlipBits {
         bit_count: usize,
     },
+}
+
+/// How a node's disk is replaced with a copy of the disk of `source`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Restore {
+    pub source: NodeId,
+    pub forgery: Option<BackupForgery>,
+    /// If true, the copy holds the checkpoint and the later blocks only.
+    pub is_snapshot: bool,
+    /// If true, the owner skips `backup restore` and starts the node on the copy.
+    pub is_in_place: bool,
+}
+
+/// All but `Cut` leave the checksums valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackupForgery {
+    /// Blocks that one node has signed follow the log, and the checkpoint covers them.
+    Tail,
+    /// One bit of the checkpoint differs.
+    Checkpoint,
+    /// One bit of the account history differs.
+    History,
+    /// One file is truncated.
+    Cut,
 }

@@ -74,6 +74,18 @@ fn count_coverage(run: &SeedRun) -> Counters {
         ("crashes at a disk operation", record.write_crash_count),
         ("outdated disks detected", recoveries.count() as u64),
         ("log segments repaired", record.repaired_segment_count),
+        ("altered repair sources", record.altered_repair_count),
+        ("backups installed", record.restore_count),
+        ("backups refused", record.refused_backup_count),
+        (
+            "key changes and revocations",
+            simulation.history().cluster().updates().len() as u64,
+        ),
+        ("forged blocks stored, unsigned", record.forged_block_count),
+        (
+            "evidence records checked",
+            simulation.history().evidence().len() as u64,
+        ),
         ("invalid messages rejected", record.invalid_message_count),
         ("invalid receipts rejected", record.invalid_receipt_count),
     ];

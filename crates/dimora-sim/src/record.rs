@@ -22,6 +22,13 @@ pub struct Record {
     /// The number of crashes at a disk operation.
     pub write_crash_count: u64,
     pub repaired_segment_count: u64,
+    /// The number of repairs that were first offered altered blocks.
+    pub altered_repair_count: u64,
+    /// The numbers of backups and snapshots that were installed, and that were refused.
+    pub restore_count: u64,
+    pub refused_backup_count: u64,
+    /// The number of blocks that a node stored on the word of a key whose revocation it had missed.
+    pub forged_block_count: u64,
     /// Under the attack checks: each view in which all correct nodes but this one complained for 1 s.
     pub vetoes: BTreeMap<View, NodeId>,
     /// Under the attack checks: the most correct nodes that complained about a correct primary at once.

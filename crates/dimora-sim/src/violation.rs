@@ -16,6 +16,8 @@ pub enum Property {
     ExactlyOnce,
     /// A verified receipt states the true outcome, at a position after all earlier receipts.
     Receipt,
+    /// The ledger's evidence names a cause for which a correct node left the view (R5).
+    Evidence,
     /// A crash loses nothing that was reported durable (P1).
     Durability,
     /// A correct node never signs two messages that conflict, and sends no invalid message.

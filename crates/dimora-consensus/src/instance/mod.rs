@@ -63,6 +63,10 @@ pub struct Instance {
 }
 
 impl Instance {
+    pub fn count_view_changes(&self) -> usize {
+        self.view_changes.len()
+    }
+
     /// `votes` are those of this node's last durable statement.
     pub fn new(id: InstanceId, committee: Arc<Committee>, votes: Votes, config: &Config) -> Self {
         let node_count = committee.node_count();

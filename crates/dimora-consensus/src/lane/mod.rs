@@ -55,6 +55,14 @@ pub struct Lane {
 }
 
 impl Lane {
+    /// Returns the numbers of certificates, and of links in the acked chain.
+    pub fn count_entries(&self) -> (usize, usize) {
+        (
+            self.proofs.len(),
+            (self.chain.tip().height - self.chain.root().height) as usize,
+        )
+    }
+
     pub fn new(id: NodeId, node_count: usize, delivered: Tip, own_ack: Ack) -> Self {
         Self {
             id,

@@ -77,6 +77,14 @@ pub struct BatchStore {
 }
 
 impl BatchStore {
+    /// Returns the numbers of delivered or abandoned batches, and of certified digests.
+    pub fn count_entries(&self) -> (usize, usize) {
+        (
+            self.recent.len() + self.abandoned.len(),
+            self.certified.len(),
+        )
+    }
+
     pub fn new(delivered: Tip) -> Self {
         Self {
             delivered,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use dimora_types::{Height, InstanceView, Role, SignedProposal, Tip};
 
 use super::Replica;
+use crate::lane::Lane;
 
 #[derive(Clone, Debug)]
 pub struct Inspection {
@@ -30,7 +31,43 @@ pub struct Inspection {
     pub proposal_counts: Vec<usize>,
 }
 
+/// The entries of the tables that a peer can grow, apart from the proposals and the pending batches.
+/// A table that exists per lane or per instance is represented by the largest one.
+#[derive(Clone, Copy, Debug)]
+pub struct TableSizes {
+    pub past_reply_height_count: usize,
+    pub future_reply_height_count: usize,
+    pub committed_proposal_count: usize,
+    pub recent_block_count: usize,
+    pub unexecuted_block_count: usize,
+    pub view_change_count: usize,
+    pub recent_batch_count: usize,
+    pub certified_digest_count: usize,
+    pub lane_certificate_count: usize,
+    pub acked_link_count: usize,
+}
+
 impl Replica {
+    pub fn measure_tables(&self) -> TableSizes {
+        let (past_reply_height_count, future_reply_height_count) = self.replies.count_heights();
+        let (committed_proposal_count, recent_block_count) = self.delivery.count_proposals();
+        let find_largest =
+            |count: fn(&Lane) -> usize| self.lanes.iter().map(count).fold(0, usize::max);
+        let view_change_counts = self.instances.iter().map(|it| it.count_view_changes());
+        TableSizes {
+            past_reply_height_count,
+            future_reply_height_count,
+            committed_proposal_count,
+            recent_block_count,
+            unexecuted_block_count: self.resends.count_unexecuted_blocks(),
+            view_change_count: view_change_counts.fold(0, usize::max),
+            recent_batch_count: find_largest(|lane| lane.store.count_entries().0),
+            certified_digest_count: find_largest(|lane| lane.store.count_entries().1),
+            lane_certificate_count: find_largest(|lane| lane.count_entries().0),
+            acked_link_count: find_largest(|lane| lane.count_entries().1),
+        }
+    }
+
     pub fn inspect_state(&self) -> Inspection {
         let (master, stores) = (self.master(), self.lanes.iter().map(|lane| &lane.store));
         Inspection {

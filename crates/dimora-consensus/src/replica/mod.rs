@@ -31,7 +31,7 @@ mod time;
 mod verification;
 mod view_change;
 
-pub use inspection::Inspection;
+pub use inspection::{Inspection, TableSizes};
 pub use serve::MAX_BLOCK_FETCH_COUNT;
 
 use std::collections::BTreeMap;

@@ -59,6 +59,10 @@ impl Resends {
         }
     }
 
+    pub fn count_unexecuted_blocks(&self) -> usize {
+        self.unexecuted_blocks.len()
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.held_bytes
     }

@@ -56,6 +56,12 @@ pub struct Identity {
     pub committee: Arc<Committee>,
 }
 
+impl std::fmt::Debug for Identity {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "key of node {}", self.node)
+    }
+}
+
 impl Identity {
     pub fn sign<T: Signable>(&self, content: T) -> Arc<Signed<T>> {
         Arc::new(Signed::sign(

@@ -11,6 +11,7 @@ mod behavior;
 mod censor;
 mod censor_entry;
 pub mod coalition;
+mod collusion;
 mod delay;
 mod equivocate;
 mod favor_backups;
@@ -31,6 +32,7 @@ mod withhold;
 
 pub use behavior::{Behavior, Context, Identity, Verdict};
 pub use censor::Targets;
+pub use collusion::Collusion;
 pub use frame::Adversary;
 pub use handle::{AdversaryHandle, BehaviorId};
 pub use spec::BehaviorSpec;

@@ -1,5 +1,7 @@
 //! The operators, who issue one administration command at a time.
 
+use std::collections::VecDeque;
+
 use dimora_ledger::testing::derive_test_key;
 use dimora_types::{
     AdminAction, AdminError, Amount, Bank, BankId, ClusterFile, Currency, Digest, Money,
@@ -15,6 +17,8 @@ pub struct Administration {
     pub bank_count: u32,
     next_sequence: u64,
     is_command_pending: bool,
+    /// These precede the random actions. Each is repeated until the ledger has tried it.
+    pub queued_actions: VecDeque<AdminAction>,
     suspended_bank: Option<BankId>,
     /// The key that the pending command installs.
     new_key: Option<(Submitter, SecretKey)>,
@@ -29,6 +33,7 @@ impl Administration {
             bank_count: cluster.spec().banks.len() as u32,
             next_sequence: 1,
             is_command_pending: false,
+            queued_actions: VecDeque::new(),
             suspended_bank: None,
             new_key: None,
         }
@@ -39,7 +44,9 @@ impl Administration {
         if std::mem::replace(&mut self.is_command_pending, true) {
             return None;
         }
-        let mut command = SignedCommand::new(self.next_sequence, self.draw_action());
+        let queued = self.queued_actions.front().cloned();
+        let action = queued.unwrap_or_else(|| self.draw_action());
+        let mut command = SignedCommand::new(self.next_sequence, action);
         let signer_count = self.operators.threshold - u8::from(self.random.draw_bool(0.1));
         for operator in (0..signer_count).map(Submitter::Operator) {
             command.add_signature(&self.cluster_id, &derive_test_key(operator));
@@ -109,6 +116,11 @@ impl Administration {
         let Outcome::Admin(result) = outcome else {
             return None;
         };
+        let is_untried = matches!(
+            result,
+            Err(AdminError::WrongSequence { .. } | AdminError::TooFewSignatures { .. })
+        );
+        (self.queued_actions).pop_front_if(|action| !is_untried && *action == command.action);
         match (result, &command.action) {
             (Ok(_), AdminAction::RegisterBank(bank)) => self.bank_count = bank.id.0,
             (Ok(_), AdminAction::SetOperators(operators)) => self.operators = operators.clone(),

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use dimora_ledger::testing::derive_test_key;
 use dimora_types::{
-    Amount, BankId, ClusterFile, Currency, Decision, Digest, Operation, Outcome, Query, Reference,
-    Resolution, SecretKey, SignedRequest, Submitter, Timestamp, Transfer, TransferId, TransferKey,
+    AdminAction, Amount, BankId, ClusterFile, Currency, Decision, Digest, Operation, Outcome,
+    Query, Reference, Resolution, SecretKey, SignedRequest, Submitter, Timestamp, Transfer,
+    TransferId, TransferKey,
 };
 
 use super::administration::Administration;
@@ -77,6 +78,21 @@ impl Workload {
             self.keys
                 .extend(self.administration.record_outcome(&command, outcome));
         }
+    }
+
+    pub fn queue_action(&mut self, action: AdminAction) {
+        self.administration.queued_actions.push_back(action);
+    }
+
+    pub fn has_queued_action(&self) -> bool {
+        !self.administration.queued_actions.is_empty()
+    }
+
+    /// Returns `None` if no action is queued, or while the previous command has no receipt.
+    pub fn sign_queued_action(&mut self) -> Option<Arc<SignedRequest>> {
+        self.administration.queued_actions.front()?;
+        let operation = Operation::Admin(self.administration.draw_command()?);
+        Some(self.sign_request(Submitter::Operator(0), &operation))
     }
 
     pub fn build_query(&mut self, query: Query) -> Operation {

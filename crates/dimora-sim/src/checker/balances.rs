@@ -14,7 +14,7 @@ use crate::violation::{CheckResult, require};
 struct Execution {
     transfer: Transfer,
     status: TransferStatus,
-    /// The ledger time until which the key must not execute again.
+    /// The time until which the key must not execute again.
     protected_until: Timestamp,
 }
 

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use dimora_ledger::{Ledger, MemoryStore};
 use dimora_types::{
-    Block, BlockHeader, ClusterFile, Cut, Digest, Evidence, Height, MerkleTree, NodeId, Outcome,
-    Receipt, Signature, SignedRequest, Timestamp, Tip, View, get_next_epoch_origin, hash_outcome,
+    AdminAction, Block, BlockCertificate, BlockHeader, ClusterFile, Cut, Digest, Evidence, Height,
+    MerkleTree, NodeId, Operation, Outcome, Receipt, Revocation, Signature, SignedProposal,
+    SignedRequest, Timestamp, Tip, View, get_next_epoch_origin, hash_outcome,
 };
 
 use super::balances::BalanceModel;
+use super::members::append_update;
 use crate::violation::{CheckResult, Property, require};
 
 /// How far ledger time may be ahead of the fastest clock of any correct node.
@@ -19,7 +21,7 @@ const MAX_LEDGER_TIME_LEAD: Duration = Duration::from_secs(60);
 
 /// Returns the digests that identify `block`. They do not cover its batches' signatures, which may
 /// differ between nodes.
-pub(crate) fn list_tips(block: &Block) -> Vec<Tip> {
+fn list_tips(block: &Block) -> Vec<Tip> {
     let batch_tips = block.batches.iter().map(|batch| batch.tip());
     batch_tips.chain([block.proposal.tip()]).collect()
 }
@@ -33,7 +35,10 @@ struct Entry {
 }
 
 pub struct History {
+    /// With an update for each change of a node's keys.
     cluster: ClusterFile,
+    /// The block and the view of the last replacement of a node's key.
+    last_key_change: Option<Revocation>,
     entries: Vec<Entry>,
     ledger: Ledger,
     store: MemoryStore,
@@ -46,6 +51,7 @@ impl History {
     pub(crate) fn new(cluster: &ClusterFile) -> Self {
         Self {
             cluster: cluster.clone(),
+            last_key_change: None,
             entries: Vec::new(),
             ledger: Ledger::new(cluster),
             store: MemoryStore::default(),
@@ -56,6 +62,51 @@ impl History {
 
     pub fn height(&self) -> Height {
         self.entries.len() as Height
+    }
+
+    /// The cluster file with the nodes' current keys.
+    pub fn cluster(&self) -> &ClusterFile {
+        &self.cluster
+    }
+
+    pub fn last_key_change(&self) -> Option<Revocation> {
+        self.last_key_change
+    }
+
+    pub(crate) fn is_committed(&self, proposal: &SignedProposal) -> bool {
+        (self.get_entry(proposal.height()))
+            .is_some_and(|it| it.header.chain_hash == proposal.digest())
+    }
+
+    /// Checks the state on which correct node `node` starts.
+    pub(crate) fn check_state(&self, node: NodeId, ledger: &Ledger) -> CheckResult {
+        let height = ledger.height();
+        let expected = self.get_entry(height).map(|entry| entry.header.state_hash);
+        require!(
+            Agreement,
+            height == 0 || expected == Some(ledger.state_hash()),
+            "node {node} starts on a false state at block {height}"
+        );
+        Ok(())
+    }
+
+    /// Checks what correct node `node` has read from its log.
+    pub(crate) fn check_served_block(
+        &self,
+        node: NodeId,
+        block: &Block,
+        certificate: Option<&BlockCertificate>,
+    ) -> CheckResult {
+        let (height, mut batches) = (block.height(), block.batches.iter());
+        let is_true = self
+            .get_entry(height)
+            .is_some_and(|it| list_tips(&it.block) == list_tips(block));
+        require!(
+            Agreement,
+            is_true && batches.all(|batch| batch.signer() == batch.lane()),
+            "node {node} serves an altered block {height}"
+        );
+        certificate.map_or(Ok(()), |it| self.check_header(node, &it.header))
     }
 
     pub fn blocks(&self) -> impl Iterator<Item = &Arc<Block>> {
@@ -99,6 +150,7 @@ impl History {
         &mut self,
         block: &Arc<Block>,
         latest_clock: Timestamp,
+        true_time: Timestamp,
     ) -> CheckResult {
         let height = block.height();
         if let Some(entry) = self.get_entry(height) {
@@ -119,7 +171,7 @@ impl History {
                 "{request:?} in block {height} is not signed"
             );
         }
-        let header = self.execute_block(block)?;
+        let header = self.execute_block(block, true_time)?;
         require!(
             BlockValidity,
             header.time <= latest_clock.saturating_add(MAX_LEDGER_TIME_LEAD),
@@ -166,7 +218,32 @@ impl History {
         Ok(())
     }
 
-    fn execute_block(&mut self, block: &Arc<Block>) -> CheckResult<BlockHeader> {
+    fn record_key_command(&mut self, request: &SignedRequest, block: &Block) {
+        let Operation::Admin(command) = request.decode_operation() else {
+            return;
+        };
+        // A repeated command is answered with its first outcome.
+        if command.sequence <= self.cluster.chain().last_sequence() {
+            return;
+        }
+        match command.action {
+            AdminAction::SetNodeKey { .. } => {
+                self.last_key_change = Some(Revocation {
+                    last_height: block.height(),
+                    last_view: block.proposal.view.master,
+                })
+            }
+            AdminAction::RevokeNodeKey { .. } => {}
+            _ => return,
+        }
+        self.cluster = append_update(&self.cluster, &command, block.height());
+    }
+
+    fn execute_block(
+        &mut self,
+        block: &Arc<Block>,
+        true_time: Timestamp,
+    ) -> CheckResult<BlockHeader> {
         let height = block.height();
         let outcomes = self
             .ledger
@@ -188,8 +265,12 @@ impl History {
         });
         let mut leaves = Vec::new();
         for ((lane, request), outcome) in requests.zip(&outcomes) {
+            // An id stays protected for its window of true time, whatever the nodes' clocks show.
             self.balances
-                .apply_outcome(request, outcome, self.ledger.time())?;
+                .apply_outcome(request, outcome, self.ledger.time().min(true_time))?;
+            if matches!(outcome, Outcome::Admin(Ok(_))) {
+                self.record_key_command(request, block);
+            }
             leaves.push(hash_outcome(&request.digest(), lane, outcome));
         }
         let header = BlockHeader {

@@ -2,14 +2,19 @@
 
 mod attack;
 mod balances;
+mod evidence;
 mod history;
+mod members;
 mod retention;
 mod rollback;
 mod signatures;
+mod tables;
 
 pub(crate) use attack::AttackMonitor;
+pub(crate) use evidence::ViewEndings;
 pub use history::History;
-pub(crate) use history::list_tips;
+
 pub(crate) use retention::{NodeSample, check_depth, check_memory, check_retention};
 pub(crate) use rollback::UnnoticedLoss;
 pub(crate) use signatures::SignedMessages;
+pub(crate) use tables::check_table_sizes;

@@ -1,5 +1,6 @@
 //! An in-memory `Disk` that fails at a chosen operation, loses unsynced data and flips bits.
 
+mod forgery;
 mod image;
 
 use std::io;

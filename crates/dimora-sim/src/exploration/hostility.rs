@@ -4,7 +4,7 @@ use clap::ValueEnum;
 use dimora_types::{BankId, Committee, NodeId};
 
 use crate::adversary::coalition::{Attack, Strategy, Tactic};
-use crate::adversary::{BehaviorSpec, Targets};
+use crate::adversary::{BehaviorSpec, Collusion, Targets};
 use crate::search::draw_strategy;
 use crate::{Fault, Random};
 
@@ -28,6 +28,18 @@ pub fn draw_hostile_fault(node: NodeId, committee: &Committee, random: &mut Rand
         },
     };
     Fault::Hostile { node, behavior }
+}
+
+/// Returns `None` for most hostile faults, which are those of one node.
+pub fn draw_collusion(random: &mut Random) -> Option<Collusion> {
+    match random.draw_index(20) {
+        0..=2 => Some(Collusion::Assembler),
+        3..=4 => Some(Collusion::FalseEvidence),
+        5 => Some(Collusion::Inflate {
+            messages_per_s: 100,
+        }),
+        _ => None,
+    }
 }
 
 /// Draws a named attack or a random strategy. No lane is filled, because most seeds have the

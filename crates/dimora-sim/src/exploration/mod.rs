@@ -1,16 +1,19 @@
 //! Turns a seed into a whole test: a configuration, a workload and a schedule of faults.
 //!
 //! A run has three stages. Faults are injected under load. Then the benign faults heal, hostile
-//! nodes carry on, and the cluster must make progress. Then f nodes stop, so that every remaining
+//! nodes carry on, and the cluster must make progress, in some seeds also through an operators'
+//! procedure. Then f nodes stop, so that every remaining
 //! node, whatever it has been through, must serve in a bare quorum.
 
 mod configuration;
 mod hostility;
 mod injector;
+mod procedures;
 
 use std::time::Duration;
 
 use self::injector::Injector;
+pub use self::procedures::{repair_nodes_in_turn, revoke_key_during_outage};
 use crate::violation::catch_panic;
 use crate::{CrashKind, DiskDamage, Load, Mix, Random, Simulation, Violation};
 
@@ -19,6 +22,9 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The share of the seeds in which the hostile nodes return as correct ones. Their recovery is long.
 const REINSTALL_PROBABILITY: f64 = 0.3;
+
+/// The time in which every node scrubs its log and repairs it, before its source may stop.
+const SCRUB_DURATION: Duration = Duration::from_millis(2500);
 
 pub struct SeedRun {
     pub simulation: Simulation,
@@ -51,6 +57,18 @@ fn reinstall_faulty_nodes(simulation: &mut Simulation) {
     }
 }
 
+/// Only some seeds run one, because each takes about as long as the rest of a seed.
+fn run_procedure(simulation: &mut Simulation, random: &mut Random) -> Result<(), Violation> {
+    let is_healthy = simulation.get_correct_nodes().len() == simulation.committee().node_count()
+        && simulation.history().last_key_change().is_none()
+        && !simulation.has_queued_command();
+    match random.draw_index(12) {
+        0 if is_healthy => repair_nodes_in_turn(simulation, random),
+        1 if is_healthy => revoke_key_during_outage(simulation, random.draw_bool(0.5), random),
+        _ => Ok(()),
+    }
+}
+
 fn run_stages(simulation: &mut Simulation, random: &mut Random) -> Result<(), Violation> {
     let load = Load {
         mix: Mix::AllOperations,
@@ -66,6 +84,12 @@ fn run_stages(simulation: &mut Simulation, random: &mut Random) -> Result<(), Vi
         simulation.stop_load(load_id);
     }
     simulation.check_progress(PROGRESS_TIMEOUT)?;
+
+    simulation.check_payment(PROGRESS_TIMEOUT)?;
+    if injector.damages_logs() {
+        simulation.run_for(SCRUB_DURATION)?;
+    }
+    run_procedure(simulation, random)?;
 
     injector.stop_hostile_faults(simulation);
     if random.draw_bool(REINSTALL_PROBABILITY) {

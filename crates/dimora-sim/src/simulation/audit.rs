@@ -4,7 +4,7 @@ use dimora_storage::{HistoryPage, StorageError};
 use dimora_types::{HistoryRange, MAX_PAGE_ENTRY_COUNT, NodeId};
 
 use super::Simulation;
-use crate::checker::list_tips;
+
 use crate::violation::{CheckResult, Property, Violation, require};
 
 impl Simulation {
@@ -29,15 +29,22 @@ impl Simulation {
         let Some(process) = &host.process else {
             return Ok(());
         };
-        for expected in self.history.blocks().take(host.durable_height as usize) {
-            let height = expected.height();
+        // A node that has started on a snapshot lacks the earlier blocks.
+        let first_height = if host.has_lost_data {
+            process.reader.get_first_height()
+        } else {
+            1
+        };
+        for height in first_height..=host.durable_height {
             let block = process.reader.read_block(height).map_err(describe)?;
-            let is_correct = block.is_some_and(|block| list_tips(&block) == list_tips(expected));
-            require!(
-                Durability,
-                is_correct,
-                "node {node} lacks block {height}, or has another"
-            );
+            let block = block.ok_or_else(|| {
+                (
+                    Property::Durability,
+                    format!("node {node} lacks block {height}"),
+                )
+            })?;
+            let certificate = process.reader.read_certificate(height).map_err(describe)?;
+            (self.history).check_served_block(node, &block, certificate.as_deref())?;
         }
         let executed_height = process.executor.ledger().height();
         for (&(bank, currency), entries) in &self.history.reference().1.entries {

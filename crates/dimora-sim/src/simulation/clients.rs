@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use dimora_consensus::{Admission, Core};
 use dimora_types::{
-    BankId, BlockCertificate, Digest, NodeId, Operation, Query, Receipt, SignedRequest, Submitter,
+    AdminAction, BankId, BlockCertificate, Digest, NodeId, Operation, Query, Receipt,
+    SignedRequest, Submitter,
 };
 
 use super::host::Task;
@@ -41,6 +42,18 @@ impl Simulation {
     pub fn submit_operation(&mut self, bank: BankId, operation: &Operation) -> Digest {
         let request = self.workload.sign_request(Submitter::Bank(bank), operation);
         self.submit_request(request, None)
+    }
+
+    /// Has the operators execute `action` after their pending command.
+    pub(super) fn submit_action(&mut self, action: AdminAction) {
+        self.workload.queue_action(action);
+        self.submit_queued_action();
+    }
+
+    fn submit_queued_action(&mut self) {
+        if let Some(request) = self.workload.sign_queued_action() {
+            self.submit_request(request, None);
+        }
     }
 
     /// Sends one read through `node` alone, and returns its digest.
@@ -259,6 +272,7 @@ impl Simulation {
         }
         self.workload
             .record_outcome(&pending.request, receipt.outcome());
+        self.submit_queued_action();
         let (submitted_at, completed_at) = (pending.submitted_at, self.now);
         self.record.completions.push(Completion {
             bank,

@@ -59,10 +59,7 @@ impl Simulation {
             return Ok(());
         };
         if is_paused {
-            let is_message = matches!(
-                task,
-                Task::Input(Input::Message { .. }) | Task::Submit { .. }
-            );
+            let is_message = matches!(task, Task::Receive { .. } | Task::Submit { .. });
             if !is_message || process.deferred_tasks.len() < MAX_DEFERRED_TASK_COUNT {
                 process.deferred_tasks.push(task);
             }
@@ -74,6 +71,13 @@ impl Simulation {
             Task::Poll => return self.poll_core(host),
             Task::Maintain => return self.run_maintenance(host),
             Task::Input(input) => self.deliver_input(host, input),
+            // A node closes the connections of a key that has been replaced.
+            Task::Receive { from, key, .. } if process.committee.get_key(from) != Some(&key) => {
+                return Ok(());
+            }
+            Task::Receive { from, message, .. } => {
+                self.deliver_input(host, Input::Message { from, message })
+            }
             Task::Commit { writes, then_send } => self.commit_writes(host, &writes, then_send)?,
             Task::Execute(block) => {
                 process.unexecuted_blocks.push_back(block);
@@ -85,7 +89,7 @@ impl Simulation {
         Ok(())
     }
 
-    fn deliver_input(&mut self, host: usize, input: Input) {
+    pub(super) fn deliver_input(&mut self, host: usize, input: Input) {
         let now = self.hosts[host].read_clocks(self.now);
         if let Input::Message { from, message } = &input
             && !self.hosts[from.index()].is_faulty
@@ -124,8 +128,7 @@ impl Simulation {
             Effect::Send(envelope) => self.send_envelope(host, envelope)?,
             Effect::Persist { writes, then_send } => {
                 for block in writes.blocks.iter().filter(|_| is_correct) {
-                    let latest_clock = self.get_latest_clock();
-                    self.history.check_block(block, latest_clock)?;
+                    self.check_stored_block(host, block)?;
                 }
                 let latency = self.config.disk_latency;
                 let delay = latency / 2 + self.random.draw_up_to(latency);
@@ -149,7 +152,7 @@ impl Simulation {
                 self.schedule_task(host, time, Task::Execute(block));
             }
             Effect::Certified(certificate) => {
-                if is_correct {
+                if is_correct && !self.hosts[host].has_forged_block {
                     self.history.check_header(node, &certificate.header)?;
                 }
                 self.send_receipts(host, &certificate);
@@ -166,11 +169,27 @@ impl Simulation {
             Effect::Event(event) if is_correct => self.record_event(node, event)?,
             Effect::Event(_) => {}
             Effect::Halt(reason) => {
-                require!(NoHalt, !is_correct, "node {node} halted: {reason}");
+                let is_expected = !is_correct || self.hosts[host].has_forged_block;
+                require!(NoHalt, is_expected, "node {node} halted: {reason}");
                 self.crash_and_restart(host);
             }
         }
         Ok(())
+    }
+
+    /// A node that has missed a revocation may store and execute what f+1 keys certify. It is still
+    /// checked for signing only what agreement has committed.
+    fn check_stored_block(&mut self, host: usize, block: &Arc<Block>) -> CheckResult {
+        if self.has_missed_revocation(host)
+            && block.height() <= self.history.height()
+            && !self.history.is_committed(&block.proposal)
+        {
+            self.hosts[host].has_forged_block = true;
+            self.record.forged_block_count += 1;
+            return Ok(());
+        }
+        let (latest_clock, true_time) = (self.get_latest_clock(), self.wall_time());
+        self.history.check_block(block, latest_clock, true_time)
     }
 
     fn draw_finish_time(&mut self, host: usize) -> Duration {
@@ -244,10 +263,12 @@ impl Simulation {
                 .uncertified_blocks
                 .insert(header.height, (block, executed));
         }
-        if !self.hosts[host].is_faulty {
+        if !self.hosts[host].is_faulty && !self.hosts[host].has_forged_block {
             self.history.check_header(self.hosts[host].node, &header)?;
         }
-        self.deliver_input(host, Input::Executed(header));
+        if self.refresh_keys(host) {
+            self.deliver_input(host, Input::Executed(header));
+        }
         Ok(())
     }
 
@@ -272,6 +293,13 @@ impl Simulation {
                         return self.handle_storage_error(host, &error);
                     }
                 };
+            if !self.hosts[host].is_faulty && !self.hosts[host].has_forged_block {
+                self.history.check_served_block(
+                    self.hosts[host].node,
+                    &block,
+                    certificate.as_deref(),
+                )?;
+            }
             for message in build_block_messages(&block, certificate, filter) {
                 self.send_envelope(host, Envelope { recipient, message })?;
             }

@@ -12,10 +12,13 @@ impl Simulation {
         self.print_trace(format_args!("node {node}: {event:?}"));
         match event {
             Event::InvalidMessage { peer, cause } => {
-                let is_faulty = self.hosts[peer.index()].is_faulty;
+                // A signature under a key that the node does not know yet looks invalid to it.
+                let is_expected = self.hosts[peer.index()].is_faulty
+                    || self.has_old_keys(node.index())
+                    || self.hosts[peer.index()].has_forged_block;
                 require!(
                     CorrectMessages,
-                    is_faulty,
+                    is_expected,
                     "node {node} blames correct node {peer}: {cause}"
                 );
                 self.record.invalid_message_count += 1;
@@ -43,6 +46,7 @@ impl Simulation {
                 rule: Some(rule),
             } => {
                 self.replacement_rules.entry(view).or_insert(rule);
+                self.view_endings.record_vote(view, rule);
             }
             Event::ViewEntered {
                 instance,

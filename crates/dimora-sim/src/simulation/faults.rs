@@ -10,7 +10,7 @@ use super::Simulation;
 use super::host::{Host, HostConditions, Task};
 use super::messaging::CONNECTION_TIMEOUT;
 use crate::adversary::coalition::{CoalitionSpec, Strategy};
-use crate::adversary::{BehaviorId, BehaviorSpec};
+use crate::adversary::{BehaviorId, BehaviorSpec, Collusion};
 use crate::fault::{CrashKind, Fault, FaultId};
 use crate::network::LinkConditions;
 
@@ -39,6 +39,17 @@ impl Simulation {
                         .map(|it| self.start_behavior(*it, spec.clone())),
                 );
             }
+            Fault::Collusion {
+                members,
+                signers,
+                collusion,
+            } => {
+                for &node in members {
+                    self.mark_faulty(node);
+                    let behavior = collusion.build_behavior(signers.clone());
+                    behaviors.push((node, self.get_adversary(node).start_custom(behavior)));
+                }
+            }
             Fault::Twin { node, .. } => twin_host = Some(self.add_twin(*node)),
             _ => {}
         }
@@ -52,6 +63,15 @@ impl Simulation {
         );
         self.update_conditions();
         id
+    }
+
+    /// Starts `collusion` on `members`, which share their present keys.
+    pub fn start_collusion(&mut self, members: &[NodeId], collusion: Collusion) -> FaultId {
+        self.start_fault(Fault::Collusion {
+            members: members.to_vec(),
+            signers: members.iter().map(|it| self.get_identity(*it)).collect(),
+            collusion,
+        })
     }
 
     fn start_behavior(&mut self, node: NodeId, spec: BehaviorSpec) -> (NodeId, BehaviorId) {
@@ -213,7 +233,7 @@ impl Simulation {
                     hosts[twin].conditions.twin_side = Some(side.clone());
                 }
             }
-            Fault::Hostile { .. } | Fault::Coalition { .. } => {}
+            Fault::Hostile { .. } | Fault::Coalition { .. } | Fault::Collusion { .. } => {}
         }
     }
 

@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use dimora_consensus::{Envelope, Input, Now, Replica};
 use dimora_storage::{ExecutedBlock, Executor, LogWriter, Maintenance, Reader};
-use dimora_types::{Block, Digest, GroupCommit, Height, NodeId, SignedRequest, Timestamp, View};
+use dimora_types::{
+    Block, ClusterFile, Committee, Digest, GroupCommit, Height, NodeId, PeerMessage, PublicKey,
+    SignedRequest, Timestamp, View,
+};
 
 use crate::adversary::{Adversary, AdversaryHandle};
 use crate::checker::{SignedMessages, UnnoticedLoss};
@@ -23,6 +26,12 @@ pub fn convert_to_wall_time(time: Duration) -> Timestamp {
 /// Work for a process. It is dropped if the process is not running when it is due.
 pub enum Task {
     Input(Input),
+    /// A message on a connection that its sender opened with `key`.
+    Receive {
+        from: NodeId,
+        key: PublicKey,
+        message: PeerMessage,
+    },
     Poll,
     Maintain,
     Commit {
@@ -59,6 +68,10 @@ pub struct Host {
     pub is_faulty: bool,
     pub disk: SimulatedDisk,
     pub saved_image: DiskImage,
+    /// The cluster file, once it has an update.
+    pub cluster: Option<ClusterFile>,
+    /// Set from the storing of a block that a revoked key has certified until the disk is replaced.
+    pub has_forged_block: bool,
     /// How the process ends when its disk fails, and how long it then stays down.
     pub planned_crash: Option<(CrashKind, Duration)>,
     /// Until this time the peers have not noticed that the process is gone.
@@ -76,6 +89,8 @@ pub struct Host {
 
 pub struct Process {
     pub core: Adversary<Replica>,
+    /// The keys that the process knows.
+    pub committee: Arc<Committee>,
     pub writer: LogWriter,
     pub executor: Executor,
     pub reader: Reader,

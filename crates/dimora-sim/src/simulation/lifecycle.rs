@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_consensus::{Replica, ReplicaOptions};
+use dimora_consensus::{Input, Replica, ReplicaOptions};
 
-use dimora_storage::{Maintenance, Retention, StorageError, Store, StoreOptions};
-use dimora_types::{NodeId, RecoveredState};
+use dimora_storage::{Maintenance, Retention, StorageError, Store};
+use dimora_types::{Height, NodeId, RecoveredState};
 
 use super::host::{Process, Task};
 use super::maintenance::MAINTENANCE_INTERVAL;
@@ -68,6 +68,7 @@ impl Simulation {
         host.has_lost_data = true;
         host.unnoticed_loss = Some(UnnoticedLoss::default());
         host.durable_height = 0;
+        host.has_forged_block &= matches!(damage, DiskDamage::FlipBits { .. });
 
         match damage {
             DiskDamage::Wipe => host.disk.restore_image(DiskImage::default()),
@@ -76,6 +77,20 @@ impl Simulation {
                 (0..bit_count).for_each(|_| host.disk.flip_bit(&mut self.random));
             }
         }
+    }
+
+    /// Kills the node and flips a bit of its log. It keeps its votes, so it is not one of the f faults.
+    pub fn flip_log_bit(&mut self, node: NodeId) {
+        self.crash_node(node, CrashKind::Kill);
+        let host = &mut self.hosts[node.index()];
+        if host.disk.flip_log_bit(&mut self.random) {
+            host.has_lost_data = true;
+            self.print_trace(format_args!("node {node}: a bit of the log flips"));
+        }
+    }
+
+    pub fn get_durable_height(&self, node: NodeId) -> Height {
+        self.hosts[node.index()].durable_height
     }
 
     pub fn get_disk(&self, node: NodeId) -> &SimulatedDisk {
@@ -112,7 +127,7 @@ impl Simulation {
         self.restart_host(host, (CrashKind::Kill, RESTART_DELAY));
     }
 
-    fn restart_host(&mut self, host: usize, (kind, downtime): (CrashKind, Duration)) {
+    pub(super) fn restart_host(&mut self, host: usize, (kind, downtime): (CrashKind, Duration)) {
         self.crash_host(host, kind);
         self.schedule_start(host, downtime);
     }
@@ -153,11 +168,8 @@ impl Simulation {
             self.hosts[index].node,
             Arc::new(self.hosts[index].disk.clone()),
         );
-        let options = StoreOptions {
-            seed: self.random.draw_u64().into(),
-            ..self.config.store.clone()
-        };
-        let opened = Store::open(disk, &self.cluster, options).and_then(|store| {
+        let (options, cluster) = (self.draw_store_options(), self.prepare_cluster_file(index));
+        let opened = Store::open(disk, &cluster, options).and_then(|store| {
             Ok((
                 Maintenance::new(store.reader.clone(), Retention::KeepAll)?,
                 store,
@@ -173,14 +185,29 @@ impl Simulation {
             },
         ) = match opened {
             Ok(store) => store,
+            // The owner falls back to an empty disk.
+            Err(StorageError::RefusedCopy(error)) if self.hosts[index].has_lost_data => {
+                self.print_trace(format_args!("node {node}: the copy is refused: {error}"));
+                self.record.refused_backup_count += 1;
+                self.hosts[index].disk.restore_image(DiskImage::default());
+                self.crash_and_restart(index);
+                return Ok(());
+            }
             Err(error) => return self.handle_storage_error(index, &error),
         };
         self.check_recovered_state(index, &recovered)?;
+        if !self.hosts[index].is_faulty && !self.hosts[index].has_forged_block {
+            self.history.check_state(node, executor.ledger())?;
+        }
+        let (committee, first_height) = (
+            Self::merge_keys(&cluster, executor.ledger()),
+            reader.get_first_height(),
+        );
         let identity = self.get_identity(node);
         let host = &mut self.hosts[index];
         let options = ReplicaOptions {
             config: self.config.consensus.clone(),
-            committee: identity.committee.clone(),
+            committee: committee.clone(),
             node,
             key: identity.key.clone(),
             nonce: self.random.draw_u64().into(),
@@ -207,6 +234,7 @@ impl Simulation {
                 self.random.draw_u64(),
                 now,
             ),
+            committee,
             writer,
             executor,
             reader,
@@ -220,6 +248,9 @@ impl Simulation {
             uncertified_blocks: BTreeMap::new(),
             waiting_requests: HashSet::new(),
         });
+        if first_height > 1 {
+            self.deliver_input(index, Input::FirstBlockHeight(first_height));
+        }
         self.schedule_poll(index, self.now);
         self.schedule_task(index, self.now + MAINTENANCE_INTERVAL, Task::Maintain);
         self.schedule_connection_update();
@@ -236,6 +267,16 @@ impl Simulation {
             "node {node}: starts at block {height}, damaged: {is_damaged}"
         ));
         let host = &mut self.hosts[index];
+        if let Some(proposal) = &recovered.last_proposal
+            && !host.is_faulty
+            && !host.has_forged_block
+        {
+            require!(
+                Agreement,
+                self.history.is_committed(proposal),
+                "node {node} starts on block {height}, which agreement did not commit"
+            );
+        }
         let expected = std::mem::replace(&mut host.durable_height, height);
         require!(
             Durability,

@@ -6,7 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_storage::{Reader, RepairError, RepairSource, ScrubStep, StorageError};
-use dimora_types::{Block, BlockCertificate, Digest, Height, SignedBatch, SignedProposal};
+use dimora_types::{
+    Batch, Block, BlockCertificate, Digest, Height, NodeId, Signable, Signed, SignedBatch,
+    SignedProposal, Timestamp,
+};
 
 use super::Simulation;
 use super::host::Task;
@@ -14,9 +17,38 @@ use crate::violation::CheckResult;
 
 pub(super) const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The share of the repairs whose first source alters what it supplies.
+const ALTERATION_PROBABILITY: f64 = 0.5;
+
+/// Changes a block or its certificate, without any key.
+#[derive(Clone, Copy)]
+enum Alteration {
+    BatchSigner,
+    BatchContent,
+    ProposalSigner,
+    CertifiedState,
+}
+
+const ALTERATIONS: [Alteration; 4] = [
+    Alteration::BatchSigner,
+    Alteration::BatchContent,
+    Alteration::ProposalSigner,
+    Alteration::CertifiedState,
+];
+
+fn replace_signer<T: Signable + Clone>(signed: &Signed<T>) -> Arc<Signed<T>> {
+    let signer = NodeId(signed.signer().0 ^ 1);
+    Arc::new(Signed::from_parts(
+        signer,
+        signed.content().clone(),
+        *signed.signature(),
+    ))
+}
+
 struct PeerDisk {
     reader: Reader,
     block: Option<Block>,
+    alteration: Option<Alteration>,
 }
 
 impl RepairSource for PeerDisk {
@@ -25,25 +57,48 @@ impl RepairSource for PeerDisk {
         height: Height,
     ) -> Option<(Arc<SignedProposal>, Option<Arc<BlockCertificate>>)> {
         self.block = self.reader.read_block(height).ok()?;
-        Some((
-            self.block.as_ref()?.proposal.clone(),
-            self.reader.read_certificate(height).ok()?,
-        ))
+        let mut proposal = self.block.as_ref()?.proposal.clone();
+        let mut certificate = self.reader.read_certificate(height).ok()?;
+        match (self.alteration, &mut certificate) {
+            (Some(Alteration::ProposalSigner), _) => proposal = replace_signer(&proposal),
+            (Some(Alteration::CertifiedState), Some(certificate)) => {
+                Arc::make_mut(certificate).header.state_hash = Digest::default()
+            }
+            _ => {}
+        }
+        Some((proposal, certificate))
     }
 
     fn fetch_batch(&mut self, digest: &Digest) -> Option<Arc<SignedBatch>> {
-        self.block
-            .as_ref()?
-            .batches
-            .iter()
-            .find(|batch| batch.digest() == *digest)
-            .cloned()
+        let mut batches = self.block.as_ref()?.batches.iter();
+        let batch = batches.find(|batch| batch.digest() == *digest)?;
+        Some(match self.alteration {
+            Some(Alteration::BatchSigner) => replace_signer(batch),
+            Some(Alteration::BatchContent) => {
+                let empty = Batch::new(
+                    batch.lane(),
+                    batch.parent(),
+                    Timestamp::default(),
+                    Vec::new(),
+                );
+                Arc::new(Signed::from_parts(
+                    batch.signer(),
+                    empty,
+                    *batch.signature(),
+                ))
+            }
+            _ => batch.clone(),
+        })
     }
 }
 
 impl Simulation {
     pub(super) fn run_maintenance(&mut self, host: usize) -> CheckResult {
         self.schedule_task(host, self.now + MAINTENANCE_INTERVAL, Task::Maintain);
+        self.fetch_updates(host);
+        if self.hosts[host].process.is_none() {
+            return Ok(());
+        }
         match self.maintain_store(host) {
             Ok(()) => self.execute_blocks(host),
             Err(error) => self.handle_storage_error(host, &error),
@@ -67,7 +122,10 @@ impl Simulation {
     }
 
     fn repair_blocks(&mut self, host: usize, heights: Range<Height>) -> Result<(), StorageError> {
-        let (node, committee) = (self.hosts[host].node, self.committee.clone());
+        let (node, committee) = (
+            self.hosts[host].node,
+            self.get_process(host).committee.clone(),
+        );
         let peers = self
             .hosts
             .iter()
@@ -75,10 +133,18 @@ impl Simulation {
         let readers: Vec<_> = peers
             .filter_map(|peer| Some(peer.process.as_ref()?.reader.clone()))
             .collect();
-        for reader in readers {
+        let altered = (readers.first().cloned())
+            .filter(|_| self.random.draw_bool(ALTERATION_PROBABILITY))
+            .map(|reader| (reader, Some(self.random.choose_value(&ALTERATIONS))));
+        self.record.altered_repair_count += u64::from(altered.is_some());
+        for (reader, alteration) in altered
+            .into_iter()
+            .chain(readers.into_iter().map(|it| (it, None)))
+        {
             let mut source = PeerDisk {
                 reader,
                 block: None,
+                alteration,
             };
             match self.get_process(host).maintenance.repair_blocks(
                 heights.clone(),

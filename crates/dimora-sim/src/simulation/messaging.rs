@@ -29,6 +29,11 @@ impl Simulation {
             self.hosts[host]
                 .signed_messages
                 .check_message(node, &message)?;
+            match &message {
+                PeerMessage::Reply(reply) => self.history.check_header(node, reply)?,
+                PeerMessage::Evidence(evidence) => self.view_endings.record_relayed_proof(evidence),
+                _ => {}
+            }
             let is_valid =
                 !self.random.draw_bool(ENCODING_PROBABILITY) || is_transmittable(&message);
             require!(
@@ -52,6 +57,11 @@ impl Simulation {
 
     fn transmit_message(&mut self, source: usize, target: usize, message: &PeerMessage) {
         let (from, to) = (self.hosts[source].node, self.hosts[target].node);
+        let sender = self.hosts[source].process.as_ref();
+        let key = sender.and_then(|process| process.committee.get_key(from).copied());
+        let Some(key) = key.filter(|_| self.are_keys_accepted(source, target)) else {
+            return;
+        };
         let is_hidden = |host: usize, peer: NodeId| {
             self.hosts[host]
                 .conditions
@@ -76,10 +86,11 @@ impl Simulation {
         };
         let arrivals = self.network.draw_arrivals((from, to), message, self.now);
         for arrival in arrivals.into_iter().flatten() {
-            let task = Task::Input(Input::Message {
+            let task = Task::Receive {
                 from,
+                key,
                 message: message.clone(),
-            });
+            };
             let time = arrival + self.hosts[target].conditions.cpu_delay;
             self.queue.push(
                 time,
@@ -112,6 +123,7 @@ impl Simulation {
                 let was_connected = process.connected_peers[peer.index()];
                 let peer_host = &self.hosts[peer.index()];
                 let is_reachable = peer_host.process.is_some()
+                    && self.are_keys_accepted(host, peer.index())
                     && !peer_host.conditions.is_paused
                     && !self.network.is_cut(node, peer)
                     && !self.network.is_cut(peer, node);

@@ -5,11 +5,13 @@
 //! [`Violation`] of a safety property.
 
 mod audit;
+mod backups;
 mod clients;
 mod driver;
 mod events;
 mod faults;
 mod host;
+mod keys;
 mod lifecycle;
 mod maintenance;
 mod messaging;
@@ -22,23 +24,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::Core;
-use dimora_ledger::testing::{TestCluster, derive_test_key};
+use dimora_ledger::testing::TestCluster;
 use dimora_types::{
-    BankId, ClusterFile, Committee, Digest, InstanceId, NodeId, Receipt, ReplicaStatus, Rule,
-    Submitter, Timestamp, View,
+    BankId, ClusterFile, Committee, Digest, InstanceId, NodeId, PublicKey, Receipt, ReplicaStatus,
+    Rule, SecretKey, Timestamp, View,
 };
 
 use self::host::{Host, Task, convert_to_wall_time};
 use crate::adversary::{AdversaryHandle, Identity};
 use crate::banks::{Load, LoadId, PendingRequest, Workload};
-use crate::checker::History;
+use crate::checker::{History, ViewEndings};
 use crate::config::SimulationConfig;
 use crate::fault::FaultId;
 use crate::network::Network;
 use crate::queue::EventQueue;
 use crate::random::Random;
 use crate::record::Record;
-use crate::violation::{CheckResult, Violation};
+use crate::violation::{CheckResult, Property, Violation};
 
 /// How often [`Simulation::run_until`] evaluates its condition.
 const CONDITION_INTERVAL: Duration = Duration::from_millis(10);
@@ -63,6 +65,8 @@ enum Step {
         attempt_count: usize,
     },
     DeliverReceipt(Box<Receipt>),
+    /// Reports what a call that does not advance time has found.
+    Fail(Property, String),
 }
 
 pub struct Simulation {
@@ -90,6 +94,9 @@ pub struct Simulation {
     committed_height: u64,
     attack_checks: Option<ticks::AttackChecks>,
     replacement_rules: BTreeMap<View, Rule>,
+    view_endings: ViewEndings,
+    /// The node keys that owners have generated since genesis.
+    generated_keys: BTreeMap<PublicKey, SecretKey>,
     history: History,
     record: Record,
 }
@@ -127,6 +134,8 @@ impl Simulation {
             committed_height: 0,
             attack_checks: None,
             replacement_rules: BTreeMap::new(),
+            view_endings: ViewEndings::default(),
+            generated_keys: BTreeMap::new(),
             history: History::new(&cluster),
             record: Record::default(),
             config,
@@ -190,6 +199,7 @@ impl Simulation {
                     self.start_process(host)?;
                 }
             }
+            Step::Fail(property, detail) => return Err((property, detail)),
             Step::UpdateConnections => self.update_connections(),
             Step::CheckTick => self.check_tick()?,
             Step::GenerateRequest(load) => self.generate_request(load),
@@ -286,10 +296,11 @@ impl Simulation {
             .get_primary(instance, view.unwrap_or(self.get_view().into()))
     }
 
+    /// Returns the key that the ledger lists for `node`, with the committee of genesis.
     pub fn get_identity(&self, node: NodeId) -> Identity {
         Identity {
             node,
-            key: derive_test_key(Submitter::Node(node)),
+            key: self.get_current_key(node),
             committee: self.committee.clone(),
         }
     }

@@ -3,7 +3,9 @@
 use std::fmt::Write as _;
 use std::time::Duration;
 
-use dimora_types::{NodeId, Role};
+use dimora_types::{
+    Amount, BankId, Currency, NodeId, Operation, Outcome, Role, Transfer, TransferId,
+};
 
 use super::Simulation;
 use crate::violation::{Property, Violation};
@@ -58,6 +60,46 @@ impl Simulation {
             );
         }
         Ok(())
+    }
+
+    /// Requires that `node` has `role` within `timeout`.
+    pub fn await_role(
+        &mut self,
+        node: NodeId,
+        role: Role,
+        timeout: Duration,
+    ) -> Result<(), Violation> {
+        let has_role = |it: &Self| {
+            it.get_status(node)
+                .is_some_and(|status| status.role == role)
+        };
+        match self.run_until(timeout, has_role)? {
+            true => Ok(()),
+            false => Err(self.describe_stall(format!("node {node} is not {role:?}"))),
+        }
+    }
+
+    /// Requires that within `timeout` a new transfer gets an outcome that does not blame its times.
+    pub fn check_payment(&mut self, timeout: Duration) -> Result<(), Violation> {
+        let (now, id) = (self.wall_time(), TransferId(self.random.draw_bytes()));
+        let mut transfer = Transfer::new(id, BankId(2), Amount(1), Currency::EUR, now);
+        transfer.expires_at = Some(now.saturating_add(timeout));
+        let request = self.submit_operation(BankId(1), &Operation::Transfers(vec![transfer]));
+        self.run_until(timeout, |it| !it.is_pending(&request))?;
+        let requests = self.history.blocks().flat_map(|block| block.requests());
+        let outcome = (requests.zip(self.history.outcomes()))
+            .find_map(|(it, outcome)| (it.digest() == request).then_some(outcome));
+        let reason = match outcome {
+            Some(Outcome::Transfers(results)) => results[0].status.reason(),
+            Some(_) => None,
+            None => Some("unanswered"),
+        };
+        match reason {
+            Some(
+                reason @ ("unanswered" | "expired" | "created_too_long_ago" | "created_in_future"),
+            ) => Err(self.describe_stall(format!("a new transfer is {reason}"))),
+            _ => Ok(()),
+        }
     }
 
     /// Requires that within `timeout` every lane orders a new request, whatever its owner has done before.

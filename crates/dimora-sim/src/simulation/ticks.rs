@@ -6,7 +6,9 @@ use dimora_types::{Height, NodeId};
 
 use super::host::Host;
 use super::{Simulation, Step};
-use crate::checker::{AttackMonitor, NodeSample, check_depth, check_memory, check_retention};
+use crate::checker::{
+    AttackMonitor, NodeSample, check_depth, check_memory, check_retention, check_table_sizes,
+};
 use crate::violation::{CheckResult, require};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -49,6 +51,7 @@ impl Simulation {
         let known_heights = self.hosts.iter().map(Host::get_committed_height);
         self.committed_height = known_heights.fold(self.committed_height, Height::max);
         let (view, primary) = (self.get_view(), self.get_master_primary());
+        (self.view_endings).check_evidence(self.history.evidence(), view)?;
         let is_in_cooldown = self.attack_checks.is_some() && self.is_in_cooldown();
         let mut correct_hosts = self.hosts.iter().filter(|host| !host.is_faulty);
         let nodes: Vec<_> = (correct_hosts.clone())
@@ -69,6 +72,7 @@ impl Simulation {
         for sample in &nodes {
             check_depth(sample, self.committed_height, &self.config.consensus)?;
             check_memory(sample, &self.config.consensus)?;
+            check_table_sizes(sample, &self.committee, &self.config.consensus)?;
         }
         if correct_hosts.all(|host| host.process.is_some() && !host.has_lost_data) {
             check_retention(&nodes, &self.committee)?;

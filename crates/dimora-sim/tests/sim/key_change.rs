@@ -1,4 +1,4 @@
-//! One core whose peers are scripted, because the simulator does not replace keys.
+//! One core whose peers are scripted, so that a stolen key can sign any sequence number.
 
 use std::sync::Arc;
 use std::time::Duration;

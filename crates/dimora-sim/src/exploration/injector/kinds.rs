@@ -5,7 +5,7 @@ use std::time::Duration;
 use dimora_types::{InstanceId, NodeId};
 
 use super::Injector;
-use crate::exploration::hostility::draw_hostile_fault;
+use crate::exploration::hostility::{draw_collusion, draw_hostile_fault};
 use crate::{CrashKind, DiskDamage, Fault, LinkConditions, Simulation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +22,10 @@ pub enum Kind {
     Handover,
     DiskDamage,
     Hostility,
+    Restore,
+    KeyChange,
+    ClockError,
+    LogDamage,
 }
 
 pub const BENIGN_KINDS: [Kind; 10] = [
@@ -74,6 +78,10 @@ impl Injector {
                 let node = random.choose_value(&self.hostile_nodes);
                 return self.start_hostile_fault(simulation, node);
             }
+            Kind::Restore => return self.restore_backup(simulation, duration),
+            Kind::KeyChange => return self.advance_key_change(simulation),
+            Kind::ClockError => return self.step_all_clocks(simulation, duration),
+            Kind::LogDamage => return self.flip_log_bits(simulation, group),
             Kind::Pause => Fault::Pause { node },
             Kind::Slowness if random.draw_bool(0.5) => Fault::SlowCpu {
                 node,
@@ -214,8 +222,13 @@ impl Injector {
         if self.hostile_faults.len() >= 4 * self.hostile_nodes.len() {
             return;
         }
-        let fault = draw_hostile_fault(node, simulation.committee(), &mut self.random);
-        let id = simulation.start_fault(fault);
+        let id = match draw_collusion(&mut self.random) {
+            Some(collusion) => simulation.start_collusion(&self.hostile_nodes, collusion),
+            None => {
+                let fault = draw_hostile_fault(node, simulation.committee(), &mut self.random);
+                simulation.start_fault(fault)
+            }
+        };
         self.hostile_faults.push(id);
         if self.random.draw_bool(0.5) {
             let end = simulation.now() + self.draw_duration();

@@ -6,13 +6,15 @@
 //! present can mask what another would expose.
 
 mod kinds;
+mod trust;
 
 use std::time::Duration;
 
 use dimora_consensus::Event;
-use dimora_types::{NodeId, View};
+use dimora_types::{DEFAULT_ID_WINDOW, NodeId, View};
 
 use self::kinds::{BENIGN_KINDS, Kind};
+pub use self::trust::draw_restore;
 use super::hostility::draw_coalition_strategy;
 use crate::{Fault, FaultId, Random, Simulation, Violation};
 
@@ -30,6 +32,8 @@ pub struct Injector {
     /// The end of each active fault.
     expiries: Vec<(Duration, FaultId)>,
     hostile_faults: Vec<FaultId>,
+    /// The time from which all clocks may step again.
+    clock_error_end: Duration,
 }
 
 impl Injector {
@@ -57,6 +61,19 @@ impl Injector {
         if !unreliable_nodes.is_empty() && random.draw_bool(0.6) {
             kinds.push(Kind::DiskDamage);
         }
+        if !unreliable_nodes.is_empty() && random.draw_bool(0.4) {
+            kinds.push(Kind::Restore);
+        }
+        if random.draw_bool(0.15) {
+            kinds.extend([Kind::KeyChange; 2]);
+        }
+        // An error that lasts a whole id window is permanent.
+        if simulation.cluster().id_window() == DEFAULT_ID_WINDOW && random.draw_bool(0.2) {
+            kinds.push(Kind::ClockError);
+        }
+        if random.draw_bool(0.12) {
+            kinds.push(Kind::LogDamage);
+        }
         let faults_per_s = random.choose_value(&[0.7, 1.5, 3.0, 6.0]);
         let (expiries, hostile_faults) = Default::default();
         Self {
@@ -68,6 +85,7 @@ impl Injector {
             faults_per_s,
             expiries,
             hostile_faults,
+            clock_error_end: Duration::ZERO,
         }
     }
 
@@ -96,6 +114,10 @@ impl Injector {
             self.inject_fault(simulation, kind);
         }
         simulation.run_for(self.random.draw_duration(0..=1000))
+    }
+
+    pub fn damages_logs(&self) -> bool {
+        self.kinds.contains(&Kind::LogDamage)
     }
 
     pub fn stop_hostile_faults(&mut self, simulation: &mut Simulation) {

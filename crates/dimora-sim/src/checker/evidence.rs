@@ -1,0 +1,67 @@
+//! The ledger's evidence must name a cause for which a correct node left the view (R5).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dimora_types::{Cause, Evidence, Rule, View};
+
+use crate::violation::{CheckResult, require};
+
+/// What the correct nodes have done to end each view.
+#[derive(Default)]
+pub struct ViewEndings {
+    /// The views that one of them has voted to end on live complaints.
+    complaint_views: BTreeSet<View>,
+    /// The other proofs that one of them has accepted, as the rule of its vote or by relaying it.
+    proof_rules: BTreeSet<(View, Rule)>,
+}
+
+fn get_proof_rule(cause: Cause) -> Option<Rule> {
+    match cause {
+        Cause::Handover => Some(Rule::Handover),
+        Cause::Resignation(_) => Some(Rule::Resignation),
+        Cause::Misbehavior => Some(Rule::Misbehavior),
+        Cause::Complaints => None,
+    }
+}
+
+impl ViewEndings {
+    pub fn record_vote(&mut self, view: View, rule: Rule) {
+        match rule {
+            Rule::Handover | Rule::Resignation | Rule::Misbehavior => {
+                self.proof_rules.insert((view, rule))
+            }
+            _ => self.complaint_views.insert(view),
+        };
+    }
+
+    pub fn record_relayed_proof(&mut self, evidence: &Evidence) {
+        let rule = get_proof_rule(evidence.proof.get_cause());
+        (self.proof_rules).extend(rule.map(|rule| (evidence.view, rule)));
+    }
+
+    /// `current_view` is the highest view that a correct node has entered.
+    pub fn check_evidence(
+        &self,
+        records: &BTreeMap<View, Evidence>,
+        current_view: View,
+    ) -> CheckResult {
+        for (&view, evidence) in records {
+            let cause = evidence.proof.get_cause();
+            require!(
+                Evidence,
+                view < current_view,
+                "the ledger records {cause:?} for view {view}, which has not ended"
+            );
+            let is_true = match get_proof_rule(cause) {
+                Some(rule) => self.proof_rules.contains(&(view, rule)),
+                None => self.complaint_views.contains(&view),
+            };
+            require!(
+                Evidence,
+                is_true,
+                "the ledger records {cause:?} for view {view}, which no correct node left for that cause"
+            );
+        }
+        Ok(())
+    }
+}
