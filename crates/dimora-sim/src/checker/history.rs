@@ -17,7 +17,7 @@ use super::members::append_update;
 use crate::violation::{CheckResult, Property, require};
 
 /// How far ledger time may be ahead of the fastest clock of any correct node.
-const MAX_LEDGER_TIME_LEAD: Duration = Duration::from_secs(60);
+const MAX_LEDGER_TIME_LEAD: Duration = Duration::from_secs(1);
 
 /// Returns the digests that identify `block`. They do not cover its batches' signatures, which may
 /// differ between nodes.
