@@ -144,3 +144,70 @@ async fn node_warns_below_15_percent_of_free_space() {
         assert!(warnings[0].contains(expected), "{text}");
     }
 }
+
+fn prune_storage(config: &mut NodeConfig, hooks: &mut Hooks) {
+    shrink_storage(config, hooks);
+    config.retention = Retention::Prune {
+        local_segment_count: 3,
+    };
+}
+
+/// The source replaces its checkpoints and deletes segments while it is copied and verified.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backups_of_a_pruning_node_under_load_verify_and_restore() {
+    let mut cluster = Cluster::start_with(|_, config, hooks| prune_storage(config, hooks)).await;
+    let (client, file) = (cluster.create_client(1), cluster.spec.file.clone());
+    settle_transfer(&client, 1).await;
+    let load = tokio::spawn(async move {
+        loop {
+            settle_transfer(&client, 1).await;
+        }
+    });
+    let (source, directory) = (
+        cluster.build_config(0).data_directory,
+        tempfile::tempdir().unwrap(),
+    );
+    wait_until("node 0 prunes", async || {
+        !source.join(FIRST_SEGMENT_NAME).exists()
+    })
+    .await;
+    let open = |path: &Path| Arc::new(FileDisk::open(path).unwrap());
+    let verify =
+        |path: &Path| verify_ledger_directory(path, &file, VerifyOptions::default(), |_, _| {});
+    let options = BackupOptions::default();
+    for round in 0..20 {
+        let path = directory.path().join(round.to_string());
+        for _ in 0..2 {
+            match create_backup(open(&source), open(&path), &file, &options) {
+                // A slow machine lets the node prune blocks between the two runs.
+                Ok(_) | Err(StorageError::BackupGap(_)) => {}
+                Err(error) => panic!("{error}"),
+            }
+        }
+        assert_eq!(verify(&path).unwrap().completeness, Completeness::Complete);
+    }
+    load.abort();
+
+    cluster.stop_node(1);
+    let (backup, target) = (
+        directory.path().join("last"),
+        cluster.build_config(1).data_directory,
+    );
+    std::fs::remove_dir_all(&target).unwrap();
+    wait_until("a backup's checkpoint is certified", async || {
+        create_backup(open(&source), open(&backup), &file, &options).unwrap();
+        !verify(&backup).unwrap().is_checkpoint_unconfirmed
+    })
+    .await;
+    let report = restore_backup(
+        open(&backup),
+        open(&target),
+        &file,
+        &RestoreOptions::default(),
+    );
+    assert!(report.unwrap().first_height > 1);
+    cluster.start_node_with(1, prune_storage);
+    cluster.wait_until_ready().await;
+    cluster.stop_node(3);
+    settle_transfer(&cluster.create_client(1), 1).await;
+}
