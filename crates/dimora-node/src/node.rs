@@ -59,6 +59,13 @@ impl Node {
             list_journal_writers,
         });
         let updated = load_updates(&cluster, &config.data_directory);
+        // A key that is known to be replaced must not sign the directory's identity.
+        let public_key = config.key.public_key();
+        if let Err(error @ NodeError::KeyReplaced(_)) =
+            merge_nodes(&updated, updated.directory(), node, &public_key)
+        {
+            return Err(error);
+        }
         let store = Store::open(disk, &updated, storage).map_err(|cause| NodeError::Open {
             path: config.data_directory.clone(),
             cause: Box::new(cause),
@@ -73,7 +80,7 @@ impl Node {
         );
 
         let directory = store.executor.ledger().directory().clone();
-        let current_nodes = merge_nodes(&updated, &directory, node, &config.key.public_key())?;
+        let current_nodes = merge_nodes(&updated, &directory, node, &public_key)?;
         let clock = Clock::start(hooks.wall_clock.clone());
         let options = ReplicaOptions {
             config: config.consensus.clone(),

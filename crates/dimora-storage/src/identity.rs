@@ -18,6 +18,7 @@ use crate::format::{is_store_file, read_newest_version};
 use crate::journal::{JOURNAL_NAME, Journal};
 use crate::log::SEGMENT_NAMES;
 use crate::staging::is_uncommitted;
+use crate::state::CHECKPOINT_NAME;
 
 pub(crate) const IDENTITY_NAME: &str = "identity";
 
@@ -144,7 +145,10 @@ pub(crate) fn inspect_directory(
         }
         _ => None,
     };
-    if directory.contains_file(MANIFEST_NAME)? {
+    // A checkpoint of version 1 beside the copy of a later one is from a backup of format 1.
+    let has_foreign_checkpoint = names.contains(&format!("{CHECKPOINT_NAME}{COPY_SUFFIX}"))
+        && (directory.open_file(CHECKPOINT_NAME)).is_ok_and(|file| file.version == 1);
+    if has_foreign_checkpoint || directory.contains_file(MANIFEST_NAME)? {
         return Ok(Origin::Copy);
     }
     if let Some(identity) = identity {
@@ -216,7 +220,7 @@ fn has_blocks(directory: &DataDirectory) -> Result<bool> {
     let log = crate::log::LogReader::open(directory.clone(), None)?;
     let has_scan = log.activate_last_segment()?.is_some();
     Ok(log.get_last_height() > 0
-        || directory.contains_value(crate::state::CHECKPOINT_NAME)? && !has_scan
+        || directory.contains_value(CHECKPOINT_NAME)? && !has_scan
         || directory.list_numbers(SEGMENT_NAMES)?.len() > 1)
 }
 

@@ -40,6 +40,14 @@ fn the_fixture_of_format_1_opens_and_continues() {
     let script = Script::generate_with_upgrade(FIXTURE_HEIGHT + 8, 4, 3600, FIXTURE_HEIGHT + 4);
     script.advance_store(&mut store, script.last_height());
     script.check_reads(&store.reader);
+    drop(store);
+
+    // A checkpoint that is copied over the node's own is not trusted.
+    let checkpoint_path = get_fixture_path().join("data/checkpoint");
+    std::fs::copy(checkpoint_path, directory.path().join("checkpoint")).unwrap();
+    let store = Store::open_directory(directory.path(), &cluster, create_options()).unwrap();
+    assert!(store.recovered.is_damaged);
+    assert_eq!(store.reader.get_last_height(), script.last_height() - 1);
 }
 
 #[test]
