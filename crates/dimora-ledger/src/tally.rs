@@ -2,7 +2,8 @@
 //!
 //! A valid proof does not show why a view ended: a primary can sign a resignation and stay, and old
 //! complaints can be stored. So a cause counts only once f+1 nodes have endorsed it, of which one is
-//! correct and left the view for it. Each node endorses one cause per view.
+//! correct and left the view for it. Each node endorses one cause per view. The primary's own
+//! statements count together: see [`Cause::supports`].
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -53,10 +54,10 @@ impl Tally {
         } else {
             committee.weak_quorum()
         };
-        let list_endorsements = |cause| {
+        let list_endorsements = |cause: Cause| {
             self.endorsements
                 .values()
-                .filter(move |it| it.cause == cause)
+                .filter(move |it| it.cause.supports(cause))
         };
         let has_complaints = self.complaints.len() >= committee.quorum();
         let causes = self

@@ -314,7 +314,7 @@ fn print_latency(name: &str, mut times: Vec<Duration>) {
 }
 
 fn print_disk_usage(directory: &Path, transfer_count: u64) -> Result<()> {
-    let (mut log_bytes, mut index_bytes, mut run_count) = (0, 0, 0);
+    let (mut log_bytes, mut page_bytes, mut index_bytes, mut run_count) = (0, 0, 0, 0);
     for entry in std::fs::read_dir(directory)? {
         let entry = entry?;
         match entry
@@ -323,15 +323,21 @@ fn print_disk_usage(directory: &Path, transfer_count: u64) -> Result<()> {
             .and_then(|extension| extension.to_str())
         {
             Some("log") => log_bytes += entry.metadata()?.len(),
-            Some("pages") => index_bytes += entry.metadata()?.len(),
+            Some("pages") => page_bytes += entry.metadata()?.len(),
             Some("run") => {
                 (index_bytes, run_count) = (index_bytes + entry.metadata()?.len(), run_count + 1)
             }
             _ => {}
         }
     }
-    println!("  disk {} MiB", (log_bytes + index_bytes) >> 20);
-    let (log_bytes, index_bytes) = (log_bytes / transfer_count, index_bytes / transfer_count);
-    println!("  bytes per transfer: log {log_bytes}, indexes {index_bytes} in {run_count} runs");
+    println!(
+        "  disk {} MiB",
+        (log_bytes + page_bytes + index_bytes) >> 20
+    );
+    let [log_bytes, page_bytes, index_bytes] =
+        [log_bytes, page_bytes, index_bytes].map(|bytes| bytes as f64 / transfer_count as f64);
+    println!(
+        "  bytes per transfer: log {log_bytes:.1}, id log {page_bytes:.1}, indexes {index_bytes:.1} in {run_count} runs"
+    );
     Ok(())
 }

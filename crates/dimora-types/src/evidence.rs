@@ -71,7 +71,7 @@ fn decode_unendorsed_proof(reader: &mut dyn io::Read) -> io::Result<Box<Proof>> 
     BorshDeserialize::deserialize_reader(&mut tag.as_slice().chain(reader))
 }
 
-/// Why a view ends.
+/// Why a view ends. The causes before `Complaints` are signed by the primary, and ascend in severity.
 #[derive(
     Clone,
     Copy,
@@ -91,6 +91,16 @@ pub enum Cause {
     Resignation(ResignationReason),
     Misbehavior,
     Complaints,
+}
+
+impl Cause {
+    /// Returns true if an endorsement of this cause counts for a proof of `proven`.
+    ///
+    /// A primary can send each node another of its statements, so that none has f+1 endorsements.
+    /// So they count together, for the most severe one. Only the primary can sign its proof.
+    pub fn supports(self, proven: Self) -> bool {
+        self == proven || (self < proven && proven != Self::Complaints)
+    }
 }
 
 /// A node's statement that it leaves `view` for `cause`. A correct node signs it as it leaves.

@@ -68,8 +68,8 @@ pub struct Verdict {
     pub banks: Vec<BankId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resignation_reason: Option<ResignationReason>,
-    /// The nodes that left the view for this cause. Without them the evidence shows only that the
-    /// view could have been ended for it.
+    /// The nodes that left the view for this cause, or for a less severe statement of the primary.
+    /// Without them the evidence shows only that the view could have been ended for it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub endorsers: Vec<NodeId>,
 }
@@ -157,11 +157,11 @@ fn find_endorsers(
     endorsements: &[Arc<Signed<Endorsement>>],
     committee: &Committee,
 ) -> Result<Vec<NodeId>, EvidenceError> {
-    let expected = evidence.build_endorsement();
+    let cause = evidence.proof.get_cause();
     let mut endorsers = BTreeSet::new();
     for endorsement in endorsements {
         check_message(endorsement, endorsement.view, evidence.view, committee)?;
-        if *endorsement.content() != expected || !endorsers.insert(endorsement.signer()) {
+        if !endorsement.cause.supports(cause) || !endorsers.insert(endorsement.signer()) {
             return Err(EvidenceError::WrongEndorsement(endorsement.signer()));
         }
     }

@@ -169,3 +169,31 @@ async fn receipt_file_verifies_offline_and_fails_if_any_field_is_altered() {
         assert!(!is_valid(copy.clone(), &mock.cluster.file), "{copy}");
     }
 }
+
+#[tokio::test]
+async fn old_receipt_does_not_answer_a_repeated_transfer() {
+    let mock = MockCluster::start().await;
+    let (payer, payee) = (mock.create_client(1), mock.create_client(2));
+    let transfer = Transfer {
+        is_two_phase: true,
+        ..create_transfer(1, 2, 100)
+    };
+    let first = payer.send_transfer(transfer.clone()).await.unwrap();
+    assert_eq!(first.value.status, TransferStatus::Pending);
+    let acceptance = Resolution {
+        key: TransferKey {
+            payer: BankId(1),
+            id: transfer.id,
+        },
+        decision: Decision::Accept,
+        created_at: transfer.created_at,
+    };
+    let operation = Operation::Resolve(vec![acceptance]);
+    payee.submit(payee.sign(&operation).unwrap()).await.unwrap();
+    mock.set_lie(0, Lie::StaleReceipt);
+    let repeated = payer.send_transfer(transfer).await.unwrap().value;
+    assert_eq!(
+        (repeated.status, repeated.is_duplicate),
+        (TransferStatus::Settled, true)
+    );
+}

@@ -14,7 +14,7 @@ use crate::replica::{MessageResult, Replica};
 use crate::tally::find_nth_highest;
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
-const LIFETIME: Duration = Duration::from_secs(1);
+pub(super) const LIFETIME: Duration = Duration::from_secs(1);
 
 impl Replica {
     /// `needs_commit` holds the complaint back until the pending cooldown is durable.

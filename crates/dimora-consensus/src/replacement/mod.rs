@@ -10,8 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Committee, Complaint, Endorsement, Evidence, Height, InstanceId, Role, Rule, Signed,
-    convert_to_ms,
+    Committee, Complaint, Evidence, Height, InstanceId, Role, Rule, Signed, convert_to_ms,
 };
 use dimora_watchdog::Conditions;
 
@@ -36,8 +35,8 @@ pub struct Replacement {
     unproven_since: Option<Duration>,
     /// The proof on which this node has voted to end the view, and when it next sends it.
     proof: Option<(Arc<Evidence>, Duration)>,
-    /// The view and the cause of the last evidence that this node has put in its lane.
-    endorsement: Option<Endorsement>,
+    /// The complaints on which this node has voted to end the current view, and the uptime then.
+    complaint_vote: Option<(Evidence, Duration)>,
 }
 
 impl Replacement {
@@ -50,7 +49,7 @@ impl Replacement {
             backup_lags: vec![None; committee.instance_count()],
             unproven_since: None,
             proof: None,
-            endorsement: None,
+            complaint_vote: None,
         }
     }
 

@@ -8,6 +8,7 @@ use dimora_types::{
 };
 use dimora_watchdog::verify_evidence;
 
+use super::complaints::LIFETIME;
 use crate::api::{Event, Recipient};
 use crate::journal::JournalRecord;
 use crate::replica::{MessageResult, Replica};
@@ -80,20 +81,27 @@ impl Replica {
                 rule: Some(verdict.rule),
             });
         }
-        self.submit_evidence(&evidence);
-        if is_proof {
-            self.set_proof(Arc::new(evidence));
-            let record = self.build_proof_record();
-            self.instances[InstanceId::MASTER.index()]
-                .journal
-                .extend(record);
-            self.send_proof();
+        let uptime = self.now.uptime;
+        if !is_proof {
+            self.replacement.complaint_vote = Some((evidence, uptime));
+            return;
         }
+        // The view has outlived those complaints, so this proof is what ends it.
+        (self.replacement.complaint_vote).take_if(|(_, voted_at)| uptime >= *voted_at + LIFETIME);
+        self.set_proof(Arc::new(evidence));
+        let record = self.build_proof_record();
+        self.instances[InstanceId::MASTER.index()]
+            .journal
+            .extend(record);
+        self.send_proof();
     }
 
-    /// Records why this node leaves the view if it has only followed other votes. The nodes that
-    /// voted first may be hostile, and submit nothing.
+    /// Endorses one cause, and only now, because a vote alone ends no view. A node that has only
+    /// followed other votes endorses too: those that voted first may be hostile, and submit nothing.
     pub(crate) fn submit_evidence_on_leaving(&mut self) {
+        if let Some((evidence, _)) = self.replacement.complaint_vote.take() {
+            return self.submit_evidence(&evidence);
+        }
         if let Some(evidence) = self.get_current_proof().cloned() {
             return self.submit_evidence(&evidence);
         }
@@ -105,12 +113,7 @@ impl Replica {
     }
 
     fn submit_evidence(&mut self, evidence: &Evidence) {
-        let endorsement = evidence.build_endorsement();
-        if self.replacement.endorsement.as_ref() == Some(&endorsement) {
-            return;
-        }
-        self.replacement.endorsement = Some(endorsement.clone());
-        let evidence = evidence.with_endorsement(self.sign(endorsement));
+        let evidence = evidence.with_endorsement(self.sign(evidence.build_endorsement()));
         let (submitter, operation) = (
             Submitter::Node(self.node),
             Operation::RecordEvidence(evidence),

@@ -34,11 +34,13 @@ impl<S: LedgerStore> Execution<'_, S> {
         if self.ledger.has_version_2_rules() {
             command.remove_repeated_signatures();
             let verify = || command.verify(cluster_id, operators).ok();
+            // A command that lacks signatures costs no check, so its replays block no later one.
+            let signer_count = (command.signatures.iter())
+                .filter(|entry| operators.keys.contains(&entry.public_key))
+                .count();
             // This is no rejection: more signatures, or other operators, can make the command valid.
-            if self
-                .failures
-                .verify(submitter, request_digest, verify)
-                .is_none()
+            if signer_count < operators.threshold.into()
+                || (self.failures.verify(submitter, request_digest, verify)).is_none()
             {
                 return Outcome::Failed(RequestFailure::TooFewSignatures);
             }

@@ -162,3 +162,37 @@ fn a_node_that_joined_the_votes_endorses_with_its_own_complaint() {
         [NodeId(1), NodeId(2)]
     );
 }
+
+#[test]
+fn a_primary_cannot_split_the_endorsements_among_its_own_statements() {
+    let mut fixture = Fixture::new();
+    let [most_severe, other] = [
+        ResignationReason::StaleTime,
+        ResignationReason::OldRuleVersion,
+    ]
+    .map(|reason| {
+        let view = View(0);
+        let resignation = sign_as_node(&fixture, 0, ForcedResignation { view, reason });
+        let proof = Proof::Resignation(resignation);
+        Evidence { view, proof }
+    });
+    let handover = build_evidence(&fixture, 0, 0);
+    for (node, evidence) in [(1, handover), (2, most_severe), (3, other)] {
+        submit_evidence(&mut fixture, node, &evidence);
+    }
+    let verdict = end_view(&mut fixture).unwrap();
+    assert_eq!(
+        (verdict.resignation_reason, verdict.endorsers.len()),
+        (Some(ResignationReason::StaleTime), 3)
+    );
+}
+
+#[test]
+fn endorsements_of_a_handover_do_not_count_for_complaints() {
+    let mut fixture = Fixture::new();
+    let stored = build_complaints(&fixture, &[1, 2, 3], Rule::Unreachable);
+    let handover = build_evidence(&fixture, 0, 0);
+    submit_evidence(&mut fixture, 3, &stored);
+    submit_evidence(&mut fixture, 1, &handover);
+    assert_eq!(end_view(&mut fixture), None);
+}

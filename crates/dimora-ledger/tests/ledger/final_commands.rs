@@ -56,6 +56,10 @@ fn one_operator_uses_up_no_number_and_only_a_few_signature_checks() {
             fixture.cluster.file.cluster_id(),
             &derive_test_key(operator),
         );
+        command.signatures.push(OperatorSignature {
+            public_key: derive_test_key(Submitter::Operator(1)).public_key(),
+            signature: Signature([0; 64]),
+        });
         fixture
             .cluster
             .sign_request(operator, &Operation::Admin(command))
@@ -72,6 +76,30 @@ fn one_operator_uses_up_no_number_and_only_a_few_signature_checks() {
     assert_eq!(
         fixture.execute_query(1, Query::AdminSequence),
         Outcome::AdminSequence(2)
+    );
+}
+
+#[test]
+fn replays_of_a_command_with_one_signature_do_not_block_the_completed_command() {
+    let mut fixture = Fixture::new();
+    let (operator, cluster_id) = (Submitter::Operator(0), fixture.cluster.file.cluster_id());
+    let (key, action) = (derive_test_key(operator), SuspendBank { bank: BankId(1) });
+    let mut command = SignedCommand::new(1, action.clone());
+    command.add_signature(cluster_id, &key);
+    let operation = Operation::Admin(command);
+    let attempts = (0..4).map(|attempt| {
+        let request =
+            SignedRequest::sign_with_nonce(cluster_id, operator, &key, [attempt; 8], &operation);
+        request.unwrap().into()
+    });
+    let requests = attempts.chain([fixture.cluster.sign_command(1, action)]);
+    let outcomes = fixture.execute_block(requests.collect());
+    assert_eq!(
+        outcomes[3..],
+        [
+            Outcome::Failed(RequestFailure::TooFewSignatures),
+            Outcome::Admin(Ok(1))
+        ]
     );
 }
 

@@ -43,6 +43,10 @@ impl Fixture {
         for bank in &mut spec.banks {
             bank.balances = vec![build_euros(OPENING_BALANCE as u64)];
         }
+        Self::with_spec(spec)
+    }
+
+    pub fn with_spec(spec: ClusterSpec) -> Self {
         let cluster = TestCluster::from_spec(spec);
         let (ledger, store) = (Ledger::new(&cluster.file), MemoryStore::default());
         Self {

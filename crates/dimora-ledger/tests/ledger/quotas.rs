@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use dimora_ledger::testing::derive_test_key;
+use dimora_ledger::testing::{TestCluster, derive_test_key};
 use dimora_ledger::*;
 use dimora_types::RejectReason::*;
 use dimora_types::TransferStatus::*;
@@ -225,4 +225,39 @@ fn ids_that_are_dated_far_ahead_are_bounded_and_no_replay_pays() {
         extract_results(fixture.execute_request(request.unwrap().into()))[0].status,
         Settled
     );
+}
+
+#[test]
+fn at_the_global_limit_each_payer_keeps_an_equal_share_of_the_reservations() {
+    const BANK_COUNT: u32 = 512;
+    let mut fixture = Fixture::with_spec(TestCluster::build_spec(4, BANK_COUNT));
+    let reservation = build_short_reservation(&fixture, BANK_COUNT);
+    let mut reserve = |payer, ids: Range<u128>| {
+        let transfers = ids.map(|id| Transfer {
+            id: id.into(),
+            ..reservation.clone()
+        });
+        let operation = Operation::Transfers(transfers.collect());
+        let cluster = &fixture.cluster;
+        let request = cluster.sign_request(Submitter::Bank(BankId(payer)), &operation);
+        let block = cluster.build_block(fixture.last_block.as_ref(), fixture.time, vec![request]);
+        // Every id is new, so no block needs the store of an earlier one.
+        let outcomes = (fixture.ledger).execute_block(&mut MemoryStore::default(), &block);
+        fixture.last_block = Some(block);
+        extract_statuses(&extract_results(outcomes.unwrap().remove(0)))
+    };
+    let request_size = MAX_REQUEST_TRANSFER_COUNT as u128;
+    let full_payer_count = (SHARED_PENDING_COUNT / MAX_PENDING_COUNT) as u32;
+    for payer in 1..=full_payer_count {
+        for start in (0..MAX_PENDING_COUNT as u128).step_by(MAX_REQUEST_TRANSFER_COUNT) {
+            let statuses = reserve(payer, start..start + request_size);
+            assert_eq!(statuses.last(), Some(&Pending));
+        }
+    }
+    let share = SHARED_PENDING_COUNT / BANK_COUNT as usize;
+    let expected = [vec![Pending; share], vec![Rejected(TooManyPending)]].concat();
+    for payer in [full_payer_count + 1, full_payer_count + 2] {
+        assert_eq!(reserve(payer, 0..share as u128 + 1), expected);
+    }
+    fixture.ledger.check_invariants().unwrap();
 }

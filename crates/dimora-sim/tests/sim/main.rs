@@ -8,6 +8,7 @@ mod collusion;
 mod complaints;
 mod diagnosis;
 mod disk_faults;
+mod evidence;
 mod fetch_preemption;
 mod hostile_nodes;
 mod hostile_requests;

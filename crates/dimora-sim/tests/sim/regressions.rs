@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use dimora_consensus::Input;
+use dimora_consensus::{Event, Input};
 use dimora_sim::adversary::{Behavior, Context};
 use dimora_sim::{CrashKind, DiskDamage, Fault, Simulation, Violation};
-use dimora_types::{NodeId, Outcome, PeerMessage, Role, View};
+use dimora_types::{NodeId, PeerMessage, Role, View};
 
 use crate::support::*;
 
@@ -66,9 +66,9 @@ fn recovery_ends_although_one_peer_has_voted_for_the_next_view() -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(4, 4))?;
     deliver_complaints(&simulation, NodeId(3), (0..3).map(NodeId), &[]);
     simulation.run_for(from_s(1))?;
-    // The ledger has counted the evidence of that vote, and records it only if the view ends.
-    let is_evidence = |outcome: &&Outcome| **outcome == Outcome::EvidenceRecorded;
-    let vote_count = simulation.history().outcomes().filter(is_evidence).count();
+    let vote_count = (simulation.record().events.iter())
+        .filter(|(_, _, event)| matches!(event, Event::ReplacementVoted { .. }))
+        .count();
     assert_eq!((vote_count, simulation.get_view()), (1, View(0)));
     wipe_node(&mut simulation);
     check_bare_quorum(&mut simulation, NODE, from_s(15))

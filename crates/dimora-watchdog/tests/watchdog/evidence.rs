@@ -225,7 +225,8 @@ fn endorsements_must_come_from_f_plus_1_nodes_and_name_the_cause() {
         nested,
         endorse(&resignation, &[0, 1, 2, 3], cause),
         endorse(&resignation, &[0, 1, 2, 3, 3], cause),
-        endorse(&resignation, &[0, 1, 2, 3, 4], Cause::Handover),
+        endorse(&resignation, &[0, 1, 2, 3, 4], Cause::Misbehavior),
+        endorse(&resignation, &[0, 1, 2, 3, 4], Cause::Complaints),
     ] {
         assert!(verify(proof).is_err());
     }

@@ -1,0 +1,98 @@
+//! What hostile nodes can do to the evidence of a view.
+
+use std::sync::Arc;
+
+use dimora_consensus::Recipient;
+use dimora_sim::adversary::{Behavior, Context};
+use dimora_sim::{Simulation, SimulationConfig};
+use dimora_types::ResignationReason::*;
+use dimora_types::{
+    Cause, Evidence, ForcedResignation, NodeId, Operation, PeerMessage, Proof, Resignation,
+    Submitter, View,
+};
+
+use crate::support::*;
+
+/// Returns a handover and one resignation per reason, signed by the primary of view 0.
+fn sign_statements(simulation: &Simulation) -> [Proof; 4] {
+    let (view, primary) = (View(0), simulation.get_master_primary());
+    let identity = simulation.get_identity(primary);
+    let resign = |reason| Proof::Resignation(identity.sign(ForcedResignation { view, reason }));
+    [
+        Proof::Handover(identity.sign(Resignation { view })),
+        resign(UnprovableProposal),
+        resign(OldRuleVersion),
+        resign(StaleTime),
+    ]
+}
+
+/// Sends each proof to its node in one tick.
+struct SendProofs(Vec<(NodeId, Proof)>);
+
+impl Behavior for SendProofs {
+    fn handle_tick(&mut self, context: &mut Context) {
+        for (node, proof) in self.0.drain(..) {
+            let view = View(0);
+            let message = PeerMessage::Evidence(Arc::new(Evidence { view, proof }));
+            context.send_message(Recipient::Node(node), message);
+        }
+    }
+}
+
+/// Returns the cause of each endorsement of `node` that was ordered.
+fn list_endorsed_causes(simulation: &Simulation, node: NodeId) -> Vec<Cause> {
+    (simulation.history().blocks())
+        .flat_map(|block| block.requests())
+        .filter(|request| request.submitter() == Submitter::Node(node))
+        .filter_map(|request| match request.decode_operation() {
+            Operation::RecordEvidence(evidence) => Some(evidence.proof.get_cause()),
+            _ => None,
+        })
+        .collect()
+}
+
+#[test]
+fn primary_that_sends_each_node_another_statement_leaves_evidence() -> TestResult {
+    for statement_count in [1, 4] {
+        let (mut simulation, _) = start_cluster(SimulationConfig::new(1, 13))?;
+        let (statements, primary) = (
+            sign_statements(&simulation),
+            simulation.get_master_primary(),
+        );
+        simulation.mark_faulty(primary);
+        let proofs = statements[..statement_count].iter().cloned().cycle();
+        let receivers = simulation.get_correct_nodes().into_iter();
+        add_behavior(
+            &simulation,
+            primary,
+            SendProofs(receivers.zip(proofs).collect()),
+        );
+        simulation.run_for(from_s(4))?;
+        assert_eq!(simulation.get_view(), View(1));
+        assert!(
+            simulation.history().evidence().contains_key(&View(0)),
+            "{statement_count} statements"
+        );
+    }
+    Ok(())
+}
+
+/// One node hears 2f+1 complaints, and its vote alone ends no view. With a second endorsement, or
+/// one of a cause that is over, f hostile nodes could choose what the evidence says.
+#[test]
+fn node_endorses_complaints_once_and_only_if_the_view_ends_with_them() -> TestResult {
+    for (delay, expected) in [
+        (from_ms(100), Cause::Complaints),
+        (from_s(3), Cause::Handover),
+    ] {
+        let (mut simulation, _) = start_cluster(build_small_config(1, 4))?;
+        let witness = NodeId(3);
+        deliver_complaints(&simulation, witness, (0..3).map(NodeId), &[]);
+        simulation.run_for(delay)?;
+        assert_eq!(simulation.get_view(), View(0));
+        simulation.resign_primary(simulation.get_master_primary());
+        simulation.run_for(from_s(3))?;
+        assert_eq!(list_endorsed_causes(&simulation, witness), [expected]);
+    }
+    Ok(())
+}
