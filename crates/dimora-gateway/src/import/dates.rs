@@ -14,9 +14,8 @@ use super::date_text::parse_date;
 use super::error::Problem;
 
 const DAY: Duration = Duration::from_hours(24);
-/// How far local time can be ahead of UTC, and behind it.
+/// How far local time can be ahead of UTC.
 const MAX_ZONE_LEAD: Duration = Duration::from_hours(14);
-const MAX_ZONE_LAG: Duration = Duration::from_hours(12);
 /// The ledger executes no transfer whose creation time is further ahead.
 const MAX_CLOCK_LEAD: Duration = Duration::from_mins(5);
 /// An id whose time is further ahead is random bits that resemble a version 7 UUID.
@@ -30,7 +29,8 @@ pub enum DateKind {
     Settlement,
 }
 
-/// The instants that a date can stand for.
+/// From the earliest instant that a date can stand for to its end, which is in UTC if it has no
+/// offset. A later end would let a repeat in a short id window pay again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TimeRange {
     pub start: Timestamp,
@@ -45,10 +45,9 @@ impl TimeRange {
         let instant = parsed.offset.unwrap_or(Offset::UTC).to_timestamp(datetime);
         let instant = instant.map_err(|_| Problem::InvalidDate(text.to_owned()))?;
         let mut start = Timestamp(instant.as_millisecond().try_into().unwrap_or_default());
-        let mut end = parsed.time.map_or(start.saturating_add(DAY), |_| start);
+        let end = parsed.time.map_or(start.saturating_add(DAY), |_| start);
         if kind == DateKind::Creation && parsed.offset.is_none() {
             start = start.saturating_sub(MAX_ZONE_LEAD);
-            end = end.saturating_add(MAX_ZONE_LAG);
         }
         match kind {
             DateKind::Creation if start > now.saturating_add(MAX_CLOCK_LEAD) => {
@@ -68,7 +67,7 @@ impl TimeRange {
     }
 
     /// Returns the start, which is the same in every attempt. If `id_window` is so short that the
-    /// start of a current date could be outside it, returns the latest instant up to `now`.
+    /// start of a current date could be outside it, returns the end, or `now` if that is earlier.
     pub fn choose_time(self, now: Timestamp, id_window: Duration) -> Timestamp {
         if self.end.duration_since(self.start) <= id_window / 2 {
             self.start

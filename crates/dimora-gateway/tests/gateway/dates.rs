@@ -92,3 +92,12 @@ fn day_stands_for_its_start_unless_the_id_window_is_shorter() {
     assert_eq!(choose(now, 1), now);
     assert_eq!(choose(Timestamp(end.0 * 2), 1), end);
 }
+
+#[test]
+fn time_without_an_offset_dates_a_repeat_in_a_short_id_window() {
+    let instructions = import_file(build_csv("created_at", "2021-03-25T09:30:00"));
+    let created_at = parse_time("2021-03-25T09:30:00Z").unwrap();
+    let now = created_at.saturating_add(Duration::from_hours(2));
+    let actual = (instructions[0].dates.unwrap()).choose_time(now, Duration::from_hours(1));
+    assert_eq!(actual, created_at);
+}
