@@ -72,10 +72,12 @@ impl ReplyCollector {
         }
     }
 
-    /// Returns the numbers of heights with replies up to the last executed block and above it.
-    pub fn count_heights(&self) -> (usize, usize) {
-        let future_count = self.collections.range(self.executed_height + 1..).count();
-        (self.collections.len() - future_count, future_count)
+    /// Returns the greatest distance from the last executed block to a height with replies.
+    pub fn get_greatest_distance(&self) -> Height {
+        let mut heights = self.collections.keys();
+        let ends = heights.next().into_iter().chain(heights.next_back());
+        ends.map(|height| height.abs_diff(self.executed_height))
+            .fold(0, Height::max)
     }
 
     pub fn executed_height(&self) -> Height {

@@ -35,8 +35,8 @@ pub struct Inspection {
 /// A table that exists per lane or per instance is represented by the largest one.
 #[derive(Clone, Copy, Debug)]
 pub struct TableSizes {
-    pub past_reply_height_count: usize,
-    pub future_reply_height_count: usize,
+    /// How far from the last executed block replies are kept.
+    pub reply_distance: Height,
     pub committed_proposal_count: usize,
     pub recent_block_count: usize,
     pub unexecuted_block_count: usize,
@@ -49,14 +49,12 @@ pub struct TableSizes {
 
 impl Replica {
     pub fn measure_tables(&self) -> TableSizes {
-        let (past_reply_height_count, future_reply_height_count) = self.replies.count_heights();
         let (committed_proposal_count, recent_block_count) = self.delivery.count_proposals();
         let find_largest =
             |count: fn(&Lane) -> usize| self.lanes.iter().map(count).fold(0, usize::max);
         let view_change_counts = self.instances.iter().map(|it| it.count_view_changes());
         TableSizes {
-            past_reply_height_count,
-            future_reply_height_count,
+            reply_distance: self.replies.get_greatest_distance(),
             committed_proposal_count,
             recent_block_count,
             unexecuted_block_count: self.resends.count_unexecuted_blocks(),

@@ -2,7 +2,7 @@
 //! excused for contradicting its lost messages. A node that has been shown its loss is not.
 
 use dimora_consensus::JournalRecord;
-use dimora_types::{NodeId, PeerMessage, RecoveredState, decode};
+use dimora_types::{Committee, NodeId, PeerMessage, RecoveredState, decode};
 
 use crate::violation::{CheckResult, require};
 
@@ -32,10 +32,11 @@ impl UnnoticedLoss {
         }
     }
 
-    /// `message` comes from a correct node.
-    pub fn observe_message(&mut self, message: &PeerMessage) {
+    /// `message` comes from a correct node. A statement under a key that `committee` has revoked shows nothing.
+    pub fn observe_message(&mut self, message: &PeerMessage, committee: &Committee) {
         if let PeerMessage::ProbeResponse(response) = message
             && let Some(statement) = &response.newest_statement
+            && statement.verify(committee)
         {
             self.is_visible |=
                 response.nonce == self.nonce && statement.sequence > self.stored_sequence;

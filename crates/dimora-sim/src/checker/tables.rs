@@ -21,8 +21,7 @@ pub fn check_table_sizes(
     config: &Config,
 ) -> CheckResult {
     let TableSizes {
-        past_reply_height_count,
-        future_reply_height_count,
+        reply_distance,
         committed_proposal_count,
         recent_block_count,
         unexecuted_block_count,
@@ -43,13 +42,8 @@ pub fn check_table_sizes(
     let lane_limit = ACKED_WINDOW_COUNT * lane_window + backlog_count.min(2 * KEPT_DIGEST_COUNT);
     let tables = [
         (
-            "heights with replies",
-            past_reply_height_count,
-            REPLY_WINDOW + 1,
-        ),
-        (
-            "future heights with replies",
-            future_reply_height_count,
+            "heights of replies on one side of its last block",
+            reply_distance as usize,
             REPLY_WINDOW,
         ),
         (

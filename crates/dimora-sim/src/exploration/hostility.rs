@@ -35,9 +35,7 @@ pub fn draw_collusion(random: &mut Random) -> Option<Collusion> {
     match random.draw_index(20) {
         0..=2 => Some(Collusion::Assembler),
         3..=4 => Some(Collusion::FalseEvidence),
-        5 => Some(Collusion::Inflate {
-            messages_per_s: 100,
-        }),
+        5 => Some(Collusion::Inflate { messages_per_s: 50 }),
         _ => None,
     }
 }

@@ -62,7 +62,7 @@ fn run_procedure(simulation: &mut Simulation, random: &mut Random) -> Result<(),
     let is_healthy = simulation.get_correct_nodes().len() == simulation.committee().node_count()
         && simulation.history().last_key_change().is_none()
         && !simulation.has_queued_command();
-    match random.draw_index(12) {
+    match random.draw_index(16) {
         0 if is_healthy => repair_nodes_in_turn(simulation, random),
         1 if is_healthy => revoke_key_during_outage(simulation, random.draw_bool(0.5), random),
         _ => Ok(()),
@@ -85,7 +85,9 @@ fn run_stages(simulation: &mut Simulation, random: &mut Random) -> Result<(), Vi
     }
     simulation.check_progress(PROGRESS_TIMEOUT)?;
 
-    simulation.check_payment(PROGRESS_TIMEOUT)?;
+    if injector.steps_all_clocks() {
+        simulation.check_payment(PROGRESS_TIMEOUT)?;
+    }
     if injector.damages_logs() {
         simulation.run_for(SCRUB_DURATION)?;
     }

@@ -9,7 +9,7 @@ use dimora_types::{
     BatchFilter, Block, FetchId, GroupCommit, Height, NodeId, PeerMessage, SignedBatch,
 };
 
-use super::host::{Process, Task};
+use super::host::{Host, Process, Task};
 use super::{Simulation, Step};
 use crate::violation::{CheckResult, Property, require};
 
@@ -93,9 +93,13 @@ impl Simulation {
         let now = self.hosts[host].read_clocks(self.now);
         if let Input::Message { from, message } = &input
             && !self.hosts[from.index()].is_faulty
-            && let Some(loss) = &mut self.hosts[host].unnoticed_loss
+            && let Host {
+                unnoticed_loss: Some(loss),
+                process: Some(process),
+                ..
+            } = &mut self.hosts[host]
         {
-            loss.observe_message(message);
+            loss.observe_message(message, &process.committee);
         }
         self.get_process(host).core.handle_input(input, now);
     }
@@ -169,7 +173,9 @@ impl Simulation {
             Effect::Event(event) if is_correct => self.record_event(node, event)?,
             Effect::Event(_) => {}
             Effect::Halt(reason) => {
-                let is_expected = !is_correct || self.hosts[host].has_forged_block;
+                let is_expected = !is_correct
+                    || self.hosts[host].has_forged_block
+                    || self.get_process(host).trusts_stolen_key;
                 require!(NoHalt, is_expected, "node {node} halted: {reason}");
                 self.crash_and_restart(host);
             }
@@ -180,7 +186,7 @@ impl Simulation {
     /// A node that has missed a revocation may store and execute what f+1 keys certify. It is still
     /// checked for signing only what agreement has committed.
     fn check_stored_block(&mut self, host: usize, block: &Arc<Block>) -> CheckResult {
-        if self.has_missed_revocation(host)
+        if self.get_process(host).trusts_stolen_key
             && block.height() <= self.history.height()
             && !self.history.is_committed(&block.proposal)
         {

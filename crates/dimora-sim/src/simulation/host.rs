@@ -91,6 +91,8 @@ pub struct Process {
     pub core: Adversary<Replica>,
     /// The keys that the process knows.
     pub committee: Arc<Committee>,
+    /// Set if the process has started without a revocation while hostile nodes hold f+1 of its keys.
+    pub trusts_stolen_key: bool,
     pub writer: LogWriter,
     pub executor: Executor,
     pub reader: Reader,

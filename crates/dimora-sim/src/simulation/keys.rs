@@ -155,13 +155,6 @@ impl Simulation {
         process.is_some_and(|it| *it.committee != *self.history.cluster().committee())
     }
 
-    /// Returns true if the process accepts a key that the ledger has revoked.
-    pub(super) fn has_missed_revocation(&self, host: usize) -> bool {
-        let last_height = self.history.cluster().committee().last_revoked_height();
-        let process = self.hosts[host].process.as_ref();
-        process.is_some_and(|it| it.committee.last_revoked_height() < last_height)
-    }
-
     /// Returns true if `node` missed a revocation and has stored a block that the revoked key certified.
     pub fn has_forged_block(&self, node: NodeId) -> bool {
         self.hosts[node.index()].has_forged_block

@@ -203,6 +203,9 @@ impl Simulation {
             Self::merge_keys(&cluster, executor.ledger()),
             reader.get_first_height(),
         );
+        let trusts_stolen_key = self.is_key_stolen()
+            && committee.last_revoked_height()
+                < self.history.cluster().committee().last_revoked_height();
         let identity = self.get_identity(node);
         let host = &mut self.hosts[index];
         let options = ReplicaOptions {
@@ -235,6 +238,7 @@ impl Simulation {
                 now,
             ),
             committee,
+            trusts_stolen_key,
             writer,
             executor,
             reader,

@@ -70,7 +70,8 @@ impl Inflate {
         let digest = Digest(context.random.draw_bytes());
         Some(match context.random.draw_index(6) {
             0..=1 => PeerMessage::Reply(identity.sign(BlockHeader {
-                height: self.executed_height + self.sent_count,
+                height: self.executed_height
+                    + self.sent_count * context.random.choose_value(&[1, 1, 100]),
                 time,
                 chain_hash: digest,
                 state_hash: digest,

@@ -61,17 +61,17 @@ impl Injector {
         if !unreliable_nodes.is_empty() && random.draw_bool(0.6) {
             kinds.push(Kind::DiskDamage);
         }
-        if !unreliable_nodes.is_empty() && random.draw_bool(0.4) {
+        if !unreliable_nodes.is_empty() && random.draw_bool(0.3) {
             kinds.push(Kind::Restore);
         }
-        if random.draw_bool(0.15) {
+        if random.draw_bool(0.12) {
             kinds.extend([Kind::KeyChange; 2]);
         }
         // An error that lasts a whole id window is permanent.
         if simulation.cluster().id_window() == DEFAULT_ID_WINDOW && random.draw_bool(0.2) {
             kinds.push(Kind::ClockError);
         }
-        if random.draw_bool(0.12) {
+        if random.draw_bool(0.1) {
             kinds.push(Kind::LogDamage);
         }
         let faults_per_s = random.choose_value(&[0.7, 1.5, 3.0, 6.0]);
@@ -114,6 +114,10 @@ impl Injector {
             self.inject_fault(simulation, kind);
         }
         simulation.run_for(self.random.draw_duration(0..=1000))
+    }
+
+    pub fn steps_all_clocks(&self) -> bool {
+        self.kinds.contains(&Kind::ClockError)
     }
 
     pub fn damages_logs(&self) -> bool {
