@@ -12,6 +12,8 @@ mod procedures;
 
 use std::time::Duration;
 
+use dimora_types::Role;
+
 use self::injector::Injector;
 pub use self::procedures::{repair_nodes_in_turn, revoke_key_during_outage};
 use crate::violation::catch_panic;
@@ -102,6 +104,10 @@ fn run_stages(simulation: &mut Simulation, random: &mut Random) -> Result<(), Vi
         simulation.committee().clone(),
         simulation.get_correct_nodes(),
     );
+    // The check of progress skips a node that is down, such as one whose copy was just refused.
+    for &node in &correct_nodes {
+        simulation.await_role(node, Role::Voting, PROGRESS_TIMEOUT)?;
+    }
     let survivors = random.choose_subset(correct_nodes, committee.quorum());
     for node in committee.nodes().filter(|node| !survivors.contains(node)) {
         simulation.crash_node(

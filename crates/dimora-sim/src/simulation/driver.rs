@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::{Core, Effect, Envelope, Input, Recipient, build_block_messages};
+use dimora_storage::StorageError;
 use dimora_types::{
     BatchFilter, Block, FetchId, GroupCommit, Height, NodeId, PeerMessage, SignedBatch,
 };
@@ -253,6 +254,11 @@ impl Simulation {
         let process = self.get_process(host);
         let executed = match process.executor.execute(&block) {
             Ok(executed) => executed,
+            // Execution has found damage in the state, and rebuilding it needs a damaged block.
+            Err(StorageError::AwaitingRepair(_)) => {
+                process.unexecuted_blocks.push_front(block);
+                return Ok(());
+            }
             // The block has met a damaged index, whose rebuild needs an earlier block.
             Err(dimora_storage::StorageError::AwaitingRepair(_)) => {
                 process.unexecuted_blocks.push_front(block);
