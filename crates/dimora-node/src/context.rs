@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use dimora_consensus::Input;
 use dimora_transport::Endpoint;
 use dimora_types::{
-    ClusterFile, Directory, NodeId, NodeSpec, PublicKey, Refusal, ReplicaStatus, Role,
+    ClusterFile, Directory, Height, NodeId, NodeSpec, PublicKey, Refusal, ReplicaStatus, Role,
 };
 use parking_lot::RwLock;
 use tokio::sync::{mpsc, watch};
@@ -32,12 +33,22 @@ pub struct Context {
     pub command_inbox: CommandInbox,
     /// The core's most recent status.
     pub status: watch::Sender<Arc<ReplicaStatus>>,
+    /// The height of the last reply that the core has signed, which the status shows only later.
+    pub replied_height: AtomicU64,
     pub repair_inbox: RepairInbox,
     /// The core's inbox. Each [`CoreEvent`] documents what bounds its number.
     pub core_events: mpsc::UnboundedSender<CoreEvent>,
 }
 
 impl Context {
+    /// Refuses a block that no commit certificate covers yet. The node may have executed it on the word
+    /// of a key whose revocation it has missed, so it must tell a bank nothing from it (T1).
+    pub fn check_agreement(&self, height: Height) -> Result<(), Refusal> {
+        let replied_height = self.replied_height.load(Ordering::Relaxed);
+        let is_agreed = height <= replied_height.max(self.get_status().agreed_height);
+        is_agreed.then_some(()).ok_or(Refusal::NotReady)
+    }
+
     pub fn send_to_core(&self, event: CoreEvent) {
         // The inbox is closed only while the node stops.
         let _ = self.core_events.send(event);

@@ -107,6 +107,7 @@ impl Node {
             }),
             command_inbox: Default::default(),
             status: watch::Sender::new(Arc::new(core.get_status(clock.read()))),
+            replied_height: Default::default(),
             repair_inbox: Default::default(),
             core_events,
         });

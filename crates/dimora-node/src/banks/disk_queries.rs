@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use dimora_storage::{HistoryPage, Reader, StorageError};
-use dimora_types::{AccountEntry, Answer, BankId, Currency, HistoryRange, Refusal, Timestamp};
+use dimora_types::{AccountEntry, BankId, Currency, Height, HistoryRange, Refusal, Timestamp};
 use tokio::sync::Semaphore;
 
 use super::member::Member;
@@ -60,7 +60,7 @@ impl DiskReader {
         &self,
         member: &Member,
         range: HistoryRange,
-    ) -> Result<Answer, Refusal> {
+    ) -> Result<Vec<AccountEntry>, Refusal> {
         let mut entries = Vec::new();
         for offset in (0..range.entry_count).step_by(SLICE_ENTRY_COUNT as usize) {
             let slice = HistoryRange {
@@ -73,7 +73,7 @@ impl DiskReader {
                     .await?,
             );
         }
-        Ok(Answer::History(entries))
+        Ok(entries)
     }
 }
 
@@ -85,24 +85,24 @@ fn read_entries(reader: &Reader, range: &HistoryRange) -> DiskResult<Vec<Account
     })
 }
 
-/// Returns the entry's time or, if it is pruned, the time of one of the oldest blocks.
+/// Returns the height and the time of the entry's block or, if that is pruned, of one of the oldest.
 pub fn read_entry_time(
     reader: &Reader,
     bank: BankId,
     currency: Currency,
     sequence: u64,
-) -> DiskResult<Timestamp> {
+) -> DiskResult<(Height, Timestamp)> {
     let range = HistoryRange {
         bank,
         currency,
         first_sequence: sequence,
         entry_count: 1,
     };
-    let result = read_entries(reader, &range)?.map(|entries| entries[0].time);
+    let result = read_entries(reader, &range)?.map(|entries| (entries[0].height, entries[0].time));
     if result == Err(Refusal::Pruned) && reader.is_entry_pruned(bank, currency, sequence)? {
         for height in (reader.get_first_height()..).take(MAX_CERTIFICATE_SEARCH_COUNT) {
             if let Some(certificate) = reader.read_certificate(height)? {
-                return Ok(Ok(certificate.header.time));
+                return Ok(Ok((height, certificate.header.time)));
             }
         }
     }

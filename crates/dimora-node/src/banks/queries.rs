@@ -57,8 +57,8 @@ impl QueryService {
 
     /// Signs only a block that agreement has committed (T1).
     fn sign_header(&self, reader: &Reader, height: Height) -> DiskResult<Answer> {
-        if height > self.context.get_status().agreed_height {
-            return Ok(Err(Refusal::NotReady));
+        if let Err(refusal) = self.context.check_agreement(height) {
+            return Ok(Err(refusal));
         }
         let Some(certificate) = reader.read_certificate(height)? else {
             return Ok(Err(Refusal::Pruned));
@@ -131,7 +131,11 @@ impl QuerySession {
                     )));
                 }
                 self.spawn_query(id, quota, async move {
-                    service.disk.read_history(&member, range).await
+                    let entries = service.disk.read_history(&member, range).await?;
+                    service
+                        .context
+                        .check_agreement(entries.last().map_or(0, |entry| entry.height))?;
+                    Ok(Answer::History(entries))
                 })
             }
             NodeQuery::EntryTime {
@@ -142,11 +146,9 @@ impl QuerySession {
                 authorize(Submitter::Bank(bank))?;
                 let read = move |reader: &Reader| read_entry_time(reader, bank, currency, sequence);
                 self.spawn_query(id, quota, async move {
-                    service
-                        .disk
-                        .read(&member, read)
-                        .await
-                        .map(Answer::EntryTime)
+                    let (height, time) = service.disk.read(&member, read).await?;
+                    service.context.check_agreement(height)?;
+                    Ok(Answer::EntryTime(time))
                 })
             }
             NodeQuery::Reply { height } => self.spawn_query(id, quota, async move {

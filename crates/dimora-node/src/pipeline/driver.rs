@@ -1,10 +1,11 @@
 //! Feeds the core its inputs and routes its effects. Nothing here blocks.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use dimora_consensus::{Admission, Core, Effect, Event, Input, Now};
-use dimora_types::Refusal;
+use dimora_types::{PeerMessage, Refusal};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::committer::Committer;
@@ -127,7 +128,14 @@ impl Driver {
         let mut has_status_changed = false;
         while let Some(effect) = self.core.poll_effect(now) {
             match effect {
-                Effect::Send(envelope) => self.outbound.send(&envelope),
+                Effect::Send(envelope) => {
+                    if let PeerMessage::Reply(reply) = &envelope.message {
+                        self.context
+                            .replied_height
+                            .fetch_max(reply.height, Ordering::Relaxed);
+                    }
+                    self.outbound.send(&envelope);
+                }
                 Effect::Persist { writes, then_send } => self.committer.persist(writes, then_send),
                 Effect::VerifyBatch(batch) => self.verifier.queue().push_batch(batch),
                 Effect::Execute(block) => self.executor.push(block),

@@ -83,6 +83,32 @@ async fn invalid_signatures_do_not_affect_requests_in_the_same_round() {
     }
 }
 
+/// A node cannot tell a committed block in its log from one that a revoked key has certified.
+#[tokio::test]
+async fn history_is_served_only_from_blocks_that_a_commit_certificate_covers() {
+    let mut cluster = Cluster::start().await;
+    let mut bank = cluster.connect(1, get_bank_key(1)).await;
+    bank.submit(cluster.sign_transfer(1, 2)).await.unwrap();
+    (0..4).for_each(|index| cluster.stop_node(index));
+    cluster.start_node(1);
+    let mut bank = cluster.connect(1, get_bank_key(1)).await;
+    let time_query = NodeQuery::EntryTime {
+        bank: BankId(1),
+        currency: Currency::EUR,
+        sequence: 1,
+    };
+    for query in [create_history_query(1, 1), time_query] {
+        assert_eq!(bank.query(query).await.unwrap_err(), Refusal::NotReady);
+    }
+    [0, 2]
+        .into_iter()
+        .for_each(|index| cluster.start_node(index));
+    wait_until("node 1 serves the page", async || {
+        bank.query(create_history_query(1, 1)).await.is_ok()
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn history_is_served_only_to_its_bank() {
     let cluster = Cluster::start().await;
