@@ -254,13 +254,9 @@ impl Simulation {
         let process = self.get_process(host);
         let executed = match process.executor.execute(&block) {
             Ok(executed) => executed,
-            // Execution has found damage in the state, and rebuilding it needs a damaged block.
-            Err(StorageError::AwaitingRepair(_)) => {
-                process.unexecuted_blocks.push_front(block);
-                return Ok(());
-            }
+
             // The block has met a damaged index, whose rebuild needs an earlier block.
-            Err(dimora_storage::StorageError::AwaitingRepair(_)) => {
+            Err(StorageError::AwaitingRepair(_)) => {
                 process.unexecuted_blocks.push_front(block);
                 return Ok(());
             }
