@@ -6,6 +6,9 @@ use dimora_types::{Cause, Evidence, Rule, View};
 
 use crate::violation::{CheckResult, require};
 
+/// The causes that the primary's own signatures prove, the most severe first.
+const PROOF_RULES: [Rule; 3] = [Rule::Misbehavior, Rule::Resignation, Rule::Handover];
+
 /// What the correct nodes have done to end each view.
 #[derive(Default)]
 pub struct ViewEndings {
@@ -26,12 +29,11 @@ fn get_proof_rule(cause: Cause) -> Option<Rule> {
 
 impl ViewEndings {
     pub fn record_vote(&mut self, view: View, rule: Rule) {
-        match rule {
-            Rule::Handover | Rule::Resignation | Rule::Misbehavior => {
-                self.proof_rules.insert((view, rule))
-            }
-            _ => self.complaint_views.insert(view),
-        };
+        if PROOF_RULES.contains(&rule) {
+            self.proof_rules.insert((view, rule));
+        } else {
+            self.complaint_views.insert(view);
+        }
     }
 
     pub fn record_relayed_proof(&mut self, evidence: &Evidence) {
@@ -53,7 +55,9 @@ impl ViewEndings {
                 "the ledger records {cause:?} for view {view}, which has not ended"
             );
             let is_true = match get_proof_rule(cause) {
-                Some(rule) => self.proof_rules.contains(&(view, rule)),
+                // A primary can sign a more severe statement against itself than the one that it sent.
+                Some(rule) => (PROOF_RULES.iter().skip_while(|it| **it != rule))
+                    .any(|accepted| self.proof_rules.contains(&(view, *accepted))),
                 None => self.complaint_views.contains(&view),
             };
             require!(
