@@ -39,6 +39,8 @@ The global pending limit and an old receipt for a repeated transfer now have tes
   cause that only one correct node left the view for.
 - With 256 open steps a new step joins the newest, so a fall also moves back reservations that were
   made between the two. They expire early.
+- With 1,048,576 pending transfers, which takes 64 banks, encoding a snapshot on the executor's thread
+  took 80, 98 and 317 ms, and a block in which time fell took 1.6 s (one run).
 - Two submissions with an invalid signature still use an operator's quota in any block that replays them.
 
 ## The cost of execution: nothing gained
