@@ -48,6 +48,10 @@ const MAX_ANONYMOUS_FRAME_BYTES: usize = 64 << 10;
 const ANONYMOUS_MESSAGES_PER_S: f64 = 10.0;
 const ANONYMOUS_BURST_COUNT: f64 = 64.0;
 
+/// Unregistered keys share one rate, and each new connection is read before it waits for that rate.
+/// Their debt stops growing here, or else reconnecting would delay all of them without a limit.
+const MAX_ANONYMOUS_DEBT: Duration = Duration::from_secs(1);
+
 #[derive(Debug, thiserror::Error)]
 pub enum SessionError {
     #[error(transparent)]
@@ -71,6 +75,7 @@ impl SessionError {
 
 struct Session<'a> {
     service: &'a BankService,
+    member: &'a Member,
     key: PublicKey,
     outbox: Outbox,
     queries: QuerySession,
@@ -108,6 +113,7 @@ pub async fn run(
     );
     let mut session = Session {
         service,
+        member,
         key,
         outbox,
         queries,
@@ -124,24 +130,23 @@ pub async fn run(
         update_sequence: None,
     };
     // A new connection inherits the member's debt, so reconnecting does not reset the limit.
-    let mut resume_at = session.charge_bytes(member, 0);
+    let mut resume_at = session.charge_bytes(0);
     let idle_timeout = rand::random_range(IDLE_TIMEOUT);
     let mut idle_timer = pin!(sleep(idle_timeout));
     loop {
         tokio::select! {
-                    // Nothing is read while responses wait, which is what bounds the outbox.
-                    biased;
-                    Ok(()) = session.updates.changed(), if session.update_sequence.is_some() => {
-                        let byte_count = session.send_updates().await?;
-        resume_at = session.charge_bytes(member, byte_count);
-                    }
-                    Some(response) = responses.recv() => session.queue_response(response),
-                    first_message = read_message(&mut reader, resume_at) => {
-                        let byte_count = session.handle_messages(first_message, &mut reader).await?;
-                        resume_at = session.charge_bytes(member, byte_count);
-                    }
-                    () = &mut idle_timer => return Err(SessionError::Idle(idle_timeout)),
-                }
+            // Nothing is read while responses wait, which is what bounds the outbox.
+            biased;
+            Ok(()) = session.updates.changed(), if session.update_sequence.is_some() => {
+                session.send_updates().await?;
+            }
+            Some(response) = responses.recv() => session.queue_response(response),
+            first_message = read_message(&mut reader, resume_at) => {
+                let byte_count = session.handle_messages(first_message, &mut reader).await?;
+                resume_at = session.charge_bytes(byte_count);
+            }
+            () = &mut idle_timer => return Err(SessionError::Idle(idle_timeout)),
+        }
         while session.writer.queued_bytes() < TARGET_WRITE_BYTES
             && let Ok(response) = responses.try_recv()
         {
@@ -186,12 +191,14 @@ impl Session<'_> {
                 Err(error) => return Err(self.report_error(error.into()).await),
             };
             let is_follow = matches!(message, ClientMessage::FollowUpdates { .. });
-            let message_bytes = self.handle_message(message);
-            turn_bytes += byte_count + message_bytes;
+            let answer_bytes = self.handle_message(message);
+            self.pace_answer(answer_bytes).await;
+            turn_bytes += byte_count;
             if is_follow {
-                turn_bytes += self.send_updates().await?;
+                self.send_updates().await?;
             }
-            if turn_bytes >= TARGET_TURN_BYTES || !reader.has_buffered_frame() {
+            let is_write_due = self.writer.queued_bytes() >= TARGET_WRITE_BYTES;
+            if turn_bytes >= TARGET_TURN_BYTES || is_write_due || !reader.has_buffered_frame() {
                 return Ok(turn_bytes);
             }
             result = read_message(reader, None).await;
@@ -200,13 +207,26 @@ impl Session<'_> {
 
     /// Returns when reading may resume. The member's debt delays a connection only once that has
     /// used up its own allowance.
-    fn charge_bytes(&mut self, member: &Member, byte_count: usize) -> Option<Instant> {
+    fn charge_bytes(&mut self, byte_count: usize) -> Option<Instant> {
         let now = Instant::now();
-        let resume_at = member.charge_bytes(byte_count, now);
+        let is_debt_full = self.own_allowance.is_some()
+            && self.member.charge_bytes(0, now) > Some(now + MAX_ANONYMOUS_DEBT);
+        let shared_bytes = if is_debt_full { 0 } else { byte_count };
+        let resume_at = self.member.charge_bytes(shared_bytes, now);
         let message_count = byte_count.div_ceil(MIN_CHARGED_BYTES) as f64;
         let allowance = self.own_allowance.as_mut();
         let is_allowed = allowance.is_some_and(|it| it.charge(message_count, now).is_zero());
         resume_at.filter(|_| !is_allowed)
+    }
+
+    /// Charges a queued answer before it is written, so that reconnecting gains nothing.
+    async fn pace_answer(&mut self, byte_count: usize) {
+        if byte_count > MAX_FREE_ANSWER_BYTES
+            && let Some(resume_at) = self.charge_bytes(byte_count - MAX_FREE_ANSWER_BYTES)
+        {
+            let _lease = self.buffers.charge(self.writer.queued_bytes());
+            sleep_until(resume_at.into()).await;
+        }
     }
 
     fn has_own_allowance(&self) -> bool {
@@ -214,7 +234,7 @@ impl Session<'_> {
         allowance.is_some_and(|it| it.used_tokens() < ANONYMOUS_BURST_COUNT)
     }
 
-    /// Returns the size of an immediate answer, which is charged like the message.
+    /// Returns the size of an immediate answer.
     fn handle_message(&mut self, message: ClientMessage) -> usize {
         let context = &self.service.context;
         let response = match message {
@@ -263,21 +283,20 @@ impl Session<'_> {
         };
         let queued_bytes = self.writer.queued_bytes();
         self.queue_response(response);
-        (self.writer.queued_bytes() - queued_bytes).saturating_sub(MAX_FREE_ANSWER_BYTES)
+        self.writer.queued_bytes() - queued_bytes
     }
 
-    /// Writes the updates that the client lacks, and returns their size.
-    async fn send_updates(&mut self) -> Result<usize, SessionError> {
-        let mut byte_count = 0;
+    /// Writes the updates that the client lacks.
+    async fn send_updates(&mut self) -> Result<(), SessionError> {
         while let Some(sequence) = self.update_sequence {
             let page = self.updates.borrow_and_update().read_page(sequence, false);
             let Some(last) = page.last() else { break };
             self.update_sequence = Some(last.command.sequence);
             self.queue_response(NodeMessage::Updates(page));
-            byte_count += self.writer.queued_bytes();
+            self.pace_answer(self.writer.queued_bytes()).await;
             self.flush().await?;
         }
-        Ok(byte_count)
+        Ok(())
     }
 
     /// Tells the client what was wrong with its frame, if anything was.

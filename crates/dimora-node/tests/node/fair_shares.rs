@@ -276,3 +276,18 @@ async fn a_suspended_bank_can_write_little() {
         );
     }
 }
+
+#[tokio::test]
+async fn reconnecting_does_not_grow_the_debt_that_unregistered_keys_share() {
+    let cluster = Cluster::start().await;
+    // Each connection's burst is charged as 32 KiB, and the rate is 2 MiB/s.
+    for _ in 0..500 {
+        let mut client = cluster.connect(0, SecretKey::from_seed([9; 32])).await;
+        (0..63).for_each(|_| client.0.writer.queue_message(&ClientMessage::Ping));
+        client.0.writer.flush().await.unwrap();
+        client.receive().await.unwrap();
+    }
+    // The bucket's capacity, one second of debt, and the last charge.
+    let usage = read_limit(&cluster, "usage", "bank_bytes_per_s").await;
+    assert!(usage <= f64::from((4 << 20) + (64 << 10)), "{usage}");
+}
