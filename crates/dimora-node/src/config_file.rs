@@ -10,7 +10,7 @@ use std::{fs, io};
 
 use dimora_storage::Retention;
 use dimora_types::{
-    ClusterFile, ClusterFileError, KeyError, NodeId, PublicKey, SecretKey, TomlError,
+    ClusterFile, ClusterFileError, Digest, KeyError, NodeId, PublicKey, SecretKey, TomlError,
     is_socket_address, parse_toml,
 };
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,8 @@ pub enum ConfigError {
 #[serde(deny_unknown_fields)]
 pub struct NodeFile {
     pub cluster_file: PathBuf,
+    /// The digest under which the cluster file's updates without receipts count.
+    pub accept_updates: Option<Digest>,
     pub key_file: PathBuf,
     pub data_directory: PathBuf,
     /// The default is the node's address in the cluster file.
@@ -118,7 +120,8 @@ impl NodeFile {
 
     /// Reads the files that `self` names, relative to `base_directory`.
     fn resolve(self, base_directory: &Path) -> Result<NodeConfig, ConfigError> {
-        let cluster = read_cluster_file(&base_directory.join(self.cluster_file))?;
+        let cluster =
+            read_cluster_file(&base_directory.join(self.cluster_file), self.accept_updates)?;
         let key = read_key_file(&base_directory.join(self.key_file))?;
         let data_directory = base_directory.join(self.data_directory);
         let mut config = NodeConfig::new(Arc::new(cluster), key, data_directory)?;
@@ -169,8 +172,15 @@ fn read_text(path: &Path) -> Result<String, ConfigError> {
     })
 }
 
-fn read_cluster_file(path: &Path) -> Result<ClusterFile, ConfigError> {
-    ClusterFile::from_toml(&read_text(path)?).map_err(|cause| ConfigError::ClusterFile {
+fn read_cluster_file(
+    path: &Path,
+    accepted_digest: Option<Digest>,
+) -> Result<ClusterFile, ConfigError> {
+    let mut result = ClusterFile::from_toml(&read_text(path)?);
+    if let Some(digest) = accepted_digest {
+        result = result.and_then(|cluster| cluster.accept_updates(&digest));
+    }
+    result.map_err(|cause| ConfigError::ClusterFile {
         path: path.to_owned(),
         cause: Box::new(cause),
     })

@@ -32,7 +32,8 @@ pub enum NodeError {
     KeyReplaced(PublicKey),
     #[error(
         "this node's key is from an update that has no receipt and that its ledger has not \
-         executed; run `dimora cluster update` on its cluster file while the other nodes run"
+         executed; run `dimora cluster update` on its cluster file while the other nodes run, \
+         or copy their `accept_updates` into node.toml"
     )]
     UnprovenKey,
     #[error("thread `{0}` panicked")]

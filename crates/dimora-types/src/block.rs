@@ -152,6 +152,10 @@ pub enum BlockCertificateError {
     /// The certificate may be genuine, but whoever has stolen the key can make a false one.
     #[error("the certificate of block {height} needs a revoked key of node {node}")]
     RevokedKey { height: Height, node: NodeId },
+    #[error(
+        "the certificate of block {height} needs a key of node {node} from an update without a receipt"
+    )]
+    UnprovenKey { height: Height, node: NodeId },
 }
 
 impl ReplySignature {
@@ -164,14 +168,14 @@ impl ReplySignature {
 
 impl BlockCertificate {
     /// Checks that f+1 nodes have signed under keys that are not revoked, whatever the height (T2).
-    /// A further reply under a revoked key is ignored.
+    /// A further reply under a revoked or an unproven key is ignored.
     pub fn verify(&self, committee: &Committee) -> Result<(), BlockCertificateError> {
         let (height, required) = (self.header.height, committee.weak_quorum());
         if !has_distinct_signers(self.replies.iter().map(|reply| reply.node), required) {
             return Err(BlockCertificateError::TooFewReplies { height, required });
         }
         let message = self.header.compute_signing_digest(committee.cluster_id());
-        let mut revoked_nodes = Vec::new();
+        let mut ignored = Vec::new();
         for reply in &self.replies {
             if reply.verify(&message, committee) {
                 continue;
@@ -180,11 +184,16 @@ impl BlockCertificate {
             if !reply.verify(&message, &committee.with_all_keys()) {
                 return Err(BlockCertificateError::InvalidSignature { height, node });
             }
-            revoked_nodes.push(node);
+            let mut unproven_keys = committee.get_unproven_keys(node);
+            ignored.push(
+                match unproven_keys.any(|key| key.verify(&message, &reply.signature)) {
+                    true => BlockCertificateError::UnprovenKey { height, node },
+                    false => BlockCertificateError::RevokedKey { height, node },
+                },
+            );
         }
-        if self.replies.len() - revoked_nodes.len() < required {
-            let node = revoked_nodes[0];
-            return Err(BlockCertificateError::RevokedKey { height, node });
+        if self.replies.len() - ignored.len() < required {
+            return Err(ignored.swap_remove(0));
         }
         Ok(())
     }

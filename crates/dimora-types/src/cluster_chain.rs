@@ -6,7 +6,7 @@ use crate::admin::{AdminError, SignedCommand};
 use crate::cluster::ClusterFileError;
 use crate::cluster_update::{ClusterUpdate, UpdateError};
 use crate::directory::Directory;
-use crate::hash::Digest;
+use crate::hash::{Digest, hash_value};
 use crate::keys::PublicKey;
 
 #[derive(Clone, Debug)]
@@ -41,6 +41,12 @@ impl UpdateChain {
         self.last_digest
     }
 
+    /// Covers the cluster id, the last update and all members, for people to compare.
+    pub fn compute_digest(&self) -> Digest {
+        let content = (self.cluster_id, self.last_digest, &self.directory);
+        hash_value("dimora/members/1", &content)
+    }
+
     /// Checks the operators' signatures, but no receipt. After an error nothing has changed.
     pub fn apply_command(&mut self, command: &SignedCommand) -> Result<(), AdminError> {
         // Commands on accounts are not listed, so the sequence numbers need not be consecutive.
@@ -69,16 +75,13 @@ impl UpdateChain {
             .map_err(|cause| build_update_error(update, cause))
     }
 
-    /// Applies an update of a file's tail, which has no receipts.
+    /// Applies an update of a file's tail, whose receipts are missing or follow a missing one.
     pub(crate) fn apply_unproven(
         &mut self,
         update: &ClusterUpdate,
     ) -> Result<(), ClusterFileError> {
-        match update.receipt {
-            Some(_) => Err(UpdateError::AfterUnproven(self.last_sequence)),
-            None => self.apply_command(&update.command).map_err(Into::into),
-        }
-        .map_err(|cause| build_update_error(update, cause))
+        self.apply_command(&update.command)
+            .map_err(|cause| build_update_error(update, cause.into()))
     }
 }
 

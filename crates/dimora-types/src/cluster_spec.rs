@@ -98,9 +98,12 @@ impl ClusterSpec {
         }
     }
 
-    /// The updates up to the first one without a receipt, and the rest.
-    pub fn split_updates(&self) -> (&[ClusterUpdate], &[ClusterUpdate]) {
-        let proven = self.updates.iter().take_while(|it| it.receipt.is_some());
+    /// The updates up to the first one without a receipt, and the rest. The first `accepted_count`
+    /// need none.
+    pub fn split_updates(&self, accepted_count: usize) -> (&[ClusterUpdate], &[ClusterUpdate]) {
+        let updates = self.updates.iter().enumerate();
+        let proven =
+            updates.take_while(|(index, it)| *index < accepted_count || it.receipt.is_some());
         self.updates.split_at(proven.count())
     }
 

@@ -51,10 +51,10 @@ struct UpdateTable {
 pub enum UpdateError {
     #[error(transparent)]
     Command(#[from] AdminError),
-    #[error("it has no receipt")]
+    #[error(
+        "it has no receipt, so it counts only in a cluster file that lists it, with `--accept-updates`"
+    )]
     MissingReceipt,
-    #[error("it follows update {0}, which has no receipt")]
-    AfterUnproven(u64),
     #[error("an earlier update is missing: the previous one has digest {0}")]
     Gap(Digest),
     #[error("its receipt needs signatures of {0} different nodes")]

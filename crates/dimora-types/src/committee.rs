@@ -26,6 +26,8 @@ pub struct Committee {
     cluster_id: Digest,
     keys: Vec<PublicKey>,
     former_keys: Vec<FormerKey>,
+    /// The keys that only updates without receipts name. They prove nothing.
+    unproven_keys: Vec<(NodeId, PublicKey)>,
     /// Every node once, in an order that alternates regions (R3).
     succession: Vec<NodeId>,
     /// For each node, the first node of its region.
@@ -60,6 +62,7 @@ impl Committee {
             cluster_id,
             keys: nodes.iter().map(|(key, _)| *key).collect(),
             former_keys: Vec::new(),
+            unproven_keys: Vec::new(),
             succession: ranks.into_iter().map(|(_, node)| node).collect(),
             regions,
         })
@@ -139,6 +142,7 @@ impl Committee {
     pub fn with_keys(&self, table: &NodeTable) -> Self {
         let mut committee = Self {
             former_keys: table.former_keys().to_vec(),
+            unproven_keys: Vec::new(),
             ..self.clone()
         };
         committee
@@ -166,6 +170,24 @@ impl Committee {
         self
     }
 
+    /// Notes the further keys of `table`, which count only in [`Self::with_all_keys`].
+    pub(crate) fn with_unproven_keys(mut self, table: &NodeTable) -> Self {
+        let current = self.nodes().zip(table.entries().iter().map(|it| it.key));
+        let former = table.former_keys().iter().map(|it| (it.node, it.key));
+        let is_known =
+            |key| self.keys.contains(&key) || self.former_keys.iter().any(|it| it.key == key);
+        self.unproven_keys = current
+            .chain(former)
+            .filter(|(_, key)| !is_known(*key))
+            .collect();
+        self
+    }
+
+    pub fn get_unproven_keys(&self, node: NodeId) -> impl Iterator<Item = &PublicKey> {
+        let keys = self.unproven_keys.iter();
+        keys.filter_map(move |(owner, key)| (*owner == node).then_some(key))
+    }
+
     /// Returns the committee for what must have been signed just now, whichever height or view it
     /// claims to be from.
     pub fn without_revoked_keys(&self) -> Self {
@@ -187,25 +209,38 @@ impl Committee {
         heights.max().unwrap_or(0)
     }
 
-    /// Returns the committee that signed block `height`. Its revoked keys prove nothing (T2).
-    pub fn at_height(&self, height: Height) -> Cow<'_, Self> {
-        self.accept_revoked_keys(|revocation| height <= revocation.last_height)
-    }
-
-    /// Returns the committee for the evidence of `view`.
+    /// Returns the committee for the evidence of `view`. After [`Self::without_revoked_keys`] it
+    /// accepts no revoked key, not even one that is still listed as current.
     pub fn at_view(&self, view: View) -> Cow<'_, Self> {
-        self.accept_revoked_keys(|revocation| view <= revocation.last_view)
+        self.accept_revoked_keys(|key, revocation| {
+            view <= revocation.last_view && !self.keys.contains(key)
+        })
     }
 
     /// Returns the committee for a message whose digest is already known to be genuine.
     pub fn with_all_keys(&self) -> Cow<'_, Self> {
-        self.accept_revoked_keys(|_| true)
+        let mut committee = self.accept_revoked_keys(|_, _| true);
+        for &(node, key) in &self.unproven_keys {
+            let revocation = None;
+            (committee.to_mut().former_keys).push(FormerKey {
+                node,
+                key,
+                revocation,
+            });
+        }
+        committee
     }
 
-    fn accept_revoked_keys(&self, is_accepted: impl Fn(Revocation) -> bool) -> Cow<'_, Self> {
+    fn accept_revoked_keys(
+        &self,
+        is_accepted: impl Fn(&PublicKey, Revocation) -> bool,
+    ) -> Cow<'_, Self> {
         let mut committee = Cow::Borrowed(self);
         for (index, former) in self.former_keys.iter().enumerate() {
-            if former.revocation.is_some_and(&is_accepted) {
+            if former
+                .revocation
+                .is_some_and(|it| is_accepted(&former.key, it))
+            {
                 committee.to_mut().former_keys[index].revocation = None;
             }
         }

@@ -16,7 +16,7 @@ use dimora_storage::{
 use tokio::runtime::Handle;
 
 use crate::exit::{CommandResult, ExitStatus};
-use crate::options::ClusterOptions;
+use crate::options::{ClusterOptions, UNPROVEN_ADVICE};
 use crate::output::{Output, print_diagnostic};
 use crate::signals::wait_for_termination;
 use crate::verify_ledger::{
@@ -134,11 +134,12 @@ impl RestoreOptions {
             ..ClientConfig::default()
         };
         let client = Client::new_observer(self.cluster.create_context()?, config);
-        if !client.cluster().unproven_updates().is_empty()
-            && let Err(error) = client.update_cluster().await
+        if let Some(last) = client.cluster().unproven_updates().last()
+            && let Err(error) = client.wait_for_update(last.command.sequence).await
         {
             print_diagnostic(format_args!(
-                "warning: the cluster file has updates without receipts, which do not count: {error}"
+                "warning: the cluster file has updates without receipts, so the restore cuts the \
+                 blocks that only their node keys certify; {UNPROVEN_ADVICE}: {error}"
             ));
         }
         let (source, cluster) = (open_source(&self.backup_dir)?, client.cluster());

@@ -100,7 +100,7 @@ impl Command {
             Self::Gateway(command) => command.run(output).await,
             Self::Status(command) => command.run(output).await,
             Self::Watchdog(command) => command.run(output).await,
-            Self::Verify(command) => command.run(output),
+            Self::Verify(command) => command.run(output).await,
             Self::Backup(command) => command.run(output).await,
             Self::Receipt(command) => command.run(output).await,
             Self::Admin(command) => command.run(output).await,

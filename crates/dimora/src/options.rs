@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use dimora_client::{Client, ClientConfig, ClusterContext};
-use dimora_types::{Bank, BankId, ClusterFile, Submitter};
+use dimora_types::{Bank, BankId, ClusterFile, Digest, Submitter};
 
 use crate::cluster::follow_cluster_file;
 use crate::files::{read_cluster_file, read_key_file};
@@ -20,16 +20,39 @@ pub struct ClusterOptions {
     /// The cluster file
     #[arg(long, value_name = "FILE", env = "DIMORA_CLUSTER", display_order = 90)]
     pub cluster: PathBuf,
+    /// Trust the file's updates without receipts if they have this digest, which must come from the
+    /// operators over a second channel
+    #[arg(
+        long,
+        value_name = "DIGEST",
+        env = "DIMORA_ACCEPT_UPDATES",
+        display_order = 95
+    )]
+    accept_updates: Option<Digest>,
 }
 
+/// The steps that make a cluster file's updates without receipts count.
+pub const UNPROVEN_ADVICE: &str = "run `dimora cluster update` while the nodes run, or else compare \
+    the digest that `dimora cluster show` prints for them with the operators', and pass it as \
+    `--accept-updates DIGEST`";
+
 impl ClusterOptions {
+    pub fn read(&self) -> Result<ClusterFile> {
+        let cluster = read_cluster_file(&self.cluster)?;
+        let Some(digest) = &self.accept_updates else {
+            return Ok(cluster);
+        };
+        (cluster.accept_updates(digest))
+            .with_context(|| format!("cannot accept {}", self.cluster.display()))
+    }
+
     /// Reads the file for a command that cannot fetch its updates.
     pub fn load(&self) -> Result<ClusterFile> {
-        let cluster = read_cluster_file(&self.cluster)?;
+        let cluster = self.read()?;
         if let Some(first) = cluster.unproven_updates().first() {
             print_diagnostic(format_args!(
                 "warning: the updates of {} from command {} on have no receipts and do not count; \
-                 run `dimora cluster update` while the nodes run",
+                 {UNPROVEN_ADVICE}",
                 self.cluster.display(),
                 first.command.sequence
             ));
@@ -39,10 +62,7 @@ impl ClusterOptions {
 
     /// Reads the file for a client, which adds the nodes' updates to it.
     pub fn create_context(&self) -> Result<Arc<ClusterContext>> {
-        Ok(follow_cluster_file(
-            read_cluster_file(&self.cluster)?,
-            &self.cluster,
-        ))
+        Ok(follow_cluster_file(self.read()?, &self.cluster))
     }
 }
 

@@ -1,10 +1,14 @@
-//! `dimora verify`: offline checks that need nothing but the cluster file.
+//! `dimora verify`: checks against the cluster file. Only evidence under a revoked key needs more.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context as _;
 use clap::{Args, Subcommand};
-use dimora_types::{ReceiptError, ReceiptFile, ReceiptFileError};
+use dimora_client::ClusterContext;
+use dimora_types::{
+    BlockCertificateError, ClusterFile, ReceiptError, ReceiptFile, ReceiptFileError,
+};
 use dimora_watchdog::EvidenceFile;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -14,10 +18,19 @@ use crate::files::read_text_file;
 use crate::options::ClusterOptions;
 use crate::output::{Output, format_time};
 use crate::receipt::describe_receipt;
-use crate::watchdog::format_verdict;
+use crate::status::create_observer;
+use crate::watchdog::{fetch_evidence, format_verdict};
 
 pub const RECEIPT_EXAMPLE: &str =
     "Example:\n  dimora verify receipt receipt.json --cluster demo/cluster.toml";
+
+/// The longest wait for each node that is asked to confirm evidence.
+const NODE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The evidence may be genuine, but whoever has stolen the key can make a false item (T2).
+#[derive(Debug, thiserror::Error)]
+#[error("it needs a revoked node key, and the nodes have not confirmed it: {0:#}")]
+struct UnconfirmedEvidence(anyhow::Error);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -49,10 +62,10 @@ pub struct EvidenceOptions {
 }
 
 impl Command {
-    pub fn run(self, output: Output) -> CommandResult {
+    pub async fn run(self, output: Output) -> CommandResult {
         match self {
-            Self::Receipt(options) => verify_receipt(&options, output),
-            Self::Evidence(options) => verify_evidence(&options, output),
+            Self::Receipt(options) => verify_receipt(&options, output).await,
+            Self::Evidence(options) => verify_evidence(&options, output).await,
             Self::Ledger(command) => command.run(output),
         }
     }
@@ -64,14 +77,14 @@ struct FileKind {
     fields: [&'static str; 2],
 }
 
-fn verify_file<File: DeserializeOwned, Proven>(
+async fn verify_file<File: DeserializeOwned, Proven>(
     path: &Path,
     FileKind {
         name,
         fields: [first, second],
     }: FileKind,
     output: Output,
-    verify: impl FnOnce(&File) -> anyhow::Result<Proven>,
+    verify: impl AsyncFnOnce(&File) -> anyhow::Result<Proven>,
 ) -> anyhow::Result<(Proven, File)> {
     let (text, path) = (read_text_file(path, name)?, path.display());
     let document: serde_json::Value =
@@ -81,17 +94,18 @@ fn verify_file<File: DeserializeOwned, Proven>(
         "{path} is not a {name}: it has no {first} and no {second}"
     );
     // The text is parsed again because a `Value` hides a repeated field, which could mislead.
-    let file = serde_json::from_str::<File>(&text).map_err(anyhow::Error::from);
-    file.and_then(|file| Ok((verify(&file)?, file)))
-        .or_else(|error| {
-            let (reason, advice) = classify_error(&error);
-            if output.is_json {
-                let report =
-                    json!({ "is_valid": false, "reason": reason, "error": error.to_string() });
-                output.print(&report, "")?;
-            }
-            Err(ExitStatus::Rejected.into_error(format!("invalid {name} {path}: {error}{advice}")))
-        })
+    let result = async {
+        let file = serde_json::from_str::<File>(&text)?;
+        anyhow::Ok((verify(&file).await?, file))
+    };
+    result.await.or_else(|error| {
+        let (reason, advice) = classify_error(&error);
+        if output.is_json {
+            let report = json!({ "is_valid": false, "reason": reason, "error": error.to_string() });
+            output.print(&report, "")?;
+        }
+        Err(ExitStatus::Rejected.into_error(format!("invalid {name} {path}: {error}{advice}")))
+    })
 }
 
 /// Returns the `reason` of a failed verification, and the end of its message.
@@ -101,6 +115,13 @@ fn classify_error(error: &anyhow::Error) -> (&'static str, &'static str) {
             "revoked_key",
             " (revoked_key); it proves nothing until `dimora receipt renew` has renewed it",
         ),
+        Some(ReceiptFileError::Receipt(ReceiptError::Certificate(
+            BlockCertificateError::UnprovenKey { .. },
+        ))) => (
+            "unproven_key",
+            " (unproven_key); it needs `dimora cluster update` or `--accept-updates`",
+        ),
+        None if error.is::<UnconfirmedEvidence>() => ("revoked_key", " (revoked_key)"),
         Some(ReceiptFileError::Receipt(ReceiptError::Certificate(_))) => (
             "invalid",
             "; if a node's key has changed, run `dimora cluster update` first",
@@ -109,13 +130,13 @@ fn classify_error(error: &anyhow::Error) -> (&'static str, &'static str) {
     }
 }
 
-fn verify_evidence(options: &EvidenceOptions, output: Output) -> CommandResult {
+async fn verify_evidence(options: &EvidenceOptions, output: Output) -> CommandResult {
     let cluster = options.cluster.load()?;
     let kind = FileKind {
         name: "file of evidence",
         fields: ["evidence", "verdict"],
     };
-    let verify = |file: &EvidenceFile| {
+    let verify = async |file: &EvidenceFile| {
         let verdict = file.verify(cluster.committee())?;
         // Only rule version 1 recorded evidence without endorsements, and it predates the nonce.
         let may_be_unendorsed = cluster.spec().nonce.is_none();
@@ -123,23 +144,42 @@ fn verify_evidence(options: &EvidenceOptions, output: Output) -> CommandResult {
             may_be_unendorsed || !verdict.endorsers.is_empty(),
             "no node endorses it"
         );
+        if file
+            .verify(&cluster.committee().without_revoked_keys())
+            .is_err()
+        {
+            confirm_evidence(file, &cluster).await?;
+        }
         Ok(verdict)
     };
-    let (verdict, _) = verify_file(&options.file, kind, output, verify)?;
+    let (verdict, _) = verify_file(&options.file, kind, output, verify).await?;
     let text = format!("Valid evidence.\n{}", format_verdict(&verdict, &cluster));
     output.print(&json!({ "is_valid": true, "verdict": verdict }), text)?;
     Ok(ExitStatus::Success)
 }
 
-fn verify_receipt(options: &ReceiptOptions, output: Output) -> CommandResult {
+/// Succeeds if f+1 nodes, under their current keys, have the same evidence in their ledgers.
+async fn confirm_evidence(file: &EvidenceFile, cluster: &ClusterFile) -> anyhow::Result<()> {
+    let client = create_observer(ClusterContext::new(cluster.clone()), NODE_TIMEOUT);
+    let view = file.evidence.view;
+    let recorded = (fetch_evidence(&client, view).await).map_err(UnconfirmedEvidence)?;
+    anyhow::ensure!(
+        recorded.is_some_and(|recorded| recorded.evidence == file.evidence),
+        "it needs a revoked node key, and is not what the nodes hold for view {view}"
+    );
+    Ok(())
+}
+
+async fn verify_receipt(options: &ReceiptOptions, output: Output) -> CommandResult {
     let cluster = options.cluster.load()?;
     let kind = FileKind {
         name: "receipt",
         fields: ["request", "certificate"],
     };
-    let (receipt, file) = verify_file(&options.file, kind, output, |file: &ReceiptFile| {
+    let (receipt, file) = verify_file(&options.file, kind, output, async |file: &ReceiptFile| {
         Ok(file.verify(&cluster)?)
-    })?;
+    })
+    .await?;
 
     let signers: Vec<_> = receipt
         .certificate

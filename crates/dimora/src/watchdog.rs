@@ -187,7 +187,7 @@ async fn wait_for_evidence(
 }
 
 /// Returns the first answer that f+1 nodes give, which may be that there is no evidence.
-async fn fetch_evidence(client: &Client, view: View) -> Result<Option<EvidenceFile>> {
+pub async fn fetch_evidence(client: &Client, view: View) -> Result<Option<EvidenceFile>> {
     let cluster = client.cluster();
     let committee = cluster.committee();
     let mut queries: FuturesUnordered<_> = committee

@@ -84,8 +84,8 @@ fn a_file_with_a_gap_is_refused() {
     let mut relinked = suspend;
     relinked.receipt.as_mut().unwrap().previous = change.command.compute_digest();
     assert!(get_error(&[change.clone(), relinked]).contains("invalid signature"));
-    let after_unproven = [change.command.into(), revoke];
-    assert!(get_error(&after_unproven).contains("which has no receipt"));
+    let after_unproven = load_file(&[change.command.into(), revoke]).unwrap();
+    assert!(after_unproven.updates().is_empty());
 }
 
 #[test]
@@ -174,6 +174,60 @@ fn a_file_extends_only_its_own_prefixes() {
     let fork = load_file(&[build_update(None, 2, action, &GENESIS_SIGNERS)]).unwrap();
     assert!(!long.is_extension_of(fork.spec()));
     assert!(!long.is_extension_of(&build_spec().with_random_nonce()));
+}
+
+#[test]
+fn updates_without_receipts_count_only_under_their_digest() {
+    let history = build_history();
+    let expected = load_file(&history[..2]).unwrap().compute_update_digest();
+    let mut updates = strip_receipts(&history[..2]);
+    updates.push(history[2].clone());
+    let file = load_file(&updates).unwrap();
+    assert_eq!(file.compute_unproven_digest(), Some(expected));
+    let accepted = file.accept_updates(&expected).unwrap();
+    assert_eq!(
+        accepted.committee(),
+        load_file(&history).unwrap().committee()
+    );
+    assert_eq!(accepted.updates(), updates);
+    assert!(
+        ClusterFile::from_toml(&accepted.to_toml())
+            .unwrap()
+            .updates()
+            .is_empty()
+    );
+
+    // A truncated file lacks the revocation, and a longer one has an update that nothing proves.
+    for length in [1, 3] {
+        let file = load_file(&strip_receipts(&history[..length])).unwrap();
+        let error = file.accept_updates(&expected).unwrap_err();
+        assert!(matches!(error, ClusterFileError::WrongUpdateDigest(_)));
+    }
+    let action = history[2].command.action.clone();
+    updates[2] = build_update(Some(&history[1]), 5, action, &[(0, 0x10), (1, 0x11)]);
+    let forged = load_file(&updates).unwrap();
+    assert!(forged.accept_updates(&expected).is_err());
+    assert_eq!(
+        forged.extend(&history[..2]).unwrap().updates(),
+        &history[..2]
+    );
+}
+
+#[test]
+fn an_unproven_key_neither_counts_nor_invalidates_a_certificate() {
+    let file = load_file(&strip_receipts(&build_history())).unwrap();
+    let verify = |signers| build_certificate(signers).verify(file.committee());
+    let (height, node) = (5, NodeId(1));
+    assert_eq!(
+        verify(&[(0, 0x10), (1, NEW_NODE_SEED)]),
+        Err(BlockCertificateError::UnprovenKey { height, node })
+    );
+    assert_eq!(verify(&[(0, 0x10), (1, NEW_NODE_SEED), (2, 0x12)]), Ok(()));
+    let committee = file.committee().without_revoked_keys();
+    assert_eq!(
+        committee.at_view(View(0)).get_accepted_keys(node).count(),
+        0
+    );
 }
 
 #[test]

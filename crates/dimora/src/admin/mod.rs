@@ -20,7 +20,7 @@ pub use self::action::describe_action;
 use self::command_file::{encode_command_file, print_command, read_command_file};
 use crate::cluster::store_updates;
 use crate::exit::{CommandResult, ExitStatus};
-use crate::files::{OutputFile, read_cluster_file, read_key_file};
+use crate::files::{OutputFile, read_key_file};
 use crate::options::{ClientOptions, ClusterOptions};
 use crate::output::{Output, print_diagnostic};
 
@@ -103,7 +103,7 @@ async fn print_sequence(options: &ClientOptions, output: Output) -> anyhow::Resu
     // The next command is created offline, from a file that should be current.
     let path = &options.cluster.cluster;
     let client = options
-        .create_current_client(read_cluster_file(path)?)
+        .create_current_client(options.cluster.read()?)
         .await?;
     if let Err(error) = store_updates(&client.cluster(), path) {
         print_diagnostic(format_args!("warning: {error:#}"));

@@ -15,7 +15,7 @@ use super::command_file::read_command_file;
 use super::fetch_next_sequence;
 use crate::cluster::store_updates;
 use crate::exit::{CommandResult, ExitStatus};
-use crate::files::{OutputFile, read_cluster_file};
+use crate::files::OutputFile;
 use crate::options::ClientOptions;
 use crate::output::{Output, print_diagnostic};
 
@@ -36,7 +36,7 @@ pub struct SubmitOptions {
 
 impl SubmitOptions {
     pub async fn submit_command(self, output: Output) -> CommandResult {
-        let stored = read_cluster_file(&self.client.cluster.cluster)?;
+        let stored = self.client.cluster.read()?;
         let copies = read_copies(&self.files, &stored)?;
         let client = self.client.create_current_client(stored).await?;
         let is_operator = matches!(client.submitter(), Some(Submitter::Operator(_)));

@@ -15,7 +15,6 @@ use serde_json::json;
 pub use self::init::{INIT_EXAMPLE, read_public_key};
 pub use self::store::{follow_cluster_file, store_updates};
 use crate::exit::{CommandResult, ExitStatus};
-use crate::files::read_cluster_file;
 use crate::options::{ClusterOptions, parse_duration};
 use crate::output::{Output, print_diagnostic};
 use crate::status::create_observer;
@@ -58,7 +57,7 @@ impl Command {
 impl UpdateOptions {
     async fn update_cluster_file(self) -> Result<ClusterFile> {
         let path = &self.cluster.cluster;
-        let client = create_observer(ClusterContext::new(read_cluster_file(path)?), self.timeout);
+        let client = create_observer(ClusterContext::new(self.cluster.read()?), self.timeout);
         client.update_cluster().await?;
         if let Some(last) = client.cluster().unproven_updates().last() {
             // The error below says more than this timeout does.
@@ -69,7 +68,8 @@ impl UpdateOptions {
         if let Some(first) = cluster.unproven_updates().first() {
             return Err(ExitStatus::Unknown.into_error(format!(
                 "the nodes have supplied no receipt for command {}, so its update does not count; \
-                 if it was cancelled, remove its [[update]] table, and otherwise see the nodes' logs",
+                 if it was cancelled, remove its [[update]] table; if fewer than f+1 nodes have their \
+                 first key, all parties need `--accept-updates`; otherwise see the nodes' logs",
                 first.command.sequence
             )));
         }
@@ -88,6 +88,7 @@ fn print_cluster(cluster: &ClusterFile, output: Output) -> Result<()> {
         cluster.compute_update_digest(),
     );
     let unproven_count = cluster.unproven_updates().len();
+    let unproven_digest = cluster.compute_unproven_digest();
     let report = json!({
         "name": name,
         "cluster_id": id,
@@ -100,6 +101,7 @@ fn print_cluster(cluster: &ClusterFile, output: Output) -> Result<()> {
         "update_sequence": sequence,
         "update_digest": digest,
         "unproven_update_count": unproven_count,
+        "unproven_update_digest": unproven_digest,
     });
     let mut text = format!(
         "Cluster    {name}\nId         {id}\nUpdate     {sequence}, with digest {digest}\n\
@@ -107,8 +109,10 @@ fn print_cluster(cluster: &ClusterFile, output: Output) -> Result<()> {
          Operators  {threshold} of {operator_count} must sign\nId window  {}",
         humantime::format_duration(cluster.id_window())
     );
-    if unproven_count > 0 {
-        text += &format!("\nIgnored    {unproven_count} updates without a receipt");
+    if let Some(digest) = unproven_digest {
+        text += &format!(
+            "\nIgnored    {unproven_count} updates without a receipt, with digest {digest}"
+        );
     }
     output.print(&report, text)
 }

@@ -37,7 +37,7 @@ pub fn store_updates(cluster: &ClusterFile, path: &Path) -> Result<()> {
         ensure!(metadata.is_file(), "it is not a regular file");
         let text = read_text_file(&path, "cluster file")?;
         let stored: ClusterSpec = parse_toml(&text)?;
-        let last_stored = stored.split_updates().0.last();
+        let last_stored = stored.split_updates(cluster.accepted_count()).0.last();
         if last_stored.map_or(0, |it| it.command.sequence) >= cluster.chain().last_sequence() {
             return Ok(());
         }
@@ -47,18 +47,19 @@ pub fn store_updates(cluster: &ClusterFile, path: &Path) -> Result<()> {
         );
         ensure!(!metadata.permissions().readonly(), "it is read-only");
         let file = OutputFile::create_replacement(&path)?;
-        file.commit(format_file(text, stored, &cluster.spec().updates)?.as_bytes())
+        file.commit(format_file(text, stored, cluster)?.as_bytes())
     };
     write().with_context(|| format!("cannot update {}", path.display()))
 }
 
-/// Returns `text`, whose content is `stored`, with `updates` in place of its own.
-fn format_file(text: String, mut stored: ClusterSpec, updates: &[ClusterUpdate]) -> Result<String> {
+/// Returns `text`, whose content is `stored`, with the updates of `cluster`.
+fn format_file(text: String, mut stored: ClusterSpec, cluster: &ClusterFile) -> Result<String> {
     #[derive(Serialize)]
     struct Tables<'a> {
         update: &'a [ClusterUpdate],
     }
-    let (proven, unproven) = stored.split_updates();
+    let updates = &cluster.spec().updates;
+    let (proven, unproven) = stored.split_updates(cluster.accepted_count());
     let (update, is_appendable) = (&updates[proven.len()..], unproven.is_empty());
     stored.updates.truncate(proven.len());
     stored.updates.extend_from_slice(update);

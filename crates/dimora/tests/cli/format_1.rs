@@ -6,6 +6,9 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt as _;
 use std::process::Command;
 
+use dimora_types::{ClusterFile, NodeId, Proof, SecretKey, Signed};
+use dimora_watchdog::EvidenceFile;
+
 use crate::fixture::{Fixture, allocate_ports, format_id, wait_until};
 
 const FIXTURE_BASE_PORT: u16 = 9300;
@@ -101,6 +104,38 @@ fn receipts_and_evidence_verify() {
         let path = entry.unwrap().path();
         run_with_cluster(&fixture, &format!("verify receipt {}", path.display())).expect_code(0);
     }
+}
+
+#[test]
+fn a_revoked_key_alone_proves_no_evidence() {
+    let fixture = start_fixture();
+    let verify = |name: &str| run_with_cluster(&fixture, &format!("verify evidence {name}"));
+    let cluster = ClusterFile::from_toml(&fixture.read_file("cluster.toml")).unwrap();
+    let key = SecretKey::from_text(&fixture.read_file("node-3-former.key")).unwrap();
+    let genuine = fixture.read_file("evidence/view-0.json");
+    let mut evidence = serde_json::from_str::<EvidenceFile>(&genuine)
+        .unwrap()
+        .evidence;
+    let Proof::Complaints(complaints) = &mut evidence.proof else {
+        panic!("view 0 ended by complaints");
+    };
+    let complaint = complaints
+        .iter_mut()
+        .find(|it| it.signer() == NodeId(3))
+        .unwrap();
+    let mut content = complaint.content().clone();
+    content.finding.measured_ms = 60_000;
+    *complaint = Signed::sign(content, NodeId(3), &key, cluster.cluster_id()).into();
+    let forged = EvidenceFile::new(evidence, cluster.committee()).unwrap();
+    fixture.write_file("forged.json", &serde_json::to_string(&forged).unwrap());
+
+    verify("forged.json").expect_error(1, "not what the nodes hold");
+    verify("evidence/view-0.json").expect_code(0);
+    fixture.run("local stop --dir .").expect_code(0);
+    for name in ["forged.json", "evidence/view-0.json"] {
+        assert_eq!(verify(name).expect_json(1)["reason"], "revoked_key");
+    }
+    verify("evidence/view-1.json").expect_code(0);
 }
 
 #[test]

@@ -189,7 +189,7 @@ fn end_view(cluster: &Fixture) -> u64 {
     view
 }
 
-fn replace_key(cluster: &Fixture, node: u64) {
+pub fn replace_key(cluster: &Fixture, node: u64) {
     cluster
         .run(&format!("keygen --output new-{node}.key"))
         .expect_code(0);

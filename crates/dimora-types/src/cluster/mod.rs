@@ -4,7 +4,10 @@
 //! whose files differ in more than addresses and updates cannot talk to each other.
 //!
 //! Only an update with a receipt counts. An *unproven* one, from a file that was written before
-//! updates had receipts, grants nothing, but a node key that it revokes is not trusted either.
+//! updates had receipts, grants nothing, but a node key that it revokes is not trusted either. A
+//! party can accept such updates by their digest, which must come from outside the file.
+
+mod acceptance;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +22,7 @@ use crate::cluster_spec::{CLUSTER_FORMAT_VERSION, ClusterSpec, NodeSpec};
 use crate::cluster_update::{ClusterUpdate, UpdateError};
 use crate::committee::{Committee, CommitteeError};
 use crate::directory::Directory;
-use crate::hash::{Digest, hash_value};
+use crate::hash::Digest;
 use crate::ids::NodeId;
 use crate::money::Money;
 use crate::node_table::{NodeTable, is_socket_address};
@@ -49,6 +52,10 @@ pub enum ClusterFileError {
     TooManyCurrencies(usize),
     #[error("update {sequence}: {cause}")]
     Update { sequence: u64, cause: UpdateError },
+    #[error(
+        "its updates without receipts are not those with the accepted digest {0}; use the operators' file"
+    )]
+    WrongUpdateDigest(Digest),
 }
 
 /// Cloning is cheap.
@@ -61,6 +68,8 @@ pub struct ClusterFile {
     proven: UpdateChain,
     /// `proven` with the unproven updates.
     claimed: UpdateChain,
+    /// The number of leading updates that count without receipts.
+    accepted_count: usize,
 }
 
 impl ClusterFile {
@@ -89,7 +98,7 @@ impl ClusterFile {
         check_amounts(&spec.banks)?;
         let genesis_directory = Arc::new(build_genesis_directory(&spec)?);
         let mut proven = UpdateChain::new(*committee.cluster_id(), genesis_directory.clone());
-        let (proven_updates, unproven_updates) = spec.split_updates();
+        let (proven_updates, unproven_updates) = spec.split_updates(0);
         for update in proven_updates {
             proven.apply_update(update, &[])?;
         }
@@ -103,6 +112,7 @@ impl ClusterFile {
             genesis_directory,
             proven,
             claimed,
+            0,
         ))
     }
 
@@ -112,15 +122,18 @@ impl ClusterFile {
         genesis_directory: Arc<Directory>,
         proven: UpdateChain,
         claimed: UpdateChain,
+        accepted_count: usize,
     ) -> Self {
-        let table = proven.directory().nodes();
+        let (table, claimed_table) = (proven.directory().nodes(), claimed.directory().nodes());
+        let committee = committee.with_keys(table).with_revocations(claimed_table);
         Self {
-            committee: (committee.with_keys(table)).with_revocations(claimed.directory().nodes()),
+            committee: committee.with_unproven_keys(claimed_table),
             nodes: apply_node_table(&spec, table).into(),
             spec: Arc::new(spec),
             genesis_directory,
             proven,
             claimed,
+            accepted_count,
         }
     }
 
@@ -137,9 +150,16 @@ impl ClusterFile {
         let mut claimed = proven.clone();
         let unproven_updates = self.unproven_updates().iter();
         let remaining = unproven_updates.filter(|update| claimed.apply_unproven(update).is_ok());
-        let all_updates = self.updates().iter().chain(updates).chain(remaining);
+        // A receipt in the tail is unchecked, so it must not come to follow the proven updates.
+        let remaining = remaining.map(|update| update.command.clone().into());
+        let all_updates = self
+            .updates()
+            .iter()
+            .chain(updates)
+            .cloned()
+            .chain(remaining);
         let spec = ClusterSpec {
-            updates: all_updates.cloned().collect(),
+            updates: all_updates.collect(),
             ..self.spec().clone()
         };
         let genesis_directory = self.genesis_directory.clone();
@@ -149,6 +169,7 @@ impl ClusterFile {
             genesis_directory,
             proven,
             claimed,
+            self.accepted_count,
         ))
     }
 
@@ -162,7 +183,7 @@ impl ClusterFile {
     /// Returns true if `spec` is of this cluster, and this file has each of its proven updates.
     pub fn is_extension_of(&self, spec: &ClusterSpec) -> bool {
         let get_digest = |update: &ClusterUpdate| update.command.compute_digest();
-        let (earlier, _) = spec.split_updates();
+        let (earlier, _) = spec.split_updates(self.accepted_count);
         let own_digests = self.updates().iter().take(earlier.len()).map(get_digest);
         spec.compute_cluster_id() == *self.cluster_id()
             && own_digests.eq(earlier.iter().map(get_digest))
@@ -246,12 +267,12 @@ impl ClusterFile {
 
     /// The updates that count.
     pub fn updates(&self) -> &[ClusterUpdate] {
-        self.spec.split_updates().0
+        self.spec.split_updates(self.accepted_count).0
     }
 
     /// The updates that do not count, because they have no receipt.
     pub fn unproven_updates(&self) -> &[ClusterUpdate] {
-        self.spec.split_updates().1
+        self.spec.split_updates(self.accepted_count).1
     }
 
     /// The state after [`Self::updates`].
@@ -261,12 +282,12 @@ impl ClusterFile {
 
     /// Covers the cluster id, the last update and all members, for people to compare.
     pub fn compute_update_digest(&self) -> Digest {
-        let content = (
-            self.cluster_id(),
-            self.proven.last_digest(),
-            self.directory(),
-        );
-        hash_value("dimora/members/1", &content)
+        self.proven.compute_digest()
+    }
+
+    /// The number of leading updates that [`Self::accept_updates`] has made count.
+    pub fn accepted_count(&self) -> usize {
+        self.accepted_count
     }
 
     pub fn id_window(&self) -> Duration {
