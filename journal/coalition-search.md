@@ -69,3 +69,25 @@ wait as a share of its bound.
 Windows cannot shrink without limit, because a window must hold 5 s of proposals and the watchdog's times are constants.
 A quarter keeps a proposal every 40 ms. The longer intervals lengthen every wait, so a result is repeated at production
 scale before it is quoted.
+
+## What it found in the fixed core
+
+| finding | wait | outcome |
+|---|---|---|
+| A member certifies a request in its own lane, so correct nodes queue no copy of the resend. After one hostile term its successor covers the backlog with a new epoch, which abandons the batch, and the request waits out a second term. | 8.3 s at 13 nodes | fixed (`hostile-master.md`); the same trial then waits 4.7 s |
+| The same with one primary, which holds the batch for just over the cooldown's margin. | 4.8 s | fixed; 4.0 s |
+| Members drop requests as entry nodes, and the primary stalls afterwards. | 4.5 s, against a bound of 4.2 s | open |
+
+Nobody had listed the first. `hide_tip` was written to hide a certificate, and the search used only its side effect, the
+new epoch. It reached 7.7 s within 73 trials at 13 nodes.
+
+The number of trials to a planted bug varies widely with small changes to the code: 58 and 182 for the stacked windows,
+472 and 602 for the two new-view messages, 243, 1,874 and 95 for the discarded certificate, and 184 and 302 for the fork.
+The objectives give no gradient towards an invariant, so those are mostly found by the random half.
+
+## The scenario files at a small load
+
+13 processes at 400 requests/s, on 32 cores at a load average of 50 to 100. Seven of the eight files met their limits,
+with waits of 1.0 to 2.6 s. Two of those had first failed with a correct master replaced, in runs whose latency was about
+1 s or more before the attack began. `keep-full-lanes` failed both of its runs, with 17.0 and 15.9 s, and in the second the
+correct master resigned. The nodes had under 6 cores in all, so these runs cannot separate the attack from the host.
