@@ -191,7 +191,7 @@ impl Assembler {
         let known = self.archive.proposals.draw_value(&mut context.random)?;
         let mut fork = Proposal {
             parent: context.random.choose_value(&[known.parent, known.tip()]),
-            time: known.time.map(|time| Timestamp(time.0 + 1)),
+            time: known.time.map(|time| Timestamp(time.0.saturating_add(1))),
             ..known.content().clone()
         };
         let batch = self.archive.batches.draw_value(&mut context.random)?;

@@ -55,7 +55,7 @@ impl Inflate {
             .filter(|it| !it.instance.is_master());
         let (known, primary) =
             backups.find_map(|it| Some((it, self.signers.find_identity(it.signer())?)))?;
-        let height = known.height() + self.sent_count;
+        let height = known.height().checked_add(self.sent_count)?;
         let parents = [known.parent, known.tip(), Tip { height, digest }];
         Some(PeerMessage::Proposal(primary.sign(Proposal {
             parent: context.random.choose_value(&parents),
