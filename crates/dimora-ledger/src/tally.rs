@@ -6,7 +6,7 @@
 //! statements count together: see [`Cause::supports`].
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +23,9 @@ pub(crate) struct Tally {
     /// The time of the first block of a later view that found this tally.
     pub ended_at: Option<Timestamp>,
     pub endorsements: BTreeMap<NodeId, Arc<Signed<Endorsement>>>,
+    /// The endorsers that had only their own complaint. They followed other votes, whose cause they
+    /// could not see.
+    followers: BTreeSet<NodeId>,
     /// The newest complaint of each signer, so that a stored one never displaces a live one.
     complaints: BTreeMap<NodeId, Arc<Signed<Complaint>>>,
     /// The first proof of each other cause.
@@ -32,11 +35,15 @@ pub(crate) struct Tally {
 impl Tally {
     /// The caller has verified the signatures of both.
     pub fn add_submission(&mut self, endorsement: Arc<Signed<Endorsement>>, proof: Proof) {
-        self.endorsements.insert(endorsement.signer(), endorsement);
+        let endorser = endorsement.signer();
+        self.endorsements.insert(endorser, endorsement);
         let Proof::Complaints(complaints) = proof else {
             self.proofs.entry(proof.get_cause()).or_insert(proof);
             return;
         };
+        if complaints.len() == 1 {
+            self.followers.insert(endorser);
+        }
         for complaint in complaints {
             let known = self.complaints.get(&complaint.signer());
             if known.is_none_or(|known| known.issued_at < complaint.issued_at) {
@@ -45,8 +52,8 @@ impl Tally {
         }
     }
 
-    /// Returns the proof to record at `time`: that of the cause with the most endorsements, once
-    /// they are a quorum, or are f+1 after [`ENDORSEMENT_TIMEOUT`].
+    /// Returns the proof to record at `time`: that of a cause whose endorsements are a quorum, or are
+    /// f+1 after [`ENDORSEMENT_TIMEOUT`]. Of several, it is the one that the most nodes saw proven.
     pub fn build_proof(&self, committee: &Committee, time: Timestamp) -> Option<Proof> {
         let waited = Duration::from_millis(time.0.abs_diff(self.ended_at?.0));
         let required = if waited < ENDORSEMENT_TIMEOUT {
@@ -65,8 +72,14 @@ impl Tally {
             .keys()
             .copied()
             .chain(has_complaints.then_some(Cause::Complaints));
-        let counts = causes.map(|cause| (list_endorsements(cause).count(), cause));
-        let (_, cause) = counts.max().filter(|(count, _)| *count >= required)?;
+        let count_witnesses = |cause| {
+            list_endorsements(cause)
+                .filter(|it| !self.followers.contains(&it.signer()))
+                .count()
+        };
+        let cause = causes
+            .filter(|cause| list_endorsements(*cause).count() >= required)
+            .max_by_key(|cause| (count_witnesses(*cause), *cause))?;
         let proof = match self.proofs.get(&cause) {
             Some(proof) => proof.clone(),
             None => Proof::Complaints(self.select_complaints(committee.quorum())),

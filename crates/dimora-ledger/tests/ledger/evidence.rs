@@ -127,6 +127,21 @@ fn stored_complaints_do_not_turn_a_handover_into_a_replacement() {
     assert_eq!(end_view(&mut fixture).unwrap().rule, Rule::Handover);
 }
 
+/// Node 2 was cut off and complained, and then followed the votes for the handover.
+#[test]
+fn stored_complaints_and_a_follower_do_not_outweigh_a_handover() {
+    let mut fixture = Fixture::new();
+    let stored = build_complaints(&fixture, &[1, 2, 3], Rule::NoProgress);
+    submit_evidence(&mut fixture, 3, &stored);
+    let own = build_complaints(&fixture, &[2], Rule::Unreachable);
+    submit_evidence(&mut fixture, 2, &own);
+    let resignation = build_evidence(&fixture, 0, 0);
+    for node in [0, 1] {
+        submit_evidence(&mut fixture, node, &resignation);
+    }
+    assert_eq!(end_view(&mut fixture).unwrap().rule, Rule::Handover);
+}
+
 #[test]
 fn stored_complaints_do_not_displace_live_ones() {
     for order in [[0, 1], [1, 0]] {
