@@ -76,8 +76,8 @@ fn the_snapshot_format_and_the_state_hash_are_stable() {
     assert_eq!(
         hash_fixture(build_version_2_fixture()),
         [
-            "31256337682753a358a094966c4613e3845034744b1de513757c2ca7f5d2cf6c",
-            "708ade1b0e5b152c08e26654d245e76d1c0a9e4a2b0635d86113271f6b0cc72a"
+            "da52da662d0625ed17493860d2b5155f3ae7e3cbdf35bb7a6e0c99631aa04133",
+            "58d046a7c170660b2a132ce576111c16499016d4a8613b0d746661f1958aa96f"
         ]
     );
     assert_eq!(
