@@ -57,6 +57,11 @@ impl Clocks {
         self.get_age(time) > MAX_AGE - 2 * MAX_SKEW
     }
 
+    /// Returns true if a correct primary whose clock agrees with this one has not just chosen `time`.
+    pub fn is_backdated(&self, time: Timestamp) -> bool {
+        self.get_age(time) > MAX_SKEW * 3 / 2
+    }
+
     fn get_age(&self, time: Timestamp) -> Duration {
         let latest = self.own.max(self.get_attested_time().unwrap_or(self.own));
         latest.duration_since(time)
@@ -78,10 +83,12 @@ impl Clocks {
     }
 
     /// Returns true if the clocks have moved so far that voters no longer admit `time`, which this
-    /// node has proposed.
+    /// node has proposed. A time that is not ahead of the own clock is never too early: f nodes can
+    /// switch the choice between that clock and the median, and late announcements lower the median.
     pub fn is_proposed_time_stale(&self, time: Timestamp) -> bool {
         self.choose_proposal_time().is_some_and(|current| {
-            current.duration_since(time) > MAX_AGE || time.duration_since(current) > MAX_SKEW
+            current.duration_since(time) > MAX_AGE
+                || time.duration_since(current.max(self.own)) > MAX_SKEW
         })
     }
 

@@ -254,10 +254,6 @@ impl Watchdog {
 
     /// Times the newest batches that a backup is the first instance to commit.
     fn measure_ordering_latency(&mut self, heights: &[Height], time: Duration) {
-        // A commit that spans a view change measures the view change.
-        if self.liveness_rules.is_takeover_pending() {
-            return;
-        }
         let lanes = self.lanes.iter_mut().zip(heights);
         let latencies = (lanes.zip(&self.committed_heights[0]))
             .filter(|((lane, height), master_height)| {

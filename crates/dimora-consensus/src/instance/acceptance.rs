@@ -54,6 +54,14 @@ impl Instance {
         (self.committed_height() + self.window).max(base_height + 1)
     }
 
+    /// Returns the height that f+1 nodes have prepared. One of them is correct, and has validated it.
+    pub fn find_vouched_height(&self) -> Height {
+        let voter_count = self.committee.weak_quorum();
+        (self.chain.as_ref())
+            .and_then(|chain| (self.prepares).find_height(chain, voter_count, |it| it.tip.height))
+            .unwrap_or(0)
+    }
+
     /// Extends the accepted part of the chain over the proposals that are valid and within the limits.
     pub fn accept_proposals(
         &mut self,
@@ -67,11 +75,7 @@ impl Instance {
         if let Some(chain) = &self.chain
             && self.accepted_height < chain.tip().height
         {
-            // One of f+1 voters is correct, and has done the validation.
-            let voter_count = self.committee.weak_quorum();
-            let vouched_height = (self.prepares)
-                .find_height(chain, voter_count, |vote| vote.tip.height)
-                .unwrap_or(0);
+            let vouched_height = self.find_vouched_height();
             let last_height = chain.tip().height.min(self.get_depth_limit());
             while self.accepted_height < last_height
                 && (self.accepted_height < vouched_height
@@ -127,14 +131,16 @@ impl Instance {
         (self.chain.as_ref()).is_some_and(|chain| chain.tip().height > self.accepted_height)
     }
 
-    /// Returns the tips that the chain adds above `height` and that this node cannot prove, in the
-    /// order of their proposals.
-    pub fn list_unproven_tips_above(
+    /// Returns the tips that the chain adds above `height` and up to `last_height` and that this node
+    /// cannot prove, in the order of their proposals.
+    pub fn list_unproven_tips(
         &self,
         height: Height,
+        last_height: Height,
         lanes: &[Lane],
     ) -> impl Iterator<Item = (NodeId, Tip)> {
-        self.get_proposals_above(height).flat_map(|proposal| {
+        let proposals = self.get_proposals_above(height);
+        (proposals.take_while(move |it| it.height() <= last_height)).flat_map(|proposal| {
             let parent = self.proposals.get_cut(proposal.parent).into_iter();
             parent.flat_map(|parent| list_unproven_tips(parent, &proposal.cut, lanes))
         })

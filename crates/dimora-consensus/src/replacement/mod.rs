@@ -108,7 +108,10 @@ impl Replica {
             .push(record);
     }
 
+    /// A vote for a proposal that the other nodes find stale suspends no backup vote, or the primary
+    /// could stop the backups through one node.
     fn update_master_stall(&mut self) {
+        let is_acceptable = !self.holds_expiring_proposal();
         let (master, uptime) = (self.master(), self.now.uptime);
         let (voted_height, committed_height) =
             (master.votes().prepare.height, master.committed_height());
@@ -119,6 +122,6 @@ impl Replica {
                 .or(Some((voted_height, uptime)).filter(is_uncommitted));
         state.is_master_stalled = state
             .uncommitted
-            .is_some_and(|(_, since)| uptime >= since + STALL_TIMEOUT);
+            .is_some_and(|(_, since)| is_acceptable && uptime >= since + STALL_TIMEOUT);
     }
 }

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use dimora_types::{Evidence, ForcedResignation, Proof, Resignation, ResignationReason, View};
+use dimora_types::{
+    Evidence, ForcedResignation, Height, Proof, Resignation, ResignationReason, View,
+};
 
 use crate::replica::Replica;
 
@@ -51,7 +53,8 @@ impl Replica {
         let required_heights =
             (progress.proposed_height).and_then(|height| master.get_required_heights(height));
         let mut pairs = self.lanes.iter().zip(required_heights.unwrap_or_default());
-        let mut tips = master.list_unproven_tips_above(progress.prepared_height, &self.lanes);
+        let mut tips =
+            master.list_unproven_tips(progress.prepared_height, Height::MAX, &self.lanes);
         pairs.any(|(lane, height)| lane.certified().height < height) || tips.next().is_some()
     }
 }

@@ -8,6 +8,7 @@ use dimora_types::{
     SignedProposal, Tip,
 };
 
+use super::time::AcceptedTimes;
 use super::{MessageResult, Replica};
 use crate::api::{CutContext, CutPolicy, Recipient};
 use crate::committed::CommitProof;
@@ -19,6 +20,7 @@ pub struct Proposer {
     ready_at: Vec<Duration>,
     /// The master proposal that the watchdog last heard of.
     pub reported_tip: Tip,
+    pub(super) accepted_times: AcceptedTimes,
 }
 
 impl Proposer {
@@ -27,6 +29,7 @@ impl Proposer {
             policy,
             ready_at: vec![Duration::ZERO; instance_count],
             reported_tip: Tip::GENESIS,
+            accepted_times: AcceptedTimes::default(),
         }
     }
 }
@@ -115,6 +118,7 @@ impl Replica {
             };
             self.instances[id.index()].accept_proposals(&self.lanes, admits_time, self.now.uptime);
             if id.is_master() {
+                self.check_accepted_times();
                 self.report_accepted_proposal();
                 self.relay_first_proposal();
             }

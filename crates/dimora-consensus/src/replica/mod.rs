@@ -28,6 +28,7 @@ mod restore;
 mod serve;
 mod statements;
 mod time;
+mod tip_search;
 mod verification;
 mod view_change;
 

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dimora_types::{
-    Committee, Fetch, Height, InstanceId, InstanceProgress, InstanceView, MAX_FETCHED_TIP_COUNT,
-    NodeId, PeerMessage, Tip,
+    Committee, Fetch, Height, InstanceId, InstanceProgress, InstanceView, NodeId, PeerMessage, Tip,
 };
 
 use super::Replica;
+use super::tip_search::TipFetch;
 use crate::api::Recipient;
 use crate::budget::Budget;
 use crate::lane::StoredBatch;
@@ -48,15 +48,7 @@ pub struct Repair {
     certificates: Vec<RepairTimer<Height>>,
     instances: Vec<[RepairTimer<InstancePosition>; 3]>,
     ancestors: RepairTimer<Height>,
-    tip_fetches: Vec<Option<TipFetch>>,
-}
-
-/// The state of the search for the certificate of one tip, which blocks an instance's chain.
-#[derive(Clone, Copy, Debug)]
-struct TipFetch {
-    tip: (NodeId, Tip),
-    next_fetch_at: Duration,
-    has_asked_primary: bool,
+    pub(super) tip_fetches: Vec<Option<TipFetch>>,
 }
 
 impl Repair {
@@ -189,45 +181,6 @@ impl Replica {
             }
             for peer in sources {
                 self.send_fetch(peer, Fetch::Instance { instance, progress });
-            }
-        }
-    }
-
-    /// Asks a primary to prove the tips that it has proposed, since hostile nodes may have sent their
-    /// acks to it alone. If that fails, asks every node that claims to have accepted them (W7). At
-    /// most 2f do, or their prepare votes would vouch for the proposal.
-    fn fetch_proposal_certificates(&mut self) {
-        let uptime = self.now.uptime;
-        for index in 0..self.instances.len() {
-            let instance = &self.instances[index];
-            let tips: Vec<_> = instance
-                .list_unproven_tips_above(instance.accepted_height(), &self.lanes)
-                .take(MAX_FETCHED_TIP_COUNT)
-                .collect();
-            let state = &mut self.repair.tip_fetches[index];
-            state.take_if(|fetch| tips.first() != Some(&fetch.tip));
-            let Some(&tip) = tips.first() else { continue };
-            let fetch = state.get_or_insert(TipFetch {
-                tip,
-                next_fetch_at: uptime + self.config.tick_interval,
-                has_asked_primary: false,
-            });
-            if uptime < fetch.next_fetch_at {
-                continue;
-            }
-            let mut sources = BTreeSet::from([instance.primary()]);
-            if fetch.has_asked_primary {
-                let acceptors = self.peers.get_responsive(uptime).filter(|(_, progress)| {
-                    let theirs = &progress.instances[index];
-                    theirs.view == instance.view()
-                        && theirs.accepted_height > instance.accepted_height()
-                });
-                sources.extend(acceptors.map(|(node, _)| node));
-            }
-            (fetch.next_fetch_at, fetch.has_asked_primary) = (uptime + RETRY_INTERVAL, true);
-            let heights: Vec<_> = tips.iter().map(|(lane, tip)| (*lane, tip.height)).collect();
-            for peer in sources {
-                self.send_fetch(peer, Fetch::Tips(heights.clone()));
             }
         }
     }

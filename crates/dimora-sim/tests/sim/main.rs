@@ -10,6 +10,8 @@ mod diagnosis;
 mod disk_faults;
 mod evidence;
 mod fetch_preemption;
+mod framing;
+mod hidden_tips;
 mod hostile_nodes;
 mod hostile_requests;
 mod key_change;

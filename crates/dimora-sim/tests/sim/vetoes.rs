@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dimora_consensus::Recipient;
 use dimora_sim::adversary::{Behavior, Context, Verdict};
@@ -68,6 +69,66 @@ fn proposal_that_only_one_node_gets_before_it_is_stale_is_no_veto() -> TestResul
     let replacements = &simulation.record().replacements;
     let rules: Vec<_> = replacements.iter().map(|it| it.rule).collect();
     assert_eq!(rules, [Some(Rule::Lag)]);
+    Ok(())
+}
+
+/// Orders nothing from `STALL_START` on, and casts no backup vote.
+#[derive(Default)]
+struct StallIdleMaster {
+    /// The node that first gets an empty proposal, which is stale when the others have fetched it.
+    witness: Option<NodeId>,
+    last_proposal: Option<Arc<SignedProposal>>,
+}
+
+const STALL_START: Duration = from_s(2);
+
+impl Behavior for StallIdleMaster {
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
+        match message {
+            PeerMessage::Progress(_) => Verdict::Pass,
+            _ if context.now.uptime >= STALL_START => Verdict::Drop,
+            PeerMessage::Proposal(proposal) if proposal.instance.is_master() => {
+                self.last_proposal = Some(proposal.clone());
+                Verdict::Pass
+            }
+            _ => Verdict::Pass,
+        }
+    }
+
+    fn handle_tick(&mut self, context: &mut Context) {
+        if context.now.uptime >= STALL_START
+            && let Some((witness, parent)) = self.witness.take().zip(self.last_proposal.take())
+        {
+            let proposal = context.identity.sign(Proposal {
+                parent: parent.tip(),
+                time: Some(Timestamp(context.now.wall.0 - 4950)),
+                ..Proposal::clone(&parent)
+            });
+            context.send_message(Recipient::Node(witness), PeerMessage::Proposal(proposal));
+        }
+    }
+}
+
+#[test]
+fn vote_for_a_nearly_stale_proposal_does_not_stop_the_backups() -> TestResult {
+    let mut waits = Vec::new();
+    for witness in [None, Some(NodeId(3))] {
+        let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
+        let primary = simulation.get_master_primary();
+        simulation.mark_faulty(primary);
+        let behavior = StallIdleMaster {
+            witness,
+            ..StallIdleMaster::default()
+        };
+        add_behavior(&simulation, primary, behavior);
+        simulation.run_for(STALL_START - from_ms(200))?;
+        simulation.submit_probe(NodeId(1));
+        simulation.run_for(from_ms(1250))?;
+        let (request, sent_at) = (simulation.submit_probe(NodeId(1)), simulation.now());
+        assert!(simulation.run_until(from_s(5), |s| !s.is_pending(&request))?);
+        waits.push(simulation.now() - sent_at);
+    }
+    assert!(waits[1] < waits[0] + from_ms(100), "{waits:?}");
     Ok(())
 }
 

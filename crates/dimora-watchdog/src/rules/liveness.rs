@@ -72,8 +72,13 @@ impl LivenessRules {
         self.takeover.take_if(is_covered);
     }
 
+    /// During a takeover a sample may span the view change, so it can only shorten the timeout. It must
+    /// do that, since all earlier samples may come from a hostile lane.
     pub fn record_ordering_latency(&mut self, latency: Duration) {
-        self.ordering_latency = (self.ordering_latency + latency) / 2;
+        match self.takeover {
+            Some(_) => self.limit_ordering_latency(latency),
+            None => self.ordering_latency = (self.ordering_latency + latency) / 2,
+        }
     }
 
     pub fn limit_ordering_latency(&mut self, latency: Duration) {

@@ -141,3 +141,25 @@ fn lane_whose_batches_are_ordered_slowly_does_not_lengthen_the_new_view_timeout(
     observer.watchdog.record_view(View(1), observer.now);
     assert_eq!(observer.run(5000, propose_nothing).unwrap().0, 500);
 }
+
+/// The primary orders every other lane in time and resigns, so no correct lane is waiting at first.
+#[test]
+fn lane_that_starts_to_wait_in_the_new_view_shortens_an_inflated_timeout() {
+    for delay_ms in [100, 1000] {
+        let mut observer = Observer::new();
+        observer.backup_count = 0;
+        let held_height = observer.height;
+        let hold_lane = |_, heights: &mut [u64]| {
+            heights[0] = held_height;
+            true
+        };
+        assert_eq!(observer.run(delay_ms, hold_lane), None);
+        let mut heights = [0; LANE_COUNT];
+        heights[0] = held_height + 1;
+        (observer.watchdog).record_commit(InstanceId(1), &heights, observer.now);
+        observer.watchdog.record_view(View(1), observer.now);
+        observer.backup_count = 4;
+        let (timeout_ms, _) = observer.run(5000, propose_nothing).unwrap();
+        assert_eq!(timeout_ms, 500, "delay_ms: {delay_ms}");
+    }
+}

@@ -1,0 +1,112 @@
+//! Ways in which hostile nodes could get a correct primary replaced, or make it resign.
+
+use std::sync::Arc;
+
+use dimora_sim::adversary::coalition::{Strategy, Tactic};
+use dimora_sim::adversary::{Behavior, Context, Verdict};
+use dimora_sim::{Fault, LinkConditions, Load, Simulation, SimulationConfig, Violation};
+use dimora_types::{NodeId, PeerMessage, Progress, Rule, Timestamp};
+
+use crate::support::*;
+
+const HOSTILE_NODE: NodeId = NodeId(2);
+const SLOW_NODE: NodeId = NodeId(3);
+
+fn start_loaded_cluster() -> Result<Simulation, Violation> {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
+    simulation.check_progress(from_s(5))?;
+    simulation.start_load(Load::new(30.0));
+    simulation.run_for(from_ms(500))?;
+    Ok(simulation)
+}
+
+fn list_rules(simulation: &Simulation) -> Vec<Option<Rule>> {
+    let replacements = simulation.record().replacements.iter();
+    replacements.map(|replacement| replacement.rule).collect()
+}
+
+/// Delays what `SLOW_NODE` sends by each of `delays_ms` in turn, and returns the rules of the replacements.
+fn run_with_slow_voter(
+    tactics: &[Tactic],
+    delays_ms: &[u64],
+) -> Result<Vec<Option<Rule>>, Violation> {
+    let mut simulation = start_loaded_cluster()?;
+    simulation.start_fault(Fault::Coalition {
+        members: vec![HOSTILE_NODE],
+        strategy: Strategy {
+            tactics: tactics.to_vec(),
+            terms: Vec::new(),
+        },
+    });
+    for delay_ms in delays_ms {
+        let fault = simulation.start_fault(Fault::Link {
+            sources: vec![SLOW_NODE],
+            targets: simulation.committee().nodes().collect(),
+            conditions: LinkConditions {
+                delay: from_ms(*delay_ms),
+                ..LinkConditions::default()
+            },
+        });
+        simulation.run_for(from_s(12))?;
+        simulation.stop_fault(fault);
+    }
+    Ok(list_rules(&simulation))
+}
+
+#[test]
+fn primary_stays_while_hidden_votes_make_it_wait_for_a_slow_node() -> TestResult {
+    let control = run_with_slow_voter(&[Tactic::Accuse], &[3500])?;
+    let attack = run_with_slow_voter(&[Tactic::Accuse, Tactic::HideMasterVotes], &[3500])?;
+    assert_eq!((control, attack), (vec![], vec![]));
+    Ok(())
+}
+
+/// A commit that takes over 5 s ends a view on complaints, which start the cooldown.
+#[test]
+fn hidden_votes_and_a_slow_node_make_no_primary_resign() -> TestResult {
+    let delays_ms = [2500, 4500, 5500];
+    let control = run_with_slow_voter(&[], &delays_ms)?;
+    let tactics = [Tactic::HideMasterVotes, Tactic::HideBackupVotes];
+    let attack = run_with_slow_voter(&tactics, &delays_ms)?;
+    assert_eq!((control, attack[0]), (vec![], Some(Rule::Deadline)));
+    assert!(!attack.contains(&Some(Rule::Resignation)), "{attack:?}");
+    Ok(())
+}
+
+const CLOCK_OFFSET_MS: u64 = 995;
+
+/// Announces the primary's clock and its own in turn.
+struct AlternateClock;
+
+impl Behavior for AlternateClock {
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
+        match message {
+            PeerMessage::Progress(progress) if context.now.uptime.subsec_millis() % 200 < 100 => {
+                Verdict::Replace(PeerMessage::Progress(Arc::new(Progress {
+                    clock: Timestamp(progress.clock.0 + CLOCK_OFFSET_MS),
+                    ..Progress::clone(progress)
+                })))
+            }
+            _ => Verdict::Pass,
+        }
+    }
+}
+
+/// The peers' clocks are within 1 s of the primary's, but their announcements take time to arrive.
+#[test]
+fn false_clock_makes_no_primary_resign() -> TestResult {
+    for is_attacked in [false, true] {
+        let mut simulation = start_loaded_cluster()?;
+        simulation.mark_faulty(HOSTILE_NODE);
+        if is_attacked {
+            add_behavior(&simulation, HOSTILE_NODE, AlternateClock);
+        }
+        simulation.start_fault(Fault::ClockStep {
+            node: simulation.get_master_primary(),
+            step_ms: CLOCK_OFFSET_MS as i64,
+        });
+        simulation.run_for(from_s(8))?;
+        assert_eq!(list_rules(&simulation), [], "is_attacked: {is_attacked}");
+    }
+    Ok(())
+}
