@@ -61,7 +61,7 @@ async fn print_balances(options: &ClientOptions, output: Output) -> anyhow::Resu
         accounts,
         is_suspended,
         ..
-    } = AccountList::read(&options.create_bank_client()?.0).await?;
+    } = AccountList::read(&options.create_bank_client().await?.0).await?;
     let format_row = |[currency, balance, reserved, limit, available]: [&str; 5]| {
         format!("{currency:<8} {balance:>20} {reserved:>16} {limit:>16} {available:>20}")
     };
@@ -91,7 +91,7 @@ async fn print_balances(options: &ClientOptions, output: Output) -> anyhow::Resu
 }
 
 async fn watch_credits(options: WatchOptions, output: Output) -> anyhow::Result<()> {
-    let (client, _) = options.client.create_bank_client()?;
+    let (client, _) = options.client.create_bank_client().await?;
     let cursor = if options.from_now {
         client.get_latest_cursor().await?
     } else {

@@ -64,7 +64,7 @@ impl Command {
     }
 
     async fn run_server(self, output: Output) -> CommandResult {
-        let (client, _) = self.client.create_bank_client()?;
+        let (client, _) = self.client.create_bank_client().await?;
         let token_file = self
             .token_file
             .unwrap_or(self.client.key.with_extension("token"));

@@ -65,7 +65,7 @@ impl Command {
             !output.is_json || self.format.is_none(),
             "--json and --format exclude each other"
         );
-        let banks = BankResolver::new(self.client.create_bank_client()?.0);
+        let banks = BankResolver::new(self.client.create_bank_client().await?.0);
         let selection = EntrySelection {
             after: self.after,
             from: self.from,

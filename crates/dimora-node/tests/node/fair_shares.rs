@@ -288,6 +288,6 @@ async fn reconnecting_does_not_grow_the_debt_that_unregistered_keys_share() {
         client.receive().await.unwrap();
     }
     // The bucket's capacity, one second of debt, and the last charge.
-    let usage = read_limit(&cluster, "usage", "bank_bytes_per_s").await;
+    let usage = read_limit(&cluster, "usage", "anonymous_bytes_per_s").await;
     assert!(usage <= f64::from((4 << 20) + (64 << 10)), "{usage}");
 }

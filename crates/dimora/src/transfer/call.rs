@@ -53,8 +53,8 @@ struct Details {
 }
 
 impl Call {
-    pub fn prepare(options: &CommonOptions, id: TransferId) -> Result<Self> {
-        let (client, bank) = options.client.create_bank_client()?;
+    pub async fn prepare(options: &CommonOptions, id: TransferId) -> Result<Self> {
+        let (client, bank) = options.client.create_bank_client().await?;
         let receipt_file = options
             .receipt
             .as_deref()

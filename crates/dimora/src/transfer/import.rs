@@ -91,7 +91,7 @@ impl Command {
         output: Output,
     ) -> CommandResult {
         let context = || format!("nothing was sent from {}", self.file.display());
-        let (client, _) = options.create_bank_client()?;
+        let (client, _) = options.create_bank_client().await?;
         let metadata = input.metadata()?;
         let default_time = self
             .get_default_time(&metadata, &client)

@@ -103,7 +103,7 @@ fn parse_existing_id(text: &str) -> Result<TransferId> {
 }
 
 async fn show_transfer(options: ShowOptions, output: Output) -> CommandResult {
-    let mut call = Call::prepare(&options.common, options.id)?;
+    let mut call = Call::prepare(&options.common, options.id).await?;
     let payer = match &options.from {
         Some(alias) => resolve_bank(&call.client, alias).await?.id,
         None => call.bank,
@@ -135,7 +135,7 @@ async fn resolve_transfer(
     decision: Decision,
     output: Output,
 ) -> CommandResult {
-    let call = Call::prepare(&options.common, options.id)?;
+    let call = Call::prepare(&options.common, options.id).await?;
     let key = TransferKey {
         payer: resolve_bank(&call.client, &options.from).await?.id,
         id: options.id,

@@ -74,7 +74,7 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
     let id = (options.id).unwrap_or_else(|| generate_dated_id(read_wall_clock()));
     let currency = options.currency;
     let amount = Amount::parse_positive(&options.amount, currency)?;
-    let mut call = Call::prepare(&options.common, id)?;
+    let mut call = Call::prepare(&options.common, id).await?;
     let payee = resolve_bank(&call.client, &options.to).await?.id;
     ensure!(
         payee != call.bank,

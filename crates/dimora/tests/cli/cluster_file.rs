@@ -2,12 +2,14 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt as _;
+use std::sync::Arc;
 
-use dimora_types::{ClusterSpec, SignedCommand};
+use dimora_node::{Hooks, Node, NodeConfig};
+use dimora_types::{ClusterSpec, NodeMessage, SignedCommand};
 use serde_json::Value;
 
 use crate::admin::{CLUSTER, create_command, execute_command, run_as_operator};
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, wait_until};
 
 fn show_cluster(fixture: &Fixture, name: &str) -> Value {
     fixture
@@ -57,6 +59,41 @@ fn a_submission_with_a_stale_file_leaves_no_gap() {
     cluster.write_file("gap.toml", &toml::to_string(&spec).unwrap());
     (cluster.run("cluster show --cluster gap.toml"))
         .expect_error(2, "an earlier update is missing");
+}
+
+#[test]
+fn an_entry_node_cannot_withhold_an_update_from_a_single_command() {
+    let cluster = Fixture::start_cluster(4);
+    let genesis = cluster.read_file("cluster.toml");
+    execute_command(&cluster, "suspend-bank --bank bank-3").expect_code(0);
+    wait_until("every node has stored the update", || {
+        (0..4).all(|node| {
+            cluster
+                .get_path(&format!("node-{node}/data/cluster-updates"))
+                .exists()
+        })
+    });
+    cluster.run("local stop --dir .").expect_code(0);
+    let _nodes = [0, 1, 2, 3].map(|node| {
+        let path = cluster.get_path(&format!("node-{node}/node.toml"));
+        let mut hooks = Hooks::default();
+        if node == 0 {
+            let is_sent = |message: &NodeMessage| !matches!(message, NodeMessage::Updates(_));
+            hooks.response_filter = Arc::new(move |message| Some(message).filter(is_sent));
+        }
+        Node::start(NodeConfig::load(&path).unwrap(), hooks).unwrap()
+    });
+    wait_until("all 4 nodes vote", || {
+        cluster.get_status()["voting_node_count"] == 4
+    });
+    // Node 1 is a correct entry node, and node 0 withholds.
+    for node in [1, 0] {
+        cluster.write_file("stale.toml", &genesis);
+        let access = "--cluster stale.toml --key banks/bank-1.key --timeout 60s";
+        (cluster.run(&format!("account balance {access} --region region-{node}"))).expect_code(0);
+        let shown = show_cluster(&cluster, "stale.toml");
+        assert_eq!(shown["update_sequence"], 1, "entry node {node}");
+    }
 }
 
 #[test]
