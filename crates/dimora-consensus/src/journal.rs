@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{
-    Committee, DecodeError, Evidence, Height, InstanceId, NewView, ProposalCertificate, Rank,
-    Signed, SignedProposal, SignedStatement, ViewCertificate, decode,
+    Committee, DecodeError, Evidence, Height, InstanceId, NewView, NodeId, ProposalCertificate,
+    Rank, Signed, SignedProposal, SignedStatement, Statement, ViewCertificate, decode,
 };
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -42,23 +42,36 @@ pub enum JournalRecord {
     },
     /// The resignation or proof of misbehaviour that the node repeats until the view ends.
     Proof(Arc<Evidence>),
+    /// The acks and votes that bind the node, where its last signed statement shows fewer.
+    WithheldStatement(Statement),
 }
 
 impl JournalRecord {
+    /// Returns the acks and votes of `node` that the record holds. Those of its last such record bind it.
+    pub fn get_own_statement(&self, node: NodeId) -> Option<&Statement> {
+        match self {
+            Self::Statement(statement) if statement.signer() == node => Some(statement.content()),
+            Self::WithheldStatement(statement) => Some(statement),
+            _ => None,
+        }
+    }
+
     /// Refuses a record that would index a node, a lane or an instance that `committee` lacks.
     pub(crate) fn decode(bytes: &[u8], committee: &Committee) -> Result<Self, DecodeError> {
         let record = decode(bytes)?;
         let (node_count, instance_count) = (committee.node_count(), committee.instance_count());
         let has_instance = |instance: InstanceId| instance.index() < instance_count;
-        let fits_statement = |statement: &SignedStatement| {
-            statement.signer().index() < node_count
-                && (statement.acks.len(), statement.votes.len()) == (node_count, instance_count)
+        let fits_statement = |statement: &Statement| {
+            (statement.acks.len(), statement.votes.len()) == (node_count, instance_count)
         };
         let fits_proposal = |proposal: &SignedProposal| {
             has_instance(proposal.instance) && proposal.cut.0.len() == node_count
         };
         let fits_committee = match &record {
-            Self::Statement(statement) => fits_statement(statement),
+            Self::Statement(statement) => {
+                statement.signer().index() < node_count && fits_statement(statement)
+            }
+            Self::WithheldStatement(statement) => fits_statement(statement),
             Self::Proposal(proposal) => fits_proposal(proposal),
             Self::Lock(lock) => fits_proposal(&lock.proposal),
             Self::ViewCertificate(certificate) => has_instance(certificate.instance),

@@ -24,11 +24,16 @@ pub(crate) struct Journal {
     pub commits: CommitWriter,
     /// The number of the last group commit in the journal.
     pub sequence: u64,
+    /// Where a last commit starts whose log commit is missing.
+    orphan_offset: Option<u64>,
 }
 
 /// An intact journal that has been read and not changed.
 pub(crate) struct JournalContent {
     pub records: Vec<Vec<u8>>,
+    /// The records of a last commit whose log commit is missing.
+    pub orphan_records: Vec<Vec<u8>>,
+    orphan_offset: Option<u64>,
     /// Of the last commit that counts.
     pub sequences: Sequences,
     file: RecordFile,
@@ -44,6 +49,7 @@ impl JournalContent {
         let journal = Journal {
             commits: CommitWriter::resume(self.file, self.end)?,
             sequence: self.sequences.journal,
+            orphan_offset: self.orphan_offset,
         };
         Ok((journal, self.records))
     }
@@ -60,6 +66,7 @@ impl Journal {
         let mut journal = Self {
             commits,
             sequence: 0,
+            orphan_offset: None,
         };
         journal.append(records, sequences)?;
         journal.commits.file.sync()?;
@@ -72,6 +79,14 @@ impl Journal {
             directory.rename_file(PREVIOUS_NAME, SPARE_NAME)?;
         }
         Ok(journal)
+    }
+
+    /// Durably removes the orphan commit. Any later commit in either file would make it look whole.
+    pub fn cut_orphan(&mut self) -> Result<()> {
+        if let Some(offset) = self.orphan_offset.take() {
+            self.commits = CommitWriter::resume(self.commits.file.clone(), offset)?;
+        }
+        Ok(())
     }
 
     /// Writes `records` as one commit. The caller syncs the file.
@@ -96,7 +111,7 @@ impl Journal {
     ///
     /// Both files of a group commit are synced at the same time, so a crash can leave the
     /// journal's last commit without its log commit. If the log `ends_at_newest_commit`, that one is
-    /// cut like a torn commit. A journal that is further ahead is whole, and the log has lost
+    /// an orphan. A journal that is further ahead is whole, and the log has lost
     /// commits. A journal that lacks a commit which the log names is damaged.
     pub fn read(
         directory: &DataDirectory,
@@ -126,19 +141,22 @@ impl Journal {
             }
             sequences = commit.sequences;
         }
-        let mut end = scanner.valid_bytes();
+        let end = scanner.valid_bytes();
         if sequences.journal < log.journal || scanner.has_stopped_at_damage()? {
             return Err(file.report_damage(end));
         }
+        let (mut orphan_records, mut orphan_offset) = (Vec::new(), None);
         if let Some((offset, record_count, previous_sequences)) = before_orphan
             && ends_at_newest_commit
             && !scanner.has_next_header()?
         {
-            records.truncate(record_count);
-            (end, sequences) = (offset, previous_sequences);
+            orphan_records = records.split_off(record_count);
+            (orphan_offset, sequences) = (Some(offset), previous_sequences);
         }
         Ok(JournalContent {
             records,
+            orphan_records,
+            orphan_offset,
             sequences,
             file,
             end,

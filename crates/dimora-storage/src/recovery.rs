@@ -58,7 +58,7 @@ pub(crate) fn recover(
     let mut sequences = scan.as_ref().map(|it| it.sequences).unwrap_or_default();
     let content = Journal::read(directory, sequences, ends_at_newest_commit);
     let has_journal = directory.contains_file(JOURNAL_NAME)?;
-    let content = match content {
+    let mut content = match content {
         Err(error) if error.is_damage() && !has_journal => None,
         content => tolerate_damage(content)?,
     };
@@ -78,6 +78,7 @@ pub(crate) fn recover(
         );
         directory.write_value(LOG_DAMAGE_MARKER_NAME, &height)?;
     }
+    let orphan_records = (content.as_mut()).map(|it| std::mem::take(&mut it.orphan_records));
     let (journal, journal_records) = resume_journal(log, content, is_new, &mut sequences)?;
 
     let intact_scan = scan.as_ref().filter(|scan| {
@@ -102,6 +103,7 @@ pub(crate) fn recover(
         last_proposal: appender.last_proposal().cloned(),
         pending_batches: appender.list_pending_batches(),
         journal_records,
+        orphan_records: orphan_records.unwrap_or_default(),
         is_damaged: directory.contains_file(DAMAGE_MARKER_NAME)?,
         is_log_damaged: directory.contains_file(LOG_DAMAGE_MARKER_NAME)?,
     };

@@ -1,4 +1,4 @@
-//! The group commit. After a crash it is whole, in the log only, or absent.
+//! The group commit. After a crash it is whole, in one file only, or absent.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -83,12 +83,15 @@ impl LogWriter {
             .max(self.sequences.journal)
             .saturating_add(1);
         let writes_log = self.encode_log_records(group, is_final)?;
+        let appends_journal =
+            is_final || (!group.replaces_journal && !group.journal_records.is_empty());
+        if writes_log || appends_journal {
+            self.journal.cut_orphan()?;
+        }
         if writes_log {
             self.sequences.log = sequence;
             self.appender.commits.write_commit(self.sequences)?;
         }
-        let appends_journal =
-            is_final || (!group.replaces_journal && !group.journal_records.is_empty());
         if appends_journal {
             self.sequences.journal = sequence;
             self.journal

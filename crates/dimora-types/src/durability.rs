@@ -30,6 +30,9 @@ pub struct RecoveredState {
     /// The stored batches above the cut of `last_proposal`, in the order of writing.
     pub pending_batches: Vec<Arc<SignedBatch>>,
     pub journal_records: Vec<Vec<u8>>,
+    /// The journal records of a last group commit that the log lacks. It was torn and nothing of it was
+    /// sent, or it was damaged afterwards. They stay on the disk until the next group commit.
+    pub orphan_records: Vec<Vec<u8>>,
     /// Set if journal records that had been synced were lost. The node then recovers as from an empty
     /// disk. Storage keeps reporting it until a group commit has replaced the journal.
     pub is_damaged: bool,

@@ -39,6 +39,8 @@ impl Lane {
         if !self.may_ack_chain() {
             return false;
         }
+        let shown_ack = self.get_shown_ack();
+        self.persist_restored_batches(writes);
         let (root, previous) = (self.certified(), self.own_ack);
         let last_height = self.tip().height.min(self.get_height_limit(config));
         for height in root.height.max(previous.stored.height) + 1..=last_height {
@@ -62,7 +64,7 @@ impl Lane {
             }
             self.own_ack.verified_height = height;
         }
-        self.own_ack != previous
+        self.get_shown_ack() != shown_ack
     }
 
     /// Returns the uncertified batches of the chain whose verification has not been started.

@@ -9,6 +9,7 @@ mod attested;
 mod epoch;
 mod pacing;
 mod proof;
+mod restored_ack;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,7 @@ pub use pacing::Load;
 use pacing::Pacing;
 use proof::Proof;
 pub use proof::{adopt_cut_certificate, build_cut_certificate, build_tip_certificates};
+use restored_ack::RestoredAck;
 pub use store::{BatchStore, StoredBatch, Verification};
 
 #[derive(Debug)]
@@ -43,6 +45,8 @@ pub struct Lane {
     /// Unset while only the log or replies show that the root is certified.
     is_root_proven: bool,
     own_ack: Ack,
+    /// Set from a start until the log is known to hold the acked batches.
+    restored_ack: Option<RestoredAck>,
     /// After a loss of data, a height that no forgotten ack or batch of this node exceeds.
     pub ack_floor: Height,
     /// The lane's height in the highest cut that the master is known to have committed.
@@ -71,6 +75,7 @@ impl Lane {
             acks: Tally::new(node_count),
             proofs: BTreeMap::new(),
             own_ack,
+            restored_ack: None,
             attested_height: delivered.height,
             is_root_proven: delivered == Tip::GENESIS,
             ack_floor: 0,

@@ -28,6 +28,8 @@ pub struct CommitState {
     /// The sequence number of this node's last statement.
     pub sequence: u64,
     pub signed_at: Duration,
+    /// The acks and votes that bind this node, while its last signed statement shows fewer.
+    pub withheld_statement: Option<Statement>,
     /// The blocks of the group commit that is in flight, if one is.
     in_flight: Option<Vec<Arc<Block>>>,
     started_at: Duration,
@@ -134,6 +136,7 @@ impl Replica {
             .collect();
         if self.commits.has_new_votes && self.may_sign_statements() {
             records.push(self.sign_statement());
+            records.extend(self.build_withheld_record());
         }
         let is_checkpoint = self.commits.journal_bytes > self.config.checkpoint_bytes
             || self
@@ -173,13 +176,23 @@ impl Replica {
         self.commits.signed_at = self.now.uptime;
         let statement = self.sign(Statement {
             sequence: self.commits.sequence,
-            acks: self.lanes.iter().map(Lane::own_ack).collect(),
+            acks: self.lanes.iter().map(Lane::get_shown_ack).collect(),
             votes: self.instances.iter().map(Instance::votes).collect(),
+        });
+        let is_withheld = |lane: &Lane| lane.get_shown_ack() != lane.own_ack();
+        self.commits.withheld_statement = self.lanes.iter().any(is_withheld).then(|| Statement {
+            acks: self.lanes.iter().map(Lane::own_ack).collect(),
+            ..statement.content().clone()
         });
         self.outbox
             .send_after_commit(Recipient::All, PeerMessage::Statement(statement.clone()));
         self.record_statement(statement.clone());
         JournalRecord::Statement(statement)
+    }
+
+    /// The record must follow this node's signed statement in the journal.
+    fn build_withheld_record(&self) -> Option<JournalRecord> {
+        (self.commits.withheld_statement.clone()).map(JournalRecord::WithheldStatement)
     }
 
     fn build_checkpoint(&self) -> Vec<JournalRecord> {
@@ -193,6 +206,7 @@ impl Replica {
                     .cloned()
                     .map(JournalRecord::Statement),
             )
+            .chain(self.build_withheld_record())
             .chain(self.instances.iter().flat_map(Instance::build_checkpoint))
             .collect()
     }

@@ -38,29 +38,35 @@ impl Replica {
             nonce,
             cut_policy,
         } = options;
-        let records = (recovered
-            .journal_records
-            .iter()
+        let records = ((recovered.journal_records.iter())
+            .chain(&recovered.orphan_records)
             .map(|bytes| JournalRecord::decode(bytes, &committee)))
         .collect::<Result<Vec<JournalRecord>, _>>()?;
         let mut peers = Peers::new(&committee);
-        for record in &records {
+        // An orphan statement binds the node, but is never sent: it may ack batches that no disk holds.
+        for record in &records[..recovered.journal_records.len()] {
             if let JournalRecord::Statement(statement) = record {
                 peers[statement.signer()].statement = Some(statement.clone());
             }
         }
         let node_count = committee.node_count();
-        let own = peers[node].statement.clone();
+        let own = (records.iter().rev()).find_map(|record| record.get_own_statement(node));
+        let shown = peers[node].statement.as_ref().map(|it| it.content());
+        let mut commits = group_commit::CommitState::new(own.map_or(0, |it| it.sequence));
+        commits.withheld_statement = own.filter(|_| own != shown).cloned();
         let (tip, cut) = match &recovered.last_proposal {
             Some(proposal) => (proposal.tip(), proposal.cut.clone()),
             None => (Tip::GENESIS, Cut::genesis(node_count)),
         };
         let lanes = committee.nodes().zip(&cut.0).map(|(id, delivered)| {
-            let own_ack = own.as_ref().map(|statement| statement.acks[id.index()]);
-            Lane::new(id, node_count, *delivered, own_ack.unwrap_or_default())
+            let [own_ack, shown_ack] =
+                [own, shown].map(|it| it.map(|it| it.acks[id.index()]).unwrap_or_default());
+            let mut lane = Lane::new(id, node_count, *delivered, own_ack);
+            lane.withhold_ack(shown_ack);
+            lane
         });
         let instances = committee.instances().map(|id| {
-            let votes = own.as_ref().map(|statement| statement.votes[id.index()]);
+            let votes = own.map(|statement| statement.votes[id.index()]);
             Instance::new(id, committee.clone(), votes.unwrap_or_default(), &config)
         });
         let mut replica = Self {
@@ -85,7 +91,7 @@ impl Replica {
             fork_detector: Default::default(),
             proposer: agreement::Proposer::new(committee.instance_count(), cut_policy),
             view_changes: view_change::ViewChangeState::new(committee.instance_count()),
-            commits: group_commit::CommitState::new(own.map_or(0, |statement| statement.sequence)),
+            commits,
             announcements: progress::Announcements::default(),
             recovery: recovery::Recovery::new(nonce, recovered.is_damaged),
             repair: repair::Repair::new(&committee, node),
@@ -133,7 +139,7 @@ impl Replica {
         });
         for record in records {
             match record {
-                JournalRecord::Statement(_) => {}
+                JournalRecord::Statement(_) | JournalRecord::WithheldStatement(_) => {}
                 JournalRecord::Proposal(proposal) => {
                     self.instances[proposal.instance.index()].restore_proposal(proposal);
                 }

@@ -16,15 +16,11 @@ pub struct UnnoticedLoss {
 impl UnnoticedLoss {
     /// `node` starts from `recovered`, and probes its peers with `nonce`.
     pub fn new(node: NodeId, nonce: u128, recovered: &RecoveredState) -> Self {
-        let sequences = recovered
-            .journal_records
-            .iter()
-            .filter_map(|bytes| match decode(bytes) {
-                Ok(JournalRecord::Statement(statement)) if statement.signer() == node => {
-                    Some(statement.sequence)
-                }
-                _ => None,
-            });
+        let records = (recovered.journal_records.iter()).chain(&recovered.orphan_records);
+        let sequences = records.filter_map(|bytes| {
+            let record: JournalRecord = decode(bytes).ok()?;
+            Some(record.get_own_statement(node)?.sequence)
+        });
         Self {
             nonce,
             stored_sequence: sequences.max().unwrap_or(0),
