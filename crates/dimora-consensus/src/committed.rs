@@ -75,6 +75,13 @@ impl CommittedProposals {
         self.proposals.insert(proposal.height(), (proposal, proof));
     }
 
+    /// Makes every proof count no more than replies do.
+    pub fn downgrade_proofs(&mut self) {
+        let proofs = (self.proposals.values_mut().map(|(_, proof)| proof))
+            .chain(self.anchors.values_mut().map(|(_, proof)| proof));
+        proofs.for_each(|proof| *proof = CommitProof::Replies);
+    }
+
     pub fn remove(&mut self, height: Height) -> Option<CommitProof> {
         while let Some(entry) = self.anchors.first_entry()
             && entry.get().0.height <= height

@@ -65,6 +65,12 @@ impl Delivery {
         self.agreed_height
     }
 
+    /// Leaves the blocks above `height` without a commit certificate. They are still executed.
+    pub fn discard_agreement(&mut self, height: Height) {
+        self.agreed_height = self.agreed_height.min(height);
+        self.committed.downgrade_proofs();
+    }
+
     pub fn rule_version(&self) -> RuleVersion {
         self.rule_version
     }

@@ -3,6 +3,9 @@
 //! Two limits keep a primary from outrunning a correct node (W8). The depth above the last commit is
 //! one window, or one proposal above the view's base. The rate is 1.5 times that of a correct
 //! primary, with a burst of half a window.
+//!
+//! A node keeps what it has voted for in every view since the last commit. Once that is four windows,
+//! it accepts only one proposal per view until the view commits (T4).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,11 +49,24 @@ impl RateLimit {
     }
 }
 
+const MAX_UNCOMMITTED_WINDOW_COUNT: usize = 4;
+
 impl Instance {
+    pub(super) fn update_proposal_backlog(&mut self) {
+        let journaled = self.proposals.get_journaled();
+        let uncommitted = journaled.filter(|it| it.height() > self.committed_height());
+        self.has_proposal_backlog = self.id.is_master()
+            && uncommitted.count() >= MAX_UNCOMMITTED_WINDOW_COUNT * self.window as usize;
+    }
+
     /// Returns the greatest height that this node accepts or proposes. A view's base can be a window
     /// above the last commit, and is committed only through a descendant in the new view.
     pub(super) fn get_depth_limit(&self) -> Height {
         let base_height = (self.new_view.as_ref()).map_or(0, |new_view| new_view.base_tip().height);
+        let has_commit = (self.committed()).is_some_and(|it| it.proposal.view == self.view());
+        if !has_commit && self.has_proposal_backlog {
+            return (self.chain.as_ref()).map_or(0, |chain| chain.root().height + 1);
+        }
         (self.committed_height() + self.window).max(base_height + 1)
     }
 

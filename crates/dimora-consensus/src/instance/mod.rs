@@ -29,6 +29,7 @@ use crate::journal::JournalRecord;
 use crate::tally::Tally;
 use acceptance::RateLimit;
 pub use proposals::ProposalStore;
+use revoked_locks::Ancestry;
 
 #[derive(Debug)]
 pub struct Instance {
@@ -45,6 +46,8 @@ pub struct Instance {
     charged_height: Height,
     rate_limit: RateLimit,
     window: Height,
+    /// Set if earlier views had left too many uncommitted proposals when this one began.
+    has_proposal_backlog: bool,
     pub proposals: ProposalStore,
     prepares: Tally,
     commits: Tally,
@@ -52,6 +55,9 @@ pub struct Instance {
     lock: Option<Arc<ProposalCertificate>>,
     /// The highest commit certificate.
     committed: Option<Arc<ProposalCertificate>>,
+    /// The highest lock with a revoked key that a peer has offered for a view that this node leads.
+    offered_base: Option<Arc<ProposalCertificate>>,
+    base_ancestry: Option<Ancestry>,
     view_certificate: Option<Arc<ViewCertificate>>,
     new_view: Option<Arc<Signed<NewView>>>,
     /// The newest view change of each node, for views that this node leads.
@@ -79,11 +85,14 @@ impl Instance {
             charged_height: 0,
             rate_limit: RateLimit::new(config),
             window: config.proposal_window,
+            has_proposal_backlog: false,
             proposals: ProposalStore::new(node_count),
             prepares: Tally::new(node_count),
             commits: Tally::new(node_count),
             lock: None,
             committed: None,
+            offered_base: None,
+            base_ancestry: None,
             view_certificate: None,
             new_view: None,
             view_changes: BTreeMap::new(),

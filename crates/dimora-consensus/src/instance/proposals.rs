@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dimora_types::{Cut, Digest, Height, SignedProposal, Tip};
+use dimora_types::{Cut, Digest, Height, InstanceView, SignedProposal, Tip};
 
 #[derive(Debug)]
 struct StoredProposal {
@@ -85,6 +85,12 @@ impl ProposalStore {
     pub(super) fn retain_journaled(&mut self, is_needed: impl Fn(&SignedProposal) -> bool) {
         self.by_tip
             .retain(|_, stored| stored.is_journaled && is_needed(&stored.proposal));
+    }
+
+    /// Drops the proposals above `height` that are of a view before `view`.
+    pub(super) fn drop_abandoned(&mut self, view: InstanceView, height: Height) {
+        self.by_tip
+            .retain(|_, stored| stored.proposal.view >= view || stored.proposal.height() <= height);
     }
 
     /// Drops the proposals below `height`, except the journaled ones from `logged_height` on.

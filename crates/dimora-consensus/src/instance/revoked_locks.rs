@@ -1,14 +1,28 @@
 //! Locks that a revocation has overtaken.
 //!
 //! A hostile node can sign with its retiring key up to the revocation, and then end the view. Every
-//! lock may then hold that key, and no new view could start. Such a lock counts in a view change,
-//! but never on the strength of the revoked key (T2): a correct node must have prepared it, and it
-//! must lie on one chain with this node's own lock. So the f+1 correct nodes that are locked on a
-//! committed proposal accept no base that lacks it.
+//! lock may then hold that key, and no new view could start. Such a lock can be the base of a view, but
+//! never on the strength of the revoked key (T2): a correct node must have prepared it, and in the master
+//! it must lie on one chain with this node's highest certificate. So the f+1 correct nodes that are
+//! locked on a committed proposal accept no base that lacks it.
+//!
+//! Such a lock never becomes this node's own. It may be forged, and a node that claimed it in its view
+//! changes could join no quorum on another branch.
 
-use dimora_types::{Committee, InstanceView, Phase, ProposalCertificate, SignedProposal};
+use std::sync::Arc;
+
+use dimora_types::{
+    Committee, InstanceView, Phase, ProposalCertificate, SignedProposal, Tip, get_rank,
+};
 
 use super::Instance;
+
+/// Shows by digests alone that `base` extends `ancestor`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ancestry {
+    base: Tip,
+    ancestor: Tip,
+}
 
 impl Instance {
     /// Returns true if `lock`, which needs a revoked key, may serve as a base of `view`.
@@ -18,22 +32,63 @@ impl Instance {
         view: InstanceView,
         committee: &Committee,
     ) -> bool {
-        let Some(own) = self.lock().map(|own| &own.proposal) else {
-            return false;
-        };
         let offered = &lock.proposal;
+        let is_on_own_chain = |own: &SignedProposal| {
+            own.view <= offered.view
+                && (self.is_ancestor(own, offered) || self.is_ancestor(offered, own))
+        };
         let unrevoked = (lock.statements.iter()).filter(|statement| statement.verify(committee));
-        (own.view..view).contains(&offered.view)
-            && (self.is_ancestor(own, offered) || self.is_ancestor(offered, own))
+        // A backup's order is never executed, so it may fork.
+        (offered.instance == self.id && offered.view < view)
+            && (!self.id.is_master() || self.get_highest_certified().is_some_and(is_on_own_chain))
             && lock.verify(Phase::Prepare, &committee.with_all_keys())
             && unrevoked.count() >= committee.weak_quorum()
     }
 
-    /// Returns true if the stored proposals show that `descendant` is `ancestor` or extends it.
+    /// As the primary of the current view, keeps `lock` for the case that its own is too low.
+    pub fn offer_base(&mut self, lock: Arc<ProposalCertificate>, committee: &Committee) {
+        if get_rank(Some(&lock)) > get_rank(self.lock()).max(get_rank(self.offered_base.as_ref()))
+            && self.admits_revoked_lock(&lock, self.view(), committee)
+        {
+            self.offered_base = Some(lock);
+        }
+    }
+
+    /// Awaits the ancestors of a base that this node has refused, since it may lack some.
+    pub fn start_ancestry(&mut self, base: &SignedProposal) {
+        if (self.get_open_ancestry()).is_none_or(|ancestry| ancestry.base != base.tip()) {
+            let (base, ancestor) = (base.tip(), base.parent);
+            self.base_ancestry = Some(Ancestry { base, ancestor });
+        }
+    }
+
+    /// Takes any proposal, and passes it if it is the next ancestor of the refused base.
+    pub fn extend_ancestry(&mut self, proposal: &SignedProposal) {
+        if let Some(Ancestry { base, ancestor }) = self.get_open_ancestry()
+            && ancestor == proposal.tip()
+        {
+            let ancestor = proposal.parent;
+            self.base_ancestry = Some(Ancestry { base, ancestor });
+        }
+    }
+
+    fn get_open_ancestry(&self) -> Option<Ancestry> {
+        let ancestry = self.base_ancestry?;
+        (ancestry.ancestor.height > self.get_highest_certified()?.height()).then_some(ancestry)
+    }
+
+    fn get_highest_certified(&self) -> Option<&SignedProposal> {
+        let certificates = self.lock().into_iter().chain(self.committed());
+        Some(&certificates.max_by_key(|it| get_rank(Some(it)))?.proposal)
+    }
+
+    /// Returns true if `descendant` is known to be `ancestor` or to extend it.
     fn is_ancestor(&self, ancestor: &SignedProposal, descendant: &SignedProposal) -> bool {
+        let (base, ancestor) = (descendant.tip(), ancestor.tip());
         let find_parent = |tip: &_| Some(self.proposals.find(*tip)?.parent);
         let parents = std::iter::successors(Some(descendant.parent), find_parent);
-        let mut tips = [descendant.tip()].into_iter().chain(parents);
-        tips.find(|tip| tip.height <= ancestor.height()) == Some(ancestor.tip())
+        let mut tips = [base].into_iter().chain(parents);
+        self.base_ancestry == Some(Ancestry { base, ancestor })
+            || tips.find(|tip| tip.height <= ancestor.height) == Some(ancestor)
     }
 }

@@ -135,3 +135,21 @@ fn proposal_that_the_node_has_voted_for_stays_until_it_is_logged() {
     let heights: Vec<_> = kept.map(|proposal| proposal.height()).collect();
     assert_eq!(heights, [6, 7, 8, 9, 10]);
 }
+
+#[test]
+fn views_without_a_commit_add_one_proposal_each_once_four_windows_are_stored() {
+    let mut master = create_master();
+    let mut run_view = |view: u64| {
+        start_view(&mut master, view, None, view * 10_000);
+        let chain = build_chain(view, Tip::GENESIS, WINDOW);
+        offer_proposals(&mut master, &chain, view * 10_000..=view * 10_000 + 5000);
+        (master.proposals.get_journaled().count() as Height, chain)
+    };
+    let counts: Vec<_> = (1..=6).map(|view| run_view(view).0).collect();
+    assert_eq!(counts, [512, 1024, 1536, 2048, 2049, 2050]);
+    let (_, chain) = run_view(7);
+    master.adopt_certificate(Phase::Commit, build_certificate(&chain[0]));
+    assert_eq!(offer_proposals(&mut master, &[], 75_000..=79_000), WINDOW);
+    // Of the earlier views only the proposals at the committed height stay, until that is logged.
+    assert_eq!(master.proposals.get_journaled().count(), 512 + 6);
+}

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Height, InstanceView, NewView, Signed, ViewCertificate, ViewChange, Votes, get_rank,
+    Height, InstanceView, NewView, ProposalCertificate, Signed, ViewCertificate, ViewChange, Votes,
+    get_rank,
 };
 
 use super::Instance;
@@ -52,7 +53,9 @@ impl Instance {
         self.commits = Tally::new(self.committee.node_count());
         self.view_certificate = None;
         self.new_view = None;
+        self.offered_base = None;
         self.proposals.clear_candidates();
+        self.update_proposal_backlog();
         self.view_changes
             .retain(|_, view_change| view_change.view >= view);
     }
@@ -86,9 +89,19 @@ impl Instance {
     /// Returns the new-view message, once 2f+1 view changes claim no more than this node has seen
     /// proven. A false claim thus excludes only the node that makes it.
     pub fn build_new_view(&self, certified_heights: &[Height]) -> Option<NewView> {
+        let offered = self.offered_base.as_ref();
+        (self.build_new_view_on(self.lock(), certified_heights))
+            .or_else(|| self.build_new_view_on(Some(offered?), certified_heights))
+    }
+
+    fn build_new_view_on(
+        &self,
+        base: Option<&Arc<ProposalCertificate>>,
+        certified_heights: &[Height],
+    ) -> Option<NewView> {
         let is_proven = |view_change: &&Arc<Signed<ViewChange>>| {
             view_change.view == self.view()
-                && view_change.lock_rank <= get_rank(self.lock())
+                && view_change.lock_rank <= get_rank(base)
                 && view_change
                     .certified_heights
                     .iter()
@@ -105,7 +118,7 @@ impl Instance {
             instance: self.id,
             view: self.view(),
             view_changes,
-            base: self.lock.clone(),
+            base: base.cloned(),
         })
     }
 

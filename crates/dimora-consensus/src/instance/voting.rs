@@ -189,7 +189,14 @@ impl Instance {
                 self.journal.push(JournalRecord::Lock(certificate.clone()));
                 self.lock = Some(certificate);
             }
-            Phase::Commit => self.committed = Some(certificate),
+            Phase::Commit => {
+                let (view, height) = (proposal.view, proposal.height());
+                // No lock that extends the commit has a higher ancestor of an earlier view.
+                if self.id.is_master() && get_rank(self.committed()).0 < view {
+                    self.proposals.drop_abandoned(view, height);
+                }
+                self.committed = Some(certificate);
+            }
         }
     }
 

@@ -71,11 +71,7 @@ impl Replica {
             if !certificate.verify(phase, &self.committee.with_all_keys()) {
                 return Err("invalid proposal certificate");
             }
-            if phase == Phase::Commit
-                || !instance.admits_revoked_lock(&certificate, instance.view(), &self.committee)
-            {
-                return Ok(());
-            }
+            return Ok(());
         }
         // Correct nodes have voted in the certificate's view, so a quorum has voted to enter it.
         self.enter_view(id, view);

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    BlockCertificate, BlockHeader, Committee, Height, InstanceId, NodeId, PeerMessage, Reply,
-    SignedProposal, admit_certificate, admit_proposal,
+    BlockCertificate, BlockHeader, Committee, Height, InstanceId, NodeId, PeerMessage, Phase,
+    Reply, SignedProposal, admit_certificate, admit_proposal,
 };
 
 use super::{MessageResult, Replica};
@@ -29,6 +29,19 @@ impl Replica {
         self.prune_master_proposals();
     }
 
+    /// T2: the commit certificates for the blocks after a revocation were checked before it. One that
+    /// needs the revoked key may cover a proposal that too few correct nodes are locked on.
+    pub(super) fn handle_keys_changed(&mut self, committee: Arc<Committee>) {
+        self.committee = committee;
+        self.delivery
+            .discard_agreement(self.replies.executed_height());
+        if let Some(certificate) = self.master().committed().cloned()
+            && certificate.verify(Phase::Commit, &self.committee)
+        {
+            self.record_committed(&certificate.proposal, CommitProof::Votes);
+        }
+    }
+
     /// A proposal's voters are its only source until it is in their logs, however far behind those are.
     fn prune_master_proposals(&mut self) {
         let logged_height = self.get_durable_height();
@@ -42,6 +55,7 @@ impl Replica {
         proposal: &Arc<SignedProposal>,
         offered: Option<Arc<BlockCertificate>>,
     ) -> MessageResult {
+        self.instances[InstanceId::MASTER.index()].extend_ancestry(proposal);
         if !self.delivery.is_missing(proposal.height()) {
             return Ok(());
         }

@@ -196,7 +196,7 @@ impl Core for Replica {
             Input::BatchVerified { batch, is_valid } => self.handle_verified(&batch, is_valid),
             Input::Executed(header) => self.handle_executed(header),
             Input::Resign => self.resign(),
-            Input::KeysChanged(committee) => self.committee = committee,
+            Input::KeysChanged(committee) => self.handle_keys_changed(committee),
             Input::FirstBlockHeight(height) => self.announcements.first_block_height = height,
         }
     }

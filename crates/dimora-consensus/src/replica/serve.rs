@@ -1,6 +1,8 @@
 //! Answers the peers' fetches from memory, within a byte budget for each peer.
 
-use dimora_types::{Fetch, FetchId, Height, InstanceProgress, NodeId, PeerMessage, Tip, get_rank};
+use dimora_types::{
+    Fetch, FetchId, Height, InstanceProgress, NodeId, PeerMessage, Phase, Tip, get_rank,
+};
 
 use super::{MessageResult, Replica};
 use crate::api::{Effect, Recipient};
@@ -159,6 +161,14 @@ impl Replica {
         }
         if theirs.view <= instance.view() && proposed_height.is_none() {
             messages.extend(instance.new_view().cloned().map(PeerMessage::NewView));
+            // The peer accepts a base with a revoked key only if it can trace it to its own lock.
+            if let Some(base) = instance.new_view().and_then(|it| it.base.as_ref())
+                && instance.id().is_master()
+                && !base.verify(Phase::Prepare, &self.committee)
+            {
+                let (tip, above_height) = (base.proposal.parent, theirs.committed_height);
+                messages.extend(self.collect_ancestors(tip, above_height));
+            }
         }
         if let Some(committed) = instance.committed()
             && committed.proposal.height() > theirs.committed_height

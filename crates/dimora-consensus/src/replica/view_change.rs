@@ -218,7 +218,10 @@ impl Replica {
         {
             return Err("invalid view change");
         }
-        lock.map_or(Ok(()), |lock| self.handle_certificate(Phase::Prepare, lock))?;
+        if let Some(lock) = lock {
+            self.handle_certificate(Phase::Prepare, lock.clone())?;
+            self.instances[id.index()].offer_base(lock, &self.committee);
+        }
         self.handle_cut_certificate(certified)?;
         self.instances[id.index()].record_view_change(view_change);
         Ok(())
@@ -267,16 +270,21 @@ impl Replica {
             let all_keys = self.committee.with_all_keys();
             let is_forged =
                 !new_view.is_authentic(&all_keys, |base| base.verify(Phase::Prepare, &all_keys));
-            return if is_forged {
-                Err("invalid new view")
-            } else {
-                Ok(())
-            };
+            if is_forged {
+                return Err("invalid new view");
+            }
+            if let Some(base) = &new_view.base
+                && new_view.is_authentic(&self.committee, |_| true)
+            {
+                self.instances[id.index()].start_ancestry(&base.proposal);
+            }
+            return Ok(());
         }
         self.enter_view(id, view);
         let instance = &mut self.instances[id.index()];
         if let Some(base) = &new_view.base
             && get_rank(Some(base)) > get_rank(instance.lock())
+            && base.verify(Phase::Prepare, &self.committee)
         {
             instance.adopt_certificate(Phase::Prepare, base.clone());
         }

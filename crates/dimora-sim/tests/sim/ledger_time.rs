@@ -105,6 +105,47 @@ fn one_wrong_clock_is_reported_and_does_not_move_ledger_time() -> TestResult {
     Ok(())
 }
 
+/// These are f+1 faults, and look like f+1 right clocks beside 2f slow ones.
+#[test]
+fn fast_clock_beside_f_hostile_claims_is_named_and_stalls_the_ledger_until_it_is_set() -> TestResult
+{
+    let (mut simulation, _) = start_cluster(build_small_config(6, 7))?;
+    let (fast_node, step_ms) = (NodeId(4), 60_000);
+    for node in [5, 6].map(NodeId) {
+        simulation.mark_faulty(node);
+        add_behavior(&simulation, node, SendOnlyProgress);
+        simulation.start_fault(Fault::ClockStep { node, step_ms });
+    }
+    simulation.run_for(from_s(1))?;
+    simulation.check_progress(from_s(5))?;
+    let node = fast_node;
+    let clock_error = simulation.start_fault(Fault::ClockStep { node, step_ms });
+    simulation.run_for(from_s(1))?;
+    let height = simulation.history().height();
+    simulation.run_for(from_s(10))?;
+    assert_eq!(simulation.history().height(), height);
+    let names_fast_node = |problem: &Problem| matches!(problem, Problem::WrongClock { node, .. } if *node == fast_node);
+    for observer in simulation.get_correct_nodes() {
+        let problems = simulation.get_status(observer).unwrap().problems;
+        assert!(problems.iter().any(names_fast_node), "{problems:?}");
+    }
+    simulation.stop_fault(clock_error);
+    simulation.check_progress(from_s(30))?;
+    assert!(get_ledger_time_error(&simulation) < from_s(1));
+    Ok(())
+}
+
+struct SendOnlyProgress;
+
+impl Behavior for SendOnlyProgress {
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
+        match message {
+            PeerMessage::Progress(_) => Verdict::Pass,
+            _ => Verdict::Drop,
+        }
+    }
+}
+
 /// Replaces the time in each of the node's master proposals.
 struct ReplaceTime(fn(Timestamp) -> Option<Timestamp>);
 

@@ -26,6 +26,7 @@ mod rejoining;
 mod repair_traffic;
 mod repairs_in_turn;
 mod revoked_keys;
+mod revoked_locks;
 mod seeds;
 mod support;
 mod unconfirmed_start;

@@ -9,7 +9,7 @@ use dimora_types::*;
 use crate::support::*;
 
 /// Returns the committee after `node` has got a new key and its first one has been revoked.
-fn revoke_key(committee: &Committee, node: NodeId, last_height: Height) -> Arc<Committee> {
+pub fn revoke_key(committee: &Committee, node: NodeId, last_height: Height) -> Arc<Committee> {
     let keys = committee.nodes().map(|it| *committee.get_key(it).unwrap());
     let mut entries = NodeTable::new(keys).entries().to_vec();
     let new_key = SecretKey::from_seed([99; 32]).public_key();

@@ -1,0 +1,192 @@
+//! Locks and commit certificates that need a revoked key prove nothing and stop no view change (T2).
+
+use std::sync::{Arc, Mutex};
+
+use dimora_consensus::Input;
+use dimora_sim::adversary::{Behavior, Context, Identity, Verdict};
+use dimora_sim::{CrashKind, Simulation};
+use dimora_types::*;
+
+use crate::revoked_keys::revoke_key;
+use crate::support::*;
+
+/// Stops the master's primary, which then counts as hostile, and returns it with its last proposal.
+fn stop_primary(simulation: &mut Simulation) -> (Identity, Arc<SignedProposal>) {
+    let primary = simulation.get_master_primary();
+    simulation.crash_node(primary, CrashKind::Kill);
+    simulation.mark_faulty(primary);
+    simulation.run_for(from_ms(150)).unwrap();
+    let last = simulation.history().blocks().last().unwrap();
+    (simulation.get_identity(primary), last.proposal.clone())
+}
+
+/// Returns three proposals above `parent` that add no batch, in ascending order.
+fn build_branch(
+    primary: &Identity,
+    parent: &SignedProposal,
+    time: Timestamp,
+) -> [Arc<SignedProposal>; 3] {
+    let mut tip = parent.tip();
+    [(); 3].map(|()| {
+        let proposal = primary.sign(Proposal {
+            parent: tip,
+            time: Some(time),
+            ..parent.content().clone()
+        });
+        tip = proposal.tip();
+        proposal
+    })
+}
+
+fn build_lock(proposal: &Arc<SignedProposal>, signers: &[Identity]) -> PeerMessage {
+    PeerMessage::PrepareCertificate(build_certificate(proposal, signers))
+}
+
+/// Returns a certificate of both phases.
+fn build_certificate(
+    proposal: &Arc<SignedProposal>,
+    signers: &[Identity],
+) -> Arc<ProposalCertificate> {
+    let committee = &signers[0].committee;
+    let votes = Votes {
+        view: proposal.view,
+        voted_view: proposal.view,
+        prepare: proposal.tip(),
+        commit: proposal.tip(),
+    };
+    let statement = Statement {
+        sequence: 1,
+        acks: vec![Ack::default(); committee.node_count()],
+        votes: vec![votes; committee.instance_count()],
+    };
+    let statements = signers.iter().map(|it| it.sign(statement.clone()));
+    Arc::new(ProposalCertificate {
+        proposal: proposal.clone(),
+        statements: statements.collect(),
+        links: Vec::new(),
+    })
+}
+
+fn build_inputs(from: NodeId, messages: impl IntoIterator<Item = PeerMessage>) -> Vec<Input> {
+    let messages = messages.into_iter();
+    (messages.map(|message| Input::Message { from, message })).collect()
+}
+
+/// Loses the first view changes that the node receives, and delivers the inputs in their place.
+struct ReplaceViewChanges(Vec<Input>);
+
+impl Behavior for ReplaceViewChanges {
+    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
+        match input {
+            Input::Message {
+                message: PeerMessage::ViewChange { .. },
+                ..
+            } => self.0.pop().or(Some(input)),
+            _ => Some(input),
+        }
+    }
+}
+
+/// The hostile primary holds another node's revoked key. It has its successor prepare a branch, and
+/// certifies that branch with the revoked key. The run without that certificate is the control.
+#[test]
+fn lock_that_a_revoked_key_has_forged_does_not_stop_the_view_changes() -> TestResult {
+    for certificate_count in [0, 4] {
+        let (mut simulation, _) = start_cluster(build_small_config(11, 4))?;
+        let stolen = simulation.get_identity(NodeId(0));
+        simulation.replace_node_key(stolen.node, from_s(30))?;
+        simulation.check_progress(from_s(10))?;
+        let successor = (simulation.committee()).get_master_primary(simulation.get_view().next());
+        let (primary, last) = stop_primary(&mut simulation);
+        assert!(![primary.node, successor].contains(&stolen.node));
+        let time = simulation.wall_time();
+        let branch = build_branch(&primary, &last, time);
+        let [rival, ..] = build_branch(&primary, &last, time.saturating_add(from_ms(1)));
+        for node in simulation.get_correct_nodes() {
+            let proposals = match node == successor {
+                true => branch.to_vec(),
+                false => vec![rival.clone()],
+            };
+            let messages = proposals.into_iter().map(PeerMessage::Proposal);
+            let inputs = build_inputs(primary.node, messages);
+            add_behavior(&simulation, node, InjectInputs(inputs));
+        }
+        let signers = [primary, stolen, simulation.get_identity(successor)];
+        let locks = vec![build_lock(&branch[2], &signers); certificate_count];
+        let inputs = build_inputs(signers[0].node, locks);
+        add_behavior(&simulation, successor, ReplaceViewChanges(inputs));
+        simulation.check_progress(from_s(30))?;
+    }
+    Ok(())
+}
+
+/// The hostile primary shows its last proposals and their lock to f+1 nodes, its key is revoked, and the
+/// view ends before the other node has fetched them. The run without the revocation is the control.
+#[test]
+fn voter_that_lacks_the_ancestors_of_a_base_with_a_revoked_key_obtains_them() -> TestResult {
+    for is_revoked in [false, true] {
+        let (mut simulation, _) = start_cluster(build_small_config(12, 4))?;
+        let (primary, last) = stop_primary(&mut simulation);
+        let branch = build_branch(&primary, &last, simulation.wall_time());
+        let signers = [0, 1, 2].map(|index| simulation.get_identity(NodeId(index)));
+        let committee = revoke_key(simulation.committee(), primary.node, 0);
+        let is_of_first_view = |message: &PeerMessage| match message {
+            PeerMessage::Proposal(proposal) => proposal.view.master == View(0),
+            PeerMessage::PrepareCertificate(lock) => lock.proposal.view.master == View(0),
+            _ => false,
+        };
+        add_behavior(&simulation, NodeId(3), DropInputs(is_of_first_view));
+        for node in simulation.get_correct_nodes() {
+            let proposals = branch.iter().cloned().map(PeerMessage::Proposal);
+            let messages = proposals.chain([build_lock(&branch[2], &signers)]);
+            let mut inputs = build_inputs(primary.node, messages.filter(|_| node != NodeId(3)));
+            inputs.extend(is_revoked.then(|| Input::KeysChanged(committee.clone())));
+            add_behavior(&simulation, node, InjectInputs(inputs));
+        }
+        simulation.check_progress(from_s(30))?;
+    }
+    Ok(())
+}
+
+struct RecordReplies(Arc<Mutex<Vec<Height>>>);
+
+impl Behavior for RecordReplies {
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
+        if let PeerMessage::Reply(reply) = message {
+            self.0.lock().unwrap().push(reply.height);
+        }
+        Verdict::Pass
+    }
+}
+
+/// A node that is behind checks a commit certificate first, and then executes the revocation of a key in
+/// it. Only f correct nodes may be locked on that proposal. The run without the revocation is the control.
+#[test]
+fn commit_certificate_stops_counting_when_one_of_its_keys_is_revoked() -> TestResult {
+    for is_revoked in [false, true] {
+        let (mut simulation, _) = start_cluster(build_small_config(13, 4))?;
+        let (primary, last) = stop_primary(&mut simulation);
+        // The test signs for more than f nodes, so the checks of the whole cluster do not apply.
+        (0..4).for_each(|index| simulation.mark_faulty(NodeId(index)));
+        (1..3).for_each(|index| simulation.crash_node(NodeId(index), CrashKind::Kill));
+        let (node, heights) = (NodeId(3), Arc::new(Mutex::new(Vec::new())));
+        add_behavior(&simulation, node, RecordReplies(heights.clone()));
+        let [first, second, _] = build_branch(&primary, &last, simulation.wall_time());
+        let build_commit = |proposal, signers: [u8; 3]| {
+            let signers = signers.map(|index| simulation.get_identity(NodeId(index)));
+            let certificate = build_certificate(proposal, &signers);
+            build_inputs(primary.node, [PeerMessage::CommitCertificate(certificate)])
+        };
+        let mut inputs = build_commit(&first, [0, 1, 2]);
+        let later_inputs = build_commit(&second, [0, 2, 3]);
+        let committee = revoke_key(simulation.committee(), NodeId(1), last.height());
+        inputs.extend(is_revoked.then_some(Input::KeysChanged(committee)));
+        for (inputs, is_reply_expected) in [(inputs, !is_revoked), (later_inputs, true)] {
+            add_behavior(&simulation, node, InjectInputs(inputs));
+            simulation.run_for(from_ms(200))?;
+            let has_replied = heights.lock().unwrap().contains(&first.height());
+            assert_eq!(has_replied, is_reply_expected, "is_revoked: {is_revoked}");
+        }
+    }
+    Ok(())
+}
