@@ -12,7 +12,7 @@
 
 **f+1 keys only in a procedure.** With f hostile nodes and a stolen key that is still valid, nothing holds. So the thieves wait for the revocation and attack only the node that was down. That node may store the fork, since it cannot know better. Every reply that it signs is still compared with the reference ledger.
 
-**Faults that add up to more than f run after healing, one at a time**, in an eighth of the seeds without hostile nodes. Inside the random stage the next wipe would come before the previous node votes, which the promises exclude.
+**Faults that add up to more than f run after healing, one at a time**, in a twelfth of the seeds without hostile nodes. Inside the random stage the next wipe would come before the previous node votes, which the promises exclude.
 
 **The evidence check uses the correct nodes' votes, and not their endorsements**, which are the mechanism under test.
 

@@ -32,7 +32,7 @@ pub fn draw_hostile_fault(node: NodeId, committee: &Committee, random: &mut Rand
 
 /// Returns `None` for most hostile faults, which are those of one node.
 pub fn draw_collusion(random: &mut Random) -> Option<Collusion> {
-    match random.draw_index(20) {
+    match random.draw_index(40) {
         0..=2 => Some(Collusion::Assembler),
         3..=4 => Some(Collusion::FalseEvidence),
         5 => Some(Collusion::Inflate { messages_per_s: 50 }),

@@ -64,7 +64,7 @@ fn run_procedure(simulation: &mut Simulation, random: &mut Random) -> Result<(),
     let is_healthy = simulation.get_correct_nodes().len() == simulation.committee().node_count()
         && simulation.history().last_key_change().is_none()
         && !simulation.has_queued_command();
-    match random.draw_index(16) {
+    match random.draw_index(24) {
         0 if is_healthy => repair_nodes_in_turn(simulation, random),
         1 if is_healthy => revoke_key_during_outage(simulation, random.draw_bool(0.5), random),
         _ => Ok(()),

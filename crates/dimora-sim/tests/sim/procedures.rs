@@ -46,7 +46,7 @@ fn node_that_missed_a_revocation_signs_no_block_from_the_revoked_key() -> TestRe
     Ok(())
 }
 
-/// Its journal holds a statement under the revoked key, for which its peers would blame it.
+/// Its journal holds a statement under the revoked key, which it must not send again.
 #[test]
 fn node_whose_key_was_revoked_while_it_was_down_repeats_no_old_statement() -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(4, 4))?;

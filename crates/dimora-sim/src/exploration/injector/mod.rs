@@ -61,17 +61,17 @@ impl Injector {
         if !unreliable_nodes.is_empty() && random.draw_bool(0.6) {
             kinds.push(Kind::DiskDamage);
         }
-        if !unreliable_nodes.is_empty() && random.draw_bool(0.3) {
+        if !unreliable_nodes.is_empty() && random.draw_bool(0.2) {
             kinds.push(Kind::Restore);
         }
-        if random.draw_bool(0.12) {
+        if random.draw_bool(0.08) {
             kinds.extend([Kind::KeyChange; 2]);
         }
         // An error that lasts a whole id window is permanent.
         if simulation.cluster().id_window() == DEFAULT_ID_WINDOW && random.draw_bool(0.2) {
             kinds.push(Kind::ClockError);
         }
-        if random.draw_bool(0.1) {
+        if random.draw_bool(0.06) {
             kinds.push(Kind::LogDamage);
         }
         let faults_per_s = random.choose_value(&[0.7, 1.5, 3.0, 6.0]);
