@@ -37,5 +37,9 @@ Another came from a seed. A primary handed over while one node was cut off and c
 
 ## Cost
 
-At first a seed cost 1.4 times as much (16,900 against 12,000 profile samples for 100 seeds). No new function stood out: the seeds had more blocks and steps. So the new faults became rarer, and the check of a payment runs only after a clock error.
+At first a seed cost 1.4 times as much (16,900 against 12,000 profile samples for 100 seeds). No new function stood out: the seeds had more blocks and steps. So the new faults became rarer, and the check of a payment runs only after a clock error. The aim of 1.3 was missed: 500 seeds then took 191 s against 132 s, with 1.17 times the steps. The older binary also lacks later changes to the store and the core, whose share we did not measure.
+
+## Bugs that were not caught
+
+Taking out the check on revoked keys in `BlockCertificate::verify` changed nothing, because admission also removes those keys. With both out, the scripted test fails. Taking out the check of the running hashes passed too. Probably the node rebuilds its history from the log before the audit reads it, so the audit should also run at the start. Showing `voting` before the lane floors are passed fails a scripted test, and failed no seed in a run of 330 s on one thread.
 
