@@ -25,7 +25,8 @@ index whose rebuild meets a damaged block.
 
 Of 400 simulated seeds that kill all nodes and flip a bit in the newest segment of f+1 to f+3, 399 heal. In the
 other, two nodes had the flip in their very last commit, which is indistinguishable from a torn write. Keeping the
-journal's matching commit would let a node claim batches that it never synced, so that case remains.
+journal's matching commit would let a node claim batches that it never synced, so that case remained until
+the [review](review-trust.md#the-last-commit).
 
 A pruning node that loses its id log is the exception: it sets its log aside and follows from block 1, since
 fetching the whole past backwards would fill a disk that was sized for pruning.

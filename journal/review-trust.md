@@ -53,6 +53,9 @@ to end the view, so that the key counts until a lock without it exists.
 So the statement binds the node and is not shown. Before, a node also never wrote an acked batch that it had
 fetched again after damage, and acked its children all the same.
 
+Of 400 seeds that flip a bit in the last commit of f+1 to f+3 killed nodes, all made progress again, and 399 passed the
+audit of the stores. In the other, all four nodes had lost the same block, so no good copy was left.
+
 ## The fast clock
 
 A voter that agrees with 2f clocks could ignore the attested time, which would end the stall. Then f slow clocks
