@@ -16,6 +16,7 @@ use dimora_storage::{
 use dimora_types::{Height, NodeId};
 use peer_source::PeerSource;
 pub use peer_source::RepairInbox;
+use rand::seq::SliceRandom as _;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::NodeConfig;
@@ -222,6 +223,8 @@ impl MaintenanceThread {
             }
             self.peers.rotate_left(1);
         }
+        // With several hostile peers, no rotation may have them all behind the correct ones.
+        self.peers.shuffle(&mut rand::rng());
         tracing::warn!(
             ?heights,
             "a log segment is damaged or missing, and no peer could supply it"

@@ -2,7 +2,7 @@
 //!
 //! The core ignores blocks that it has delivered, so the links pass a copy of them here.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -83,8 +83,8 @@ pub struct PeerSource<'a> {
     inbox: &'a RepairInbox,
     outbound: &'a OutboundLinks,
     stop_signal: &'a CancellationToken,
-    /// The first is asked. It moves to the end if it lacks a block, since each may lack another.
-    peers: VecDeque<NodeId>,
+    /// In the order of asking.
+    peers: Vec<NodeId>,
     end_height: Height,
     /// It drops to 1 when a response exceeds its limit.
     request_block_count: u16,
@@ -104,19 +104,19 @@ impl<'a> PeerSource<'a> {
             inbox,
             outbound,
             stop_signal,
-            peers: peers.iter().copied().collect(),
+            peers: peers.to_vec(),
             end_height,
             request_block_count,
         }
     }
 
-    fn request_blocks(&self, first_height: Height) {
+    fn request_blocks(&self, peer: NodeId, first_height: Height) {
         let count = self
             .end_height
             .saturating_sub(first_height)
             .min(self.request_block_count.into());
         *self.inbox.response.lock() = Some(Response {
-            peer: self.peers[0],
+            peer,
             heights: first_height..first_height + count,
             requested_at: Instant::now(),
             size_bytes: 0,
@@ -130,7 +130,7 @@ impl<'a> PeerSource<'a> {
             filter: BatchFilter::default(),
         });
         self.outbound.send(&Envelope {
-            recipient: Recipient::Node(self.peers[0]),
+            recipient: Recipient::Node(peer),
             message,
         });
     }
@@ -163,10 +163,10 @@ impl<'a> PeerSource<'a> {
         None
     }
 
-    fn fetch_from_first_peer(&mut self, height: Height) -> Option<FetchedProposal> {
+    fn fetch_from_peer(&mut self, peer: NodeId, height: Height) -> Option<FetchedProposal> {
         loop {
-            if !self.check_response(|response| response.heights.contains(&height)) {
-                self.request_blocks(height);
+            if !self.check_response(|it| it.peer == peer && it.heights.contains(&height)) {
+                self.request_blocks(peer, height);
             }
             let found = self.wait_for_item(|response| response.proposals.get(&height).cloned());
             let is_too_large =
@@ -180,16 +180,21 @@ impl<'a> PeerSource<'a> {
     }
 }
 
+/// Moves the first peer that answers to the front. The others keep their order, so a hostile peer at
+/// the end is not asked while correct ones have the block, even if each of them lacks another.
+fn ask_in_order<T>(peers: &mut [NodeId], mut ask: impl FnMut(NodeId) -> Option<T>) -> Option<T> {
+    let mut candidates = peers.iter().enumerate();
+    let (index, answer) = candidates.find_map(|(index, peer)| Some((index, ask(*peer)?)))?;
+    peers[..=index].rotate_right(1);
+    Some(answer)
+}
+
 impl RepairSource for PeerSource<'_> {
     fn fetch_proposal(&mut self, height: Height) -> Option<FetchedProposal> {
-        for _ in 0..self.peers.len() {
-            if let Some(found) = self.fetch_from_first_peer(height) {
-                return Some(found);
-            }
-            self.peers.rotate_left(1);
-            *self.inbox.response.lock() = None;
-        }
-        None
+        let mut peers = std::mem::take(&mut self.peers);
+        let found = ask_in_order(&mut peers, |peer| self.fetch_from_peer(peer, height));
+        self.peers = peers;
+        found
     }
 
     fn fetch_batch(&mut self, digest: &Digest) -> Option<Arc<SignedBatch>> {
@@ -200,5 +205,21 @@ impl RepairSource for PeerSource<'_> {
 impl Drop for PeerSource<'_> {
     fn drop(&mut self) {
         *self.inbox.response.lock() = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn correct_peers_that_lack_different_blocks_are_asked_before_the_last_peer() {
+        let mut peers = [0, 1, 2].map(NodeId);
+        let suppliers = [0, 1, 0].map(|lacking_index| {
+            let ask = |peer| (peer != NodeId(lacking_index)).then_some(peer);
+            ask_in_order(&mut peers, ask)
+        });
+        assert_eq!(suppliers, [1, 0, 1].map(|index| Some(NodeId(index))));
+        assert_eq!(ask_in_order(&mut peers, |_| None::<()>), None);
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use dimora_node::{Hooks, NodeConfig};
 use dimora_storage::*;
+use dimora_types::Problem;
 
 use crate::faulty_disk::DiskFaults;
 use crate::fixture::{Cluster, wait_until};
@@ -45,6 +46,45 @@ async fn damaged_segment_is_repaired_from_a_peer() {
     std::fs::write(path.join(FIRST_SEGMENT_NAME), [0; 100]).unwrap();
     cluster.start_node_with(1, shrink_storage);
     wait_for_whole_ledger(&cluster, &path, VerifyOptions::default()).await;
+}
+
+/// Node 2, which node 1 asks first, is stopped, so the blocks must come from the next peer.
+#[tokio::test]
+async fn status_names_an_awaited_block_and_a_lost_history_until_a_later_peer_heals_them() {
+    let mut cluster = start_with_history().await;
+    (0..4).for_each(|index| cluster.stop_node(index));
+    let path = cluster.build_config(1).data_directory;
+    std::fs::write(path.join(FIRST_SEGMENT_NAME), [0; 100]).unwrap();
+    let list_problems = |cluster: &Cluster| cluster.get_node(1).get_status().problems.clone();
+    for (name, expected) in [
+        ("history", Problem::IncompleteHistory),
+        ("checkpoint", Problem::AwaitingRepair { height: 1 }),
+    ] {
+        for suffix in ["", ".copy"] {
+            std::fs::write(path.join(format!("{name}{suffix}")), [0; 100]).unwrap();
+        }
+        cluster.start_node_with(1, shrink_storage);
+        wait_until("the status names the problem", async || {
+            list_problems(&cluster).contains(&expected)
+        })
+        .await;
+        cluster.stop_node(1);
+    }
+    for index in [3, 0, 1] {
+        cluster.start_node_with(index, shrink_storage);
+    }
+    wait_for_whole_ledger(&cluster, &path, VerifyOptions::default()).await;
+    settle_transfer(&cluster.create_client(1), 1).await;
+    wait_until("both problems end", async || {
+        let is_storage_problem = |problem: &Problem| {
+            matches!(
+                problem,
+                Problem::AwaitingRepair { .. } | Problem::IncompleteHistory
+            )
+        };
+        !list_problems(&cluster).iter().any(is_storage_problem)
+    })
+    .await;
 }
 
 #[tokio::test]
