@@ -90,7 +90,10 @@ def compare_ledgers(reports: dict[str, Json], saved_height: int) -> Iterator[Vio
     """Each ledger is valid, holds every saved block and agrees with the others."""
     hashes: dict[tuple[int, str], str] = {}
     for path, report in reports.items():
-        if not report["is_valid"] or report["last_height"] < saved_height:
+        if (
+            not report["is_valid"]
+            or report["last_height"] + report["uncertified_block_count"] < saved_height
+        ):
             yield Violation("invalid_ledger", f"{path}: {report}")
             continue
         # A log that does not start at block 1 is not executed, so it has no state hash.

@@ -204,6 +204,7 @@ class CheckerTest(unittest.TestCase):
 
     def test_altered_ledger_is_detected(self) -> None:
         full = {"is_valid": True, "first_height": 1, "last_height": 9}
+        full["uncertified_block_count"] = 0
         hashes = {"chain_hash": "c", "state_hash": "s"}
         pruned = {"first_height": 5, "state_hash": None}
         cases: list[tuple[list[str], dict[str, Any]]] = [

@@ -134,6 +134,13 @@ impl RestoreOptions {
             ..ClientConfig::default()
         };
         let client = Client::new_observer(self.cluster.create_context()?, config);
+        // A file that lacks a revocation would count certificates under the stolen key.
+        if let Err(error) = client.update_cluster().await {
+            print_diagnostic(format_args!(
+                "warning: the nodes cannot confirm that the cluster file is current, so the restore \
+                 trusts every node key that the file has not revoked: {error}"
+            ));
+        }
         if let Some(last) = client.cluster().unproven_updates().last()
             && let Err(error) = client.wait_for_update(last.command.sequence).await
         {

@@ -11,7 +11,7 @@ use dimora_storage::{
     verify_ledger,
 };
 use indicatif::ProgressBar;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::ClusterOptions;
@@ -51,9 +51,7 @@ impl Command {
             Ok(report) => report,
             Err(error) => return report_failure("verify", &self.data_dir, error, output),
         };
-        let mut value = serde_json::to_value(&report)?;
-        value["is_valid"] = (report.certified_height > 0 || report.last_height == 0).into();
-        output.print(&value, format_report(&report)?)?;
+        output.print(&build_json(&report), format_report(&report)?)?;
         Ok(ExitStatus::Success)
     }
 }
@@ -118,6 +116,26 @@ pub fn describe_completeness(completeness: Completeness) -> &'static str {
             "\nThe backup has no manifest, so its completeness is unknown: later blocks may be missing."
         }
     }
+}
+
+/// Blocks without a certificate count only in the fields whose names start with `uncertified`.
+fn build_json(report: &LedgerReport) -> Value {
+    let header = report.certified_header;
+    json!({
+        "is_valid": header.is_some() || report.last_height == 0,
+        "first_height": report.first_height,
+        "last_height": report.certified_height,
+        "certified_height": report.certified_height,
+        "request_count": report.certified_request_count,
+        "transfer_count": report.certified_transfer_count,
+        "chain_hash": header.map(|header| header.chain_hash).unwrap_or_default(),
+        "state_hash": report.state_hash.and(header).map(|header| header.state_hash),
+        "uncertified_block_count": report.uncertified_block_count,
+        "uncertified_transfer_count": report.transfer_count - report.certified_transfer_count,
+        "is_checkpoint_unconfirmed": report.is_checkpoint_unconfirmed,
+        "completeness": report.completeness,
+        "torn_tail_bytes": report.torn_tail_bytes,
+    })
 }
 
 fn format_report(report: &LedgerReport) -> Result<String> {

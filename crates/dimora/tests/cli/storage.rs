@@ -11,6 +11,7 @@ use crate::format_1::{assert_statements_unchanged, copy_fixture, start_fixture};
 
 const FILE_HEADER_BYTES: usize = 56;
 const CERTIFICATE_KIND: u8 = 5;
+const SENDER_KIND: u8 = 10;
 
 fn run_with_cluster(fixture: &Fixture, arguments: &str) -> Run {
     fixture.run(&format!("{arguments} --cluster cluster.toml"))
@@ -36,6 +37,16 @@ fn move_directory(fixture: &Fixture, source: &str, target: &str) {
     fs::rename(fixture.get_path(source), fixture.get_path(target)).unwrap();
 }
 
+/// An idle node has not yet written the certificate of its last block.
+fn count_stored_transfers(fixture: &Fixture) -> u64 {
+    let report = run_with_cluster(fixture, "verify ledger node-0/data --json").expect_json(0);
+    let names = ["transfer_count", "uncertified_transfer_count"];
+    names
+        .iter()
+        .map(|name| report[name].as_u64().unwrap())
+        .sum()
+}
+
 #[test]
 fn a_running_nodes_backup_verifies_and_restores() {
     let fixture = Fixture::start_cluster(4);
@@ -47,7 +58,7 @@ fn a_running_nodes_backup_verifies_and_restores() {
     };
     send();
     wait_until("node 0 stores the transfer", || {
-        run("verify ledger node-0/data --json").expect_json(0)["transfer_count"] != 0
+        count_stored_transfers(&fixture) > 0
     });
     run("backup create node-0/data backup").expect_code(0);
     run("backup create node-0/data backup").expect_code(0);
@@ -60,8 +71,7 @@ fn a_running_nodes_backup_verifies_and_restores() {
     run("backup restore backup node-0/data").expect_code(0);
     fixture.run("local start --dir .").expect_code(0);
     wait_until("node 0 has caught up", || {
-        let report = run("verify ledger node-0/data --json").expect_json(0);
-        report["transfer_count"].as_u64() >= Some(2)
+        count_stored_transfers(&fixture) >= 2
     });
     assert_eq!(fixture.get_balance(2), "1000025.00");
 
@@ -182,4 +192,57 @@ fn a_restore_asks_the_nodes_if_no_certificate_of_the_backup_counts() {
     let restored = run_with_cluster(&fixture, "backup restore backup data --json").expect_json(0);
     assert_eq!(restored["is_certificate_from_peers"], true);
     assert!(restored["last_height"].as_u64() >= report["certified_height"].as_u64());
+}
+
+#[test]
+fn a_restore_takes_the_newer_keys_from_the_running_nodes() {
+    let fixture = start_fixture();
+    let restore = |cluster_name: &str| {
+        let arguments = format!("backup restore backup {cluster_name} --json");
+        let run = fixture.run(&format!("{arguments} --cluster {cluster_name}.toml"));
+        run.expect_json(0)["last_height"].as_u64().unwrap()
+    };
+    assert_eq!(restore("cluster-genesis"), restore("cluster"));
+}
+
+/// Every certificate but the first becomes a sender record that no request uses.
+#[test]
+fn blocks_without_a_certificate_count_only_as_uncertified() {
+    let fixture = copy_fixture();
+    let path = fixture.get_path("backup-before-key-change/segment-000000000001.log");
+    let verify = || {
+        let arguments = "verify ledger backup-before-key-change --json";
+        let run = fixture.run(&format!("{arguments} --cluster cluster-genesis.toml"));
+        run.expect_json(0)
+    };
+    let whole = verify();
+    let (mut bytes, mut start) = (fs::read(&path).unwrap(), FILE_HEADER_BYTES);
+    let mut certificate_count = 0;
+    while start < bytes.len() {
+        let end =
+            start + 9 + u32::from_le_bytes(*bytes[start + 4..].first_chunk().unwrap()) as usize;
+        certificate_count += u32::from(bytes[start + 8] == CERTIFICATE_KIND);
+        if bytes[start + 8] == CERTIFICATE_KIND && certificate_count > 1 {
+            bytes[start + 8] = SENDER_KIND;
+            correct_checksum(&mut bytes, start..end);
+        }
+        start = end;
+    }
+    fs::write(&path, bytes).unwrap();
+    let report = verify();
+    for (name, uncertified_name) in [
+        ("last_height", "uncertified_block_count"),
+        ("transfer_count", "uncertified_transfer_count"),
+    ] {
+        let [certified, uncertified] =
+            [name, uncertified_name].map(|it| report[it].as_u64().unwrap());
+        assert!(Some(certified) < whole[name].as_u64(), "{report}");
+        assert!(
+            Some(certified + uncertified) >= whole[name].as_u64(),
+            "{report}"
+        );
+    }
+    for name in ["chain_hash", "state_hash"] {
+        assert_ne!(report[name], whole[name]);
+    }
 }

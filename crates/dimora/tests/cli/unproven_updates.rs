@@ -36,9 +36,13 @@ fn an_auditor_needs_no_node_and_no_change_to_the_file() {
     for directory in ["node-3/data", "backup", "snapshot"] {
         let [plain, accepted] =
             ["", &accept].map(|it| run(&format!("verify ledger {directory} {it}")).expect_json(0));
-        assert_eq!(plain["chain_hash"], accepted["chain_hash"]);
+        let ends = [&plain, &accepted]
+            .map(|it| get_height(it, "last_height") + get_height(it, "uncertified_block_count"));
+        assert_eq!(ends[0], ends[1]);
         let heights = [&plain, &accepted].map(|it| get_height(it, "certified_height"));
         assert!(0 < heights[0] && heights[0] <= heights[1], "{heights:?}");
+        let has_same_hash = plain["chain_hash"] == accepted["chain_hash"];
+        assert_eq!(has_same_hash, heights[0] == heights[1]);
     }
     let verified = run(&format!("verify ledger backup {accept}")).expect_json(0);
     let restored = run(&format!("backup restore backup accepted {accept}")).expect_json(0);
