@@ -36,6 +36,14 @@ pub struct Owner {
     pub list_journal_writers: fn(&[Vec<u8>]) -> Vec<NodeId>,
 }
 
+impl Owner {
+    pub(crate) fn has_listed_key(&self, cluster: &ClusterFile) -> bool {
+        let (public_key, committee) = (self.key.public_key(), cluster.committee());
+        let mut keys = committee.get_accepted_keys(self.node);
+        keys.any(|key| *key == public_key)
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Purpose {
     Data,
@@ -67,8 +75,9 @@ pub(crate) enum Origin {
     Copy,
 }
 
-fn compute_claim_digest(cluster: &ClusterFile, node: NodeId) -> Digest {
-    let content = hash_value("dimora/directory/1", &node);
+/// Covers `purpose`, because an archive may go to another owner with its identity.
+fn compute_claim_digest(cluster: &ClusterFile, node: NodeId, purpose: Purpose) -> Digest {
+    let content = hash_value("dimora/directory/1", &(node, purpose));
     compute_signing_digest(cluster.cluster_id(), &content)
 }
 
@@ -183,7 +192,8 @@ fn has_damaged_identity(
     let Some(owner) = owner else {
         return directory.contains_value(IDENTITY_NAME);
     };
-    let expected = owner.key.sign(&compute_claim_digest(cluster, owner.node)).0;
+    let digest = compute_claim_digest(cluster, owner.node, Purpose::Data);
+    let expected = owner.key.sign(&digest).0;
     let is_similar = |window: &[u8]| {
         let pairs = window.iter().zip(&expected);
         pairs.filter(|(found, expected)| found == expected).count() > expected.len() / 2
@@ -244,7 +254,10 @@ fn is_proved(
             return Err(StorageError::UnknownOwnerKey(key));
         }
         if (is_current || committee.get_accepted_keys(node).any(|known| *known == key))
-            && key.verify(&compute_claim_digest(cluster, node), &signature)
+            && key.verify(
+                &compute_claim_digest(cluster, node, Purpose::Data),
+                &signature,
+            )
         {
             return Ok(true);
         }
@@ -266,7 +279,7 @@ pub(crate) fn write_identity(
     let claim = owner.map(|owner| Claim {
         node: owner.node,
         key: owner.key.public_key(),
-        signature: owner.key.sign(&compute_claim_digest(cluster, owner.node)),
+        signature: (owner.key).sign(&compute_claim_digest(cluster, owner.node, purpose)),
     });
     let claim = claim.or(stored.iter().flatten().find_map(|identity| identity.claim));
     let build_identity = |creation_id| Identity {

@@ -48,6 +48,8 @@ impl Store {
         let mut executor = Executor::open(log.clone(), source)?;
         let (files, recovered) = recover(&log, &mut executor)?;
         (executor.readable_state().lock()).bound_loss(log.get_last_height());
+        let ledger_cluster = cluster.with_newer_nodes(executor.ledger().directory().nodes());
+        name_directories(log.list_directories(), &ledger_cluster, &options)?;
         let reader = Reader {
             log: log.clone(),
             state: executor.readable_state().clone(),
@@ -108,8 +110,18 @@ fn claim_directories(
         tracing::info!(?report, "the copy is restored");
     }
     finish_commit(directory)?;
-    write_identity(directory, Purpose::Data, cluster, owner)?;
-    archive.map_or(Ok(()), |archive| {
-        write_identity(&archive, Purpose::Archive, cluster, owner)
-    })
+    name_directories([directory].into_iter().chain(&archive), cluster, options)
+}
+
+/// `directories` are the data directory and any archive. A key that `cluster` does not list signs
+/// neither, since its node refuses to run, and the signature would then lock out the listed key.
+fn name_directories<'a>(
+    directories: impl Iterator<Item = &'a DataDirectory>,
+    cluster: &ClusterFile,
+    options: &StoreOptions,
+) -> Result<()> {
+    let owner = (options.owner.as_ref()).filter(|owner| owner.has_listed_key(cluster));
+    directories
+        .zip([Purpose::Data, Purpose::Archive])
+        .try_for_each(|(directory, purpose)| write_identity(directory, purpose, cluster, owner))
 }

@@ -127,6 +127,7 @@ pub fn create_backup(
         check_cancellation(&options.is_cancelled)?;
         staging.files.copy_file_as(file, name)?;
     }
+    source.check_id_log(&staging.files)?;
     source.write_checkpoints(&staging.files)?;
     for name in staging.files.list_files()? {
         let size_bytes = staging.files.open_file(&name)?.get_size()?;

@@ -1,6 +1,7 @@
 //! Backups: their creation, the manifest that makes one complete, and the restore.
 
 mod create;
+mod execution;
 mod manifest;
 mod restore;
 mod source;

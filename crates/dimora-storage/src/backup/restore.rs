@@ -7,9 +7,10 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use dimora_types::{Block, BlockCertificate, ClusterFile, Height, admit_certificate};
+use dimora_types::{BlockCertificate, ClusterFile, Height, admit_certificate};
 
 use super::create::check_cancellation;
+use super::execution::CheckedExecution;
 use super::manifest::{Completeness, MANIFEST_NAME, check_completeness};
 use super::space::check_space;
 use crate::commit::Sequences;
@@ -231,6 +232,7 @@ fn copy_blocks(
     let (first_heights, last_height) = (log.list_segments(), anchor.header.height);
     let mut groups = BlockGroups::new(log, cluster, last_height, options.checks_every_block)?;
     let mut appender = LogAppender::create(target, groups.parent().cloned())?;
+    let mut execution = CheckedExecution::new(executor, cluster.committee());
     while let Some(blocks) = groups.read_group()? {
         check_cancellation(&options.is_cancelled)?;
         for block in &blocks {
@@ -244,7 +246,7 @@ fn copy_blocks(
                 true => Some(anchor.clone()),
                 false => log.read_certificate(height)?,
             };
-            if let Some(certificate) = execute_block(block, stored, executor, cluster)? {
+            if let Some(certificate) = execution.execute_block(block, stored)? {
                 appender.add_certificate(&certificate);
             }
             appender.sync_large_commit()?;
@@ -256,28 +258,4 @@ fn copy_blocks(
     }
     appender.publish(target, Sequences::default())?;
     Ok(())
-}
-
-/// Executes `block` unless the checkpoint covers it. Returns `certificate` if it is worth keeping:
-/// one that needs a revoked key only if execution has confirmed its header.
-fn execute_block(
-    block: &Block,
-    certificate: Option<Arc<BlockCertificate>>,
-    executor: &mut Executor,
-    cluster: &ClusterFile,
-) -> Result<Option<Arc<BlockCertificate>>, VerifyError> {
-    let is_new = block.height() > executor.ledger().height();
-    let executed = is_new.then(|| executor.execute(block)).transpose()?;
-    let (Some(certificate), committee) = (certificate, cluster.committee()) else {
-        return Ok(None);
-    };
-    let is_confirmed = executed.map(|executed| executed.header == certificate.header);
-    if is_confirmed == Some(true) {
-        let is_signed = certificate.verify(&committee.with_all_keys()).is_ok();
-        return Ok(is_signed.then_some(certificate));
-    }
-    match admit_certificate(committee, &block.proposal, certificate) {
-        Some(_) if is_confirmed == Some(false) => Err(VerifyError::WrongResult(block.height())),
-        admitted => Ok(admitted),
-    }
 }

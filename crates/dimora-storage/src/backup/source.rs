@@ -141,6 +141,22 @@ impl Source {
         }
     }
 
+    /// Checks the files of the id log that have been copied to `target`, unless the backup starts at
+    /// block 1, from which a restore derives them.
+    pub fn check_id_log(&self, target: &DataDirectory) -> Result<()> {
+        let mut first_heights =
+            (self.segments.iter().map(|(height, _)| height)).chain(&self.kept_heights);
+        if first_heights.any(|height| *height == 1) {
+            return Ok(());
+        }
+        for pages in self.state.iter().flat_map(|state| &state.page_files) {
+            if target.contains_file(&pages.file.name)? {
+                pages.verify_copy(target)?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn write_checkpoints(&self, target: &DataDirectory) -> Result<()> {
         if let Some(history) = &self.history {
             target.write_value(HISTORY_NAME, &history.checkpoint)?;

@@ -249,11 +249,16 @@ impl BatchDecoder {
         Ok(Arc::new(SignedBatch::from_parts(signer, batch, signature)))
     }
 
+    pub fn has_request_table(&self, offset: u64) -> Result<bool> {
+        let payload_offset = offset.saturating_add(RECORD_HEADER_BYTES as u64);
+        Ok(self.file.read_bytes(payload_offset, 1)?[0] & FLAG_TABLE != 0)
+    }
+
     /// Decodes request `index` of the batch at `offset`, without decoding or hashing the others.
     pub fn read_request(&mut self, offset: u64, index: usize) -> Result<SignedRequest> {
         let cached = self.cached_batch.take().filter(|it| it.offset == offset);
-        let payload_offset = offset.saturating_add(RECORD_HEADER_BYTES as u64);
-        if cached.is_none() && self.file.read_bytes(payload_offset, 1)?[0] & FLAG_TABLE != 0 {
+        if cached.is_none() && self.has_request_table(offset)? {
+            let payload_offset = offset.saturating_add(RECORD_HEADER_BYTES as u64);
             let bytes = read_request_bytes(&self.file, payload_offset, index)?;
             return self.decode_next_request(offset, &mut &bytes[..]);
         }

@@ -116,6 +116,25 @@ impl StoredBlock {
         Err(StorageError::MissingBlock(self.record.proposal.height()))
     }
 
+    /// Returns true if [`Self::read_request`] finds each request of `block` at its index. No digest
+    /// covers the request counts and the request tables on which it relies.
+    pub fn matches_request_index(mut self, block: &Block) -> Result<bool> {
+        for (reference, batch) in self.record.batches.iter().zip(&block.batches) {
+            if reference.request_count != batch.requests().len() as u64 {
+                return Ok(false);
+            }
+            if self.decoder.has_request_table(reference.offset)? {
+                for (index, request) in batch.requests().iter().enumerate() {
+                    let found = self.decoder.read_request(reference.offset, index)?;
+                    if found.digest() != request.digest() {
+                        return Ok(false);
+                    }
+                }
+            }
+        }
+        Ok(true)
+    }
+
     /// Calls `read_previous` for the previous block's proposal only if a batch lacks its parent.
     pub fn read_block(
         mut self,

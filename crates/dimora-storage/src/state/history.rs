@@ -113,6 +113,12 @@ impl History {
         }
     }
 
+    /// Marks the queued entries, which lead to `ledger`, as missing.
+    pub fn discard_queue(&mut self, ledger: &Ledger) {
+        self.queue.lock().clear();
+        self.skip_to_ledger(ledger);
+    }
+
     /// Must precede every read of the tails or the index.
     pub fn apply_queue(&mut self) {
         let blocks = std::mem::take(&mut *self.queue.lock());

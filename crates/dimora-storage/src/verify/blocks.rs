@@ -101,6 +101,9 @@ impl<'a> BlockGroups<'a> {
             let cause = ChainError::WrongBatches;
             return Err(VerifyError::Chain { height, cause });
         }
+        if !self.log.find_block(height)?.matches_request_index(block)? {
+            return Err(VerifyError::WrongRequestIndex(height));
+        }
         let batches = block.batches.par_iter();
         if self.checks_requests && !batches.all(|it| it.verify_requests(committee.cluster_id())) {
             return Err(VerifyError::ForgedRequest(height));

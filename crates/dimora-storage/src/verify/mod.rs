@@ -39,6 +39,8 @@ pub enum VerifyError {
     Chain { height: Height, cause: ChainError },
     #[error("block {0} holds a request with an invalid signature")]
     ForgedRequest(Height),
+    #[error("the request index of block {0} differs from its batches")]
+    WrongRequestIndex(Height),
     #[error(transparent)]
     Certificate(#[from] BlockCertificateError),
     #[error("the result of block {0} differs from its certificate")]
@@ -95,7 +97,7 @@ impl Default for VerifyOptions {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LedgerReport {
     pub first_height: Height,
     pub last_height: Height,

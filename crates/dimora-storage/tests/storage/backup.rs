@@ -231,3 +231,21 @@ fn a_node_reads_the_time_of_its_last_backup() {
         assert_eq!(reader.get_last_backup_time(), Some(time));
     }
 }
+
+/// Without block 1 nothing can rebuild the id log, so the earlier backup may hold the only intact copy.
+#[test]
+fn a_damaged_id_log_never_replaces_that_of_an_earlier_snapshot() {
+    let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 20);
+    let snapshot = copy_disk(&script, &disk, BackupScope::Snapshot);
+    script.write_certified_blocks(&disk, 30);
+    let (name, files) = (list_files(&disk, ".pages").remove(0), read_files(&snapshot));
+    flip_bit(&disk, &name, 100);
+    let error = write_backup(&script, &disk, &snapshot, BackupScope::Snapshot).unwrap_err();
+    assert!(error.to_string().starts_with(&name), "{error}");
+    assert!(read_files(&snapshot) == files);
+
+    let backup = SimulatedDisk::default();
+    write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
+    restore_disk(&script, &backup, true).unwrap();
+}

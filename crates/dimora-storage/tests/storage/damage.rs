@@ -57,6 +57,26 @@ fn a_damaged_block_after_the_checkpoint_delays_execution_and_costs_no_later_bloc
     script.check_reads(&store.reader);
 }
 
+/// The running executor meets the damaged id log, returns to genesis, and then lacks block 1.
+#[test]
+fn execution_that_meets_a_damaged_id_log_and_a_damaged_block_resumes_after_the_repair() {
+    let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 29);
+    let mut store = script.open_store(&disk).unwrap();
+    for name in list_files(&disk, ".pages") {
+        disk.open_file(&name).unwrap().set_size(100).unwrap();
+    }
+    flip_bit(&disk, "segment-000000000001.log", 1000);
+    store.writer.commit(&script.build_group(30)).unwrap();
+    for _ in 0..2 {
+        let result = script.execute_block(&mut store, 30);
+        assert!(matches!(result, Err(StorageError::AwaitingRepair(1))));
+    }
+    assert_eq!(script.repair_store(&store.reader), 1);
+    script.execute_block(&mut store, 30).unwrap();
+    script.check_reads(&store.reader);
+}
+
 #[test]
 fn the_scrub_repairs_the_active_segment() {
     let (script, disk) = (Script::new(12), SimulatedDisk::default());

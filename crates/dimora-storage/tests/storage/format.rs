@@ -4,9 +4,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use dimora_ledger::testing::TestCluster;
+use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
-use dimora_types::ClusterFile;
+use dimora_types::{ClusterFile, NodeId};
 
+use crate::identity::{create_owner, open_as};
 use crate::script::{Script, create_options, list_files, read_file};
 
 const FIXTURE_HEIGHT: u64 = 24;
@@ -112,4 +114,42 @@ fn a_directory_is_locked_while_it_is_open() {
     );
     drop(store);
     open().unwrap();
+}
+
+#[test]
+fn a_migration_of_format_1_that_loses_power_at_any_step_loses_nothing() {
+    let script = Script::generate_with_upgrade(FIXTURE_HEIGHT, 4, 3600, FIXTURE_HEIGHT + 1);
+    let disk = SimulatedDisk::default();
+    for entry in std::fs::read_dir(get_fixture_path().join("data")).unwrap() {
+        let entry = entry.unwrap();
+        let file = disk.create_file(entry.file_name().to_str().unwrap());
+        let (file, bytes) = (file.unwrap(), std::fs::read(entry.path()).unwrap());
+        file.write_at(0, &bytes).and_then(|()| file.sync()).unwrap();
+    }
+    disk.sync_directory().unwrap();
+    let image = disk.copy_image();
+    let open = || {
+        let owner = Owner {
+            list_journal_writers: |_| vec![NodeId(1)],
+            ..create_owner(1)
+        };
+        open_as(&script, owner, &disk, None)
+    };
+    let expected_records = open().unwrap().recovered.journal_records;
+    for operation_count in 0.. {
+        disk.restore_image(image.clone());
+        disk.schedule_failure(operation_count);
+        let is_done = open().is_ok();
+        disk.clear_failure();
+        disk.lose_power(&mut Random::new(operation_count));
+        let store = open().unwrap();
+        assert!(!store.recovered.is_damaged && !store.recovered.is_log_damaged);
+        assert_eq!(store.recovered.journal_records, expected_records);
+        assert_eq!(store.executor.ledger().height(), FIXTURE_HEIGHT);
+        assert!(!store.reader.is_history_incomplete());
+        script.check_reads(&store.reader);
+        if is_done {
+            return;
+        }
+    }
 }

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use dimora_ledger::testing::derive_test_key;
 use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
-use dimora_types::{NodeId, SecretKey, Submitter};
+use dimora_types::{AdminAction, Directory, NodeId, SecretKey, Submitter};
 
-use crate::script::{Script, create_options, flip_bit, list_files, read_files};
+use crate::script::{
+    Script, create_options, flip_bit, forge_value, list_files, read_file, read_files,
+};
 
-fn create_owner(index: u8) -> Owner {
+pub fn create_owner(index: u8) -> Owner {
     Owner {
         node: NodeId(index),
         key: derive_test_key(Submitter::Node(NodeId(index))),
@@ -17,7 +19,7 @@ fn create_owner(index: u8) -> Owner {
     }
 }
 
-fn open_as(
+pub fn open_as(
     script: &Script,
     owner: Owner,
     disk: &SimulatedDisk,
@@ -64,16 +66,50 @@ fn a_start_on_a_wrong_directory_is_refused_and_changes_nothing() {
     assert!(!open(1, &data, Some(&archive)).unwrap().recovered.is_damaged);
 }
 
+/// The node refuses a key that neither its cluster file nor its ledger lists, after the store opens.
 #[test]
-fn a_directory_that_was_used_with_an_unlisted_key_is_refused() {
-    let (script, disk) = (Script::new(2), SimulatedDisk::default());
-    let owner = Owner {
-        key: SecretKey::from_seed([7; 32]),
-        ..create_owner(1)
-    };
-    script.advance_store(&mut open_as(&script, owner, &disk, None).unwrap(), 2);
-    let result = open_as(&script, create_owner(1), &disk, None);
-    assert!(matches!(result, Err(StorageError::UnknownOwnerKey(_))));
+fn only_a_start_with_a_listed_new_key_locks_out_the_old_cluster_file() {
+    let (script, node, key) = (Script::new(2), NodeId(1), SecretKey::from_seed([7; 32]));
+    let mut directory = Directory::clone(script.cluster.file.directory());
+    let public_key = key.public_key();
+    (directory.apply_action(&AdminAction::SetNodeKey { node, public_key })).unwrap();
+    let newer_cluster = script.cluster.file.with_newer_nodes(directory.nodes());
+    for (cluster, is_listed) in [(&newer_cluster, true), (&script.cluster.file, false)] {
+        let disk = SimulatedDisk::default();
+        let open_with_old_key = || open_as(&script, create_owner(1), &disk, None);
+        script.advance_store(&mut open_with_old_key().unwrap(), 2);
+        let options = StoreOptions {
+            owner: Some(Owner {
+                key: key.clone(),
+                ..create_owner(1)
+            }),
+            ..create_options()
+        };
+        Store::open(Arc::new(disk.clone()), cluster, options).unwrap();
+        match open_with_old_key() {
+            Ok(store) => assert!(!is_listed && !store.recovered.is_damaged),
+            Err(error) => assert!(
+                is_listed && matches!(error, StorageError::UnknownOwnerKey(_)),
+                "{error}"
+            ),
+        }
+    }
+}
+
+/// An archive is handed to other owners, so its signature must not pass for a data directory's.
+#[test]
+fn the_identity_of_an_archive_proves_no_data_directory() {
+    let script = Script::new(6);
+    let [data, archive] = std::array::from_fn(|_| SimulatedDisk::default());
+    open_as(&script, create_owner(1), &data, Some(&archive)).unwrap();
+    for (source, is_trusted) in [(&data, true), (&archive, false)] {
+        let disk = script.write_disk();
+        let file = disk.open_file("identity").unwrap();
+        file.write_at(0, &read_file(source, "identity")).unwrap();
+        forge_value(&disk, "identity", |bytes| bytes[0] = 0);
+        let store = open_as(&script, create_owner(1), &disk, None).unwrap();
+        assert_eq!(store.recovered.is_damaged, !is_trusted);
+    }
 }
 
 /// Anyone can write a directory with a journal and an identity, but not the node's signature.

@@ -10,6 +10,7 @@ mod id_window;
 mod identity;
 mod maintenance;
 mod mutation;
+mod request_index;
 mod restore;
 mod script;
 mod verify;

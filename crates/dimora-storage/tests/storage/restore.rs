@@ -287,15 +287,13 @@ fn a_restore_that_is_killed_at_any_step_is_whole_or_refused() {
     }
 }
 
-/// Nodes 0 and 1 have signed every certificate of the script.
-#[test]
-fn a_certificate_under_a_revoked_key_covers_nothing() {
-    let (script, node) = (Script::new(10), NodeId(1));
-    let backup = create_copy(&script, 10, BackupScope::Full);
+/// Nodes 0 and 1 have signed every certificate of the script. This revokes the key of node 1.
+fn revoke_node_key(script: &Script) -> ClusterFile {
+    let node = NodeId(1);
     let mut directory = Directory::clone(script.cluster.file.directory());
     let public_key = SecretKey::from_seed([9; 32]).public_key();
     let revocation = Revocation {
-        last_height: 10,
+        last_height: script.last_height(),
         last_view: View(0),
     };
     for action in [
@@ -304,7 +302,22 @@ fn a_certificate_under_a_revoked_key_covers_nothing() {
     ] {
         directory.apply_action(&action).unwrap();
     }
-    let cluster = script.cluster.file.with_newer_nodes(directory.nodes());
+    script.cluster.file.with_newer_nodes(directory.nodes())
+}
+
+/// Returns the certificate of block `height` with the reply of `node` instead of that of node 1.
+fn replace_signer(script: &Script, height: Height, node: NodeId) -> BlockCertificate {
+    let mut certificate = (*script.get_step(height).certificate).clone();
+    let signature = *sign_as_node(&script.cluster, node, certificate.header).signature();
+    certificate.replies[1] = ReplySignature { node, signature };
+    certificate
+}
+
+#[test]
+fn a_certificate_under_a_revoked_key_covers_nothing() {
+    let script = Script::new(10);
+    let backup = create_copy(&script, 10, BackupScope::Full);
+    let cluster = revoke_node_key(&script);
     let result = verify_ledger(
         Arc::new(backup.clone()),
         &cluster,
@@ -316,15 +329,7 @@ fn a_certificate_under_a_revoked_key_covers_nothing() {
         "{result:?}"
     );
     for (signer, expected_height) in [(NodeId(1), 0), (NodeId(2), 10)] {
-        let fetch_certificate = |height| {
-            let mut certificate = (*script.get_step(height).certificate).clone();
-            let reply = sign_as_node(&script.cluster, signer, certificate.header);
-            certificate.replies[1] = ReplySignature {
-                node: signer,
-                signature: *reply.signature(),
-            };
-            Some(certificate)
-        };
+        let fetch_certificate = |height| Some(replace_signer(&script, height, signer));
         let options = RestoreOptions {
             fetch_certificate: &fetch_certificate,
             ..RestoreOptions::default()
@@ -334,5 +339,45 @@ fn a_certificate_under_a_revoked_key_covers_nothing() {
             (report.last_height, report.cut_block_count),
             (expected_height, 10 - expected_height)
         );
+    }
+}
+
+/// The checkpoint is at block 10, and the first certificate that counts is that of block 16.
+#[test]
+fn results_that_follow_an_unproved_checkpoint_are_not_kept() {
+    let (script, disk) = (
+        Script::generate_with_upgrade(16, 4, 3600, 17),
+        SimulatedDisk::default(),
+    );
+    script.write_certified_blocks(&disk, 10);
+    let mut store = script.open_store(&disk).unwrap();
+    store.executor.write_checkpoint().unwrap();
+    for height in 11..=16 {
+        store.writer.commit(&script.build_group(height)).unwrap();
+    }
+    let (backup, cluster) = (
+        copy_disk(&script, &disk, BackupScope::Full),
+        revoke_node_key(&script),
+    );
+    for starts_at_genesis in [true, false] {
+        let options = RestoreOptions {
+            checks_every_block: starts_at_genesis,
+            fetch_certificate: &|height| Some(replace_signer(&script, height, NodeId(2))),
+            ..RestoreOptions::default()
+        };
+        let restored = SimulatedDisk::default();
+        let report = restore_with(&cluster, &backup, &restored, options).unwrap();
+        assert_eq!(report.last_height, 16);
+        let reader = script.open_store(&restored).unwrap().reader;
+        assert_eq!(
+            reader.read_certificate(13).unwrap().is_some(),
+            starts_at_genesis
+        );
+        assert_eq!(
+            count_served_entries(&script, &reader) > 0,
+            starts_at_genesis
+        );
+        script.repair_store(&reader);
+        script.check_reads(&reader);
     }
 }

@@ -395,6 +395,24 @@ pub fn forge_value(disk: &dyn Disk, name: &str, edit: impl FnOnce(&mut [u8])) {
     disk.open_file(name).unwrap().write_at(0, &bytes).unwrap();
 }
 
+/// Applies `edit` to each record of `kind` in the file `name`, and corrects the checksums.
+pub fn forge_records(disk: &dyn Disk, name: &str, kind: u8, edit: impl Fn(&mut [u8])) {
+    let (mut bytes, mut offset) = (read_file(disk, name), 56);
+    let salt = u64::from_le_bytes(*bytes[44..].first_chunk().unwrap());
+    while offset < bytes.len() {
+        let length = u32::from_le_bytes(*bytes[offset + 4..].first_chunk().unwrap());
+        let record = &mut bytes[offset..][..9 + length as usize];
+        if record[8] == kind {
+            edit(&mut record[9..]);
+            let prefix = (salt ^ offset as u64).to_le_bytes();
+            let checksum = crc32fast::hash(&[&prefix, &record[4..]].concat());
+            record[..4].copy_from_slice(&checksum.to_le_bytes());
+        }
+        offset += record.len();
+    }
+    disk.open_file(name).unwrap().write_at(0, &bytes).unwrap();
+}
+
 pub fn flip_bit(disk: &dyn Disk, name: &str, offset: usize) {
     let byte = read_file(disk, name)[offset] ^ (1 << (offset % 8));
     let file = disk.open_file(name).unwrap();
