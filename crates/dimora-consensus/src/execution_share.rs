@@ -43,6 +43,10 @@ impl ExecutionShare {
         }
     }
 
+    pub fn get_max_share(&self) -> usize {
+        self.min_operation_count * MAX_SHARE_MULTIPLE
+    }
+
     /// Samples the executor's queue, which holds the blocks above `executed_height` up to
     /// `durable_height`. Returns the share. `greatest_count` is what the busiest lane has outstanding.
     pub fn update_share(
@@ -65,8 +69,7 @@ impl ExecutionShare {
             } else {
                 self.operation_count + self.operation_count.div_ceil(4)
             };
-            let max_count = self.min_operation_count * MAX_SHARE_MULTIPLE;
-            self.operation_count = count.clamp(self.min_operation_count, max_count);
+            self.operation_count = count.clamp(self.min_operation_count, self.get_max_share());
             (self.period_started_at, self.least_delay) = (uptime, delay);
         }
         self.operation_count

@@ -3,11 +3,15 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
-use dimora_types::SignedBatch;
+use dimora_types::{Height, SignedBatch};
 
 use super::Lane;
 use super::store::compute_batch_size;
+
+/// A certified batch counts as held by the master between one and two of these later.
+const HOLD_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What batches cost in memory and in execution.
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,6 +46,9 @@ pub struct Pacing {
     /// The load as last measured, and that of the batches acked since.
     outstanding: Load,
     pub limit: Load,
+    /// The certified heights at the last two samples, oldest first.
+    sampled_heights: [Height; 2],
+    sampled_at: Duration,
 }
 
 impl Pacing {
@@ -61,6 +68,19 @@ impl Pacing {
 }
 
 impl Lane {
+    /// Counts the operations that have waited for the master's commit for `HOLD_INTERVAL`. If they used
+    /// up the share, later requests would get no certificate, and would wait for the next primary too.
+    pub fn measure_held_operations(&mut self, uptime: Duration) -> usize {
+        let (certified_height, pacing) = (self.certified().height, &mut self.pacing);
+        if uptime >= pacing.sampled_at + HOLD_INTERVAL {
+            pacing.sampled_heights = [pacing.sampled_heights[1], certified_height];
+            pacing.sampled_at = uptime;
+        }
+        let batches = self.store.list_pending(pacing.sampled_heights[0]);
+        let held = batches.filter(|batch| batch.height() > self.committed_height);
+        held.collect::<Load>().operation_count
+    }
+
     /// Measures the unexecuted batches that this node has acked or that others have certified.
     pub fn measure_outstanding_load(&mut self) -> Load {
         let height = self.own_ack.stored.height.max(self.certified().height);

@@ -94,17 +94,18 @@ impl Replica {
             .map(|lane| lane.measure_outstanding_load());
         let greatest_count = loads.map(|load| load.operation_count).max().unwrap_or(0);
         let durable_height = self.get_durable_height();
-        let limit = Load {
-            bytes: self.config.lane_budget_bytes,
-            operation_count: self.execution_share.update_share(
-                self.replies.executed_height(),
-                durable_height,
-                greatest_count,
-                self.now.uptime,
-            ),
-        };
+        let share = self.execution_share.update_share(
+            self.replies.executed_height(),
+            durable_height,
+            greatest_count,
+            self.now.uptime,
+        );
         for lane in &mut self.lanes {
-            lane.pacing.limit = limit;
+            let held_count = lane.measure_held_operations(self.now.uptime);
+            lane.pacing.limit = Load {
+                bytes: self.config.lane_budget_bytes,
+                operation_count: (share + held_count).min(self.execution_share.get_max_share()),
+            };
         }
     }
 

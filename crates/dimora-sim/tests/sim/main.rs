@@ -11,6 +11,7 @@ mod disk_faults;
 mod evidence;
 mod fetch_preemption;
 mod framing;
+mod held_lanes;
 mod hidden_tips;
 mod hostile_nodes;
 mod hostile_requests;
