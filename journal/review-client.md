@@ -5,7 +5,7 @@ The review read each way into a client or an offline verifier, and tried what it
 | suspicion | test and control | result |
 |---|---|---|
 | A cluster that replaced most first keys cannot prove its old updates | The format 1 release replaced and revoked all 4 keys, and this one took over its data. Without a digest `verify ledger` and `verify receipt` failed; with it both passed, a restored node voted and a payment settled. Kept as `unproven_updates::a_cluster_without_its_first_keys_*` | fixed |
-| An auditor has an old cluster file and no nodes | `unproven_updates::an_auditor_*`, with and without the digest, and with a truncated file | fixed. One signature under an unproven key used to make a genuine ledger invalid |
+| An auditor has an old cluster file and no nodes | `unproven_updates::an_auditor_*`, with and without the digest, and with a truncated file | fixed. One signature under an unproven key used to make a genuine ledger invalid. The first fix let a restore cut the blocks that need such a key, with only a warning; it now refuses |
 | A revoked key alone proves stored evidence | `format_1::a_revoked_key_alone_*` signs a complaint of 60 s with the revoked key, which the signature check accepts. The control is the genuine file | fixed |
 | An entry node withholds updates from single commands | `cluster_file::an_entry_node_cannot_withhold_*`. Before the fix the file got the update through a correct entry node, and stayed old through the hostile one | fixed in the CLI and the gateway |
 | One unregistered key grows the debt that all of them share | `fair_shares::reconnecting_does_not_grow_*`: 500 connections left 11.7 MB used, against a bound of 4.3 MB now | fixed. The first version of the test read the members' gauge and could not fail; its control run showed that |

@@ -145,8 +145,8 @@ impl RestoreOptions {
             && let Err(error) = client.wait_for_update(last.command.sequence).await
         {
             print_diagnostic(format_args!(
-                "warning: the cluster file has updates without receipts, so the restore cuts the \
-                 blocks that only their node keys certify; {UNPROVEN_ADVICE}: {error}"
+                "warning: the cluster file has updates without receipts, which do not count; \
+                 {UNPROVEN_ADVICE}: {error}"
             ));
         }
         let (source, cluster) = (open_source(&self.backup_dir)?, client.cluster());

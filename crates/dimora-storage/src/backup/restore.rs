@@ -7,7 +7,9 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use dimora_types::{BlockCertificate, ClusterFile, Height, admit_certificate};
+use dimora_types::{
+    BlockCertificate, BlockCertificateError, ClusterFile, Height, admit_certificate,
+};
 
 use super::create::check_cancellation;
 use super::execution::CheckedExecution;
@@ -214,6 +216,15 @@ fn find_anchor(
             if admitted.is_some() {
                 return Ok((admitted, true));
             }
+        }
+    }
+    // Such a block is certified once the cluster file's updates count, so it must not be cut.
+    for height in anchor_height.max(log.get_first_height() - 1) + 1..=claimed_height {
+        let result = log
+            .read_certificate(height)?
+            .map(|it| it.verify(cluster.committee()));
+        if let Some(Err(error @ BlockCertificateError::UnprovenKey { .. })) = result {
+            return Err(error.into());
         }
     }
     Ok((anchor, false))

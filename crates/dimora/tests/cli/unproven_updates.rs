@@ -47,11 +47,7 @@ fn an_auditor_needs_no_node_and_no_change_to_the_file() {
     let verified = run(&format!("verify ledger backup {accept}")).expect_json(0);
     let restored = run(&format!("backup restore backup accepted {accept}")).expect_json(0);
     assert_eq!(restored["last_height"], verified["certified_height"]);
-    let plain = run("backup restore backup plain").expect_code(0);
-    assert!(
-        plain.stderr.contains("--accept-updates DIGEST"),
-        "{plain:?}"
-    );
+    run("backup restore backup plain").expect_error(1, "--accept-updates DIGEST");
 
     let mut unproven_count = 0;
     for entry in fs::read_dir(fixture.get_path("receipts")).unwrap() {
@@ -85,6 +81,14 @@ fn a_cluster_without_its_first_keys_continues_from_accepted_updates() {
     let original = fixture.read_file("cluster.toml");
     fixture.write_file("bank.toml", &original);
     let digest = read_unproven_digest(&fixture);
+    // Every late certificate needs a new key, and a restore must not cut those blocks.
+    (fixture.run(&format!("backup create node-1/data backup {CLUSTER}"))).expect_code(0);
+    let restore = format!("backup restore backup restored {CLUSTER}");
+    fixture
+        .run(&restore)
+        .expect_error(1, "from an update without a receipt");
+    assert!(!fixture.get_path("restored").exists());
+    (fixture.run(&format!("{restore} --accept-updates {digest}"))).expect_code(0);
     // Node 0 has a new key and an empty disk, so only the accepted updates name it.
     fs::remove_dir_all(fixture.get_path("node-0/data")).unwrap();
     let _nodes = [0, 1, 2, 3].map(|node| {
