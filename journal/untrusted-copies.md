@@ -24,7 +24,7 @@ does not cover, so there is no list of fields to normalise.
 | a copy's history | drop it; match it with f+1 peers; check the running hash | the running hash, from the newest chunk backwards, so the check stops by itself at the first pruned block. Dropping it would lose all history of a cluster that prunes as its disks are replaced. Matching needs a peer protocol that does not exist, so history from before the hash is only rebuilt from the log |
 | a copy's evidence | keep what verifies | dropped. A primary can offer its own valid resignation in place of the evidence against it |
 | a copy put in place by hand | refuse; restore in place | in place. A format 1 node that has lost its journal looks the same, and its start needed no manual step |
-| certificates under a revoked key | drop; keep | kept only if the restore's own execution gave that header. Nodes sign stored headers again for old receipts, so a forged one would become a genuine receipt |
+| certificates under a revoked key | drop; keep | kept only if the restore's own execution from a proved state gave that header. Nodes sign stored headers again for old receipts, so a forged one would become a genuine receipt |
 
 ## Telling a copy from the node's own directory
 
@@ -41,7 +41,7 @@ than half of the bytes of its own signature.
 
 A format 1 journal names no writer. Its checkpoint lists all nodes' statements in ascending order and only the
 writer's are appended, so any statement out of that order names it. A journal that ends right at a checkpoint
-names nobody, and is accepted for any node in it.
+names nobody, and is accepted for any node.
 
 An archive can be terabytes and outlives its data directory. Checking its chain at every scrub would cost CPU
 for ever and leave it trusted until then. The data directory lists the archived files instead, and any other is
