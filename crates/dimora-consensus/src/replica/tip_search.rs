@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dimora_types::{Fetch, Height, MAX_FETCHED_TIP_COUNT, NodeId, Tip};
+use dimora_types::{Fetch, Height, MAX_FETCHED_TIP_COUNT, NodeId};
 
 use super::Replica;
 use crate::repair_timer::RETRY_INTERVAL;
@@ -21,15 +21,24 @@ pub struct TipFetch {
     has_asked_primary: bool,
 }
 
-/// Selects the first and the last tips. The certificate of a last one proves its ancestors to the
-/// f+1 correct nodes that have acked it, so the number of fetches does not grow with the chain.
-fn select_tips(tips: impl Iterator<Item = (NodeId, Tip)>) -> Vec<(NodeId, Height)> {
-    let mut heights: Vec<_> = tips.map(|(lane, tip)| (lane, tip.height)).collect();
-    let kept_count = MAX_FETCHED_TIP_COUNT / 2;
-    if heights.len() > MAX_FETCHED_TIP_COUNT {
-        heights.drain(kept_count..heights.len() - kept_count);
+/// Selects the tips of one fetch. First comes each lane's highest tip within `lane_window` of its
+/// lowest, because the peer's budget may admit only a few certificates. That one proves its ancestors
+/// to the f+1 correct nodes that have acked it, whose prepares then vouch for the proposals.
+fn select_tips(tips: &[(NodeId, Height)], lane_window: Height) -> Vec<(NodeId, Height)> {
+    let mut ranges: Vec<(NodeId, Height, Height)> = Vec::new();
+    for &(lane, height) in tips {
+        match ranges.iter_mut().find(|range| range.0 == lane) {
+            Some((_, lowest, highest)) if height.abs_diff(*lowest) <= lane_window => {
+                *highest = height
+            }
+            Some(_) => {}
+            None => ranges.push((lane, height, height)),
+        }
     }
-    heights
+    let highest: Vec<_> = ranges.iter().map(|range| (range.0, range.2)).collect();
+    let others = tips.iter().filter(|tip| !highest.contains(tip));
+    let selected = highest.iter().chain(others);
+    selected.take(MAX_FETCHED_TIP_COUNT).copied().collect()
 }
 
 impl Replica {
@@ -38,8 +47,9 @@ impl Replica {
             for (peer, last_height) in self.poll_tip_sources(index) {
                 let instance = &self.instances[index];
                 let height = instance.accepted_height();
-                let tips =
-                    select_tips(instance.list_unproven_tips(height, last_height, &self.lanes));
+                let tips = instance.list_unproven_tips(height, last_height, &self.lanes);
+                let tips: Vec<_> = tips.map(|(lane, tip)| (lane, tip.height)).collect();
+                let tips = select_tips(&tips, self.config.lane_window);
                 if !tips.is_empty() {
                     self.send_fetch(peer, Fetch::Tips(tips));
                 }
@@ -84,5 +94,21 @@ impl Replica {
         sources.insert(instance.primary(), last_height);
         (fetch.next_fetch_at, fetch.has_asked_primary) = (uptime + RETRY_INTERVAL, true);
         sources
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn later_tips_of_other_lanes_and_epochs_do_not_displace_the_highest_tip_of_a_chain() {
+        let chain = (1..=200).map(|height| (NodeId(1), height));
+        let later = (1..=100).map(|height| (NodeId(2), height));
+        let tips: Vec<_> = chain.chain([(NodeId(1), 1 << 40)]).chain(later).collect();
+        let selected = select_tips(&tips, 256);
+        let expected = [(NodeId(1), 200), (NodeId(2), 100), (NodeId(1), 1)];
+        assert_eq!(selected[..3], expected);
+        assert_eq!(selected.len(), MAX_FETCHED_TIP_COUNT);
     }
 }
