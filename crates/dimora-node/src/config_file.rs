@@ -80,6 +80,8 @@ pub struct StorageTable {
     /// Sealed segments beyond `local_log_mib` are deleted.
     pub prune: bool,
     pub local_log_mib: Option<u32>,
+    pub segment_kib: Option<NonZeroU32>,
+    pub checkpoint_operation_count: Option<NonZeroU32>,
     pub id_filter_mib: Option<u32>,
     pub scrub_mib_per_s: Option<NonZeroU32>,
 }
@@ -90,6 +92,12 @@ impl StorageTable {
         config: &mut NodeConfig,
         base_directory: &Path,
     ) -> Result<(), ConfigError> {
+        if let Some(kib) = self.segment_kib {
+            config.storage.segment_bytes = u64::from(kib.get()) << 10;
+        }
+        if let Some(count) = self.checkpoint_operation_count {
+            config.storage.checkpoint_transfer_count = count.get().into();
+        }
         let local_bytes = u64::from(self.local_log_mib.unwrap_or(DEFAULT_LOCAL_LOG_MIB)) << 20;
         let local_segment_count = (local_bytes / config.storage.segment_bytes) as usize;
         config.retention = match (self.prune, &self.archive_directory, self.local_log_mib) {

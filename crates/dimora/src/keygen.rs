@@ -4,17 +4,18 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use clap::Args;
-use dimora_types::SecretKey;
+use dimora_types::{PublicKey, SecretKey};
 use serde_json::json;
 
 use crate::exit::{CommandResult, ExitStatus};
-use crate::files::{OutputFile, write_key_file};
+use crate::files::{OutputFile, read_key_file, write_key_file};
 use crate::output::Output;
 
 /// Create the key of a node, a bank or an operator
 ///
 /// Writes the secret key to FILE, readable by its owner alone, and the public key to FILE.pub.
-/// Share only the public key. An existing key is never replaced.
+/// Share only the public key. An existing key is never replaced: the command fails, and writes
+/// FILE.pub if that is missing.
 #[derive(Args)]
 #[command(after_help = "Example:\n  dimora keygen --output node.key")]
 pub struct Command {
@@ -26,6 +27,12 @@ pub struct Command {
 impl Command {
     pub fn run(self, output: Output) -> CommandResult {
         let (key_path, public_path) = (&self.output, self.output.with_added_extension("pub"));
+        // An earlier run can have been killed between the two files.
+        if !public_path.exists()
+            && let Ok(key) = read_key_file(key_path)
+        {
+            write_public_key(OutputFile::create(&public_path)?, &key.public_key())?;
+        }
         for path in [key_path, &public_path] {
             ensure!(
                 !path.exists(),
@@ -37,7 +44,7 @@ impl Command {
         let key = SecretKey::generate();
         let public_key = key.public_key();
         write_key_file(key_path, &key)?;
-        public_file.commit_new(format!("{public_key}\n").as_bytes())?;
+        write_public_key(public_file, &public_key)?;
 
         let (key_path, public_path) = (key_path.display(), public_path.display());
         let report = json!({
@@ -49,4 +56,8 @@ impl Command {
         output.print(&report, text)?;
         Ok(ExitStatus::Success)
     }
+}
+
+fn write_public_key(file: OutputFile, public_key: &PublicKey) -> anyhow::Result<()> {
+    file.commit_new(format!("{public_key}\n").as_bytes())
 }

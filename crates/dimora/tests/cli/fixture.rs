@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -16,6 +16,18 @@ pub struct Run {
     pub code: i32,
     pub stdout: String,
     pub stderr: String,
+}
+
+impl From<Output> for Run {
+    fn from(output: Output) -> Self {
+        let [stdout, stderr] =
+            [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+        Self {
+            code: output.status.code().unwrap_or(-1),
+            stdout,
+            stderr,
+        }
+    }
 }
 
 impl Run {
@@ -82,14 +94,7 @@ impl Fixture {
     }
 
     pub fn run(&self, arguments: &str) -> Run {
-        let output = self.build_command(arguments).output().unwrap();
-        let [stdout, stderr] =
-            [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
-        Run {
-            code: output.status.code().unwrap_or(-1),
-            stdout,
-            stderr,
-        }
+        self.build_command(arguments).output().unwrap().into()
     }
 
     /// Runs a command with `--json`, the cluster file and the key of `bank-<number>`.

@@ -18,6 +18,7 @@ mod node_replacement;
 mod open_files;
 mod outages;
 mod payments;
+mod procedures;
 mod pruned_statements;
 mod receipts;
 mod repeats;

@@ -1,0 +1,165 @@
+//! Runs every block of the operator's guide and of administration.md as written, under load, on
+//! four owners' machines. Node 0 archives, node 1 keeps its log, and nodes 2 and 3 prune.
+
+mod bank;
+mod machine;
+mod pages;
+mod runner;
+mod service;
+mod site;
+
+use std::fs;
+
+use self::bank::Load;
+use self::runner::Runner;
+use self::site::{FOUNDING, Site};
+use crate::fixture::wait_until;
+
+const SMALL_STORAGE: &str =
+    "storage = { local_log_mib = 1, segment_kib = 64, checkpoint_operation_count = 200 }";
+const FIRST_SEGMENT: &str = "segment-000000000001.log";
+
+#[test]
+fn procedures_run_as_written() {
+    run_procedures(Runner::new(false));
+}
+
+#[test]
+fn procedures_survive_a_kill_at_every_step() {
+    run_procedures(Runner::new(true));
+}
+
+fn run_procedures(runner: Runner) {
+    let mut site = Site::new(runner);
+    found_cluster(&site);
+    let load = Load::start(&site.banks);
+    wait_until("node 0 has archived and nodes 2 and 3 have pruned", || {
+        let path = format!("/var/lib/dimora/data/{FIRST_SEGMENT}");
+        [0, 2, 3]
+            .iter()
+            .all(|node| !site.owners[*node].get_path(&path).exists())
+    });
+
+    site.runner.run_block(&site.owners[1], "Watch", 0);
+    site.execute_commands("Run a command", 1, 0);
+    site.execute_commands("Actions", 0, 1);
+    change_address(&site, 0);
+    // The backup is older than the key's revocation when it is restored.
+    site.runner.run_block(&site.owners[3], "Back up", 0);
+    replace_key(&site, 3);
+    site.runner.run_block(&site.owners[3], "Restore", 0);
+    site.runner.run_block(&site.owners[3], "Restore", 1);
+    move_node(&mut site, 2);
+    recover_from_losses(&site);
+
+    let payment_count = load.stop_and_check(&site.banks);
+    check_ledgers(&site, payment_count);
+    site.runner.pages.check_all_blocks_used();
+}
+
+fn found_cluster(site: &Site) {
+    let Site { runner, owners, .. } = site;
+    site.assemble_cluster_file();
+    for owner in owners {
+        runner.run_block(owner, FOUNDING, 4);
+    }
+    runner.run_block(&owners[0], FOUNDING, 5);
+    runner.add_tables(&owners[0], "Configure", 0, SMALL_STORAGE);
+    runner.run_block(&owners[0], "Configure", 1);
+    for node in [2, 3] {
+        site.get_status();
+        configure_pruning(site, node);
+    }
+}
+
+fn configure_pruning(site: &Site, node: usize) {
+    site.runner
+        .add_tables(&site.owners[node], "Configure", 2, SMALL_STORAGE);
+    site.runner
+        .run_block(&site.owners[node], "Restart and upgrade", 0);
+}
+
+fn change_address(site: &Site, node: usize) {
+    site.set_node_address(node, 4);
+    site.runner
+        .run_block(&site.owners[node], "Change a node's address", 1);
+    assert_eq!(
+        site.get_status()["nodes"][node]["address"],
+        site.format_address(4)
+    );
+}
+
+fn replace_key(site: &Site, node: usize) {
+    let owner = &site.owners[node];
+    site.runner.run_block(owner, "Replace the key", 0);
+    site.set_node_key(node, owner, "/var/lib/dimora/new.key.pub");
+    site.runner.run_block(owner, "Replace the key", 1);
+    site.revoke_node_key(node);
+}
+
+fn move_node(site: &mut Site, node: usize) {
+    const MOVE: &str = "Move to a new machine";
+    let (old_machine, new_machine) = (&site.owners[node], site.install_node_machine(5));
+    site.runner.run_block(old_machine, MOVE, 0);
+    site.set_node_address(node, 5);
+    site.set_node_key(node, &new_machine, "/var/lib/dimora/node.key.pub");
+    site.ann
+        .send_file("cluster.toml", &new_machine, "cluster.toml");
+    old_machine.send_file(
+        "/srv/dimora-backup/snapshot",
+        &new_machine,
+        "/var/lib/dimora/snapshot",
+    );
+    site.runner.run_block(&new_machine, MOVE, 1);
+    site.owners[node] = new_machine;
+    configure_pruning(site, node);
+    site.revoke_node_key(node);
+}
+
+/// A power loss of all machines, and then the loss of one disk.
+fn recover_from_losses(site: &Site) {
+    for owner in &site.owners {
+        owner.service.reboot_machine();
+    }
+    site.runner.run_block(&site.owners[1], "Recover", 0);
+    let owner = &site.owners[3];
+    owner.run("systemctl stop dimora").expect_code(0);
+    fs::remove_dir_all(owner.get_path("/var/lib/dimora/data")).unwrap();
+    site.runner.run_block(owner, "Recover", 0);
+}
+
+/// Checks the effect of each command, and every node's role and files.
+fn check_ledgers(site: &Site, payment_count: usize) {
+    let status = site.get_status();
+    assert_eq!(status["voting_node_count"], 4);
+    assert_eq!(status["problems"], serde_json::json!([]));
+    let funding_cents = 50_000 - 20_000;
+    for (key, cents) in [
+        ("bank-a", 100_000_000 + funding_cents - payment_count),
+        ("bank-b", 25_000_000 + payment_count),
+        ("bank-c-2", 0),
+    ] {
+        let script =
+            format!("dimora account balance --json --cluster cluster.toml --key {key}.key");
+        let accounts = site.banks.run(&script).expect_json(0);
+        assert_eq!(
+            accounts[0]["balance"],
+            format!("{}.{:02}", cents / 100, cents % 100)
+        );
+    }
+    let expected_members = site.runner.run_block(&site.ann, "The cluster file", 0);
+    for (node, owner) in site.owners.iter().enumerate() {
+        assert_eq!(
+            site.runner.run_block(owner, "The cluster file", 0),
+            expected_members
+        );
+        let archive = if node == 0 {
+            "--archive /srv/dimora-archive"
+        } else {
+            ""
+        };
+        let script =
+            format!("dimora verify ledger /var/lib/dimora/data {archive} --cluster cluster.toml");
+        owner.run(&script).expect_code(0);
+    }
+}
