@@ -59,7 +59,7 @@ pub enum StorageError {
          for this node: install the current cluster file and key"
     )]
     UnknownOwnerKey(PublicKey),
-    #[error("the data directory holds no ledger but the file {0}: correct the path, or empty it")]
+    #[error("the data directory holds no ledger but the file {0}: correct the path")]
     ForeignFile(String),
     #[error("the data directory is an archive directory: correct the path")]
     ArchiveAsDataDirectory,

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use dimora_types::{Problem, ReplicaStatus, Timestamp, ViewEndKind};
+use dimora_types::{Problem, ReplicaStatus, Role, Timestamp, ViewEndKind};
 
 use super::health::{Health, HealthState};
 use super::page_data::estimate_ledger_height;
@@ -66,10 +66,12 @@ impl Snapshot {
         let heights = (services.clone()).map(|(peer, it)| (peer, it.oldest_block_height as f64));
         let help = "Height of the oldest block that the peer claims to hold";
         self.add_labelled_gauges("peer_oldest_block_height", help, "peer", heights);
+        // The log of a node with an empty disk starts at block 1 too.
         let holder_count = services
+            .filter(|(peer, _)| status.nodes[*peer].role == Some(Role::Voting))
             .filter(|(_, it)| it.oldest_block_height <= 1)
             .count();
-        let help = "Responsive nodes that claim to hold every block since the first";
+        let help = "Voting nodes that claim to hold every block since the first";
         self.add_gauge("full_history_nodes", help, holder_count as f64);
 
         let Some(service) = status.get_own_service() else {

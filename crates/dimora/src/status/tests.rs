@@ -188,17 +188,40 @@ fn problem_that_several_nodes_report_is_listed_once() {
 #[test]
 fn text_gives_the_holders_of_the_oldest_blocks_and_the_newest_backup() {
     let report = build_report(13, |index, status| {
+        if index == 3 {
+            status.role = Role::Recovering;
+        }
         let service = get_service(status);
-        service.oldest_block_height = if index < 3 { 1 } else { 900 };
+        service.oldest_block_height = if index < 4 { 1 } else { 900 };
         service.backup_age_s = (index > 10).then_some(index as u64 * 3600);
     });
     let text = report.to_string();
     assert!(
-        text.contains("3 of the nodes that answer hold the blocks from 1\n"),
+        text.contains("3 of the voting nodes hold the blocks from 1\n"),
         "{text}"
     );
     assert!(
         text.contains("on 2 of them, the newest 11.0 h old"),
         "{text}"
     );
+}
+
+#[test]
+fn state_names_the_way_out_only_if_more_than_f_nodes_are_recovering() {
+    for (recovering_count, expected) in
+        [(4, "8 nodes are voting"), (5, "check their data_directory")]
+    {
+        let report = build_report(12, |index, status| {
+            status.voting_node_count = 12 - recovering_count as u32;
+            status.nodes[12].role = None;
+            for node in &mut status.nodes[..recovering_count] {
+                node.role = Some(Role::Recovering);
+            }
+            if index < recovering_count {
+                status.role = Role::Recovering;
+            }
+        });
+        let state = report.describe_state();
+        assert!(state.contains(expected), "{state}");
+    }
 }

@@ -16,12 +16,20 @@ impl StatusReport {
             reached_node_count,
             ..
         } = self;
+        let recovering_count = (self.nodes.iter())
+            .filter(|node| node.role == Some(Role::Recovering))
+            .count();
         match self.state {
             LedgerState::Flowing => "payments flow".to_owned(),
             LedgerState::Delayed => "payments are delayed".to_owned(),
             LedgerState::Stalled => {
                 "the ledger is stalled: a quorum votes, but executes no blocks".to_owned()
             }
+            LedgerState::NoQuorum if recovering_count > self.nodes.len() - quorum => format!(
+                "no quorum: {recovering_count} nodes have lost their votes, and cannot recover \
+                 until {quorum} nodes run on their own current data; check their data_directory \
+                 and their mounts, and keep every old disk"
+            ),
             LedgerState::NoQuorum => {
                 format!("no quorum: {voting_node_count} nodes are voting, and {quorum} must be")
             }
@@ -92,15 +100,16 @@ impl StatusReport {
 
     fn write_storage(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let services = || self.nodes.iter().filter_map(|node| node.service.as_ref());
-        let Some(oldest_height) = services().map(|it| it.oldest_block_height).min() else {
+        // The log of a node with an empty disk starts at block 1 too.
+        let voters = self.nodes.iter().filter(|it| it.role == Some(Role::Voting));
+        let heights = voters.filter_map(|node| Some(node.service.as_ref()?.oldest_block_height));
+        let Some(oldest_height) = heights.clone().min() else {
             return Ok(());
         };
-        let holder_count = services()
-            .filter(|it| it.oldest_block_height == oldest_height)
-            .count();
+        let holder_count = heights.filter(|height| *height == oldest_height).count();
         writeln!(
             formatter,
-            "History   {holder_count} of the nodes that answer hold the blocks from {oldest_height}"
+            "History   {holder_count} of the voting nodes hold the blocks from {oldest_height}"
         )?;
         let ages_s = services().filter_map(|it| it.backup_age_s);
         match ages_s.clone().min() {

@@ -156,3 +156,16 @@ fn cluster_init_names_the_cause_of_a_bad_member_list() {
         .expect_error(2, "threshold");
     assert!(!fixture.get_path("cluster.toml").exists());
 }
+
+#[test]
+fn repeated_keygen_writes_a_missing_public_key_and_keeps_the_secret_key() {
+    let fixture = Fixture::new();
+    fixture.run("keygen --output a.key").expect_code(0);
+    let read_files = || ["a.key", "a.key.pub"].map(|name| fixture.read_file(name));
+    let expected = read_files();
+    std::fs::remove_file(fixture.get_path("a.key.pub")).unwrap();
+    fixture
+        .run("keygen --output a.key")
+        .expect_error(2, "a.key exists");
+    assert_eq!(read_files(), expected);
+}

@@ -1,7 +1,5 @@
 //! Bank A pays Bank B throughout, keeps each receipt, and takes no step in any procedure.
 
-use std::collections::BTreeSet;
-use std::fs;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -19,7 +17,6 @@ const PAYMENT_INTERVAL: Duration = Duration::from_millis(40);
 /// These write more than the 1 MiB of log that a pruning node keeps.
 const INITIAL_REQUEST_COUNT: usize = 40;
 const INITIAL_TRANSFERS_PER_REQUEST: usize = 400;
-const VERIFIED_RECEIPT_COUNT: usize = 10;
 
 type Payment = (Vec<Transfer>, Verified<Vec<TransferResult>>);
 
@@ -109,12 +106,11 @@ impl Load {
         }
     }
 
-    /// Checks that the ledger has each payment once, in the block of its receipt, and returns their
-    /// number. `machine` holds the keys of both banks.
-    pub fn stop_and_check(self, machine: &Machine) -> usize {
+    /// Checks that the ledger has each payment in the block of its receipt, and returns their ids.
+    pub fn stop_and_check(self) -> Vec<TransferId> {
         drop(self.stop_signal);
         let payer = self.thread.join().unwrap();
-        assert!(payer.payments.len() > INITIAL_REQUEST_COUNT + VERIFIED_RECEIPT_COUNT);
+        assert!(payer.payments.len() > INITIAL_REQUEST_COUNT);
         let payments = || payer.payments.iter();
         let transfers: Vec<_> = payments().flat_map(|it| it.0.clone()).collect();
         let results: Vec<_> = payments().flat_map(|it| it.1.value.clone()).collect();
@@ -129,27 +125,27 @@ impl Load {
             assert_eq!(repeat, expected);
         }
 
-        let statement =
-            "dimora account statement --format csv --cluster cluster.toml --key bank-b.key";
-        let statement = machine.run(statement).expect_code(0).stdout;
-        let ids = statement
-            .lines()
-            .skip(1)
-            .map(|row| row.split(',').nth(4).unwrap());
-        let ids: Vec<TransferId> = ids.map(|id| id.parse().unwrap()).collect();
-        assert_eq!(ids.len(), transfers.len());
-        let expected_ids: BTreeSet<_> = transfers.iter().map(|transfer| transfer.id).collect();
-        assert!(expected_ids == ids.into_iter().collect());
-
-        let step = payer.payments.len() / VERIFIED_RECEIPT_COUNT;
-        for (_, answer) in payments().step_by(step) {
-            let receipt = serde_json::to_vec(&answer.to_receipt_file()).unwrap();
-            fs::write(machine.get_path("receipt.json"), receipt).unwrap();
-            for command in ["receipt renew", "verify receipt"] {
-                let script = format!("dimora {command} receipt.json --cluster cluster.toml");
-                machine.run(&script).expect_code(0);
-            }
+        let cluster = payer.client.cluster();
+        for (_, answer) in payments() {
+            let result = answer.to_receipt_file().verify(&cluster);
+            assert!(result.err().is_none_or(|error| error.is_revoked_key()));
         }
-        transfers.len()
+        transfers.iter().map(|transfer| transfer.id).collect()
     }
+}
+
+/// Checks that the statement of Bank B, whose key is on `machine`, has exactly `expected_ids`.
+pub fn check_statement(machine: &Machine, expected_ids: &[TransferId]) {
+    let script = "dimora account statement --format csv --cluster cluster.toml --key bank-b.key";
+    let statement = machine.run(script).expect_code(0).stdout;
+    let ids = statement
+        .lines()
+        .skip(1)
+        .map(|row| row.split(',').nth(4).unwrap());
+    let ids: Vec<TransferId> = ids.map(|id| id.parse().unwrap()).collect();
+    assert_eq!(ids.len(), expected_ids.len());
+    assert!(
+        ids == expected_ids,
+        "the statement has other ids, or another order"
+    );
 }

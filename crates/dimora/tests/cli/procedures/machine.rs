@@ -18,7 +18,7 @@ const SYSTEM_DIRECTORIES: [&str; 4] = ["/var/lib", "/srv", "/etc/systemd/system"
 #[derive(Clone)]
 pub struct Environment {
     pub root: PathBuf,
-    http_port: u16,
+    pub http_port: u16,
 }
 
 impl Environment {

@@ -7,17 +7,17 @@ mod pages;
 mod runner;
 mod service;
 mod site;
+mod slips;
 
 use std::fs;
 
-use self::bank::Load;
+use self::bank::{Load, check_statement};
 use self::runner::Runner;
 use self::site::{FOUNDING, Site};
 use crate::fixture::wait_until;
 
 const SMALL_STORAGE: &str =
     "storage = { local_log_mib = 1, segment_kib = 64, checkpoint_operation_count = 200 }";
-const FIRST_SEGMENT: &str = "segment-000000000001.log";
 
 #[test]
 fn procedures_run_as_written() {
@@ -32,18 +32,21 @@ fn procedures_survive_a_kill_at_every_step() {
 fn run_procedures(runner: Runner) {
     let mut site = Site::new(runner);
     found_cluster(&site);
+    site.runner
+        .add_settings(&site.owners[0], "Configure", 0, SMALL_STORAGE);
+    site.runner.run_block(&site.owners[0], "Configure", 1);
+    configure_pruning(&site, 2);
+    configure_pruning(&site, 3);
     let load = Load::start(&site.banks);
-    wait_until("node 0 has archived and nodes 2 and 3 have pruned", || {
-        let path = format!("/var/lib/dimora/data/{FIRST_SEGMENT}");
-        [0, 2, 3]
-            .iter()
-            .all(|node| !site.owners[*node].get_path(&path).exists())
-    });
+    wait_until_first_segment_is_removed(&site, &[0, 2, 3]);
 
     site.runner.run_block(&site.owners[1], "Watch", 0);
     site.execute_commands("Run a command", 1, 0);
     site.execute_commands("Actions", 0, 1);
     change_address(&site, 0);
+    move_without_a_command(&site);
+    upgrade_node(&site, 2);
+    back_up_with_archive(&site, 0);
     // The backup is older than the key's revocation when it is restored.
     site.runner.run_block(&site.owners[3], "Back up", 0);
     replace_key(&site, 3);
@@ -52,8 +55,9 @@ fn run_procedures(runner: Runner) {
     move_node(&mut site, 2);
     recover_from_losses(&site);
 
-    let payment_count = load.stop_and_check(&site.banks);
-    check_ledgers(&site, payment_count);
+    let ids = load.stop_and_check();
+    check_statement(&site.banks, &ids);
+    check_ledgers(&site, ids.len());
     site.runner.pages.check_all_blocks_used();
 }
 
@@ -64,17 +68,19 @@ fn found_cluster(site: &Site) {
         runner.run_block(owner, FOUNDING, 4);
     }
     runner.run_block(&owners[0], FOUNDING, 5);
-    runner.add_tables(&owners[0], "Configure", 0, SMALL_STORAGE);
-    runner.run_block(&owners[0], "Configure", 1);
-    for node in [2, 3] {
-        site.get_status();
-        configure_pruning(site, node);
-    }
+}
+
+fn wait_until_first_segment_is_removed(site: &Site, nodes: &[usize]) {
+    let path = "/var/lib/dimora/data/segment-000000000001.log";
+    wait_until("the first segment is archived or pruned", || {
+        (nodes.iter()).all(|node| !site.owners[*node].get_path(path).exists())
+    });
 }
 
 fn configure_pruning(site: &Site, node: usize) {
+    site.get_status();
     site.runner
-        .add_tables(&site.owners[node], "Configure", 2, SMALL_STORAGE);
+        .add_settings(&site.owners[node], "Configure", 2, SMALL_STORAGE);
     site.runner
         .run_block(&site.owners[node], "Restart and upgrade", 0);
 }
@@ -87,6 +93,44 @@ fn change_address(site: &Site, node: usize) {
         site.get_status()["nodes"][node]["address"],
         site.format_address(4)
     );
+}
+
+fn move_without_a_command(site: &Site) {
+    const HEADING: &str = "Reach a node without a command";
+    let address = site.format_address(6);
+    for (node, owner) in site.owners.iter().enumerate() {
+        let (index, setting) = match node {
+            1 => (0, "listen_address"),
+            _ => (1, "peer_addresses.1"),
+        };
+        site.runner
+            .add_settings(owner, HEADING, index, &format!("{setting} = {address:?}"));
+        site.runner.run_block(owner, HEADING, 2);
+    }
+    site.set_node_address(1, 6);
+    site.get_status();
+}
+
+fn upgrade_node(site: &Site, node: usize) {
+    let (runner, owner) = (&site.runner, &site.owners[node]);
+    for command in &runner.pages.use_block("Install", 0).list_commands()[..2] {
+        runner.run_step(owner, owner, command);
+    }
+    runner.run_block(owner, "Restart and upgrade", 0);
+}
+
+fn back_up_with_archive(site: &Site, node: usize) {
+    let (runner, owner) = (&site.runner, &site.owners[node]);
+    let mut output = String::new();
+    for command in runner.pages.use_block("Back up", 0).list_commands() {
+        let command = command.replace(
+            "backup create",
+            "backup create --archive /srv/dimora-archive",
+        );
+        output = runner.run_step(owner, owner, &command);
+    }
+    assert!(output.contains("Valid ledger: blocks 1 to"), "{output}");
+    site.get_status();
 }
 
 fn replace_key(site: &Site, node: usize) {

@@ -4,6 +4,8 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use toml::Value;
+
 use super::machine::Machine;
 use super::pages::Pages;
 use crate::fixture::{Run, wait_until};
@@ -90,16 +92,20 @@ impl Runner {
         run
     }
 
-    /// Adds a block's tables to the TOML file that it names, as a user does in an editor. The values
-    /// of `overrides` scale the settings down to a test's load.
-    pub fn add_tables(&self, machine: &Machine, heading: &str, index: usize, overrides: &str) {
+    /// Adds a block's settings to the TOML file that it names, as a user does in an editor. The
+    /// values of `overrides` replace sizes and addresses that do not suit a test.
+    pub fn add_settings(&self, machine: &Machine, heading: &str, index: usize, overrides: &str) {
         let block = self.pages.use_block(heading, index);
         let path = machine.get_path(block.file_name.as_ref().unwrap());
-        let text = fs::read_to_string(&path).unwrap() + &machine.environment.map_paths(&block.text);
-        let mut file: toml::Table = text.parse().unwrap();
-        for (name, table) in overrides.parse::<toml::Table>().unwrap() {
-            let values = table.as_table().unwrap().clone();
-            file[&name].as_table_mut().unwrap().extend(values);
+        let mut file = toml::Table::new();
+        let settings = machine.environment.map_paths(&block.text);
+        for text in [&fs::read_to_string(&path).unwrap(), &settings, overrides] {
+            for (name, value) in text.parse::<toml::Table>().unwrap() {
+                match (file.get_mut(&name), value) {
+                    (Some(Value::Table(table)), Value::Table(values)) => table.extend(values),
+                    (_, value) => drop(file.insert(name, value)),
+                }
+            }
         }
         fs::write(path, file.to_string()).unwrap();
     }

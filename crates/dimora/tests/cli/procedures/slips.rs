@@ -1,0 +1,83 @@
+//! Slips after which a node cannot help itself. `status` must name the way out, and the guide must
+//! lead there.
+
+use std::fs;
+
+use super::bank::Load;
+use super::machine::Machine;
+use super::runner::Runner;
+use super::site::Site;
+use super::{configure_pruning, found_cluster, wait_until_first_segment_is_removed};
+use crate::fixture::wait_until;
+
+fn wait_for_status_text(site: &Site, expected: &str) {
+    wait_until(&format!("status prints {expected:?}"), || {
+        let status = site.ann.run("dimora status --cluster cluster.toml");
+        status.stdout.contains(expected)
+    });
+}
+
+fn read_metrics(machine: &Machine) -> String {
+    let url = format!("http://127.0.0.1:{}/metrics", machine.environment.http_port);
+    let mut response = ureq::get(url).call().unwrap();
+    response.body_mut().read_to_string().unwrap()
+}
+
+#[test]
+fn node_whose_peers_have_pruned_is_restored_from_another_owners_backup() {
+    let site = Site::new(Runner::new(false));
+    let Site { runner, owners, .. } = &site;
+    found_cluster(&site);
+    (0..4).for_each(|node| configure_pruning(&site, node));
+    let load = Load::start(&site.banks);
+    wait_until_first_segment_is_removed(&site, &[0, 1, 2, 3]);
+
+    // Only a log from block 1 can replace the id log.
+    owners[3].run("systemctl stop dimora").expect_code(0);
+    let path = owners[3].get_path("/var/lib/dimora/data/ids-000000000000.pages");
+    let mut content = fs::read(&path).unwrap();
+    let index = content.len() / 2;
+    content[index] ^= 1;
+    fs::write(path, content).unwrap();
+    owners[3].run("systemctl start dimora").expect_code(0);
+    wait_for_status_text(&site, "restore this node from a newer backup");
+
+    runner.run_block(&owners[0], "Back up", 0);
+    owners[0].send_file("/srv/dimora-backup", &owners[3], "/srv/dimora-backup");
+    runner.run_block(&owners[3], "Restore", 0);
+    // Every quorum now needs the restored node.
+    owners[1].run("systemctl stop dimora").expect_code(0);
+    load.stop_and_check();
+}
+
+#[test]
+fn two_nodes_on_a_mistyped_data_directory_resume_on_their_own() {
+    let site = Site::new(Runner::new(false));
+    found_cluster(&site);
+    let load = Load::start(&site.banks);
+    let set_data_directory = |name: &str| {
+        let edit = format!(
+            "sed -i '/^data_directory/c data_directory = {name:?}' /var/lib/dimora/node.toml"
+        );
+        for script in [&edit, "systemctl stop dimora", "systemctl start dimora"] {
+            for owner in &site.owners[..2] {
+                owner.run(script).expect_code(0);
+            }
+        }
+    };
+    set_data_directory("date");
+    wait_for_status_text(&site, "check their data_directory");
+    wait_until(
+        "only the other two nodes count as holders of all blocks",
+        || {
+            let metrics = read_metrics(&site.owners[2]);
+            let reporter_count = metrics
+                .matches("\ndimora_peer_oldest_block_height{")
+                .count();
+            reporter_count == 4 && metrics.contains("\ndimora_full_history_nodes 2.0\n")
+        },
+    );
+    set_data_directory("data");
+    site.runner.run_block(&site.owners[0], "Recover", 0);
+    load.stop_and_check();
+}
