@@ -27,8 +27,9 @@ corrected before the first run.
 | a second `mv data data.old` moves into the first; a reboot after it starts the node on an empty directory, and the restore is refused; a bad backup is found only after the move | read | the guide disables the unit, restores into `data.new` first, and uses `mv -T` |
 | `mv new.key node.key` before `set-node-key` destroys the key in use | read | `mv --backup` |
 | `keygen` is killed between its two files, and nothing gives the public key | `repeated_keygen_*` | a repeat writes it |
-| a node with an empty disk counts as a holder of block 1 | by hand, then `slips`, `status::tests` | confirmed: it could silence `DimoraHistoryAtRisk`. Only voting nodes count |
+| a node with an empty disk counts as a holder of block 1 | by hand, `two_nodes_on_a_mistyped_*`, `status::tests` | confirmed: it could silence `DimoraHistoryAtRisk`. Only voting nodes count |
 | two of four nodes on a mistyped `data_directory` wait for ever without a cause | `two_nodes_on_a_mistyped_*` | confirmed. `status` names it, and the correct path resumes the ledger |
+| `status --wait` succeeds while a node waits for a pruned block | `node_whose_peers_have_pruned_*` | confirmed: the node showed as `voting` for 50 s, which lets the next owner restart. `--wait` now fails |
 | the error for a start on `/var/lib/dimora` advises to empty it | by hand | confirmed: that deletes the key and the data. The advice is removed |
 | a repeated backup keeps a damaged file and succeeds | by hand | confirmed. `verify ledger` finds it, and the guide now says to use a new directory |
 | an old receipt cannot be renewed although f+1 nodes hold its block | see below | confirmed, and open |

@@ -94,10 +94,12 @@ pub struct ProblemReport {
 type Answer = Result<ReplicaStatus, NodeFailure>;
 
 impl StatusReport {
-    /// Returns true if blocks are executed and every node votes, on every lane.
+    /// Returns true if blocks are executed and every node votes, on every lane. A node that cannot
+    /// get its next block does not count, although it votes until it is far behind.
     pub fn is_complete(&self) -> bool {
         matches!(self.state, LedgerState::Flowing | LedgerState::Delayed)
             && self.voting_node_count == self.nodes.len()
+            && !(self.problems.iter()).any(|problem| problem.kind == "block_unavailable")
             && (self.nodes.iter())
                 .all(|node| node.role.is_some() && node.recovering_lanes.is_empty())
     }

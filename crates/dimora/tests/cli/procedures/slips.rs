@@ -41,6 +41,10 @@ fn node_whose_peers_have_pruned_is_restored_from_another_owners_backup() {
     fs::write(path, content).unwrap();
     owners[3].run("systemctl start dimora").expect_code(0);
     wait_for_status_text(&site, "restore this node from a newer backup");
+    let status = site
+        .ann
+        .run("dimora status --cluster cluster.toml --wait 1s");
+    status.expect_error(3, "not every node is voting");
 
     runner.run_block(&owners[0], "Back up", 0);
     owners[0].send_file("/srv/dimora-backup", &owners[3], "/srv/dimora-backup");
