@@ -18,8 +18,8 @@ file ownership and the unit's sandbox are not tested. Addresses and the storage 
 
 ## Suspicions
 
-The control of each is the same procedure without the slip. "Read" means that it was found by reading and
-corrected before the first run.
+The control of each is the same procedure without the slip. "Read" means that it was found by reading, and
+corrected before a test ran.
 
 | suspicion | test | result |
 |---|---|---|
@@ -31,6 +31,7 @@ corrected before the first run.
 | two of four nodes on a mistyped `data_directory` wait for ever without a cause | `two_nodes_on_a_mistyped_*` | confirmed. `status` names it, and the correct path resumes the ledger |
 | `status --wait` succeeds while a node waits for a pruned block | `node_whose_peers_have_pruned_*` | confirmed: the node showed as `voting` for 50 s, which lets the next owner restart. `--wait` now fails |
 | the error for a start on `/var/lib/dimora` advises to empty it | by hand | confirmed: that deletes the key and the data. The advice is removed |
+| a snapshot resets the age of the last backup | read, `procedures_run_as_written` | it no longer does |
 | a repeated backup keeps a damaged file and succeeds | by hand | confirmed. `verify ledger` finds it, and the guide now says to use a new directory |
 | an old receipt cannot be renewed although f+1 nodes hold its block | see below | confirmed, and open |
 | a refused start changes a file: 13 wrong keys, cluster files, data and archive directories | by hand, with checksums | refuted |

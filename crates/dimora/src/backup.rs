@@ -107,7 +107,10 @@ impl CreateOptions {
             ));
         }
         let disk = Arc::new(FileDisk::open(&self.data_dir)?);
-        if let Err(error) = record_backup_time(disk, &cluster, start_time) {
+        // A snapshot lacks the record of payments, so it must not silence the alert on old backups.
+        if !self.snapshot
+            && let Err(error) = record_backup_time(disk, &cluster, start_time)
+        {
             print_diagnostic(format_args!(
                 "warning: the node cannot report the age of this backup: {error}"
             ));
