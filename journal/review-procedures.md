@@ -16,6 +16,10 @@ file ownership and the unit's sandbox are not tested. Addresses and the storage 
 | the errors that mean "had finished" are read from the guide's table | a list in the test | the test can then go on only by what the guide says |
 | `segment_kib` and `checkpoint_operation_count` in `[storage]` | write 128 MiB and 400,000 operations per segment | `prune = true` alone never pruned in a test, and the test needs it throughout |
 
+Two controls fail as they should: a block added to a page, and `stop` in place of `disable --now` in the
+restore procedure, where the reboot starts the node on an empty directory. The four tests took 203 s on two
+cores of a busy machine.
+
 ## Suspicions
 
 The control of each is the same procedure without the slip. "Read" means that it was found by reading, and
