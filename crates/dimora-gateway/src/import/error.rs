@@ -170,7 +170,8 @@ pub enum Problem {
     )]
     UnpaddedAmount(String),
     #[error(
-        "the title {0:?} may state a scale, another currency or a later date, and a title is not obeyed"
+        "the title {0:?} may state a scale, another currency, a later date or that the rows are \
+         not to be paid, and a title is not obeyed"
     )]
     InstructionInTitle(String),
     #[error(
@@ -178,6 +179,11 @@ pub enum Problem {
          if it cannot, pass --ignore-column {name:?}"
     )]
     UnknownColumn { name: String, text: String },
+    #[error(
+        "column {name:?} has the value {text:?}, so the row may not be meant to be paid; \
+         delete the row, or pass --ignore-column {name:?} to have it paid"
+    )]
+    StopPhrase { name: String, text: String },
     #[error(
         "{0:?} is refused, because a file holds only independent transfers that settle at once; \
          use `transfer send` or /v1/transfers"

@@ -128,6 +128,10 @@ fn title_that_states_another_unit_is_refused() {
         "Amounts in minor units",
         "Beträge in Cent",
         "Currency: TRY",
+        "Amounts in kEUR",
+        "Budget (€m)",
+        "DRAFT - do not pay!",
+        "Incoming payments",
     ] {
         assert!(import(title).unwrap_err().starts_with("row 1: the title"));
     }
@@ -161,4 +165,18 @@ fn currency_symbol_must_fit_the_currency() {
         assert_refused(build(amount, "EUR"), "is not a positive decimal");
     }
     assert_refused(build("US$5", "EUR"), "\"US$\" is not");
+}
+
+#[test]
+fn note_that_says_not_to_pay_its_row_is_refused_unless_its_column_is_ignored() {
+    let build = |note| format!("id,payee,amount,currency,Category\nA,b,7.00,EUR,{note}\n");
+    let options = dimora_gateway::import::ImportOptions {
+        ignored_columns: vec!["category".to_owned()],
+        ..Default::default()
+    };
+    for note in ["Incoming", "CANCELLED", "Do not pay!"] {
+        assert_refused(build(note), "may not be meant to be paid");
+        assert_eq!(import_with_options(build(note), &options).unwrap().len(), 1);
+    }
+    assert_eq!(import_file(build("replaces the cancelled order")).len(), 1);
 }

@@ -133,3 +133,12 @@ fn identifier_of_another_system_names_no_member() {
     let with_bic = build(&nest("BICFI", "NNNNDEFF"), "GBDSC");
     assert_eq!(import_file(with_bic)[0].payee.as_str(), "NNNNDEFF");
 }
+
+#[test]
+fn file_that_its_envelope_marks_as_a_test_is_refused() {
+    let transaction = build_transaction("<EndToEndId>E</EndToEndId>", "1.00", "");
+    let document = build_pacs008("", &transaction);
+    let build = |code| format!("<File><TstCode>{code}</TstCode>{document}</File>");
+    assert_refused(build("T"), "it marks a test file");
+    assert_eq!(import_file(build("P")).len(), 1);
+}

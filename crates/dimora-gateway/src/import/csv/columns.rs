@@ -23,9 +23,17 @@ pub enum ColumnKind {
     PayeeAlias(AliasKind),
     /// An option of a transfer that a file cannot set, so it must be false.
     UnsupportedFlag,
+    /// Its name cannot change a payment. It is ignored unless a cell says not to pay the row.
+    Harmless,
     Ignored,
     /// Must be empty.
     Unknown,
+}
+
+impl ColumnKind {
+    pub fn is_free_text(self) -> bool {
+        matches!(self, Self::Reference | Self::Harmless | Self::Ignored)
+    }
 }
 
 /// The names of the columns that are read, in lowercase and without accents or separators.
@@ -75,7 +83,7 @@ pub fn classify_column(name: &str) -> ColumnKind {
         return *kind;
     }
     if is_harmless_name(&words) {
-        ColumnKind::Ignored
+        ColumnKind::Harmless
     } else {
         ColumnKind::Unknown
     }

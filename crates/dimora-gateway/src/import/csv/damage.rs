@@ -1,11 +1,10 @@
 //! Detects a row that would be read as another payment than its author wrote: one with shifted
-//! cells, with a quote that hides other rows, or with its end cut off.
+//! cells, or with a quote that hides other rows.
 
 use dimora_types::Currency;
 
 use super::amount::{is_currency_unit, split_unit};
-use super::columns::ColumnKind;
-use super::header::{Column, Header};
+use super::header::Header;
 use super::rows::Row;
 use crate::import::error::{ImportError, Location, Problem};
 use crate::import::number::{NumberError, normalize_cell_number};
@@ -15,12 +14,12 @@ use crate::import::number::{NumberError, normalize_cell_number};
 pub struct DamageDetector {
     /// The number of cells in the first row below the header.
     first_cell_count: Option<usize>,
-    /// The decimal separator of the last amount that had one.
-    previous_decimal_separator: Option<char>,
     /// An amount such as `12.50` shows that the file's author writes all decimals.
     has_padded_amount: bool,
     /// The column after the amount has text or is omitted in some row, so digits in it are unusual.
     has_text_after_amount: bool,
+    /// The column after the amount has digits that cannot be a part of the amount in some row.
+    has_number_after_amount: bool,
     /// The first row whose whole amount could continue in the next cell.
     split_row: Option<ImportError>,
     /// The first row whose whole amount could be the cell after a missing one.
@@ -55,7 +54,7 @@ impl DamageDetector {
     }
 
     /// In `A,bank-2,12,50` and in `A,bank-2,4711`, the number of cells shows no damage. Such a row is
-    /// refused if it differs from the file's other rows.
+    /// refused unless the file's other rows have the same form.
     pub fn check_decimals(
         &mut self,
         row: &Row<'_>,
@@ -72,18 +71,28 @@ impl DamageDetector {
         self.has_text_after_amount |=
             !is_digits(next) && (!next.is_empty() || row.cell_count() <= header.amount + 1);
 
-        if !row.is_quoted(header.amount) && !number.contains(['.', ',']) {
-            if header.delimiter == b','
-                && !row.is_quoted(header.amount + 1)
-                && can_continue(number, next, currency)
-            {
-                let (amount, next) = (amount.to_owned(), next.to_owned());
-                let error = Problem::ShiftedAmount { amount, next }.at(location);
-                if is_zero {
-                    return Err(error);
-                }
-                self.split_row.get_or_insert(error);
-            } else if currency.decimal_count() > 0
+        let is_whole = !row.is_quoted(header.amount) && !number.contains(['.', ',']);
+        let is_split = header.delimiter == b','
+            && can_continue(number, next, currency)
+            && !row.is_quoted(header.amount + 1);
+        // In `Invoices 7,8,9.00`, the amount's column has the end of the text before it.
+        let is_displaced = || {
+            let previous = header.amount.checked_sub(1);
+            previous.is_some_and(|index| header.columns[index].kind.is_free_text())
+                && find_decimal_separator(next, currency).is_some()
+                && is_number(next)
+        };
+        if is_whole && (is_split || is_displaced()) {
+            let (amount, next) = (amount.to_owned(), next.to_owned());
+            let error = Problem::ShiftedAmount { amount, next }.at(location);
+            if is_zero {
+                return Err(error);
+            }
+            self.split_row.get_or_insert(error);
+        } else {
+            self.has_number_after_amount |= is_digits(next);
+            if is_whole
+                && currency.decimal_count() > 0
                 && row.cell_count() < header.columns.len()
                 // A valid currency after the amount shows that no cell before it is missing.
                 && header.currency.is_none_or(|index| index < header.amount)
@@ -99,45 +108,11 @@ impl DamageDetector {
         error.map_or(Ok(()), Err)
     }
 
-    /// Refuses a last row without a line end if a cut could have changed its payment.
-    pub fn check_end(
-        &mut self,
-        row: &Row<'_>,
-        header: &Header,
-        currency: Currency,
-    ) -> Result<(), Problem> {
-        let (number, unit) = split_unit(row.get_cell(header.amount));
-        let decimals = find_decimal_separator(number, currency);
-        let previous_separator = self.previous_decimal_separator;
-        // A separator before fewer than three digits does not group them.
-        let separator = number.chars().rev().take(3).find(|it| ".,".contains(*it));
-        self.previous_decimal_separator = decimals.or(separator).or(previous_separator);
-        if row.has_line_end {
-            return Ok(());
-        }
-        let last_index = row.cell_count() - 1;
-        let is_expendable = |column: &Column| {
-            matches!(column.kind, ColumnKind::Reference | ColumnKind::Ignored)
-                || column.name.is_empty()
-        };
-        let mut absent_columns = header.columns.iter().skip(last_index + 1);
-        let last_cell = row.get_cell(last_index);
-        let is_last_cell_complete = match header.columns.get(last_index).map(|it| it.kind) {
-            _ if row.is_quoted(last_index) => true,
-            // `1.25` is the start of `1.250,00` in a file whose other amounts have a comma.
-            Some(ColumnKind::Amount) => {
-                (!unit.is_empty() && last_cell.ends_with(unit))
-                    || decimals.is_some_and(|it| previous_separator.is_none_or(|other| other == it))
-            }
-            Some(ColumnKind::Id | ColumnKind::Payee) => false,
-            Some(_) => is_expendable(&header.columns[last_index]) || !last_cell.is_empty(),
-            None => true,
-        };
-        if is_last_cell_complete && absent_columns.all(is_expendable) {
-            Ok(())
-        } else {
-            Err(Problem::CutRow(last_cell.to_owned()))
-        }
+    /// Refuses a row such as `A,bank-2,12,50` unless another row has shown that the column after the
+    /// amount holds numbers. The caller has passed every row to `check_decimals`.
+    pub fn check_split_row(self) -> Result<(), ImportError> {
+        let error = self.split_row.filter(|_| !self.has_number_after_amount);
+        error.map_or(Ok(()), Err)
     }
 }
 
@@ -159,7 +134,8 @@ fn is_digits(text: &str) -> bool {
 
 /// Returns true if `next` could be the decimals or the next digit group of the whole `number`.
 fn can_continue(number: &str, next: &str, currency: Currency) -> bool {
-    let (digits, unit) = split_unit(next);
+    // `1,200.-` is a whole amount.
+    let (digits, unit) = split_unit(next.strip_suffix(".-").unwrap_or(next));
     let is_group = digits.len() == 3 && number.len() <= 3;
     is_digits(digits)
         && next.starts_with(digits)
@@ -168,7 +144,7 @@ fn can_continue(number: &str, next: &str, currency: Currency) -> bool {
 }
 
 /// Returns the decimal separator of `number` if it has all the decimals of `currency`.
-fn find_decimal_separator(number: &str, currency: Currency) -> Option<char> {
+pub fn find_decimal_separator(number: &str, currency: Currency) -> Option<char> {
     let index = number.rfind(['.', ','])?;
     let decimal_count = number.len() - index - 1;
     let is_complete = decimal_count > 0 && decimal_count == currency.decimal_count() as usize;

@@ -20,7 +20,7 @@ const HARMLESS_WORDS: &str = "\
     postal country state region province mail tel mobile name surname customer client supplier \
     vendor company iban subject message details author approver owner responsible employee person \
     attention county building house floor suite location office department dept division team \
-    project category centre center ctr po contract batch \
+    project category centre center ctr po contract batch lei attachment attachments \
     verwendungszweck buchungstext strasse straße hausnummer ort stadt plz postleitzahl land \
     telefonnummer kunde kundennummer lieferant abteilung kostenstelle projekt kategorie \
     rechnungsnummer rechnungsdatum belegnummer belegdatum \
@@ -48,7 +48,8 @@ const ISSUE_DATE_WORDS: &str = "date dt datum data fecha issue issued of de du l
 const HARMLESS_NAMES: &str = "no line ordernumber orderno orderid orderdate purchaseorder postcode \
     documentnumber documentno documentdate createdby preparedby enteredby approvedby requestedby \
     reviewedby businessunit glaccount glcode costcode costcentre costcenter vatnumber vatno vatid \
-    taxid accountholder accountname invoicedate invoiceno invoicenumber";
+    taxid accountholder accountname invoicedate invoiceno invoicenumber lineno linenumber \
+    sourcesystem accountmanager";
 
 /// `words` are those of the column's name.
 pub fn is_harmless_name(words: &[String]) -> bool {

@@ -31,8 +31,10 @@ impl Header {
     /// Returns the names of the columns that have no effect in a file that is accepted.
     pub fn list_ignored_columns(&self) -> Vec<String> {
         let is_ignored = |column: &&Column| {
-            matches!(column.kind, ColumnKind::Ignored | ColumnKind::Unknown)
-                && !column.name.is_empty()
+            matches!(
+                column.kind,
+                ColumnKind::Harmless | ColumnKind::Ignored | ColumnKind::Unknown
+            ) && !column.name.is_empty()
         };
         let columns = self.columns.iter().filter(is_ignored);
         columns.map(|column| column.name.clone()).collect()

@@ -9,8 +9,10 @@ mod damage;
 mod harmless_names;
 mod header;
 mod rows;
+mod stop_phrases;
 mod table;
 mod title;
+mod truncation;
 
 use std::io::BufRead;
 
@@ -21,8 +23,10 @@ use self::columns::{ColumnKind, is_listed};
 use self::damage::{DamageDetector, check_comment};
 pub use self::header::{Header, find_header};
 use self::rows::{Row, RowReader};
+use self::stop_phrases::is_stop_phrase;
 pub use self::table::{TableRow, read_table};
 use self::title::is_instruction;
+use self::truncation::TruncationDetector;
 use super::ImportOptions;
 use super::agents::{AgentCheck, AliasKind, Party};
 use super::dates::TimeRange;
@@ -42,6 +46,7 @@ pub fn read_csv(
 ) -> Result<(), ImportError> {
     let mut rows = RowReader::new(input, header.delimiter);
     let mut detector = DamageDetector::default();
+    let mut truncation = TruncationDetector::default();
     while let Some(row) = rows.read_row()? {
         let locate = |problem: Problem| problem.at(Location::Row(row.number));
         if row.number < header.row_number {
@@ -51,13 +56,13 @@ pub fn read_csv(
             let mut instruction = parse_payment(&row, header, options).map_err(locate)?;
             check_comment(&row).map_err(locate)?;
             let checks = read_other_cells(&row, header, now, &mut instruction).map_err(locate)?;
-            let end = detector.check_end(&row, header, instruction.currency);
+            let end = truncation.check_row(&row, header, instruction.currency);
             end.map_err(locate)?;
             detector.check_decimals(&row, header, instruction.currency)?;
             accept(instruction, checks)?;
         }
     }
-    Ok(())
+    detector.check_split_row()
 }
 
 fn check_title(
@@ -151,6 +156,10 @@ fn read_other_cells(
             }
             ColumnKind::UnsupportedFlag if !is_listed(FALSE_WORDS, &cell.to_lowercase()) => {
                 return name_field(&column.name, Err(Problem::UnsupportedFlag(cell.to_owned())));
+            }
+            ColumnKind::Harmless if is_stop_phrase(cell) => {
+                let (name, text) = (column.name.clone(), cell.to_owned());
+                return Err(Problem::StopPhrase { name, text });
             }
             ColumnKind::Unknown if column.name.is_empty() && is_row_index() => {}
             ColumnKind::Unknown if column.name.is_empty() => {

@@ -3,6 +3,7 @@
 use dimora_types::{Currency, Timestamp};
 
 use super::columns::{is_listed, split_words};
+use super::stop_phrases::has_stop_phrase;
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::Problem;
 
@@ -25,8 +26,24 @@ const CURRENCY_NAMES: [(&str, &str); 6] = [
 /// `default_currency` is that of the rows that have none.
 pub fn is_instruction(title: &str, default_currency: Option<Currency>, now: Timestamp) -> bool {
     (split_words(title).iter()).any(|word| is_listed(SCALE_WORDS, word))
+        || has_scaled_currency(title)
+        || has_stop_phrase(title)
         || default_currency.is_some_and(|currency| has_other_currency(title, currency))
         || has_future_date(title, now)
+}
+
+/// Finds a word such as `kEUR`, `TUSD`, `k€` or `$m`.
+fn has_scaled_currency(title: &str) -> bool {
+    const FACTORS: [char; 5] = ['k', 'K', 'm', 'M', 'T'];
+    let is_currency = |text: &str| {
+        is_listed("€ $ £", text)
+            || (text == text.to_uppercase() && text.parse::<Currency>().is_ok())
+    };
+    let mut words = title.split(|it: char| !it.is_alphabetic() && !"€$£".contains(it));
+    words.any(|word| {
+        word.strip_prefix(FACTORS).is_some_and(is_currency)
+            || word.strip_suffix(FACTORS).is_some_and(is_currency)
+    })
 }
 
 fn has_other_currency(title: &str, currency: Currency) -> bool {

@@ -81,6 +81,11 @@ where
     fn handle_envelope_event(&mut self, event: XmlEvent) -> Result<(), ImportError> {
         let (parent, name) = self.events.get_path().rsplit_once('/').unwrap_or_default();
         if let XmlEvent::End { text, .. } = event {
+            // The file header of a SEPA clearing system has `P` for production and `T` for test.
+            if name == "TstCode" && text.as_deref().map(str::trim) != Some("P") {
+                let reason = "it marks a test file";
+                return Err(Problem::RefusedElement(reason).at(self.events.get_location()));
+            }
             if ENVELOPE_FLAGS.contains(&name) && text.is_none_or(|text| is_set(&text)) {
                 let reason = "it marks a copy or a possible duplicate";
                 return Err(Problem::RefusedElement(reason).at(self.events.get_location()));
