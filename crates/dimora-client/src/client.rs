@@ -167,6 +167,9 @@ impl Client {
     /// Sends `request`, which this client's key must have signed. It calls `callback` exactly once,
     /// with the verified receipt or an error. The callback runs on one of the client's tasks, or
     /// inside this call, so it must not block.
+    ///
+    /// Unlike the typed calls, this and [`Self::submit`] do not ask all nodes for updates. Call
+    /// [`Self::update_cluster`] first, since the entry node could withhold a revocation.
     pub fn submit_with_callback(
         &self,
         request: Arc<SignedRequest>,
@@ -199,7 +202,7 @@ impl Client {
         request: Arc<SignedRequest>,
         extract: impl FnOnce(&Outcome) -> Option<T>,
     ) -> Result<Verified<T>, ClientError> {
-        let receipt = self.submit(request.clone()).await?;
+        let receipt = self.fetch_current_receipt(&request).await?;
         if let Outcome::Failed(failure) = receipt.outcome() {
             return Err(ClientError::Failed(*failure));
         }

@@ -8,7 +8,7 @@ use dimora_types::{
     BlockCertificate, ClusterFile, ClusterFileError, ClusterUpdate, Height, NodeId, OutcomeProof,
     PublicKey, Receipt, ReceiptError, hash_value,
 };
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 
 use crate::config::ClientConfig;
 
@@ -20,6 +20,8 @@ const CACHED_BLOCK_COUNT: usize = 1024;
 pub struct ClusterContext {
     cluster: watch::Sender<Arc<ClusterFile>>,
     on_update: Box<dyn Fn(&ClusterFile) + Send + Sync>,
+    /// Set once a client has asked all nodes for updates while the cluster was running.
+    pub(crate) first_update: OnceCell<()>,
     /// Indexed by height modulo the length.
     certificates: Box<[Mutex<Option<CachedCertificate>>]>,
 }
@@ -52,6 +54,7 @@ impl ClusterContext {
         Arc::new(Self {
             cluster: watch::Sender::new(Arc::new(cluster)),
             on_update: Box::new(on_update),
+            first_update: OnceCell::new(),
             certificates: (0..CACHED_BLOCK_COUNT).map(|_| Mutex::default()).collect(),
         })
     }

@@ -1,12 +1,16 @@
 //! Keeps the cluster file current.
 //!
 //! Every connection follows the node's updates, which arrive before the receipts that need them.
-//! A node can withhold an update, but can neither forge nor skip one.
+//! A node can withhold an update, but can neither forge nor skip one. A short program hears only
+//! from its entry node, so the first outcome waits until all nodes have been asked (T2).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_transport::{Channel, Connection, Endpoint, TransportError, UpdateSource};
-use dimora_types::{ClusterUpdate, MAX_CLIENT_MESSAGE_BYTES, NodeId, PublicKey};
+use dimora_types::{
+    ClusterUpdate, MAX_CLIENT_MESSAGE_BYTES, NodeId, PublicKey, Receipt, SignedRequest,
+};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
@@ -39,7 +43,30 @@ impl Client {
         if answer_count < committee.weak_quorum() {
             return Err(failures.into_outage_error(committee.weak_quorum()));
         }
+        // An error means that it is set already, or that `fetch_current_receipt` is setting it.
+        let _ = self.session().context.first_update.set(());
         Ok(())
+    }
+
+    /// Returns a receipt that is valid under the updates of all nodes that answer.
+    pub(crate) async fn fetch_current_receipt(
+        &self,
+        request: &Arc<SignedRequest>,
+    ) -> Result<Receipt, ClientError> {
+        let context = &self.session().context;
+        if !context.first_update.initialized() {
+            // The receipt comes first, so that an outage costs one timeout, and the nodes are asked
+            // while they run.
+            let receipt = self.submit(request.clone()).await?;
+            // Hostile nodes cannot make it fail, but a bank's network may reach few nodes.
+            let ask_nodes = async || self.update_cluster().await.unwrap_or_default();
+            context.first_update.get_or_init(ask_nodes).await;
+            let (certificate, proof) = (receipt.certificate.clone(), receipt.proof.clone());
+            if context.verify_receipts(certificate, vec![proof]).is_ok() {
+                return Ok(receipt);
+            }
+        }
+        self.submit(request.clone()).await
     }
 
     /// Waits until [`Self::cluster`] has every update up to command `sequence`.

@@ -30,6 +30,8 @@ pub enum Lie {
     IgnoredHistory,
     /// An update of the cluster file that only the liar has signed.
     ForgedUpdate,
+    /// No updates, and a rejection that the liar has signed with its own key and node 1's first key.
+    RevokedSigner,
 }
 
 struct State {
@@ -136,6 +138,9 @@ impl MockCluster {
             let action = AdminAction::SuspendBank { bank: BankId(2) };
             return vec![self.build_update(None, action, [node, node])];
         }
+        if state.lies[node.index()] == Some(Lie::RevokedSigner) {
+            return Vec::new();
+        }
         state.updates[after_sequence as usize..].to_vec()
     }
 
@@ -168,6 +173,13 @@ impl MockCluster {
         loop {
             let response = match connection.reader.read_message().await? {
                 ClientMessage::Submit { request, .. } => self.answer_request(node, request),
+                ClientMessage::Query {
+                    id,
+                    query: NodeQuery::Status,
+                } => NodeMessage::Answer {
+                    id,
+                    result: Ok(Answer::Status(Box::new(build_status(node)))),
+                },
                 ClientMessage::Query { .. } if self.ignore_query(node) => continue,
                 ClientMessage::Query {
                     id,
@@ -211,6 +223,10 @@ impl MockCluster {
             Some(Lie::SelfCertified) => {
                 proof.outcome = Outcome::Transfers(vec![rejection]);
                 certificate = self.certify(certificate.header.height, &proof, [node, node]);
+            }
+            Some(Lie::RevokedSigner) => {
+                proof.outcome = Outcome::Transfers(vec![rejection]);
+                certificate = self.certify(certificate.header.height, &proof, [node, NodeId(1)]);
             }
             Some(Lie::BrokenSignatures) => {
                 Arc::make_mut(&mut certificate).replies[0].signature.0[0] ^= 1;
@@ -307,6 +323,28 @@ impl MockCluster {
             _ => {}
         }
         Ok(Answer::History(entries))
+    }
+}
+
+fn build_status(node: NodeId) -> ReplicaStatus {
+    ReplicaStatus {
+        node,
+        role: Role::Voting,
+        view: View(0),
+        master_primary: NodeId(0),
+        block_height: 0,
+        agreed_height: 0,
+        ledger_time: read_wall_clock(),
+        voting_node_count: 4,
+        quorum: 3,
+        recovering_lanes: Vec::new(),
+        certification_baseline_ms: 0,
+        certification_delay_ms: 0,
+        instances: Vec::new(),
+        nodes: Vec::new(),
+        watchdog: WatchdogStatus::default(),
+        is_measuring: true,
+        problems: Vec::new(),
     }
 }
 

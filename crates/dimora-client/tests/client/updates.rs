@@ -32,6 +32,17 @@ async fn updates_arrive_before_the_first_receipt() {
 }
 
 #[tokio::test]
+async fn entry_node_that_withholds_a_revocation_cannot_forge_the_first_outcome() {
+    let mock = MockCluster::start().await;
+    revoke_key(&mock, NodeId(1), 0);
+    mock.set_lie(0, Lie::RevokedSigner);
+    let client = mock.create_client(1);
+    let result = client.send_transfer(create_transfer(1, 2, 1)).await;
+    assert_eq!(result.unwrap().value.status, TransferStatus::Settled);
+    assert_eq!(client.cluster().chain().last_sequence(), 2);
+}
+
+#[tokio::test]
 async fn forged_update_is_ignored_and_its_sender_is_left() {
     let mock = MockCluster::start().await;
     mock.set_lie(0, Lie::ForgedUpdate);
