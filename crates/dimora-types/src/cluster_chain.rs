@@ -1,8 +1,12 @@
 //! The members of a cluster after a sequence of updates.
+//!
+//! Nodes whose blocks are pruned can prove a list without commands that cancel each other, such as
+//! a suspension and its end. So an update may follow an earlier one than the last, but only if the
+//! commands in between are reversible. The same node keys then sign both lists (T2).
 
 use std::sync::Arc;
 
-use crate::admin::{AdminError, SignedCommand};
+use crate::admin::{AdminAction, AdminError, SignedCommand};
 use crate::cluster::ClusterFileError;
 use crate::cluster_update::{ClusterUpdate, UpdateError};
 use crate::directory::Directory;
@@ -15,6 +19,17 @@ pub struct UpdateChain {
     directory: Arc<Directory>,
     last_sequence: u64,
     last_digest: Digest,
+    /// `None` unless the last update is reversible.
+    reversible_suffix: Option<ReversibleSuffix>,
+}
+
+/// The updates since the last one that no later command can cancel.
+#[derive(Clone, Debug)]
+struct ReversibleSuffix {
+    /// The members before the first of `actions`.
+    directory: Arc<Directory>,
+    /// Each with the digest of the update before it.
+    actions: Vec<(Digest, AdminAction)>,
 }
 
 impl UpdateChain {
@@ -24,6 +39,7 @@ impl UpdateChain {
             directory: genesis_directory,
             last_sequence: 0,
             last_digest: cluster_id,
+            reversible_suffix: None,
         }
     }
 
@@ -57,7 +73,15 @@ impl UpdateChain {
             });
         }
         command.verify(&self.cluster_id, self.directory.operators())?;
+        let previous_directory = is_reversible(&command.action).then(|| self.directory.clone());
         Arc::make_mut(&mut self.directory).apply_action(&command.action)?;
+        let suffix = self.reversible_suffix.take();
+        self.reversible_suffix = previous_directory.map(|directory| {
+            let actions = Vec::new();
+            let mut suffix = suffix.unwrap_or(ReversibleSuffix { directory, actions });
+            (suffix.actions).push((self.last_digest, command.action.clone()));
+            suffix
+        });
         (self.last_sequence, self.last_digest) = (command.sequence, command.compute_digest());
         Ok(())
     }
@@ -68,11 +92,40 @@ impl UpdateChain {
         update: &ClusterUpdate,
         ignored_keys: &[PublicKey],
     ) -> Result<(), ClusterFileError> {
+        let receipt = update.receipt.as_ref();
+        if let Some(mut branch) = receipt.and_then(|it| self.rewind_to(&it.previous)) {
+            branch.apply_update(update, ignored_keys)?;
+            *self = branch;
+            return Ok(());
+        }
         let (cluster_id, previous) = (&self.cluster_id, &self.last_digest);
         update
             .verify_receipt(cluster_id, previous, &self.directory, ignored_keys)
             .and_then(|()| Ok(self.apply_command(&update.command)?))
             .map_err(|cause| build_update_error(update, cause))
+    }
+
+    /// Returns the state after the earlier update with `digest`, if all later ones are reversible.
+    /// `last_sequence` stays, so the chain still only advances.
+    fn rewind_to(&self, digest: &Digest) -> Option<Self> {
+        let ReversibleSuffix { directory, actions } = self.reversible_suffix.as_ref()?;
+        let count = actions
+            .iter()
+            .position(|(previous, _)| previous == digest)?;
+        let suffix = ReversibleSuffix {
+            directory: directory.clone(),
+            actions: actions[..count].to_vec(),
+        };
+        let mut directory = directory.clone();
+        for (_, action) in &suffix.actions {
+            Arc::make_mut(&mut directory).apply_action(action).ok()?;
+        }
+        Some(Self {
+            directory,
+            last_digest: *digest,
+            reversible_suffix: Some(suffix),
+            ..*self
+        })
     }
 
     /// Applies an update of a file's tail, whose receipts are missing or follow a missing one.
@@ -83,6 +136,15 @@ impl UpdateChain {
         self.apply_command(&update.command)
             .map_err(|cause| build_update_error(update, cause.into()))
     }
+}
+
+/// A registration and a change of the node table leave a trace in the members for good.
+fn is_reversible(action: &AdminAction) -> bool {
+    use AdminAction::{ResumeBank, SetBankKey, SetOperators, SuspendBank};
+    matches!(
+        action,
+        SuspendBank { .. } | ResumeBank { .. } | SetBankKey { .. } | SetOperators(_)
+    )
 }
 
 fn build_update_error(update: &ClusterUpdate, cause: UpdateError) -> ClusterFileError {

@@ -141,3 +141,48 @@ fn a_node_signs_only_the_updates_after_its_own_key_change() {
     let receipts = log.pending().iter().flat_map(|update| &update.receipt);
     assert!(receipts.map(|receipt| receipt.replies.len()).eq([0, 1]));
 }
+
+/// Nodes whose blocks are pruned may lack a suspension and its end, and prove a list without both.
+#[test]
+fn a_file_that_stops_inside_a_skipped_pair_continues_from_the_shorter_list() {
+    let resume = sign_command(2, AdminAction::ResumeBank { bank: BankId(1) });
+    let commands = [suspend_bank(1, 1), resume, suspend_bank(3, 2)];
+    let prove = |known: &[SignedCommand]| {
+        let [mut first, second] = [0, 1].map(|index| start_node(index, &commands, known, &[]));
+        first.merge_pending(second.pending());
+        assert_eq!(list_proven(&first), known);
+        first.cluster().clone()
+    };
+    let (long, short) = (prove(&commands), prove(&commands[2..]));
+    for known_count in 0..3 {
+        let genesis = TestCluster::new(4, 3).file;
+        let stale = genesis.extend(&long.updates()[..known_count]).unwrap();
+        let current = stale.extend(short.updates()).unwrap();
+        let reloaded = ClusterFile::from_toml(&current.to_toml()).unwrap();
+        assert!(current.is_extension_of(stale.spec()));
+        assert_eq!(
+            reloaded.compute_update_digest(),
+            long.compute_update_digest()
+        );
+    }
+}
+
+#[test]
+fn a_list_that_skips_a_key_change_continues_no_file_that_has_it() {
+    let (node, public_key) = (NodeId(0), SecretKey::from_seed([7; 32]).public_key());
+    let key_change = sign_command(2, AdminAction::SetNodeKey { node, public_key });
+    let prove = |commands: &[SignedCommand]| {
+        let [mut first, second] = [2, 3].map(|index| start_node(index, commands, commands, &[]));
+        first.merge_pending(second.pending());
+        first.cluster().clone()
+    };
+    let current = prove(&[suspend_bank(1, 1), key_change, suspend_bank(3, 2)]);
+    for fork in [
+        prove(&[suspend_bank(4, 3)]),
+        prove(&[suspend_bank(1, 1), suspend_bank(4, 3)]),
+    ] {
+        let updates = current.skip_known_updates(fork.updates());
+        let error = current.extend(updates).unwrap_err().to_string();
+        assert!(error.contains("an earlier update is missing"), "{error}");
+    }
+}
