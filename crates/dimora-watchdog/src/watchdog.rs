@@ -319,7 +319,9 @@ impl Watchdog {
             self.suspects.record_hold(hold, time);
         }
 
-        let is_in_cooldown = self.is_in_cooldown(now);
+        // The limits change only between two stalls, or one stall would get both budgets.
+        let is_in_cooldown = self.is_in_cooldown(now)
+            || (self.was_in_cooldown && proposal_lag > LAG_IN_COOLDOWN.margin);
         if std::mem::replace(&mut self.was_in_cooldown, is_in_cooldown) != is_in_cooldown {
             self.lag_rule.reset();
         }

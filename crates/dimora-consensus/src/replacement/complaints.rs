@@ -7,7 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Complaint, Evidence, Finding, NodeId, PeerMessage, Proof, Signed};
+use dimora_types::{
+    Complaint, Evidence, Fetch, Finding, InstanceId, NodeId, PeerMessage, Proof, Signed,
+};
 
 use crate::api::{Event, Recipient};
 use crate::replica::{MessageResult, Replica};
@@ -15,6 +17,9 @@ use crate::tally::find_nth_highest;
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const LIFETIME: Duration = Duration::from_secs(1);
+
+/// A vote that is uncommitted for longer than this may be waiting for a node that lacks the proposal.
+const COMMIT_ALLOWANCE: Duration = Duration::from_millis(150);
 
 impl Replica {
     /// `needs_commit` holds the complaint back until the pending cooldown is durable.
@@ -67,6 +72,23 @@ impl Replica {
             return Err("complaint that its sender did not sign");
         }
         self.record_complaint(complaint, issued_after);
+        self.answer_complaint(from)
+    }
+
+    /// W7: a node that counts a proposal vetoes the complaint of one that lacks it, and f false sources
+    /// can delay that node's fetch by over 1 s. So it is served unasked, once per uncommitted vote.
+    fn answer_complaint(&mut self, peer: NodeId) -> MessageResult {
+        let (instance, uptime) = (InstanceId::MASTER, self.now.uptime);
+        if let Some((height, since)) = self.replacement.uncommitted
+            && uptime >= since + COMMIT_ALLOWANCE
+            && self.replacement.answered_heights[peer.index()] < height
+            && let Some(announcement) = self.peers[peer].get_progress(uptime)
+            && let progress = announcement.instances[instance.index()]
+            && (progress.view, progress.proposed_height) < (self.master().view(), Some(height))
+        {
+            self.replacement.answered_heights[peer.index()] = height;
+            self.handle_fetch(peer, Fetch::Instance { instance, progress })?;
+        }
         Ok(())
     }
 

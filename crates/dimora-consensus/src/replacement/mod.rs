@@ -25,6 +25,8 @@ pub struct Replacement {
     pub is_master_stalled: bool,
     /// A master proposal that this node has voted for and that is not committed, and since when.
     uncommitted: Option<(Height, Duration)>,
+    /// For each node, the height of `uncommitted` when its complaint was last answered.
+    answered_heights: Vec<Height>,
     /// Each node's newest complaint, and the uptime at which it expires.
     complaints: Vec<Option<(Arc<Signed<Complaint>>, Duration)>>,
     /// The rule of this node's own last complaint, and the uptime at which it was sent.
@@ -44,6 +46,7 @@ impl Replacement {
         Self {
             is_master_stalled: false,
             uncommitted: None,
+            answered_heights: vec![0; committee.node_count()],
             complaints: vec![None; committee.node_count()],
             own_complaint: None,
             backup_lags: vec![None; committee.instance_count()],
@@ -59,6 +62,7 @@ impl Replacement {
         if id.is_master() {
             self.is_master_stalled = false;
             self.uncommitted = None;
+            self.answered_heights.fill(0);
             self.own_complaint = None;
             self.unproven_since = None;
         }

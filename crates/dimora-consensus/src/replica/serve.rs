@@ -22,7 +22,7 @@ pub const MAX_BLOCK_FETCH_COUNT: u16 = 32;
 pub const MAX_PROPOSAL_FETCH_COUNT: u16 = 256;
 
 impl Replica {
-    pub(super) fn handle_fetch(&mut self, from: NodeId, fetch: Fetch) -> MessageResult {
+    pub(crate) fn handle_fetch(&mut self, from: NodeId, fetch: Fetch) -> MessageResult {
         let id = match fetch {
             Fetch::Batches { id, .. } | Fetch::Ancestors { id, .. } | Fetch::Blocks { id, .. } => {
                 Some(id)

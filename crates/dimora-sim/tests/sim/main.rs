@@ -18,6 +18,7 @@ mod hostile_requests;
 mod key_change;
 mod lane_epochs;
 mod lane_isolation;
+mod late_proposals;
 mod ledger_time;
 mod log_damage;
 mod lost_certificates;

@@ -69,6 +69,21 @@ fn a_view_that_ends_under_lag_starts_the_cooldown() {
     );
 }
 
+#[test]
+fn stall_across_the_end_of_the_cooldown_gets_no_second_budget() {
+    let measure_stall_ms = |remaining_ms| {
+        let mut observer = Observer::new();
+        let remaining = Duration::from_millis(remaining_ms);
+        (observer.watchdog).restore_cooldown(remaining, false, observer.now);
+        observer.run(10_000, propose_nothing).unwrap().0
+    };
+    let limit_ms = measure_stall_ms(600_000);
+    for remaining_ms in (0..=4000).rev().step_by(100) {
+        let stall_ms = measure_stall_ms(remaining_ms);
+        assert!(stall_ms <= limit_ms, "{stall_ms} ms, control {limit_ms} ms");
+    }
+}
+
 /// A vote does not expire, so f hostile nodes can complete a replacement at any time after one
 /// correct node has voted.
 #[test]
