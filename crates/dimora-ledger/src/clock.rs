@@ -14,7 +14,7 @@ use dimora_types::{Digest, Height, TimeFalls, Timestamp, convert_to_ms, hash_val
 use crate::hashed::Hashed;
 use crate::limits::{ID_RETENTION_MARGIN, MAX_GRADUAL_RISE};
 
-/// At the limit a new step joins the newest one, which then stays open longer.
+/// At the limit a new step joins the newest one, which then stays open longer and ends later.
 const MAX_OPEN_STEP_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -23,6 +23,15 @@ pub(crate) struct Step {
     pub end_time: Timestamp,
     pub size_ms: u64,
     opened_at_running_ms: u64,
+}
+
+impl Step {
+    /// Returns how far undoing this step moves `time` back. Only joined steps have times inside them.
+    /// Those move to the step's start, which is never before their true time.
+    pub fn get_shift_ms(&self, time: Timestamp) -> u64 {
+        let start_ms = self.end_time.0.saturating_sub(self.size_ms);
+        time.0.saturating_sub(start_ms).min(self.size_ms)
+    }
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -107,6 +116,7 @@ impl Clock {
         let open = &mut self.steps.get_mut().open;
         match open.get_mut(MAX_OPEN_STEP_COUNT - 1) {
             Some(newest) => {
+                newest.end_time = end_time;
                 newest.size_ms = newest.size_ms.saturating_add(size_ms);
                 newest.opened_at_running_ms = self.running_ms;
             }

@@ -120,13 +120,14 @@ impl PendingSet {
         let moved = self
             .elements
             .iter()
-            .filter(|element| element.pending.reserved_at >= step.end_time);
+            .filter(|element| step.get_shift_ms(element.pending.reserved_at) > 0);
         for key in moved.map(|element| element.key).collect::<Vec<_>>() {
             let Some(mut pending) = self.remove(&key) else {
                 continue;
             };
+            let shift_ms = step.get_shift_ms(pending.reserved_at);
             for time in [&mut pending.reserved_at, &mut pending.expires_at] {
-                time.0 = time.0.saturating_sub(step.size_ms);
+                time.0 = time.0.saturating_sub(shift_ms);
             }
             self.insert(key.payer, pending);
         }

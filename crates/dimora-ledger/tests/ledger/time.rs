@@ -92,6 +92,32 @@ fn only_a_reservation_of_the_error_moves_back() {
     }
 }
 
+/// From 256 open steps on, the error joins the step before the reservation. 10 steps are the control.
+#[test]
+fn a_fall_keeps_the_lifetime_of_an_earlier_reservation_with_any_number_of_open_steps() {
+    for step_count in [10, 256, 300] {
+        let mut fixture = start_ledger();
+        for _ in 0..step_count {
+            fixture.advance_time(MINUTE);
+            fixture.execute_block(Vec::new());
+        }
+        let true_time = fixture.time;
+        let transfer = Transfer {
+            is_two_phase: true,
+            ..fixture.build_transfer(1, 2, 1)
+        };
+        assert_eq!(fixture.send_transfer(1, &transfer).status, Pending);
+        fixture.advance_time(MINUTE * 30);
+        fixture.execute_block(Vec::new());
+        fixture.time = true_time;
+        for (duration, expected) in [(MINUTE * 59, 1), (MINUTE, 0)] {
+            fixture.run_for(duration);
+            let reserved = fixture.get_account(1).reserved;
+            assert_eq!(reserved, Amount(expected), "{step_count} steps");
+        }
+    }
+}
+
 #[test]
 fn a_submission_that_was_too_old_only_during_an_error_cannot_be_replayed() {
     let mut fixture = start_ledger();
