@@ -77,6 +77,9 @@ impl Simulation {
                 return Ok(());
             }
             Task::Receive { from, message, .. } => {
+                if self.history.last_key_change().is_some() && self.has_old_keys(host) {
+                    self.get_process(host).senders_under_old_keys.insert(from);
+                }
                 self.deliver_input(host, Input::Message { from, message })
             }
             Task::Commit { writes, then_send } => self.commit_writes(host, &writes, then_send)?,
@@ -113,6 +116,7 @@ impl Simulation {
             };
             let Some(effect) = process.core.poll_effect(now) else {
                 process.next_poll = Duration::MAX;
+                process.senders_under_old_keys.clear();
                 let deadline = process
                     .started_at
                     .saturating_add(process.core.get_deadline());

@@ -1,6 +1,6 @@
 //! One simulated machine, and the node process on it.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -91,6 +91,8 @@ pub struct Process {
     pub core: Adversary<Replica>,
     /// The keys that the process knows.
     pub committee: Arc<Committee>,
+    /// The senders of the messages that the core has read under old keys since its last poll.
+    pub senders_under_old_keys: BTreeSet<NodeId>,
     /// Set if the process has started without a revocation while hostile nodes hold f+1 of its keys.
     pub trusts_stolen_key: bool,
     pub writer: LogWriter,

@@ -245,6 +245,7 @@ impl Simulation {
             maintenance,
             started_at: self.now,
             next_poll: Duration::MAX,
+            senders_under_old_keys: Default::default(),
             executor_busy_until: self.now,
             connected_peers: vec![false; self.committee.node_count()],
             deferred_tasks: Vec::new(),
