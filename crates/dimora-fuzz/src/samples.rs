@@ -72,8 +72,17 @@ pub fn build_evidence() -> Vec<Evidence> {
     ];
     proofs
         .map(|proof| {
-            let (view, cause) = (View(0), proof.get_cause());
-            let endorsements = (1..3).map(|node| sign_as_node(node, Endorsement { view, cause }));
+            let (view, cause) = (View(0), Some(proof.get_cause()));
+            let endorsements = (1..3).map(|node| {
+                sign_as_node(
+                    node,
+                    Endorsement {
+                        view,
+                        cause,
+                        finding: None,
+                    },
+                )
+            });
             let proof = Proof::Endorsed {
                 proof: Box::new(proof),
                 endorsements: endorsements.collect(),

@@ -43,9 +43,10 @@ pub const MAX_GRADUAL_RISE: Duration = Duration::from_secs(10);
 /// [`MAX_GRADUAL_RISE`] is not a step, and a block's time may be 5 s old.
 pub const ID_RETENTION_MARGIN: Duration = Duration::from_secs(15);
 
-/// How long after the end of a view the ledger waits for the endorsements of a quorum, before it
-/// accepts those of f+1 nodes.
-pub const ENDORSEMENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long after the end of a view the ledger waits for endorsements that could change its record.
+/// The next primary can shorten that by the 5 s that a stamp may be old, and withhold a lane until
+/// it is replaced. The timeout decides how complete a record is, and never whether it is true.
+pub const ENDORSEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Evidence is accepted for the current view and for this many before it.
 pub(crate) const MAX_EVIDENCE_VIEW_AGE: u64 = 32;

@@ -1,17 +1,18 @@
 //! What the nodes have submitted about the end of one view (R5).
 //!
 //! A valid proof does not show why a view ended: a primary can sign a resignation and stay, and old
-//! complaints can be stored. So a cause counts only once f+1 nodes have endorsed it, of which one is
-//! correct and left the view for it. Each node endorses one cause per view. The primary's own
-//! statements count together: see [`Cause::supports`].
+//! complaints can be stored. So each node signs only what it knows first hand, and a record states
+//! only what f+1 nodes have signed, of which one is correct. That holds for every subset and order
+//! of the submissions, so no primary can make a record false by its choice of blocks or stamps.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{Cause, Committee, Complaint, Endorsement, NodeId, Proof, Signed, Timestamp};
+use dimora_watchdog::is_violation;
 
 use crate::limits::ENDORSEMENT_TIMEOUT;
 
@@ -23,27 +24,20 @@ pub(crate) struct Tally {
     /// The time of the first block of a later view that found this tally.
     pub ended_at: Option<Timestamp>,
     pub endorsements: BTreeMap<NodeId, Arc<Signed<Endorsement>>>,
-    /// The endorsers that had only their own complaint. They followed other votes, whose cause they
-    /// could not see.
-    followers: BTreeSet<NodeId>,
     /// The newest complaint of each signer, so that a stored one never displaces a live one.
     complaints: BTreeMap<NodeId, Arc<Signed<Complaint>>>,
-    /// The first proof of each other cause.
+    /// The first proof of each statement of the primary. The last is the most severe.
     proofs: BTreeMap<Cause, Proof>,
 }
 
 impl Tally {
     /// The caller has verified the signatures of both.
     pub fn add_submission(&mut self, endorsement: Arc<Signed<Endorsement>>, proof: Proof) {
-        let endorser = endorsement.signer();
-        self.endorsements.insert(endorser, endorsement);
+        self.endorsements.insert(endorsement.signer(), endorsement);
         let Proof::Complaints(complaints) = proof else {
             self.proofs.entry(proof.get_cause()).or_insert(proof);
             return;
         };
-        if complaints.len() == 1 {
-            self.followers.insert(endorser);
-        }
         for complaint in complaints {
             let known = self.complaints.get(&complaint.signer());
             if known.is_none_or(|known| known.issued_at < complaint.issued_at) {
@@ -52,45 +46,38 @@ impl Tally {
         }
     }
 
-    /// Returns the proof to record at `time`: that of a cause whose endorsements are a quorum, or are
-    /// f+1 after [`ENDORSEMENT_TIMEOUT`]. Of several, it is the one that the most nodes saw proven.
+    /// Returns the proof to record at `time`, or `None` while further endorsements may change it.
     pub fn build_proof(&self, committee: &Committee, time: Timestamp) -> Option<Proof> {
-        let waited = Duration::from_millis(time.0.abs_diff(self.ended_at?.0));
-        let required = if waited < ENDORSEMENT_TIMEOUT {
-            committee.quorum()
+        let has_timed_out = time.duration_since(self.ended_at?) >= ENDORSEMENT_TIMEOUT;
+        let weak_quorum = committee.weak_quorum();
+        let statement = self.proofs.values().next_back();
+        let statement_count = statement.map_or(0, |proof| self.count_endorsers(proof.get_cause()));
+        let findings = (self.endorsements.values()).filter_map(|it| it.finding.as_ref());
+        let finding_count = findings.filter(|it| is_violation(it)).count();
+        let missing_count = committee.node_count() - self.endorsements.len();
+        // The missing nodes can then confirm neither complaints as the cause nor further findings.
+        let is_decided = statement_count >= committee.quorum()
+            && (finding_count >= weak_quorum || finding_count + missing_count < weak_quorum);
+        let proof = if self.count_endorsers(Cause::Complaints) >= weak_quorum {
+            Proof::Complaints(self.select_complaints(committee.quorum()))
+        } else if is_decided || (has_timed_out && statement_count.max(finding_count) >= weak_quorum)
+        {
+            statement.cloned().unwrap_or(Proof::Complaints(Vec::new()))
         } else {
-            committee.weak_quorum()
-        };
-        let list_endorsements = |cause: Cause| {
-            self.endorsements
-                .values()
-                .filter(move |it| it.cause.supports(cause))
-        };
-        let has_complaints = self.complaints.len() >= committee.quorum();
-        let causes = self
-            .proofs
-            .keys()
-            .copied()
-            .chain(has_complaints.then_some(Cause::Complaints));
-        let count_witnesses = |cause| {
-            list_endorsements(cause)
-                .filter(|it| !self.followers.contains(&it.signer()))
-                .count()
-        };
-        let cause = causes
-            .filter(|cause| list_endorsements(*cause).count() >= required)
-            .max_by_key(|cause| (count_witnesses(*cause), *cause))?;
-        let proof = match self.proofs.get(&cause) {
-            Some(proof) => proof.clone(),
-            None => Proof::Complaints(self.select_complaints(committee.quorum())),
+            return None;
         };
         Some(Proof::Endorsed {
             proof: Box::new(proof),
-            endorsements: list_endorsements(cause).cloned().collect(),
+            endorsements: self.endorsements.values().cloned().collect(),
         })
     }
 
-    /// There must be at least `quorum` complaints.
+    fn count_endorsers(&self, cause: Cause) -> usize {
+        let endorsements = self.endorsements.values();
+        endorsements.filter(|it| it.supports(cause)).count()
+    }
+
+    /// An endorsement of complaints brings `quorum` of them.
     fn select_complaints(&self, quorum: usize) -> Vec<Arc<Signed<Complaint>>> {
         let mut times: Vec<_> = self.complaints.values().map(|it| it.issued_at).collect();
         times.sort_unstable_by_key(|time| Reverse(*time));

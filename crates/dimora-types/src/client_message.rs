@@ -26,7 +26,7 @@ pub const MAX_PROOF_COUNT: usize = 1024;
 /// The limit on the entries in one [`Answer::History`].
 pub const MAX_PAGE_ENTRY_COUNT: usize = 1000;
 /// The limit on the items in one [`Answer::Evidence`].
-pub const MAX_PAGE_EVIDENCE_COUNT: usize = 4;
+pub const MAX_PAGE_EVIDENCE_COUNT: usize = 2;
 /// The limit on the updates in one message. The largest update has about 6 KiB.
 pub const MAX_PAGE_UPDATE_COUNT: usize = 256;
 

@@ -44,6 +44,8 @@ pub enum Rule {
     Resignation,
     /// Only in a verdict: no one rule has f+1 complaints.
     Mixed,
+    /// Only in a verdict: no cause has f+1 endorsements.
+    Unconfirmed,
 }
 
 impl fmt::Display for Rule {
@@ -61,6 +63,7 @@ impl fmt::Display for Rule {
             Self::Deadline => "deadline",
             Self::Resignation => "resignation",
             Self::Mixed => "mixed",
+            Self::Unconfirmed => "unconfirmed",
         })
     }
 }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::committee::MAX_NODE_COUNT;
-use crate::complaint::Complaint;
+use crate::complaint::{Complaint, Finding};
 use crate::encoding::{self, decode_list};
 use crate::ids::View;
 use crate::proposal::SignedProposal;
@@ -51,8 +51,9 @@ pub enum Proof {
         #[serde(with = "encoding::hex_encoding")]
         second: Arc<Signed<NewView>>,
     },
-    /// Another kind of proof, and the nodes that left the view for its cause. A node submits its
-    /// own endorsement, and the ledger records at least f+1.
+    /// Another kind of proof, and what nodes signed as they left the view. A node submits its own
+    /// endorsement, and the ledger records at least f+1. The complaints are empty if the endorsements
+    /// confirm no cause.
     Endorsed {
         #[borsh(deserialize_with = "decode_unendorsed_proof")]
         proof: Box<Proof>,
@@ -103,12 +104,22 @@ impl Cause {
     }
 }
 
-/// A node's statement that it leaves `view` for `cause`. A correct node signs it as it leaves.
+/// What a node knows first hand as it leaves `view`. A correct node signs one, at that moment.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Endorsement {
     pub view: View,
-    pub cause: Cause,
+    /// The cause whose whole proof the node has accepted, or `None` if it only followed other votes.
+    pub cause: Option<Cause>,
+    /// The finding of the node's own complaint, if that is still live.
+    pub finding: Option<Finding>,
+}
+
+impl Endorsement {
+    /// Returns true if this endorsement counts for a proof of `proven`.
+    pub fn supports(&self, proven: Cause) -> bool {
+        self.cause.is_some_and(|cause| cause.supports(proven))
+    }
 }
 
 impl Signable for Endorsement {
@@ -139,11 +150,12 @@ impl Proof {
 }
 
 impl Evidence {
-    /// Returns what a node signs when it leaves the view because of this evidence.
+    /// Returns the endorsement of this evidence by a node that has no live complaint.
     pub fn build_endorsement(&self) -> Endorsement {
         Endorsement {
             view: self.view,
-            cause: self.proof.get_cause(),
+            cause: Some(self.proof.get_cause()),
+            finding: None,
         }
     }
 

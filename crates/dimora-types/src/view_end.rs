@@ -39,6 +39,7 @@ impl From<Rule> for ViewEndKind {
             | Rule::NoProgress
             | Rule::Deadline
             | Rule::Mixed
+            | Rule::Unconfirmed
             | Rule::Misbehavior => Self::Replacement,
             Rule::Handover => Self::Handover,
             Rule::Resignation => Self::Resignation,

@@ -3,7 +3,7 @@
 //! The verdict is a convenience for readers. Verification recomputes it, so no field of the file
 //! can be altered.
 
-use dimora_types::{Committee, Digest, Evidence};
+use dimora_types::{Committee, Digest, Evidence, Proof};
 use serde::{Deserialize, Serialize};
 
 use crate::verdict::{EvidenceError, Verdict, find_commonest_rule, verify_evidence};
@@ -46,6 +46,7 @@ impl EvidenceFile {
         let mut expected = verdict.clone();
         if let (Format::Version1, Some((_, rule))) =
             (self.format, find_commonest_rule(&verdict.witnesses))
+            && matches!(self.evidence.proof, Proof::Complaints(_))
         {
             expected.rule = rule;
         }

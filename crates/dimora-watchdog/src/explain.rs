@@ -24,6 +24,7 @@ pub fn explain_verdict(verdict: &Verdict, get_bank_name: impl Fn(BankId) -> Stri
         ..
     } = verdict;
     let event = match ViewEndKind::from(*rule) {
+        _ if *rule == Rule::Unconfirmed => "was followed as master primary by",
         ViewEndKind::Replacement => "was replaced as master primary by",
         ViewEndKind::Handover => "handed over as master primary to",
         ViewEndKind::Resignation => "resigned as master primary, and was followed by",
@@ -32,21 +33,33 @@ pub fn explain_verdict(verdict: &Verdict, get_bank_name: impl Fn(BankId) -> Stri
         format!("View {view}: node {old_primary} {event} node {new_primary}."),
         format!("Rule {rule}: {}.", describe_rule(*rule)),
     ];
+    lines.extend(verdict.primary_statement.map(|rule| {
+        let statement = describe_rule(rule);
+        format!("The primary's own signatures state, under rule {rule}: {statement}.")
+    }));
     lines.extend(
         verdict
             .resignation_reason
             .map(|reason| format!("Reason: {}.", describe_reason(reason))),
     );
     let endorsers: Vec<_> = verdict.endorsers.iter().map(ToString::to_string).collect();
-    lines.push(if endorsers.is_empty() {
-        "No node endorses this evidence, so it does not prove that the view ended for this cause."
-            .into()
-    } else {
-        format!(
-            "Nodes that left the view for this cause: {}.",
-            endorsers.join(", ")
-        )
-    });
+    if *rule != Rule::Unconfirmed {
+        lines.push(if endorsers.is_empty() {
+            "No node endorses this evidence, so it does not prove that the view ended for this cause."
+                .into()
+        } else {
+            format!(
+                "Nodes that left the view for this cause: {}.",
+                endorsers.join(", ")
+            )
+        });
+    }
+    if verdict.time.is_none() && !witnesses.is_empty() {
+        lines.push(format!(
+            "{} nodes were complaining as they left the view. Up to f of them may be faulty.",
+            witnesses.len()
+        ));
+    }
     if !banks.is_empty() {
         let names: Vec<_> = banks
             .iter()
@@ -113,6 +126,9 @@ fn describe_rule(rule: Rule) -> String {
         Rule::Deadline => format!("it left a certified batch uncommitted for {DEADLINE:?} or more"),
         Rule::Resignation => "it could not go on in its view, and resigned".into(),
         Rule::Mixed => "a quorum complained, but no f+1 nodes under the same rule".into(),
+        Rule::Unconfirmed => {
+            "no f+1 nodes endorse one cause, so it is not proved why the view ended".into()
+        }
     }
 }
 

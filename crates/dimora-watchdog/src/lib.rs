@@ -20,5 +20,5 @@ mod watchdog;
 pub use config::WatchdogConfig;
 pub use evidence_file::EvidenceFile;
 pub use explain::explain_verdict;
-pub use verdict::{EvidenceError, Verdict, Witness, verify_evidence};
+pub use verdict::{EvidenceError, Verdict, Witness, is_violation, verify_evidence};
 pub use watchdog::{Conditions, Watchdog};

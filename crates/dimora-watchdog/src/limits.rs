@@ -89,6 +89,10 @@ pub fn get_threshold(rule: Rule) -> Option<Duration> {
         Rule::Unreachable => Some(Duration::ZERO),
         Rule::NoProgress => Some(NEW_VIEW_TIMEOUT),
         Rule::Deadline => Some(DEADLINE),
-        Rule::Misbehavior | Rule::Handover | Rule::Resignation | Rule::Mixed => None,
+        Rule::Misbehavior
+        | Rule::Handover
+        | Rule::Resignation
+        | Rule::Mixed
+        | Rule::Unconfirmed => None,
     }
 }

@@ -3,14 +3,17 @@
 //! Up to f complaints are lies. So a complaint counts only if its measurement reaches its rule's
 //! threshold, and the rule and every figure and bank in the verdict is backed by f+1 complaints, of which at
 //! least one is correct. The verdict shows a shortfall, not intent.
+//!
+//! Endorsed evidence names its cause only if f+1 nodes endorse that cause. Beside any other cause
+//! than complaints, it lists the nodes that were complaining as they left, if they are f+1.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dimora_types::{
-    BankId, Committee, Complaint, Digest, Endorsement, Evidence, InstanceId, NodeId, Proof,
-    ResignationReason, Rule, Signed, Timestamp, View, are_contradictory, convert_to_ms,
+    BankId, Committee, Complaint, Digest, Endorsement, Evidence, Finding, InstanceId, NodeId,
+    Proof, ResignationReason, Rule, Signed, Timestamp, View, are_contradictory, convert_to_ms,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,8 +41,8 @@ pub enum EvidenceError {
     NoContradiction,
     #[error("the new-view messages are not two different ones of the master for one view")]
     NoConflict,
-    #[error("node {0} endorses another cause, or endorses twice")]
-    WrongEndorsement(NodeId),
+    #[error("node {0} endorses more than once")]
+    DuplicateEndorser(NodeId),
     #[error("{found} nodes endorse the evidence, and {required} are required")]
     TooFewEndorsements { found: usize, required: usize },
     #[error("an endorsed proof holds another one")]
@@ -60,7 +63,7 @@ pub struct Verdict {
     pub rule: Rule,
     /// The median of the complaints' wall clocks. A proof has none.
     pub time: Option<Timestamp>,
-    /// Ordered by node.
+    /// Ordered by node. Unless complaints ended the view, the nodes that were complaining at its end.
     pub witnesses: Vec<Witness>,
     /// The lanes on which f+1 nodes saw a batch held.
     pub lanes: Vec<NodeId>,
@@ -72,6 +75,9 @@ pub struct Verdict {
     /// Without them the evidence shows only that the view could have been ended for it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub endorsers: Vec<NodeId>,
+    /// Under [`Rule::Unconfirmed`], the most severe statement that the primary signed for the view.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub primary_statement: Option<Rule>,
 }
 
 /// The summary of one complaint.
@@ -104,16 +110,25 @@ pub fn verify_evidence(
         banks: Vec::new(),
         resignation_reason: None,
         endorsers: Vec::new(),
+        primary_statement: None,
     };
     let check_primary = |signer| {
         (signer == primary)
             .then_some(())
             .ok_or(EvidenceError::NotPrimary { signer, primary })
     };
-    if let Proof::Endorsed { endorsements, .. } = &evidence.proof {
-        verdict.endorsers = find_endorsers(evidence, endorsements, committee)?;
-    }
-    match evidence.proof.split_endorsements().0 {
+    let (proof, endorsements) = evidence.proof.split_endorsements();
+    let is_endorsed = matches!(evidence.proof, Proof::Endorsed { .. });
+    verdict.endorsers = find_endorsers(evidence, endorsements, committee)?;
+    let (found, required) = (verdict.endorsers.len(), committee.weak_quorum());
+    let is_unconfirmed = is_endorsed && found < required;
+    match proof {
+        // Nothing shows when these complaints were live, so none may be present.
+        Proof::Complaints(complaints) if is_unconfirmed => {
+            if !complaints.is_empty() {
+                return Err(EvidenceError::TooFewEndorsements { found, required });
+            }
+        }
         Proof::Complaints(complaints) => judge_complaints(complaints, committee, &mut verdict)?,
         Proof::Misbehavior { first, second } => {
             for proposal in [first, second] {
@@ -149,27 +164,42 @@ pub fn verify_evidence(
         }
         Proof::Endorsed { .. } => return Err(EvidenceError::NestedEndorsement),
     }
+    if verdict.witnesses.is_empty() {
+        let findings = endorsements
+            .iter()
+            .filter_map(|it| Some((it.signer(), it.content().finding.as_ref()?)));
+        // At most f findings may all be false, so they are left out.
+        let has_findings = add_findings(findings.collect(), committee, &mut verdict).is_ok();
+        if is_unconfirmed && !has_findings {
+            return Err(EvidenceError::TooFewEndorsements { found, required });
+        }
+    }
+    if is_unconfirmed {
+        let is_statement = !matches!(proof, Proof::Complaints(_));
+        verdict.primary_statement = is_statement.then_some(verdict.rule);
+        verdict.rule = Rule::Unconfirmed;
+    }
     Ok(verdict)
 }
 
+/// Checks all `endorsements`, and returns the signers of those that support the evidence's cause.
 fn find_endorsers(
     evidence: &Evidence,
     endorsements: &[Arc<Signed<Endorsement>>],
     committee: &Committee,
 ) -> Result<Vec<NodeId>, EvidenceError> {
-    let cause = evidence.proof.get_cause();
-    let mut endorsers = BTreeSet::new();
+    let mut by_signer = BTreeMap::new();
     for endorsement in endorsements {
         check_message(endorsement, endorsement.view, evidence.view, committee)?;
-        if !endorsement.cause.supports(cause) || !endorsers.insert(endorsement.signer()) {
-            return Err(EvidenceError::WrongEndorsement(endorsement.signer()));
+        if by_signer
+            .insert(endorsement.signer(), endorsement)
+            .is_some()
+        {
+            return Err(EvidenceError::DuplicateEndorser(endorsement.signer()));
         }
     }
-    let (found, required) = (endorsers.len(), committee.weak_quorum());
-    if found < required {
-        return Err(EvidenceError::TooFewEndorsements { found, required });
-    }
-    Ok(endorsers.into_iter().collect())
+    by_signer.retain(|_, endorsement| endorsement.supports(evidence.proof.get_cause()));
+    Ok(by_signer.into_keys().collect())
 }
 
 /// Returns the rule under which most `witnesses` complained, and their number.
@@ -207,7 +237,7 @@ fn judge_complaints(
     for complaint in complaints {
         check_message(complaint, complaint.view, verdict.view, committee)?;
         if by_signer
-            .insert(complaint.signer(), complaint.content())
+            .insert(complaint.signer(), &complaint.content().finding)
             .is_some()
         {
             return Err(EvidenceError::DuplicateSigner(complaint.signer()));
@@ -217,36 +247,45 @@ fn judge_complaints(
     if found < required {
         return Err(EvidenceError::TooFewComplaints { found, required });
     }
-    by_signer.retain(|_, Complaint { finding, .. }| {
-        get_threshold(finding.rule).is_some_and(|limit| finding.measured_ms >= convert_to_ms(limit))
-    });
-    let (found, required) = (by_signer.len(), committee.weak_quorum());
-    if found < required {
-        return Err(EvidenceError::TooFewViolations { found, required });
-    }
-
-    let findings = || by_signer.values().map(|complaint| &complaint.finding);
+    add_findings(by_signer, committee, verdict)?;
     let mut times: Vec<_> = complaints
         .iter()
         .map(|complaint| complaint.issued_at)
         .collect();
     times.sort();
     verdict.time = Some(times[times.len() / 2]);
-    verdict.banks = merge_rankings(
-        findings().map(|finding| finding.banks.iter().copied()),
-        required,
-    );
-    let lanes = findings().map(|finding| finding.held_batches.iter().map(|batch| batch.lane));
+    verdict.rule = match find_commonest_rule(&verdict.witnesses) {
+        Some((count, rule)) if count >= committee.weak_quorum() => rule,
+        _ => Rule::Mixed,
+    };
+    Ok(())
+}
+
+/// Returns true if the measurement of `finding` reaches the threshold of its rule.
+pub fn is_violation(finding: &Finding) -> bool {
+    get_threshold(finding.rule).is_some_and(|limit| finding.measured_ms >= convert_to_ms(limit))
+}
+
+/// Sets the witnesses, banks and lanes of `verdict`, if f+1 findings reach their rule's threshold.
+fn add_findings(
+    mut by_signer: BTreeMap<NodeId, &Finding>,
+    committee: &Committee,
+    verdict: &mut Verdict,
+) -> Result<(), EvidenceError> {
+    by_signer.retain(|_, finding| is_violation(finding));
+    let (found, required) = (by_signer.len(), committee.weak_quorum());
+    if found < required {
+        return Err(EvidenceError::TooFewViolations { found, required });
+    }
+    let banks = (by_signer.values()).map(|finding| finding.banks.iter().copied());
+    verdict.banks = merge_rankings(banks, required);
+    let lanes = (by_signer.values()).map(|finding| finding.held_batches.iter().map(|it| it.lane));
     verdict.lanes = merge_rankings(lanes, required);
     verdict.lanes.sort();
     verdict.witnesses = by_signer
         .iter()
-        .map(|(node, complaint)| summarize_complaint(*node, complaint))
+        .map(|(node, finding)| summarize_finding(*node, finding))
         .collect();
-    verdict.rule = match find_commonest_rule(&verdict.witnesses) {
-        Some((count, rule)) if count >= required => rule,
-        _ => Rule::Mixed,
-    };
     Ok(())
 }
 
@@ -274,7 +313,7 @@ fn merge_rankings<T: Copy + Ord>(
     ranked.into_iter().map(|(_, _, item)| item).collect()
 }
 
-fn summarize_complaint(node: NodeId, Complaint { finding, .. }: &Complaint) -> Witness {
+fn summarize_finding(node: NodeId, finding: &Finding) -> Witness {
     let mut rates = finding.transfers_per_s.iter().copied();
     Witness {
         node,

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Cause, Evidence, InstanceId, Operation, PeerMessage, Proof, SignedRequest, Submitter,
+    Cause, Endorsement, Evidence, InstanceId, Operation, PeerMessage, Proof, SignedRequest,
+    Submitter,
 };
 use dimora_watchdog::verify_evidence;
 
@@ -96,24 +97,26 @@ impl Replica {
         self.send_proof();
     }
 
-    /// Endorses one cause, and only now, because a vote alone ends no view. A node that has only
-    /// followed other votes endorses too: those that voted first may be hostile, and submit nothing.
+    /// Endorses only now, because a vote alone ends no view. A node that has only followed other
+    /// votes has seen no cause, and submits just its own finding.
     pub(crate) fn submit_evidence_on_leaving(&mut self) {
-        if let Some((evidence, _)) = self.replacement.complaint_vote.take() {
-            return self.submit_evidence(&evidence);
-        }
-        if let Some(evidence) = self.get_current_proof().cloned() {
-            return self.submit_evidence(&evidence);
-        }
+        let view = self.master().view().master;
+        let accepted = match self.replacement.complaint_vote.take() {
+            Some((evidence, _)) => Some(evidence.proof),
+            None => self.get_current_proof().map(|it| it.proof.clone()),
+        };
         let complaints = self.list_live_complaints();
-        if complaints.iter().any(|it| it.signer() == self.node) {
-            let (view, proof) = (self.master().view().master, Proof::Complaints(complaints));
-            self.submit_evidence(&Evidence { view, proof });
+        let own_complaint = complaints.iter().find(|it| it.signer() == self.node);
+        if accepted.is_none() && own_complaint.is_none() {
+            return;
         }
-    }
-
-    fn submit_evidence(&mut self, evidence: &Evidence) {
-        let evidence = evidence.with_endorsement(self.sign(evidence.build_endorsement()));
+        let endorsement = self.sign(Endorsement {
+            view,
+            cause: accepted.as_ref().map(Proof::get_cause),
+            finding: own_complaint.map(|it| it.finding.clone()),
+        });
+        let proof = accepted.unwrap_or(Proof::Complaints(Vec::new()));
+        let evidence = Evidence { view, proof }.with_endorsement(endorsement);
         let (submitter, operation) = (
             Submitter::Node(self.node),
             Operation::RecordEvidence(evidence),

@@ -120,8 +120,7 @@ fn is_recent(view: View, current_view: View) -> bool {
     (current_view.0.saturating_sub(MAX_EVIDENCE_VIEW_AGE)..=current_view.0).contains(&view.0)
 }
 
-/// Returns the endorsement of `node` and the verified part of its proof. A node that joined the
-/// votes of others may hold too few complaints, and then only its own counts.
+/// Returns the endorsement of `node` and the proof of its cause, which is empty if it names none.
 fn verify_submission(
     node: NodeId,
     evidence: &Evidence,
@@ -130,25 +129,17 @@ fn verify_submission(
     let (proof, [endorsement]) = evidence.proof.split_endorsements() else {
         return None;
     };
-    let is_endorsed = endorsement.signer() == node
-        && *endorsement.content() == evidence.build_endorsement()
-        && endorsement.verify(committee);
-    if !is_endorsed {
+    let (view, proof) = (evidence.view, proof.clone());
+    if endorsement.signer() != node || endorsement.view != view || !endorsement.verify(committee) {
         return None;
     }
-    let unendorsed = Evidence {
-        view: evidence.view,
-        proof: proof.clone(),
+    let unendorsed = Evidence { view, proof };
+    let is_valid = match (endorsement.cause, &unendorsed.proof) {
+        (_, Proof::Endorsed { .. }) => false,
+        (None, proof) => *proof == Proof::Complaints(Vec::new()),
+        (Some(cause), proof) => {
+            cause == proof.get_cause() && verify_evidence(&unendorsed, committee).is_ok()
+        }
     };
-    if verify_evidence(&unendorsed, committee).is_ok() {
-        return Some((endorsement.clone(), unendorsed.proof));
-    }
-    let Proof::Complaints(complaints) = proof else {
-        return None;
-    };
-    let own = complaints
-        .iter()
-        .find(|complaint| complaint.signer() == node)?;
-    (own.view == evidence.view && own.verify(committee))
-        .then(|| (endorsement.clone(), Proof::Complaints(vec![own.clone()])))
+    is_valid.then(|| (endorsement.clone(), unendorsed.proof))
 }

@@ -40,19 +40,44 @@ pub fn submit_evidence(fixture: &mut Fixture, node: u8, evidence: &Evidence) -> 
     send_evidence(fixture, node, endorse_evidence(fixture, node, evidence))
 }
 
-/// The complaints of `nodes` about view 0, at the fixture's time.
-pub fn build_complaints(fixture: &Fixture, nodes: &[u8], rule: Rule) -> Evidence {
-    let finding = Finding {
+fn build_finding(rule: Rule) -> Finding {
+    Finding {
         rule,
         measured_ms: 9000,
         transfers_per_s: Vec::new(),
         held_batches: Vec::new(),
-        banks: Vec::new(),
+        banks: vec![BankId(2)],
+    }
+}
+
+/// `node` leaves view 0 while it complains under `rule`, and has accepted `evidence` or no proof.
+fn submit_finding(
+    fixture: &mut Fixture,
+    node: u8,
+    rule: Rule,
+    evidence: Option<&Evidence>,
+) -> Outcome {
+    let endorsement = Endorsement {
+        view: View(0),
+        cause: evidence.map(|it| it.proof.get_cause()),
+        finding: Some(build_finding(rule)),
     };
+    let endorsement = sign_as_node(fixture, node, endorsement);
+    let no_proof = build_complaints(fixture, &[], rule);
+    let evidence = evidence.unwrap_or(&no_proof).with_endorsement(endorsement);
+    send_evidence(fixture, node, evidence)
+}
+
+fn list_witness_rules(verdict: &Verdict) -> Vec<Rule> {
+    verdict.witnesses.iter().map(|it| it.rule).collect()
+}
+
+/// The complaints of `nodes` about view 0, at the fixture's time.
+pub fn build_complaints(fixture: &Fixture, nodes: &[u8], rule: Rule) -> Evidence {
     let complaint = Complaint {
         view: View(0),
         issued_at: fixture.time,
-        finding,
+        finding: build_finding(rule),
     };
     let complaints = nodes
         .iter()
@@ -133,8 +158,7 @@ fn stored_complaints_and_a_follower_do_not_outweigh_a_handover() {
     let mut fixture = Fixture::new();
     let stored = build_complaints(&fixture, &[1, 2, 3], Rule::NoProgress);
     submit_evidence(&mut fixture, 3, &stored);
-    let own = build_complaints(&fixture, &[2], Rule::Unreachable);
-    submit_evidence(&mut fixture, 2, &own);
+    submit_finding(&mut fixture, 2, Rule::Unreachable, None);
     let resignation = build_evidence(&fixture, 0, 0);
     for node in [0, 1] {
         submit_evidence(&mut fixture, node, &resignation);
@@ -163,18 +187,96 @@ fn stored_complaints_do_not_displace_live_ones() {
     }
 }
 
+/// Node 3 is hostile, and node 2 has followed the votes for a handover that only node 0 endorses. In
+/// the control, node 2 has itself heard the complaints of a quorum.
 #[test]
-fn a_node_that_joined_the_votes_endorses_with_its_own_complaint() {
+fn only_nodes_that_heard_a_quorum_confirm_complaints_as_the_cause() {
+    for has_heard_quorum in [false, true] {
+        let mut fixture = Fixture::new();
+        let handover = build_evidence(&fixture, 0, 0);
+        let complaints = build_complaints(&fixture, &[1, 2, 3], Rule::NoProgress);
+        submit_evidence(&mut fixture, 0, &handover);
+        submit_finding(&mut fixture, 3, Rule::Lag, Some(&complaints));
+        let accepted = has_heard_quorum.then_some(&complaints);
+        submit_finding(&mut fixture, 2, Rule::Unreachable, accepted);
+        let verdict = end_view(&mut fixture).unwrap();
+        let expected = match has_heard_quorum {
+            true => (Rule::NoProgress, None, vec![Rule::NoProgress; 3]),
+            false => (
+                Rule::Unconfirmed,
+                Some(Rule::Handover),
+                vec![Rule::Unreachable, Rule::Lag],
+            ),
+        };
+        let rules = list_witness_rules(&verdict);
+        assert_eq!((verdict.rule, verdict.primary_statement, rules), expected);
+    }
+}
+
+/// The next primary orders only two submissions before the timeout. The control orders all at once.
+#[test]
+fn a_successor_that_withholds_endorsements_records_no_stored_complaint() {
+    for is_withheld in [true, false] {
+        let mut fixture = Fixture::new();
+        let stored = build_complaints(&fixture, &[1, 2, 3], Rule::NoProgress);
+        let handover = build_evidence(&fixture, 0, 0);
+        submit_finding(&mut fixture, 1, Rule::Lag, Some(&stored));
+        submit_finding(&mut fixture, 2, Rule::Unreachable, None);
+        if is_withheld {
+            end_view(&mut fixture);
+        }
+        for node in [0, 3] {
+            submit_evidence(&mut fixture, node, &handover);
+        }
+        let verdict = end_view(&mut fixture).unwrap();
+        let expected = match is_withheld {
+            true => Rule::Unconfirmed,
+            false => Rule::Handover,
+        };
+        assert_eq!(
+            (verdict.rule, list_witness_rules(&verdict)),
+            (expected, vec![Rule::Lag, Rule::Unreachable])
+        );
+    }
+}
+
+/// The last finding arrives after a quorum has endorsed the handover. One finding proves nothing.
+#[test]
+fn a_handover_is_recorded_with_the_findings_of_f_plus_1_nodes() {
+    for (is_complaining, witness_count, banks) in [(true, 2, vec![BankId(2)]), (false, 0, vec![])] {
+        let mut fixture = Fixture::new();
+        fixture.cluster.view = View(1);
+        let handover = build_evidence(&fixture, 0, 0);
+        submit_evidence(&mut fixture, 0, &handover);
+        submit_evidence(&mut fixture, 1, &handover);
+        submit_finding(&mut fixture, 2, Rule::Lag, Some(&handover));
+        match is_complaining {
+            true => submit_finding(&mut fixture, 3, Rule::Lag, Some(&handover)),
+            false => submit_evidence(&mut fixture, 3, &handover),
+        };
+        let verdict = get_verdict(&fixture).unwrap();
+        assert_eq!(
+            (verdict.rule, verdict.witnesses.len(), verdict.banks),
+            (Rule::Handover, witness_count, banks)
+        );
+    }
+}
+
+#[test]
+fn a_node_that_joined_the_votes_endorses_only_its_own_finding() {
     let mut fixture = Fixture::new();
     let [all, own] =
         [&[0, 1, 2][..], &[2]].map(|nodes| build_complaints(&fixture, nodes, Rule::Lag));
-    submit_evidence(&mut fixture, 1, &all);
+    submit_finding(&mut fixture, 1, Rule::Lag, Some(&all));
     assert_eq!(end_view(&mut fixture), None);
-    assert_eq!(submit_evidence(&mut fixture, 3, &own), INVALID);
-    submit_evidence(&mut fixture, 2, &own);
+    for node in [2, 3] {
+        assert_eq!(submit_evidence(&mut fixture, node, &own), INVALID);
+    }
+    submit_finding(&mut fixture, 2, Rule::Lag, None);
+    let verdict = get_verdict(&fixture).unwrap();
     assert_eq!(
-        get_verdict(&fixture).unwrap().endorsers,
-        [NodeId(1), NodeId(2)]
+        (verdict.rule, verdict.witnesses.len(), verdict.banks),
+        (Rule::Unconfirmed, 2, vec![BankId(2)])
     );
 }
 

@@ -76,8 +76,8 @@ fn the_snapshot_format_and_the_state_hash_are_stable() {
     assert_eq!(
         hash_fixture(build_version_2_fixture()),
         [
-            "da52da662d0625ed17493860d2b5155f3ae7e3cbdf35bb7a6e0c99631aa04133",
-            "58d046a7c170660b2a132ce576111c16499016d4a8613b0d746661f1958aa96f"
+            "cc20cc48c8658970d01d8927e92e7bdb63b3cb44a6cb1582d2dfd2d862a4e702",
+            "943d68c2446e49a6da5de9ce8f25ffe4971d366733b35dc3eda930445ab61faa"
         ]
     );
     assert_eq!(

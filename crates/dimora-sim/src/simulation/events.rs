@@ -12,9 +12,12 @@ impl Simulation {
         self.print_trace(format_args!("node {node}: {event:?}"));
         match event {
             Event::InvalidMessage { peer, cause } => {
-                // A signature under a key that the node does not know yet looks invalid to it.
+                // A signature under a key that the node does not know yet looks invalid to it. The core
+                // reports that at its next poll, which may follow the new keys.
+                let process = self.hosts[node.index()].process.as_ref();
                 let is_expected = self.hosts[peer.index()].is_faulty
                     || self.has_old_keys(node.index())
+                    || process.is_some_and(|it| it.senders_under_old_keys.contains(&peer))
                     || self.hosts[peer.index()].has_forged_block;
                 require!(
                     CorrectMessages,
@@ -41,6 +44,7 @@ impl Simulation {
                     "node {node} has an intact disk, but {event:?}"
                 );
             }
+            Event::Complained { view, .. } => self.view_endings.record_complaint(view),
             Event::ReplacementVoted {
                 view,
                 rule: Some(rule),

@@ -51,7 +51,7 @@ impl Simulation {
         let known_heights = self.hosts.iter().map(Host::get_committed_height);
         self.committed_height = known_heights.fold(self.committed_height, Height::max);
         let (view, primary) = (self.get_view(), self.get_master_primary());
-        (self.view_endings).check_evidence(self.history.evidence(), view)?;
+        (self.view_endings).check_evidence(self.history.evidence(), view, self.committee())?;
         let is_in_cooldown = self.attack_checks.is_some() && self.is_in_cooldown();
         let mut correct_hosts = self.hosts.iter().filter(|host| !host.is_faulty);
         let nodes: Vec<_> = (correct_hosts.clone())

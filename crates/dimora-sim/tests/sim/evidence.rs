@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use dimora_consensus::Recipient;
 use dimora_sim::adversary::{Behavior, Context};
-use dimora_sim::{Simulation, SimulationConfig};
+use dimora_sim::{Fault, LinkConditions, Simulation, SimulationConfig};
 use dimora_types::ResignationReason::*;
 use dimora_types::{
-    Cause, Evidence, ForcedResignation, NodeId, Operation, PeerMessage, Proof, Resignation,
+    Cause, Evidence, ForcedResignation, NodeId, Operation, PeerMessage, Proof, Resignation, Rule,
     Submitter, View,
 };
+use dimora_watchdog::verify_evidence;
 
 use crate::support::*;
 
@@ -93,6 +94,35 @@ fn node_endorses_complaints_once_and_only_if_the_view_ends_with_them() -> TestRe
         simulation.resign_primary(simulation.get_master_primary());
         simulation.run_for(from_s(3))?;
         assert_eq!(list_endorsed_causes(&simulation, witness), [expected]);
+    }
+    Ok(())
+}
+
+/// Three of seven nodes do not hear the primary, and complain after 3.3 s. It hands over before the
+/// others join them a second later. In the control every link works.
+#[test]
+fn handover_does_not_bury_live_complaints() -> TestResult {
+    for targets in [vec![NodeId(4), NodeId(5), NodeId(6)], Vec::new()] {
+        let (mut simulation, _) = start_cluster(build_small_config(1, 7))?;
+        let primary = simulation.get_master_primary();
+        let fault = simulation.start_fault(Fault::Link {
+            sources: vec![primary],
+            targets: targets.clone(),
+            conditions: LinkConditions {
+                is_cut: true,
+                ..LinkConditions::default()
+            },
+        });
+        simulation.run_for(from_ms(3700))?;
+        assert_eq!(simulation.get_view(), View(0));
+        simulation.resign_primary(primary);
+        simulation.run_for(from_s(1))?;
+        simulation.stop_fault(fault);
+        simulation.run_for(from_s(3))?;
+        let evidence = &simulation.history().evidence()[&View(0)];
+        let verdict = verify_evidence(evidence, simulation.committee()).unwrap();
+        let witnesses: Vec<_> = verdict.witnesses.iter().map(|it| it.node).collect();
+        assert_eq!((verdict.rule, witnesses), (Rule::Handover, targets));
     }
     Ok(())
 }

@@ -203,9 +203,16 @@ fn endorsements_must_come_from_f_plus_1_nodes_and_name_the_cause() {
     let reason = ResignationReason::StaleTime;
     let resignation = Proof::Resignation(sign_as(2, ForcedResignation { view: VIEW, reason }));
     let endorse = |proof: &Proof, nodes: &[u8], cause| {
-        let endorsements = nodes
-            .iter()
-            .map(|node| sign_as(*node, Endorsement { view: VIEW, cause }));
+        let endorsements = nodes.iter().map(|node| {
+            sign_as(
+                *node,
+                Endorsement {
+                    view: VIEW,
+                    cause: Some(cause),
+                    finding: None,
+                },
+            )
+        });
         Proof::Endorsed {
             proof: Box::new(proof.clone()),
             endorsements: endorsements.collect(),
@@ -230,6 +237,45 @@ fn endorsements_must_come_from_f_plus_1_nodes_and_name_the_cause() {
     ] {
         assert!(verify(proof).is_err());
     }
+}
+
+#[test]
+fn findings_alone_name_no_cause_and_admit_no_stored_complaints() {
+    let verify = |complaints, finding_count| {
+        let endorsements = (0..finding_count).map(|node| {
+            let complaint = create_complaint(node, Rule::Lag, 9000, &[7]);
+            let endorsement = Endorsement {
+                view: VIEW,
+                cause: None,
+                finding: Some(complaint.finding.clone()),
+            };
+            sign_as(node, endorsement)
+        });
+        let proof = Proof::Endorsed {
+            proof: Box::new(Proof::Complaints(complaints)),
+            endorsements: endorsements.collect(),
+        };
+        verify_evidence(&Evidence { view: VIEW, proof }, &create_committee())
+    };
+    let verdict = verify(Vec::new(), 5).unwrap();
+    let text = explain_verdict(&verdict, |bank| bank.to_string());
+    assert!(
+        !text.contains("replaced") && text.contains("5 nodes were complaining"),
+        "{text}"
+    );
+    assert_eq!(
+        (verdict.rule, verdict.banks),
+        (Rule::Unconfirmed, vec![BankId(7)])
+    );
+    let stored = (0..9).map(|node| create_complaint(node, Rule::Unreachable, 9000, &[]));
+    let error = || {
+        Err(EvidenceError::TooFewEndorsements {
+            found: 0,
+            required: 5,
+        })
+    };
+    assert_eq!(verify(stored.collect(), 5), error());
+    assert_eq!(verify(Vec::new(), 4), error());
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use dimora_consensus::Input;
 use dimora_types::{
-    Complaint, Evidence, ForcedResignation, NodeId, Operation, PeerMessage, Proof, Resignation,
-    ResignationReason, Signed, SignedRequest, Submitter, View,
+    Complaint, Endorsement, Evidence, ForcedResignation, NodeId, Operation, PeerMessage, Proof,
+    Resignation, ResignationReason, Signed, SignedRequest, Submitter, View,
 };
 
 use super::Signers;
@@ -60,7 +60,12 @@ impl FalseEvidence {
         };
         let (mut evidence, identity) = (Evidence { view, proof }, &context.identity);
         if context.random.draw_bool(0.8) {
-            evidence = evidence.with_endorsement(identity.sign(evidence.build_endorsement()));
+            let stored = self.complaints.get(&view).and_then(|it| it.values().next());
+            let endorsement = Endorsement {
+                finding: stored.map(|complaint| complaint.finding.clone()),
+                ..evidence.build_endorsement()
+            };
+            evidence = evidence.with_endorsement(identity.sign(endorsement));
         }
         let request = SignedRequest::sign(
             identity.committee.cluster_id(),
