@@ -60,3 +60,9 @@ Each endorsement can now hold a finding of 9 KB, so a page of evidence has two i
 
 A node read a message under its old keys, received the new keys, and reported the message 2 ms later at its
 next poll. The checker looked at the keys of that moment. It now notes the senders as the messages are read.
+
+## Seed 103662
+
+A handover never completed, and no later one could in that view. Starting nodes had journalled the proof,
+and lost power before they could sign their votes. Each then repeated the proof, and ignored it as known.
+A proof is now redundant only if the node has also voted. Test `handover_completes_although_...`.

@@ -65,11 +65,9 @@ impl Replica {
     pub(super) fn vote_on_evidence(&mut self, evidence: Evidence) {
         let votes = self.master().votes();
         let is_proof = evidence.proof.get_cause() != Cause::Complaints;
-        let is_redundant = if is_proof {
-            self.get_current_proof().is_some()
-        } else {
-            votes.voted_view.master > votes.view.master
-        };
+        // A crash can keep the proof and lose the vote, so a proof that is held shows no vote.
+        let has_voted = votes.voted_view.master > votes.view.master;
+        let is_redundant = has_voted && (!is_proof || self.get_current_proof().is_some());
         if evidence.view != votes.view.master || is_redundant {
             return;
         }

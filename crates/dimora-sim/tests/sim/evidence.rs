@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dimora_consensus::Recipient;
 use dimora_sim::adversary::{Behavior, Context};
-use dimora_sim::{Fault, LinkConditions, Simulation, SimulationConfig};
+use dimora_sim::{CrashKind, Fault, LinkConditions, Simulation, SimulationConfig};
 use dimora_types::ResignationReason::*;
 use dimora_types::{
     Cause, Evidence, ForcedResignation, NodeId, Operation, PeerMessage, Proof, Resignation, Rule,
@@ -123,6 +123,39 @@ fn handover_does_not_bury_live_complaints() -> TestResult {
         let verdict = verify_evidence(evidence, simulation.committee()).unwrap();
         let witnesses: Vec<_> = verdict.witnesses.iter().map(|it| it.node).collect();
         assert_eq!((verdict.rule, witnesses), (Rule::Handover, targets));
+    }
+    Ok(())
+}
+
+/// A starting node journals a proof before it may sign its vote, so a second crash keeps only the
+/// proof. The control has one crash.
+#[test]
+fn handover_completes_although_every_node_has_kept_the_proof_and_lost_its_vote() -> TestResult {
+    for crash_count in [1, 2] {
+        let (mut simulation, _) = start_cluster(build_small_config(1, 4))?;
+        let nodes = simulation.get_correct_nodes();
+        let restart_nodes = |simulation: &mut Simulation| {
+            for node in &nodes {
+                simulation.restart_node(*node, CrashKind::Kill, from_ms(10));
+            }
+        };
+        let filters: Vec<_> = (nodes.iter())
+            .map(|node| {
+                let filter = DropInputs(|message| matches!(message, PeerMessage::ProbeResponse(_)));
+                let handle = simulation.get_adversary(*node).clone();
+                (handle.start_custom(Box::new(filter)), handle)
+            })
+            .collect();
+        restart_nodes(&mut simulation);
+        simulation.run_for(from_ms(20))?;
+        simulation.resign_primary(simulation.get_master_primary());
+        simulation.run_for(from_ms(500))?;
+        if crash_count == 2 {
+            restart_nodes(&mut simulation);
+        }
+        filters.iter().for_each(|(id, handle)| handle.stop(*id));
+        simulation.run_for(from_s(4))?;
+        assert_eq!(simulation.get_view(), View(1), "{crash_count} crashes");
     }
     Ok(())
 }

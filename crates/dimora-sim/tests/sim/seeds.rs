@@ -12,7 +12,8 @@ use crate::support::{TestResult, build_small_config, from_s};
 /// scripted test in `regressions`.
 const FAILED_SEEDS: &[u64] = &[
     10, 23, 89, 90, 109, 170, 171, 287, 436, 1162, 1589, 2205, 3221, 5627, 13749, 14844, 38622,
-    39817, 56621, 66197, 83953, 99284, 126_261, 369_541, 778_251, 793_769, 3_091_925,
+    39817, 56621, 66197, 83953, 99284, 100_530, 103_662, 126_261, 369_541, 778_251, 793_769,
+    3_091_925,
 ];
 
 fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
