@@ -134,14 +134,14 @@ impl ClientOptions {
 
     /// Returns a client whose key belongs to a bank, and that bank.
     ///
-    /// It first asks all nodes for updates. A short command hears only from its entry node, which is
-    /// always the same one and could withhold a revocation for good (T2).
+    /// It first asks all nodes for updates, so that the command starts with a current file and with
+    /// connections to nodes that answer.
     pub async fn create_bank_client(&self) -> Result<(Client, BankId)> {
         let client = self.create_client()?;
         let bank = client
             .bank()
             .with_context(|| format!("wrong key {}", self.key.display()))?;
-        // Hostile nodes cannot make this fail, and the command itself reports an outage.
+        // The command itself reports an outage, and the client asks again after its first receipt.
         let _ = client.update_cluster().await;
         Ok((client, bank))
     }

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
+use dimora_client::is_registered_alias;
 use dimora_types::{
     AdminAction, Amount, Bank, BankId, Directory, Height, Label, Money, MoneyError, NodeId,
     OperatorSet, PublicKey, Revocation, View,
@@ -127,8 +128,17 @@ fn parse_public_key(source: &str) -> Result<PublicKey, String> {
 
 impl BankOptions {
     fn find_bank(&self, directory: &Directory) -> Result<BankId> {
-        let bank = directory.find_bank(&self.bank).map(|bank| bank.id);
-        bank.with_context(|| format!("bank {:?} is not in the cluster file", self.bank))
+        let alias = &self.bank;
+        let bank = (directory.find_bank(alias))
+            .with_context(|| format!("bank {alias:?} is not in the cluster file"))?;
+        // The branch may have been registered as a bank of its own since the file was written.
+        ensure!(
+            is_registered_alias(bank, alias),
+            "bank {alias:?} is not in the cluster file; run `dimora cluster update`, or pass {:?} \
+             if that bank is meant",
+            bank.name.as_str()
+        );
+        Ok(bank.id)
     }
 }
 

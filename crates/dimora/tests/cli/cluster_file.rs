@@ -151,6 +151,9 @@ fn a_stale_file_that_is_read_only_still_pays_the_registered_branch() {
     let action = "register-bank --name Branch --bic DIMOZZ02LON --public-key banks/bank-4.key.pub";
     execute_command(&cluster, action).expect_code(0);
 
+    let suspend = "--sequence 2 -o suspend.json suspend-bank --bank DIMOZZ02LON";
+    (cluster.run(&format!("admin create --cluster stale.toml {suspend}")))
+        .expect_error(2, "is not in the cluster file");
     let send =
         "transfer send --to DIMOZZ02LON --amount 7 --cluster stale.toml --key banks/bank-1.key";
     cluster.run(send).expect_code(0);
