@@ -180,3 +180,11 @@ fn note_that_says_not_to_pay_its_row_is_refused_unless_its_column_is_ignored() {
     }
     assert_eq!(import_file(build("replaces the cancelled order")).len(), 1);
 }
+
+#[test]
+fn description_of_a_code_that_can_change_the_payment_is_refused() {
+    for name in ["Currency Description", "amount text", "StatusText"] {
+        let input = format!("id,payee,amount,currency,{name}\nA,b,7.00,EUR,x\n");
+        assert_refused(input, "is not known");
+    }
+}

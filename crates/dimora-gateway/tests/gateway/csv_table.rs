@@ -23,3 +23,9 @@ fn table_with_a_value_that_would_be_dropped_is_refused() {
         assert!(error.to_string().contains(cause), "{error}");
     }
 }
+
+#[test]
+fn text_wrapper_of_a_spreadsheet_does_not_become_a_value() {
+    let error = read_table(&b"name,public_key\n=\"0042\",k\n"[..], COLUMNS).unwrap_err();
+    assert!(error.to_string().contains("formula"), "{error}");
+}

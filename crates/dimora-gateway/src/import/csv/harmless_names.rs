@@ -4,15 +4,17 @@
 
 use super::columns::is_listed;
 
-/// Nouns for a note or a contact. A name that ends in one is harmless, whatever precedes it.
+/// Nouns for a note or a contact. A name that ends in one is harmless, unless it has
+/// one of `PAYMENT_WORDS`.
 const TEXT_NOUNS: &str = "\
     note notes comment comments remark remarks memo description text purpose narrative \
     address addr street city town zip postcode email phone telephone fax contact website url \
     notiz notizen kommentar bemerkung bemerkungen anmerkung hinweis beschreibung adresse \
     anschrift telefon kontakt ansprechpartner opmerking opmerkingen omschrijving adres";
 
-/// These words make a note a document that reverses a payment, as in `credit note`.
-const DIRECTION_WORDS: &str = "credit debit cr dr";
+/// These words make a note a document that reverses a payment, as in `credit note`, or the text of
+/// a code that can change it, as in `currency description`.
+const PAYMENT_WORDS: &str = "credit debit cr dr amount currency ccy direction status";
 
 /// Further words for notes, addresses, customers and bookkeeping.
 const HARMLESS_WORDS: &str = "\
@@ -66,7 +68,7 @@ pub fn is_harmless_name(words: &[String]) -> bool {
         [] => false,
     };
     let nouns = [TEXT_NOUNS, HARMLESS_WORDS, INVOICE_WORDS];
-    (is_text && !has_any(&[DIRECTION_WORDS]))
+    (is_text && !has_any(&[PAYMENT_WORDS]))
         || (has_any(&nouns) && has_only(&[&nouns[..], &[QUALIFIER_WORDS]].concat()))
         || (has_any(&[COST_CENTRE_WORDS])
             && has_only(&[COST_WORDS, HARMLESS_WORDS, QUALIFIER_WORDS]))

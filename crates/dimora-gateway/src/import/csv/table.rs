@@ -4,7 +4,8 @@ use std::io::Read;
 
 use super::header::{find_header_row, is_same_name};
 use super::rows::{Row, RowReader};
-use crate::import::error::{ImportError, Location, Problem};
+use crate::import::error::{ImportError, Location, Problem, name_field};
+use crate::import::instruction::check_formula_wrapper;
 use crate::import::options::ImportOptions;
 
 /// A row below the header that is not blank.
@@ -80,6 +81,7 @@ fn parse_row(
             name: name.clone(),
             expected: columns,
         })?;
+        name_field(column, check_formula_wrapper(text))?;
         cells.push((*column, text.to_owned()));
     }
     Ok(TableRow {
