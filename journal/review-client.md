@@ -33,6 +33,5 @@ The entry node is a hash of the bank's key, so a hostile one was the only node t
 
 ## Open
 
-- A short program that uses the library must call `update_cluster` itself.
-- Read, not run: on a ledger whose old blocks are pruned, nodes can prove two lists that differ by commands without a net effect. A client that stops inside such a pair cannot continue from the other list, and needs a fresh copy of the file.
+- [The second review](review-client-2.md) settles short library programs, and two provable lists on a pruned ledger.
 - f+1 former node keys and m former operator keys of one period can fork a file from that period. Only the digest of `cluster show` reveals it.
