@@ -66,3 +66,9 @@ next poll. The checker looked at the keys of that moment. It now notes the sende
 A handover never completed, and no later one could in that view. Starting nodes had journalled the proof,
 and lost power before they could sign their votes. Each then repeated the proof, and ignored it as known.
 A proof is now redundant only if the node has also voted. Test `handover_completes_although_...`.
+
+## Seed 107764
+
+A forged snapshot of height 0 was restored, since no certificate covers that height, and the node then
+executed block 1 on false balances. The decoder now compares such a snapshot with the cluster file's opening
+state. Test `no_altered_snapshot_of_height_0_...`.

@@ -40,6 +40,8 @@ pub enum SnapshotError {
     Malformed(#[from] io::Error),
     #[error("{0} bytes follow the end of the ledger snapshot")]
     TrailingBytes(usize),
+    #[error("the ledger snapshot has height 0, and differs from the cluster file's opening state")]
+    WrongGenesis,
     #[error("the ledger snapshot is inconsistent: {0}")]
     Inconsistent(#[from] InvariantError),
 }
@@ -91,6 +93,10 @@ impl Ledger {
         }
         ledger.check_invariants()?;
         ledger.update_state_hash();
+        // No certificate covers height 0, so only the cluster file can confirm that state.
+        if height == 0 && ledger.state_hash() != Self::new(cluster).state_hash() {
+            return Err(SnapshotError::WrongGenesis);
+        }
         Ok(ledger)
     }
 

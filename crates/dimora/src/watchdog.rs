@@ -23,7 +23,8 @@ use crate::status::{create_observer, fetch_status};
 
 pub const HISTORY_EXAMPLE: &str = "Example:\n  dimora watchdog history --cluster demo/cluster.toml";
 
-/// The ledger records evidence within about a second of the view's end.
+/// The ledger records evidence within about a second of the view's end, unless it waits for
+/// missing endorsements.
 const RECORDING_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -125,6 +125,28 @@ fn check_altered_snapshots(
     }
 }
 
+/// No certificate covers height 0, so nothing else would notice the alteration.
+#[test]
+fn no_altered_snapshot_of_height_0_decodes_to_another_opening_state() {
+    let Fixture {
+        cluster, ledger, ..
+    } = Fixture::new();
+    let snapshot = ledger.encode_snapshot();
+    assert!(Ledger::decode_snapshot(&cluster.file, &snapshot).is_ok());
+    let mut refusal_count = 0;
+    for offset in 0..snapshot.len() {
+        let mut bytes = snapshot.clone();
+        bytes[offset] ^= 1;
+        match Ledger::decode_snapshot(&cluster.file, &bytes) {
+            Ok(altered) => assert!(altered.height() > 0, "offset {offset}"),
+            Err(error) => {
+                refusal_count += usize::from(matches!(error, SnapshotError::WrongGenesis))
+            }
+        }
+    }
+    assert!(refusal_count > 0);
+}
+
 #[test]
 fn a_snapshot_of_another_version_or_cluster_is_refused_by_name() {
     let fixture = Fixture::new();
