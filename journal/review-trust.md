@@ -38,8 +38,8 @@ another branch. Hence such a base is never adopted as a lock.
 
 Still open: if the lock of view v+1 holds the revoked key, and other nodes hold a hidden lock of view v on a
 branch that view v+1 left, they refuse the base. That takes hostile primaries in both views, and a commit
-certificate for the revocation that they withhold until then. It was not run. Removing it needs the revocation
-to end the view, so that the key counts until a lock without it exists.
+certificate for the revocation that they withhold until then. The [second review](review-trust-2.md)
+reproduced it, and narrowed it.
 
 ## The last commit
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use dimora_types::{
     BatchFilter, Block, BlockCertificate, BlockHeader, Committee, Cut, FetchId, Finding,
     GroupCommit, Height, InstanceId, InstanceView, NodeId, PeerMessage, Problem, ReplicaStatus,
-    Role, Rule, SignedBatch, SignedRequest, Timestamp, UnsupportedRuleVersion, View,
+    Role, Rule, SignedBatch, SignedRequest, Timestamp, Tip, UnsupportedRuleVersion, View,
 };
 
 /// The driver's clocks.
@@ -62,6 +62,8 @@ pub enum Input {
     KeysChanged(Arc<Committee>),
     /// The disk holds no block below this height.
     FirstBlockHeight(Height),
+    /// The stored block at this height differs from the tip in an [`Effect::CompareBlock`].
+    BlockMismatch(Height),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,6 +106,9 @@ pub enum Effect {
         count: u16,
         filter: BatchFilter,
     },
+    /// Read the block at the height of this committed tip, and pass [`Input::BlockMismatch`] if it is
+    /// another one. The core repeats this while it matters, so a failed read needs no answer.
+    CompareBlock(Tip),
     Event(Event),
     /// A local invariant is broken. The core emits nothing more, and the node must stop.
     Halt(HaltReason),
@@ -184,7 +189,10 @@ pub enum HaltReason {
         own: Box<BlockHeader>,
         certified: Box<BlockHeader>,
     },
-    #[error("committed block {height} does not extend the local ledger: over f nodes are faulty")]
+    #[error(
+        "committed block {height} does not extend the local ledger: this node has stored a block \
+         that a revoked key certified, or over f nodes are faulty"
+    )]
     Forked { height: Height },
     #[error("f+1 nodes have committed blocks of a later release, so upgrade this node: {0}")]
     RuleVersion(UnsupportedRuleVersion),

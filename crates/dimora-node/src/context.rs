@@ -45,7 +45,7 @@ impl Context {
     /// of a key whose revocation it has missed, so it must tell a bank nothing from it (T1).
     pub fn check_agreement(&self, height: Height) -> Result<(), Refusal> {
         let replied_height = self.replied_height.load(Ordering::Relaxed);
-        let is_agreed = height <= replied_height.max(self.get_status().agreed_height);
+        let is_agreed = height <= replied_height.max(self.get_status().get_final_height());
         is_agreed.then_some(()).ok_or(Refusal::NotReady)
     }
 

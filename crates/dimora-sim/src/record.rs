@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dimora_consensus::Event;
+use dimora_consensus::{Event, HaltReason};
 use dimora_types::{BankId, Height, NodeId, Rule, View};
 
 #[derive(Clone, Debug, Default)]
@@ -29,6 +29,8 @@ pub struct Record {
     pub refused_backup_count: u64,
     /// The number of blocks that a node stored on the word of a key whose revocation it had missed.
     pub forged_block_count: u64,
+    /// Each halt that the checks allow.
+    pub halts: Vec<(NodeId, HaltReason)>,
     /// Under the attack checks: each view in which all correct nodes but this one complained for 1 s.
     pub vetoes: BTreeMap<View, NodeId>,
     /// Under the attack checks: the most correct nodes that complained about a correct primary at once.

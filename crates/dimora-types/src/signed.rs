@@ -95,6 +95,11 @@ impl<T> Signed<T> {
             })
     }
 
+    /// Returns true if this authentic message needs a key that has been replaced and is not yet revoked.
+    pub fn is_under_retiring_key(&self, committee: &Committee) -> bool {
+        committee.has_retiring_key(self.signer) && !self.verify_under_current_key(committee)
+    }
+
     /// Checks `messages` in one batch under their signers' current keys. If all are valid, then
     /// [`Signed::verify`] finds them cached; otherwise it checks each alone.
     pub fn verify_together<'a>(messages: impl Iterator<Item = &'a Self>, committee: &Committee)

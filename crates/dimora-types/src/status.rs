@@ -41,6 +41,12 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
+    /// Returns the height up to which agreement stands however old this status is. An unexecuted
+    /// block may revoke a key in the commit certificate of the blocks above it.
+    pub fn get_final_height(&self) -> Height {
+        self.agreed_height.min(self.block_height)
+    }
+
     /// Returns the node's report on its own service.
     pub fn get_own_service(&self) -> Option<&ServiceStatus> {
         self.nodes.get(self.node.index())?.service.as_ref()

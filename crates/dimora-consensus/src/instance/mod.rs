@@ -55,7 +55,7 @@ pub struct Instance {
     lock: Option<Arc<ProposalCertificate>>,
     /// The highest commit certificate.
     committed: Option<Arc<ProposalCertificate>>,
-    /// The highest lock with a revoked key that a peer has offered for a view that this node leads.
+    /// The highest lock with a former key that a peer has offered for a view that this node leads.
     offered_base: Option<Arc<ProposalCertificate>>,
     base_ancestry: Option<Ancestry>,
     view_certificate: Option<Arc<ViewCertificate>>,

@@ -8,6 +8,9 @@
 //!
 //! Such a lock never becomes this node's own. It may be forged, and a node that claimed it in its view
 //! changes could join no quorum on another branch.
+//!
+//! Nor does a node adopt a peer's master lock that holds a retiring key. After the revocation, nodes with
+//! a lock on another branch would have to refuse it, and neither side might have a quorum.
 
 use std::sync::Arc;
 
@@ -25,13 +28,25 @@ pub struct Ancestry {
 }
 
 impl Instance {
-    /// Returns true if `lock`, which needs a revoked key, may serve as a base of `view`.
-    pub fn admits_revoked_lock(
+    /// Returns true unless the valid `lock` is the master's and a revocation can overtake it.
+    pub fn may_adopt_lock(&self, lock: &ProposalCertificate, committee: &Committee) -> bool {
+        !self.id.is_master()
+            || !(lock.proposal.is_under_retiring_key(committee)
+                || (lock.statements.iter()).any(|it| it.is_under_retiring_key(committee)))
+    }
+
+    /// Returns true if `lock` may serve as the base of `view`.
+    pub fn admits_base(
         &self,
         lock: &ProposalCertificate,
         view: InstanceView,
         committee: &Committee,
     ) -> bool {
+        (lock.proposal.instance == self.id && lock.proposal.view < view)
+            && (lock.verify(Phase::Prepare, committee) || self.admits_revoked_lock(lock, committee))
+    }
+
+    fn admits_revoked_lock(&self, lock: &ProposalCertificate, committee: &Committee) -> bool {
         let offered = &lock.proposal;
         let is_on_own_chain = |own: &SignedProposal| {
             own.view <= offered.view
@@ -39,8 +54,7 @@ impl Instance {
         };
         let unrevoked = (lock.statements.iter()).filter(|statement| statement.verify(committee));
         // A backup's order is never executed, so it may fork.
-        (offered.instance == self.id && offered.view < view)
-            && (!self.id.is_master() || self.get_highest_certified().is_some_and(is_on_own_chain))
+        (!self.id.is_master() || self.get_highest_certified().is_some_and(is_on_own_chain))
             && lock.verify(Phase::Prepare, &committee.with_all_keys())
             && unrevoked.count() >= committee.weak_quorum()
     }
@@ -48,7 +62,7 @@ impl Instance {
     /// As the primary of the current view, keeps `lock` for the case that its own is too low.
     pub fn offer_base(&mut self, lock: Arc<ProposalCertificate>, committee: &Committee) {
         if get_rank(Some(&lock)) > get_rank(self.lock()).max(get_rank(self.offered_base.as_ref()))
-            && self.admits_revoked_lock(&lock, self.view(), committee)
+            && self.admits_base(&lock, self.view(), committee)
         {
             self.offered_base = Some(lock);
         }

@@ -19,7 +19,8 @@ impl Lane {
     /// lack a batch that the owner has signed.
     pub fn get_batch_parent(&self, config: &Config) -> Option<Tip> {
         let limit = self.certified().height + config.lane_window / 2;
-        let has_room = self.tip().height < limit.min(self.get_height_limit(config));
+        let has_room = self.tip().height < limit.min(self.get_height_limit(config))
+            && self.count_free_bytes(config) > 0;
         (has_room && self.may_ack_chain()).then(|| self.tip())
     }
 

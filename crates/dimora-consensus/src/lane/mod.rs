@@ -130,7 +130,12 @@ impl Lane {
         // The last batch may exceed the budget, since a node's evidence is admitted whatever its size.
         is_height_free
             && height <= self.certified().height + config.lane_window
-            && self.store.pending_bytes() < 2 * config.lane_budget_bytes
+            && self.count_free_bytes(config) > 0
+    }
+
+    /// Returns the room for uncertified batches, on the owner as on its peers.
+    pub fn count_free_bytes(&self, config: &Config) -> usize {
+        (2 * config.lane_budget_bytes).saturating_sub(self.store.pending_bytes())
     }
 
     /// A certified batch is taken even if the lane is full, because it identifies its parent. The

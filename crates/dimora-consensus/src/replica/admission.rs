@@ -7,7 +7,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Batch, MAX_BATCH_REQUEST_COUNT, PeerMessage, Role, SignedRequest};
+use dimora_types::{
+    Batch, MAX_BATCH_REQUEST_COUNT, NodeId, PeerMessage, Role, SignedRequest, Submitter,
+};
 
 use super::Replica;
 use super::resends::Stage;
@@ -16,6 +18,10 @@ use crate::lane::{Load, StoredBatch, Verification};
 
 /// A batch takes no further request beyond this size.
 const TARGET_BATCH_BYTES: usize = 256 << 10;
+
+/// How far a node's own evidence may take the queue beyond the lane's budget. Each view can add a
+/// request, and a view needs no commit to end (T4).
+const MAX_EVIDENCE_BYTES: usize = 16 << 20;
 
 #[derive(Debug, Default)]
 pub struct AdmissionQueue {
@@ -27,10 +33,20 @@ pub struct AdmissionQueue {
 }
 
 impl AdmissionQueue {
-    fn take_batch_requests(&mut self) -> Vec<Arc<SignedRequest>> {
+    /// Drops a request of `owner` itself if the queue is full. Other requests have passed admission.
+    fn push_request(&mut self, request: Arc<SignedRequest>, owner: NodeId, budget_bytes: usize) {
+        if request.submitter() != Submitter::Node(owner)
+            || self.queued_bytes < budget_bytes + MAX_EVIDENCE_BYTES
+        {
+            self.queued_bytes += request.encoded_len();
+            self.requests.push_back(request);
+        }
+    }
+
+    fn take_batch_requests(&mut self, free_bytes: usize) -> Vec<Arc<SignedRequest>> {
         let (mut count, mut bytes) = (0, 0);
         for request in self.requests.iter().take(MAX_BATCH_REQUEST_COUNT) {
-            if count > 0 && bytes + request.encoded_len() > TARGET_BATCH_BYTES {
+            if count > 0 && bytes + request.encoded_len() > TARGET_BATCH_BYTES.min(free_bytes) {
                 break;
             }
             count += 1;
@@ -119,8 +135,7 @@ impl Replica {
     }
 
     pub(crate) fn queue_request(&mut self, request: Arc<SignedRequest>) {
-        self.admission.queued_bytes += request.encoded_len();
-        self.admission.requests.push_back(request);
+        (self.admission).push_request(request, self.node, self.config.lane_budget_bytes);
     }
 
     /// Queues those requests of an abandoned batch that this node has admitted or is awaiting.
@@ -161,7 +176,8 @@ impl Replica {
     pub(super) fn seal_batches(&mut self) {
         self.admission.sealed_at = self.now.uptime;
         while let Some(parent) = self.lanes[self.node.index()].get_batch_parent(&self.config) {
-            let requests = self.admission.take_batch_requests();
+            let free_bytes = self.lanes[self.node.index()].count_free_bytes(&self.config);
+            let requests = self.admission.take_batch_requests(free_bytes);
             let batch = self.sign(Batch::new(self.node, parent, self.now.wall, requests));
             let mut stored = StoredBatch::new(batch.clone(), false, Verification::Valid);
             stored.persist(&mut self.outbox.writes.batches);
@@ -174,5 +190,36 @@ impl Replica {
                 break;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dimora_types::{BankId, Digest, Evidence, Operation, Proof, SecretKey, View};
+
+    use super::*;
+
+    #[test]
+    fn full_queue_drops_own_evidence_and_keeps_admitted_requests() {
+        let (owner, budget_bytes) = (NodeId(1), 1000);
+        let operation = Operation::RecordEvidence(Evidence {
+            view: View(0),
+            proof: Proof::Complaints(Vec::new()),
+        });
+        let sign_request = |submitter| {
+            let key = SecretKey::from_seed([1; 32]);
+            let request = SignedRequest::sign(&Digest::default(), submitter, &key, &operation);
+            Arc::new(request.unwrap())
+        };
+        let mut queue = AdmissionQueue {
+            queued_bytes: budget_bytes + MAX_EVIDENCE_BYTES - 1,
+            ..AdmissionQueue::default()
+        };
+        let (own, bank) = (Submitter::Node(owner), Submitter::Bank(BankId(1)));
+        for submitter in [own, own, bank] {
+            queue.push_request(sign_request(submitter), owner, budget_bytes);
+        }
+        let submitters: Vec<_> = queue.requests.iter().map(|it| it.submitter()).collect();
+        assert_eq!(submitters, [own, bank]);
     }
 }

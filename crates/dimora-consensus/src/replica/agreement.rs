@@ -41,9 +41,7 @@ impl Replica {
         }
         self.check_contradiction(&proposal);
         // After its revocation a proposal could not be relayed, so a retiring key adds none.
-        if !self.committee.has_retiring_key(proposal.signer())
-            || proposal.verify_under_current_key(&self.committee)
-        {
+        if !proposal.is_under_retiring_key(&self.committee) {
             self.instances[proposal.instance.index()].insert_proposal(proposal);
         }
         Ok(())
@@ -76,6 +74,11 @@ impl Replica {
         // Correct nodes have voted in the certificate's view, so a quorum has voted to enter it.
         self.enter_view(id, view);
         self.check_contradiction(&certificate.proposal);
+        if phase == Phase::Prepare
+            && !self.instances[id.index()].may_adopt_lock(&certificate, &self.committee)
+        {
+            return Ok(());
+        }
         let was_awaiting = self.is_awaiting_new_view(id);
         self.adopt_certificate(phase, certificate);
         if was_awaiting {

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use dimora_types::{Fetch, Height, NodeId};
+use dimora_types::{Fetch, Height, InstanceId, NodeId, Progress};
 
 use super::Replica;
 use super::proposal_search::WalkStep;
@@ -77,17 +77,19 @@ impl BlockSync {
     }
 }
 
+/// Returns a peer's block height as far as the master's votes reach. A correct peer that has missed a
+/// revocation may hold forged blocks above that, and with f hostile claims they would stop all voting.
+fn get_voted_height(progress: &Progress) -> Height {
+    let master = &progress.instances[InstanceId::MASTER.index()];
+    (progress.block_height).min(master.committed_height.max(master.accepted_height))
+}
+
 impl Replica {
     pub(super) fn sync_blocks(&mut self) {
         let (uptime, height) = (self.now.uptime, self.delivery.height());
-        let claims: Vec<_> = self
-            .peers
-            .get_responsive(uptime)
-            .map(|(_, progress)| progress.block_height)
-            .collect();
-        let target =
-            find_nth_highest(claims.iter().copied(), self.committee.weak_quorum()).unwrap_or(0);
-        let is_behind = claims.iter().any(|claim| *claim > height);
+        let claims = (self.peers.get_responsive(uptime)).map(|(_, it)| get_voted_height(it));
+        let target = find_nth_highest(claims, self.committee.weak_quorum()).unwrap_or(0);
+        let is_behind = (self.peers.get_responsive(uptime)).any(|(_, it)| it.block_height > height);
         let is_waiting = is_behind && !self.is_execution_busy();
         let sync = &mut self.block_sync;
         if !is_behind {

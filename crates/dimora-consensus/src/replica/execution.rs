@@ -7,6 +7,7 @@ use dimora_types::{
     Reply, SignedProposal, admit_certificate, admit_proposal,
 };
 
+use super::proposal_search::MAX_ATTESTED_DISTANCE;
 use super::{MessageResult, Replica};
 use crate::api::{Effect, Recipient};
 use crate::committed::CommitProof;
@@ -63,7 +64,9 @@ impl Replica {
             |committee: &Committee| admit_certificate(committee, proposal, offered.clone()?);
         let certificate = admit(&self.committee);
         let inherited = self.delivery.find_inherited_proof(proposal.tip());
-        let Some(proof) = inherited.or(certificate.as_ref().map(|_| CommitProof::Replies)) else {
+        let is_attested = certificate.is_some()
+            && proposal.height() <= self.delivery.height() + MAX_ATTESTED_DISTANCE;
+        let Some(proof) = inherited.or(is_attested.then_some(CommitProof::Replies)) else {
             // A correct peer's certificate may be older than a revocation.
             let is_forged = offered.is_some() && admit(&self.committee.with_all_keys()).is_none();
             return if is_forged {

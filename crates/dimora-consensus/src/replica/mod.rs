@@ -17,6 +17,7 @@ mod floors;
 mod forwarding;
 mod group_commit;
 mod inspection;
+mod log_check;
 mod messages;
 mod probe;
 mod progress;
@@ -103,6 +104,7 @@ pub struct Replica {
     block_sync: block_sync::BlockSync,
     diagnosis: diagnosis::Diagnosis,
     next_tick_at: Duration,
+    next_log_check_at: Duration,
     /// Set when something was recorded that [`Replica::advance`] has not yet seen.
     needs_advance: bool,
     is_halted: bool,
@@ -164,6 +166,7 @@ impl Replica {
         self.release_held_resends();
         self.repeat_view_changes();
         self.sync_blocks();
+        self.check_log();
         self.repair_gaps();
         self.forward_certificates();
         self.monitor_primaries();
@@ -195,6 +198,7 @@ impl Core for Replica {
             Input::Durable => self.handle_durable(),
             Input::BatchVerified { batch, is_valid } => self.handle_verified(&batch, is_valid),
             Input::Executed(header) => self.handle_executed(header),
+            Input::BlockMismatch(height) => self.halt(HaltReason::Forked { height }),
             Input::Resign => self.resign(),
             Input::KeysChanged(committee) => self.handle_keys_changed(committee),
             Input::FirstBlockHeight(height) => self.announcements.first_block_height = height,

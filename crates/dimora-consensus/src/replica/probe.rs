@@ -14,7 +14,10 @@ impl Replica {
         if !self.peers[from].has_fetch_budget(self.now.uptime) {
             return Ok(());
         }
-        let own_statement = self.peers[self.node].statement.clone();
+        // The votes of an orphan statement may have been sent, so older ones bound no floor.
+        let withheld = self.commits.withheld_statement.as_ref();
+        let own_statement = (self.peers[self.node].statement.clone())
+            .filter(|shown| withheld.is_none_or(|it| it.votes == shown.votes));
         let locks = self.instances.iter().filter_map(|instance| instance.lock());
         let response = ProbeResponse {
             nonce,

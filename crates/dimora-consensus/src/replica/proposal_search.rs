@@ -14,6 +14,10 @@ use super::serve::{MAX_BLOCK_FETCH_COUNT, MAX_PROPOSAL_FETCH_COUNT};
 /// How far above the last block the node looks for a certificate.
 const SEARCH_DISTANCE: Height = 1024;
 
+/// No fetch relies on replies further above the last block. A forged block there would keep the node
+/// from voting, and no commit would ever contradict it.
+pub const MAX_ATTESTED_DISTANCE: Height = SEARCH_DISTANCE + MAX_BLOCK_FETCH_COUNT as Height;
+
 /// The outstanding fetch of a walk.
 #[derive(Clone, Copy, Debug)]
 pub struct WalkStep {

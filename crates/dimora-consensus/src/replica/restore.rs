@@ -99,6 +99,7 @@ impl Replica {
             block_sync: block_sync::BlockSync::new(node_count),
             diagnosis: Default::default(),
             next_tick_at: now.uptime,
+            next_log_check_at: now.uptime,
             needs_advance: true,
             is_halted: false,
             halt_reason: None,

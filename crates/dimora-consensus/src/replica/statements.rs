@@ -57,14 +57,15 @@ impl Replica {
             || has_quorum_above(Phase::Commit, progress.committed_height)
     }
 
+    /// A retiring key adds no vote, since its revocation would overtake the lock (`revoked_locks.rs`).
     pub(super) fn check_statements(&mut self) {
         let statements = std::mem::take(&mut self.unchecked_statements);
         Signed::verify_together(statements.values().map(Arc::as_ref), &self.committee);
         for (peer, statement) in statements {
-            if statement.is_authentic(&self.committee) {
-                self.record_statement(statement);
-            } else {
+            if !statement.is_authentic(&self.committee) {
                 self.report_invalid_message(peer, "invalid statement");
+            } else if !statement.is_under_retiring_key(&self.committee) {
+                self.record_statement(statement);
             }
         }
     }

@@ -261,10 +261,7 @@ impl Replica {
         if view < instance.view() || (view == instance.view() && !is_expected) {
             return Ok(());
         }
-        let is_base_valid = |base: &ProposalCertificate| {
-            base.verify(Phase::Prepare, &self.committee)
-                || instance.admits_revoked_lock(base, view, &self.committee)
-        };
+        let is_base_valid = |base: &_| instance.admits_base(base, view, &self.committee);
         if !new_view.is_authentic(&self.committee, is_base_valid) {
             // A correct primary's message may be older than a revocation.
             let all_keys = self.committee.with_all_keys();
@@ -285,6 +282,7 @@ impl Replica {
         if let Some(base) = &new_view.base
             && get_rank(Some(base)) > get_rank(instance.lock())
             && base.verify(Phase::Prepare, &self.committee)
+            && instance.may_adopt_lock(base, &self.committee)
         {
             instance.adopt_certificate(Phase::Prepare, base.clone());
         }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use dimora_consensus::{Input, build_block_messages};
 use dimora_storage::{Reader, StorageError};
 use dimora_transport::Channel;
-use dimora_types::{BatchFilter, FetchId, Height, NodeId, PeerMessage, encode};
+use dimora_types::{BatchFilter, FetchId, Height, NodeId, PeerMessage, Tip, encode};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::sleep;
@@ -38,6 +38,8 @@ const FIRST_HEIGHT_INTERVAL: Duration = Duration::from_secs(1);
 pub struct BlockServer {
     /// One per node. This node's own entry is closed.
     queues: Vec<(mpsc::Sender<RangeRequest>, Limit)>,
+    source: Arc<BlockSource>,
+    runtime: Handle,
 }
 
 struct RangeRequest {
@@ -89,7 +91,22 @@ impl BlockServer {
                 .nodes()
                 .map(create_queue)
                 .collect(),
+            source,
+            runtime: runtime.clone(),
         }
+    }
+
+    /// Tells the core if the stored block at the height of `tip` is another one.
+    pub fn compare_block(&self, tip: Tip) {
+        let source = self.source.clone();
+        self.runtime
+            .spawn_blocking(move || match source.reader.read_block(tip.height) {
+                Ok(Some(block)) if block.proposal.tip() != tip => {
+                    source.context.send_input(Input::BlockMismatch(tip.height));
+                }
+                Ok(_) => {}
+                Err(error) => tracing::warn!(%error, tip.height, "cannot read a block to compare"),
+            });
     }
 
     pub fn request_blocks(

@@ -150,6 +150,7 @@ impl Driver {
                     self.block_server
                         .request_blocks(peer, id, first_height, count, filter);
                 }
+                Effect::CompareBlock(tip) => self.block_server.compare_block(tip),
                 Effect::Event(event) => {
                     has_status_changed |= matches!(
                         event,

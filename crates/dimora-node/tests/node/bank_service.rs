@@ -28,7 +28,7 @@ fn sign_with_key(cluster: &Cluster, key: &SecretKey) -> Arc<SignedRequest> {
     Arc::new(request.with_signature(signature))
 }
 
-fn create_history_query(bank: u32, entry_count: u32) -> NodeQuery {
+pub fn create_history_query(bank: u32, entry_count: u32) -> NodeQuery {
     let (bank, currency) = (BankId(bank), Currency::EUR);
     NodeQuery::History(HistoryRange {
         bank,

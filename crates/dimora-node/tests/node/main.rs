@@ -12,3 +12,4 @@ mod monitoring;
 mod peer_links;
 mod pruned_history;
 mod settlement;
+mod unagreed_blocks;

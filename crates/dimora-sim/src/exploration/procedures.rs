@@ -76,6 +76,7 @@ pub fn revoke_key_during_outage(
     simulation.run_for(CATCH_UP_DURATION)?;
     simulation.stop_fault(fault);
     simulation.run_for(CATCH_UP_DURATION)?;
+    simulation.check_deceived_node_halts(absent_node, PROGRESS_TIMEOUT)?;
     reinstall_deceived_node(simulation, absent_node);
     simulation.check_progress(PROGRESS_TIMEOUT)
 }

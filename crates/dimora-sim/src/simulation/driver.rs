@@ -7,7 +7,7 @@ use std::time::Duration;
 use dimora_consensus::{Core, Effect, Envelope, Input, Recipient, build_block_messages};
 use dimora_storage::StorageError;
 use dimora_types::{
-    BatchFilter, Block, FetchId, GroupCommit, Height, NodeId, PeerMessage, SignedBatch,
+    BatchFilter, Block, FetchId, GroupCommit, Height, NodeId, PeerMessage, SignedBatch, Tip,
 };
 
 use super::host::{Host, Process, Task};
@@ -175,6 +175,7 @@ impl Simulation {
             } => {
                 self.serve_blocks(host, peer, id, first_height, count, &filter)?;
             }
+            Effect::CompareBlock(tip) => self.compare_block(host, tip)?,
             Effect::Event(event) if is_correct => self.record_event(node, event)?,
             Effect::Event(_) => {}
             Effect::Halt(reason) => {
@@ -182,6 +183,7 @@ impl Simulation {
                     || self.hosts[host].has_forged_block
                     || self.get_process(host).trusts_stolen_key;
                 require!(NoHalt, is_expected, "node {node} halted: {reason}");
+                self.record.halts.push((node, reason));
                 self.crash_and_restart(host);
             }
         }
@@ -201,6 +203,18 @@ impl Simulation {
         }
         let (latest_clock, true_time) = (self.get_latest_clock(), self.wall_time());
         self.history.check_block(block, latest_clock, true_time)
+    }
+
+    fn compare_block(&mut self, host: usize, tip: Tip) -> CheckResult {
+        match self.get_process(host).reader.read_block(tip.height) {
+            Ok(Some(block)) if block.proposal.tip() != tip => {
+                let input = Input::BlockMismatch(tip.height);
+                self.schedule_task(host, self.now, Task::Input(input));
+            }
+            Ok(_) => {}
+            Err(error) => return self.handle_storage_error(host, &error),
+        }
+        Ok(())
     }
 
     fn draw_finish_time(&mut self, host: usize) -> Duration {

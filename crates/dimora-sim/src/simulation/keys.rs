@@ -155,6 +155,22 @@ impl Simulation {
         process.is_some_and(|it| *it.committee != *self.history.cluster().committee())
     }
 
+    /// Requires that `node`, if it has stored a forged block, halts within `timeout` or has done so.
+    pub fn check_deceived_node_halts(
+        &mut self,
+        node: NodeId,
+        timeout: Duration,
+    ) -> Result<(), Violation> {
+        let is_resolved = |it: &Self| {
+            !it.has_forged_block(node) || it.record.halts.iter().any(|halt| halt.0 == node)
+        };
+        if self.run_until(timeout, is_resolved)? {
+            return Ok(());
+        }
+        let detail = format!("node {node} runs on a forged block for {timeout:?}");
+        self.convert_result(Err((Property::Agreement, detail)))
+    }
+
     /// Returns true if `node` missed a revocation and has stored a block that the revoked key certified.
     pub fn has_forged_block(&self, node: NodeId) -> bool {
         self.hosts[node.index()].has_forged_block

@@ -199,3 +199,44 @@ fn long_certificates_take_no_answer_of_31_nodes_past_the_message_limit() -> Test
     );
     Ok(())
 }
+
+/// Each view that ends adds a node's evidence to its lane. The run with commits is the control.
+#[test]
+fn evidence_of_views_without_a_commit_stays_within_the_lane_budget() -> TestResult {
+    for has_commits in [true, false] {
+        let mut config = SimulationConfig::new(5, 4).with_interval(from_ms(20));
+        config.consensus.lane_budget_bytes = 2 << 10;
+        let mut simulation = Simulation::new(config);
+        simulation.run_for(from_s(1))?;
+        let is_master_proposal = |message: &PeerMessage| matches!(message, PeerMessage::Proposal(it) if it.instance.is_master());
+        let nodes = simulation.committee().nodes().filter(|_| !has_commits);
+        let filters: Vec<_> = nodes
+            .map(|node| {
+                (
+                    node,
+                    simulation
+                        .get_adversary(node)
+                        .start_custom(Box::new(DropInputs(is_master_proposal))),
+                )
+            })
+            .collect();
+        for _ in 0..30 {
+            simulation.resign_primary(simulation.get_master_primary());
+            simulation.run_for(from_ms(200))?;
+        }
+        let view = simulation.get_view();
+        assert!(view >= View(30));
+        for (node, filter) in filters {
+            simulation.get_adversary(node).stop(filter);
+        }
+        // Every node's evidence of every view is ordered in the end.
+        let expected_count = 4 * view.0 as usize;
+        assert!(simulation.run_until(from_s(20), |it| {
+            let requests = it.history().blocks().flat_map(|block| block.requests());
+            let is_evidence =
+                |it: &&Arc<SignedRequest>| matches!(it.submitter(), Submitter::Node(_));
+            requests.filter(is_evidence).count() >= expected_count
+        })?);
+    }
+    Ok(())
+}

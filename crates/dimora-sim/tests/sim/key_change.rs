@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_consensus::{Config, Core, Effect, Input, Now, Replica, ReplicaOptions};
+use dimora_consensus::{Config, Core, Effect, Input, JournalRecord, Now, Replica, ReplicaOptions};
 use dimora_types::{
     Committee, Digest, NodeId, PeerMessage, ProbeResponse, RecoveredState, SecretKey, Signed,
-    SignedStatement, Statement, Timestamp,
+    SignedStatement, Statement, Timestamp, View, encode,
 };
 
 const PEER: NodeId = NodeId(1);
@@ -36,6 +36,23 @@ struct Driver {
 }
 
 impl Driver {
+    fn new(recovered: RecoveredState) -> Self {
+        let now = Now {
+            uptime: Duration::ZERO,
+            wall: Timestamp(1),
+        };
+        let options = ReplicaOptions {
+            config: Config::default(),
+            committee: build_committee(1),
+            node: NodeId(0),
+            key: derive_key(0),
+            nonce: 0,
+            cut_policy: None,
+        };
+        let replica = Replica::new(options, recovered, now).unwrap();
+        Self { replica, now }
+    }
+
     /// Delivers `message` from `PEER`, and returns the probe response that follows, if any.
     fn deliver_message(&mut self, message: PeerMessage) -> Option<Arc<ProbeResponse>> {
         let from = PEER;
@@ -67,23 +84,34 @@ impl Driver {
 
 #[test]
 fn statement_under_a_new_key_supersedes_any_sequence_number_of_a_stolen_key() {
-    let now = Now {
-        uptime: Duration::ZERO,
-        wall: Timestamp(1),
-    };
-    let options = ReplicaOptions {
-        config: Config::default(),
-        committee: build_committee(1),
-        node: NodeId(0),
-        key: derive_key(0),
-        nonce: 0,
-        cut_policy: None,
-    };
-    let replica = Replica::new(options, RecoveredState::default(), now).unwrap();
-    let mut driver = Driver { replica, now };
+    let mut driver = Driver::new(RecoveredState::default());
     assert!(driver.offer_statement(sign_statement(1, u64::MAX)));
     let input = Input::KeysChanged(build_committee(9));
     driver.replica.handle_input(input, driver.now);
     assert!(driver.offer_statement(sign_statement(9, 5)));
     assert!(!driver.offer_statement(sign_statement(9, 4)));
+}
+
+/// The orphan statement may have been sent, so the older one could give a recovering peer too low a floor.
+/// The orphan without a new vote is the control.
+#[test]
+fn probe_response_shows_no_statement_whose_votes_are_outdated() {
+    for voted_view in [View(0), View(1)] {
+        let encode_own = |statement| {
+            let own = Signed::sign(statement, NodeId(0), &derive_key(0), &Digest::default());
+            vec![encode(&JournalRecord::Statement(Arc::new(own)))]
+        };
+        let [whole, mut orphan] = [1, 2].map(|it| sign_statement(0, it).content().clone());
+        orphan.votes[0].voted_view = voted_view.into();
+        let mut driver = Driver::new(RecoveredState {
+            journal_records: encode_own(whole),
+            orphan_records: encode_own(orphan),
+            ..RecoveredState::default()
+        });
+        let response = driver.deliver_message(PeerMessage::Probe { nonce: 1 });
+        assert_eq!(
+            response.unwrap().own_statement.is_some(),
+            voted_view == View(0)
+        );
+    }
 }

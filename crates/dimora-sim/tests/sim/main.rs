@@ -10,6 +10,7 @@ mod diagnosis;
 mod disk_faults;
 mod evidence;
 mod fetch_preemption;
+mod forged_logs;
 mod framing;
 mod held_lanes;
 mod hidden_tips;

@@ -10,16 +10,30 @@ use crate::support::*;
 
 /// Returns the committee after `node` has got a new key and its first one has been revoked.
 pub fn revoke_key(committee: &Committee, node: NodeId, last_height: Height) -> Arc<Committee> {
+    let last_view = View(0);
+    replace_key(
+        committee,
+        node,
+        Some(Revocation {
+            last_height,
+            last_view,
+        }),
+    )
+}
+
+/// Returns the committee after `node` has got a new key. Without a revocation its first one is retiring.
+pub fn replace_key(
+    committee: &Committee,
+    node: NodeId,
+    revocation: Option<Revocation>,
+) -> Arc<Committee> {
     let keys = committee.nodes().map(|it| *committee.get_key(it).unwrap());
     let mut entries = NodeTable::new(keys).entries().to_vec();
     let new_key = SecretKey::from_seed([99; 32]).public_key();
     let former = FormerKey {
         node,
         key: std::mem::replace(&mut entries[node.index()].key, new_key),
-        revocation: Some(Revocation {
-            last_height,
-            last_view: View(0),
-        }),
+        revocation,
     };
     let table = decode(&encode(&(2_u64, entries, vec![former]))).unwrap();
     Arc::new(committee.with_keys(&table))

@@ -7,7 +7,7 @@ use dimora_sim::adversary::{Behavior, Context, Identity, Verdict};
 use dimora_sim::{CrashKind, Simulation};
 use dimora_types::*;
 
-use crate::revoked_keys::revoke_key;
+use crate::revoked_keys::{replace_key, revoke_key};
 use crate::support::*;
 
 /// Stops the master's primary, which then counts as hostile, and returns it with its last proposal.
@@ -130,11 +130,6 @@ fn voter_that_lacks_the_ancestors_of_a_base_with_a_revoked_key_obtains_them() ->
         let branch = build_branch(&primary, &last, simulation.wall_time());
         let signers = [0, 1, 2].map(|index| simulation.get_identity(NodeId(index)));
         let committee = revoke_key(simulation.committee(), primary.node, 0);
-        let is_of_first_view = |message: &PeerMessage| match message {
-            PeerMessage::Proposal(proposal) => proposal.view.master == View(0),
-            PeerMessage::PrepareCertificate(lock) => lock.proposal.view.master == View(0),
-            _ => false,
-        };
         add_behavior(&simulation, NodeId(3), DropInputs(is_of_first_view));
         for node in simulation.get_correct_nodes() {
             let proposals = branch.iter().cloned().map(PeerMessage::Proposal);
@@ -146,6 +141,133 @@ fn voter_that_lacks_the_ancestors_of_a_base_with_a_revoked_key_obtains_them() ->
         simulation.check_progress(from_s(30))?;
     }
     Ok(())
+}
+
+/// After a key change, the hostile primaries of views 0 and 1 each complete a lock on their own branch,
+/// and show it to a part of the correct nodes. The second needs the retiring key, which is then revoked.
+fn hide_locks_in_two_views(is_revoked: bool, sends_statements: bool) -> TestResult {
+    let (mut simulation, _) = start_cluster(build_small_config(14, 7))?;
+    let committee = simulation.committee().clone();
+    // No view ends before the revocation.
+    let is_complaint = |message: &PeerMessage| matches!(message, PeerMessage::Complaint { .. });
+    let filters: Vec<_> = (committee.nodes())
+        .map(|node| {
+            (
+                node,
+                simulation
+                    .get_adversary(node)
+                    .start_custom(Box::new(DropInputs(is_complaint))),
+            )
+        })
+        .collect();
+    let successor = simulation.get_identity(committee.get_master_primary(View(1)));
+    simulation.crash_node(successor.node, CrashKind::Kill);
+    simulation.mark_faulty(successor.node);
+    let (primary, last) = stop_primary(&mut simulation);
+    let (correct_nodes, time) = (simulation.get_correct_nodes(), simulation.wall_time());
+    let [first, ..] = build_branch(&primary, &last, time);
+    let view = InstanceView::from(View(1));
+    let second = successor.sign(Proposal {
+        view,
+        ..first.content().clone()
+    });
+    let identities: Vec<_> =
+        (correct_nodes.iter().map(|it| simulation.get_identity(*it))).collect();
+    let hostile = [primary.clone(), successor.clone()];
+    let first_lock = build_lock(&first, &[&identities[..3], &hostile].concat());
+    let second_lock = build_certificate(&second, &[&identities[2..], &hostile].concat());
+    let view_change = ViewChange {
+        instance: InstanceId::MASTER,
+        view,
+        lock_rank: Rank::default(),
+        certified_heights: vec![0; 7],
+    };
+    let new_view = successor.sign(NewView {
+        instance: InstanceId::MASTER,
+        view,
+        view_changes: (identities.iter().map(|it| it.sign(view_change.clone()))).collect(),
+        base: Some(build_certificate(&last, &identities)),
+    });
+    for node in &correct_nodes[..3] {
+        let inputs = build_inputs(primary.node, [PeerMessage::Proposal(first.clone())]);
+        add_behavior(&simulation, *node, InjectInputs(inputs));
+    }
+    for node in &correct_nodes[3..] {
+        add_behavior(&simulation, *node, DropInputs(is_of_first_view));
+    }
+    simulation.run_for(from_ms(60))?;
+    for (index, node) in correct_nodes.iter().enumerate() {
+        let mut inputs = build_inputs(primary.node, (index < 2).then(|| first_lock.clone()));
+        inputs.push(Input::KeysChanged(replace_key(
+            &committee,
+            primary.node,
+            None,
+        )));
+        if index >= 2 {
+            let start = [
+                PeerMessage::NewView(new_view.clone()),
+                PeerMessage::Proposal(second.clone()),
+            ];
+            inputs.extend(build_inputs(successor.node, start));
+            if sends_statements {
+                for signer in &hostile {
+                    let mut statement = second_lock.statements[0].content().clone();
+                    statement.sequence = u64::MAX / 2;
+                    statement.votes[0].commit = Tip::GENESIS;
+                    let message = PeerMessage::Statement(signer.sign(statement));
+                    inputs.extend(build_inputs(signer.node, [message]));
+                }
+            } else {
+                let message = PeerMessage::PrepareCertificate(second_lock.clone());
+                inputs.extend(build_inputs(successor.node, [message]));
+            }
+        }
+        add_behavior(&simulation, *node, InjectInputs(inputs));
+    }
+    // The nodes with the first lock get no chain in view 1, so its lock is not formed again.
+    for node in &correct_nodes[..2] {
+        add_behavior(&simulation, *node, DropInputs(is_of_second_view));
+    }
+    simulation.run_for(from_ms(200))?;
+    for node in correct_nodes.iter().filter(|_| is_revoked) {
+        let input = Input::KeysChanged(revoke_key(&committee, primary.node, 0));
+        add_behavior(&simulation, *node, InjectInputs(vec![input]));
+    }
+    simulation.run_for(from_ms(50))?;
+    assert_eq!(simulation.get_view(), View(1));
+    for (node, filter) in filters {
+        simulation.get_adversary(node).stop(filter);
+    }
+    simulation.check_progress(from_s(30))
+}
+
+fn is_of_first_view(message: &PeerMessage) -> bool {
+    match message {
+        PeerMessage::Proposal(proposal) => proposal.view.master == View(0),
+        PeerMessage::PrepareCertificate(lock) => lock.proposal.view.master == View(0),
+        _ => false,
+    }
+}
+
+fn is_of_second_view(message: &PeerMessage) -> bool {
+    match message {
+        PeerMessage::NewView(new_view) => new_view.view.master == View(1),
+        PeerMessage::PrepareCertificate(lock) => lock.proposal.view.master == View(1),
+        _ => false,
+    }
+}
+
+/// The run without the revocation is the control.
+#[test]
+fn hidden_lock_under_a_retiring_key_does_not_split_the_nodes_at_its_revocation() -> TestResult {
+    hide_locks_in_two_views(false, false)?;
+    hide_locks_in_two_views(true, false)
+}
+
+#[test]
+fn hidden_vote_under_a_retiring_key_does_not_split_the_nodes_at_its_revocation() -> TestResult {
+    hide_locks_in_two_views(false, true)?;
+    hide_locks_in_two_views(true, true)
 }
 
 struct RecordReplies(Arc<Mutex<Vec<Height>>>);

@@ -5,9 +5,9 @@ use std::sync::{Arc, Mutex};
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{CrashKind, Load, Simulation};
-use dimora_storage::Store;
 use dimora_types::*;
 
+use crate::forged_logs::{SkipLogCheck, append_forged_blocks};
 use crate::support::*;
 
 /// Records the messages that a node sends.
@@ -117,22 +117,8 @@ fn forged_tail_in_the_log_certifies_no_tip() -> TestResult {
     let config = build_small_config(2, 4);
     let (mut simulation, _) = start_cluster(config.clone())?;
     let (primary, node) = (NodeId(0), NodeId(3));
-    simulation.crash_node(node, CrashKind::Kill);
-    simulation.mark_faulty(node);
-    let disk = Arc::new(simulation.get_disk(node).clone());
-    let mut store = Store::open(disk, simulation.cluster(), config.store).unwrap();
-    let mut proposal = store.recovered.last_proposal.clone().unwrap();
-    let mut content = proposal.content().clone();
-    content.cut.0[0] = get_next_epoch_origin(0).unwrap();
-    let mut writes = GroupCommit::default();
-    for _ in 0..2000 {
-        content.parent = proposal.tip();
-        proposal = simulation.get_identity(primary).sign(content.clone());
-        let (proposal, batches) = (proposal.clone(), Vec::new());
-        writes.blocks.push(Arc::new(Block { proposal, batches }));
-    }
-    store.writer.commit(&writes).unwrap();
-    drop(store);
+    append_forged_blocks(&mut simulation, &config, node);
+    add_behavior(&simulation, node, SkipLogCheck);
     simulation.start_node(node);
     simulation.run_for(from_s(3))?;
     assert_eq!(simulation.get_status(node).unwrap().role, Role::Voting);

@@ -1,0 +1,125 @@
+//! Stored blocks that no commit certificate is known to cover (T1).
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use dimora_consensus::{Admission, Core, Effect, HaltReason, Input, Now, Replica};
+use dimora_node::NodeError;
+use dimora_storage::Store;
+use dimora_types::{
+    Block, GroupCommit, Height, PeerMessage, Refusal, ReplicaStatus, Signed, SignedRequest,
+    Timestamp,
+};
+use tokio::time::timeout;
+
+use crate::bank_service::create_history_query;
+use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, get_node_key, wait_until};
+use crate::settlement::settle_transfer;
+
+#[tokio::test]
+async fn node_with_a_long_forged_log_halts_and_names_the_fork() {
+    let mut cluster = Cluster::start().await;
+    settle_transfer(&cluster.create_client(1), 1).await;
+    wait_until("node 3 has a block", async || {
+        cluster.get_node(3).get_status().block_height > 0
+    })
+    .await;
+    cluster.stop_node(3);
+    let (config, file) = (cluster.build_config(3), cluster.spec.file.clone());
+    let mut store = Store::open_directory(&config.data_directory, &file, config.storage).unwrap();
+    let mut proposal = store.recovered.last_proposal.clone().unwrap();
+    let (primary, mut content) = (proposal.signer(), proposal.content().clone());
+    let key = get_node_key(primary.0);
+    content.time = Some(Timestamp(1));
+    let mut writes = GroupCommit::default();
+    for _ in 0..2000 {
+        content.parent = proposal.tip();
+        proposal = Arc::new(Signed::sign(
+            content.clone(),
+            primary,
+            &key,
+            file.cluster_id(),
+        ));
+        let (proposal, batches) = (proposal.clone(), Vec::new());
+        writes.blocks.push(Arc::new(Block { proposal, batches }));
+    }
+    store.writer.commit(&writes).unwrap();
+    drop(store);
+
+    cluster.start_node(3);
+    timeout(TEST_TIMEOUT, cluster.get_node(3).wait_for_stop())
+        .await
+        .unwrap();
+    let error = cluster.take_node(3).stop().unwrap_err();
+    assert!(
+        matches!(error, NodeError::Halted(HaltReason::Forked { height }) if height < proposal.height()),
+        "{error}"
+    );
+}
+
+/// Sends no reply. While `is_status_stale`, its status predates every execution, and has a commit
+/// certificate that one of those may have voided.
+struct StaleStatusCore {
+    core: Replica,
+    is_status_stale: Arc<AtomicBool>,
+}
+
+impl Core for StaleStatusCore {
+    fn handle_input(&mut self, input: Input, now: Now) {
+        self.core.handle_input(input, now);
+    }
+
+    fn submit_request(
+        &mut self,
+        request: Arc<SignedRequest>,
+        is_resend: bool,
+        now: Now,
+    ) -> Admission {
+        self.core.submit_request(request, is_resend, now)
+    }
+
+    fn poll_effect(&mut self, now: Now) -> Option<Effect> {
+        let is_reply = |effect: &Effect| matches!(effect, Effect::Send(it) if matches!(it.message, PeerMessage::Reply(_)));
+        std::iter::from_fn(|| self.core.poll_effect(now)).find(|effect| !is_reply(effect))
+    }
+
+    fn get_deadline(&self) -> Duration {
+        self.core.get_deadline()
+    }
+
+    fn get_status(&self, now: Now) -> ReplicaStatus {
+        let mut status = self.core.get_status(now);
+        if self.is_status_stale.load(Ordering::Relaxed) {
+            (status.block_height, status.agreed_height) = (0, Height::from(u32::MAX));
+        }
+        status
+    }
+}
+
+/// The current status is the control.
+#[tokio::test]
+async fn history_is_not_served_on_a_status_that_predates_the_execution() {
+    let is_status_stale = Arc::new(AtomicBool::new(true));
+    let cluster = Cluster::start_with(|index, _, hooks| {
+        let is_status_stale = is_status_stale.clone();
+        if index == 1 {
+            hooks.wrap_core = Box::new(|core| {
+                Box::new(StaleStatusCore {
+                    core,
+                    is_status_stale,
+                })
+            });
+        }
+    })
+    .await;
+    let mut bank = cluster.connect(1, get_bank_key(1)).await;
+    bank.submit(cluster.sign_transfer(1, 2)).await.unwrap();
+    let page = bank.query(create_history_query(1, 1)).await;
+    assert_eq!(page.unwrap_err(), Refusal::NotReady);
+    is_status_stale.store(false, Ordering::Relaxed);
+    wait_until("node 1 serves the page", async || {
+        bank.query(create_history_query(1, 1)).await.is_ok()
+    })
+    .await;
+}
