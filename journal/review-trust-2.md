@@ -10,6 +10,7 @@ and those marked (node) run real nodes. The failures were seen with the fix take
 | A forged block far ahead keeps a node from voting until a restart | `forged_block_far_ahead_is_ignored` | a near one halts the node | Real. Fixed |
 | History is served on a status that predates a key change | `history_is_not_served_on_a_status_that_predates_the_execution` (node, with a scripted status) | the current status | Real. Fixed |
 | Evidence grows the own lane while nothing commits | `evidence_of_views_without_a_commit_stays_within_the_lane_budget` | the same views with commits | Real. Fixed |
+| Batches that overtake their parent fill the lane, and the parent is refused for good | `child_that_arrives_first_and_fills_the_lane_does_not_exclude_its_parent` (unit test) | the next child is still refused | Real. Fixed. It is the likely cause of a dead lane in seed 104209 at 7d8ce53, which was not traced |
 | Hidden locks of two views split the nodes at a revocation | `hidden_lock_under_a_retiring_key_does_not_split_the_nodes_at_its_revocation`, and `hidden_vote_...` | no revocation | Real: no commit in 30 s. Narrowed |
 | After damage to the last commit, a probe response shows older votes than the node has sent | `probe_response_shows_no_statement_whose_votes_are_outdated` | an orphan without a new vote | Real. Fixed. That a recovering peer then gets too low a floor and votes twice is argued, not run |
 | A withheld ack lets a node contradict itself, or certify a batch that it lacks | none | | Refuted by reading: every vote is checked against the binding ack, and the shown one was in a whole commit |

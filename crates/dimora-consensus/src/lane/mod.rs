@@ -130,7 +130,14 @@ impl Lane {
         // The last batch may exceed the budget, since a node's evidence is admitted whatever its size.
         is_height_free
             && height <= self.certified().height + config.lane_window
-            && self.count_free_bytes(config) > 0
+            && (self.count_free_bytes(config) > 0
+                || (batch.parent() == self.certified() && self.is_below_budget(height, config)))
+    }
+
+    /// Ignores the batches above `height`. They may have arrived first, and wait for the one there.
+    fn is_below_budget(&self, height: Height, config: &Config) -> bool {
+        let load: Load = self.store.list_pending(height).collect();
+        load.bytes < 2 * config.lane_budget_bytes
     }
 
     /// Returns the room for uncertified batches, on the owner as on its peers.

@@ -99,3 +99,20 @@ fn lane_stores_one_batch_that_exceeds_its_whole_budget() {
     lane.insert(build_next_batch(&lane), &config);
     assert!(!lane.is_admissible(&build_next_batch(&lane), &config));
 }
+
+/// Only the parent lets the lane advance, so nothing else would free the child's bytes.
+#[test]
+fn child_that_arrives_first_and_fills_the_lane_does_not_exclude_its_parent() {
+    let (mut source, mut lane) = (create_lane(), create_lane());
+    let config = Config {
+        lane_budget_bytes: 1,
+        ..Config::default()
+    };
+    let parent = build_next_batch(&source);
+    source.insert(build_next_batch(&source), &config);
+    lane.insert(build_next_batch(&source), &config);
+    assert!(lane.is_admissible(&parent, &config));
+    lane.insert(parent, &config);
+    assert_eq!(lane.tip().height, 2);
+    assert!(!lane.is_admissible(&build_next_batch(&lane), &config));
+}

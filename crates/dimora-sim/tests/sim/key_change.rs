@@ -108,7 +108,9 @@ fn probe_response_shows_no_statement_whose_votes_are_outdated() {
             orphan_records: encode_own(orphan),
             ..RecoveredState::default()
         });
-        let response = driver.deliver_message(PeerMessage::Probe { nonce: 1 });
+        // The first response waits for the start's checkpoint.
+        let probe = PeerMessage::Probe { nonce: 1 };
+        let response = (0..2).find_map(|_| driver.deliver_message(probe.clone()));
         assert_eq!(
             response.unwrap().own_statement.is_some(),
             voted_view == View(0)
