@@ -37,7 +37,7 @@ corrected before a test ran.
 | the error for a start on `/var/lib/dimora` advises to empty it | by hand | confirmed: that deletes the key and the data. The advice is removed |
 | a snapshot resets the age of the last backup | read, `procedures_run_as_written` | it no longer does |
 | a repeated backup keeps a damaged file and succeeds | by hand | confirmed. `verify ledger` finds it, and the guide now says to use a new directory |
-| an old receipt cannot be renewed although f+1 nodes hold its block | see below | confirmed, and open |
+| an old receipt cannot be renewed although f+1 nodes hold its block | see below | confirmed; `review-storage-2.md` has the fix |
 | a refused start changes a file: 13 wrong keys, cluster files, data and archive directories | by hand, with checksums | refuted |
 | a mistyped amount, address, key, height, number, order or file in about 35 administration commands | by hand | refuted: each is refused or can be corrected |
 | a cut, damaged, stale, foreign or reversed backup is accepted, or overwrites a better one | by hand | refuted |

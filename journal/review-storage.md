@@ -36,4 +36,3 @@ An independent reading of restores, backups, repairs, archives and the directory
 - **A format 1 journal that ends at a checkpoint** has the same form on every node. Treating it as lost would
   stall a cluster in which f+1 end that way. The first start binds it, so a swap cannot be followed by a swap back.
 - **History of rule version 1 on a restored pruning node** is never served. Matching it needs a query between nodes.
-- A repeated backup that starts after block 1 takes the source's history even if that is damaged.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_consensus::{Input, Replica, ReplicaOptions};
-use dimora_storage::{FileDisk, Owner, Store};
+use dimora_storage::{FileDisk, Owner, StorageError, Store};
 use dimora_transport::{Acceptor, Dialer};
 use dimora_types::ReplicaStatus;
 use tokio::sync::{mpsc, watch};
@@ -66,9 +66,16 @@ impl Node {
         {
             return Err(error);
         }
-        let store = Store::open(disk, &updated, storage).map_err(|cause| NodeError::Open {
-            path: config.data_directory.clone(),
-            cause: Box::new(cause),
+        let store = Store::open(disk, &updated, storage).map_err(|cause| {
+            if let StorageError::UnlistedKey(members) = &cause
+                && let Err(error) = merge_nodes(&updated, members, node, &public_key)
+            {
+                return error;
+            }
+            NodeError::Open {
+                path: config.data_directory.clone(),
+                cause: Box::new(cause),
+            }
         })?;
         tracing::info!(
             %node,

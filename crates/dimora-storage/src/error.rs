@@ -1,9 +1,10 @@
 //! Operating errors of the store.
 
 use std::io;
+use std::sync::Arc;
 
 use dimora_ledger::SnapshotError;
-use dimora_types::{Digest, Height, NodeId, PublicKey};
+use dimora_types::{Digest, Directory, Height, NodeId, PublicKey};
 
 pub(crate) type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -65,6 +66,9 @@ pub enum StorageError {
     ArchiveAsDataDirectory,
     #[error("the archive directory is a data directory or a backup: correct the path")]
     NotAnArchive,
+    /// Holds the members as the directory's ledger lists them.
+    #[error("the ledger or the cluster file lists another key for this node")]
+    UnlistedKey(Arc<Directory>),
     #[error("a restore into the data directory was interrupted: run `dimora backup restore` again")]
     InterruptedRestore,
     #[error(
@@ -87,6 +91,11 @@ pub enum StorageError {
         last_height: Height,
         earlier_last_height: Height,
     },
+    #[error(
+        "the node's account history is damaged, and that of the earlier backup cannot be rebuilt \
+         without block 1: keep it, and use a new directory"
+    )]
+    DamagedHistory,
     #[error("a snapshot and a full backup cannot replace each other: use a new directory")]
     OtherScope,
     #[error(
@@ -107,6 +116,10 @@ pub enum StorageError {
 }
 
 impl StorageError {
+    pub(crate) fn is_missing_file(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
+    }
+
     /// Returns true if stored data is wrong or absent, as opposed to a failing device or a
     /// wrong configuration.
     pub fn is_damage(&self) -> bool {

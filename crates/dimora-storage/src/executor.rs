@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::executed_block::ExecutedBlock;
+use crate::headers::HeaderStore;
 use crate::ids::FlushedIds;
 use crate::log::LogReader;
 use crate::state::{ReadableState, State, StateSource};
@@ -21,6 +22,8 @@ pub struct Executor {
     state: State,
     log: Arc<LogReader>,
     source: StateSource,
+    /// Receives the header of each executed block, if the state is known to be genuine.
+    pub(crate) headers: Option<Arc<HeaderStore>>,
     checkpoint_height: Height,
     transfers_since_checkpoint: u64,
     running_checkpoint: Option<JobHandle<FlushedIds>>,
@@ -36,6 +39,7 @@ impl Executor {
             checkpoint_height: state.ledger.height(),
             state,
             log,
+            headers: None,
             transfers_since_checkpoint: 0,
             running_checkpoint: None,
             checkpoint_worker: Worker::start("storage-flush", source.options.uses_threads)?,
@@ -156,7 +160,11 @@ impl Executor {
         // Expiries and the compaction of the id log write records without a request.
         let record_count = self.state.ids.active_record_count() - previous_count;
         self.transfers_since_checkpoint += count_operations(block, &outcomes).max(record_count);
-        Ok(ExecutedBlock::new(block, &self.state.ledger, outcomes))
+        let executed = ExecutedBlock::new(block, &self.state.ledger, outcomes);
+        if let Some(headers) = &self.headers {
+            headers.insert(executed.header);
+        }
+        Ok(executed)
     }
 
     fn maintain_state(&mut self) -> Result<()> {
@@ -180,7 +188,14 @@ impl Executor {
     fn start_checkpoint(&mut self) -> Result<()> {
         self.wait_for_checkpoint()?;
         let job = self.state.start_checkpoint();
-        self.running_checkpoint = Some(self.checkpoint_worker.submit(move || job.write_files()));
+        let (headers, log) = (self.headers.clone(), self.log.clone());
+        self.running_checkpoint = Some(self.checkpoint_worker.submit(move || {
+            // The headers come first, because no block up to the checkpoint is executed again.
+            if let Some(headers) = headers {
+                headers.save(|height| log.has_durable_certificate(height))?;
+            }
+            job.write_files()
+        }));
         (self.checkpoint_height, self.transfers_since_checkpoint) = (self.state.ledger.height(), 0);
         Ok(())
     }

@@ -10,6 +10,7 @@
 use crate::backup::MANIFEST_NAME;
 use crate::directory::{COPY_SUFFIX, DAMAGED_SUFFIX, DataDirectory, NamePattern};
 use crate::error::Result;
+use crate::headers::HEADER_NAMES;
 use crate::ids::PAGE_FILE_NAMES;
 use crate::index::RUN_NAMES;
 use crate::journal::JOURNAL_NAME;
@@ -31,9 +32,15 @@ pub(crate) fn get_format_version(name: &str) -> u32 {
 /// A derived file of another version counts as damaged, so it is rebuilt and never migrated.
 pub(crate) fn is_derived(name: &str) -> bool {
     let is_match = |pattern: &NamePattern| pattern.parse_name(name).is_some();
-    [RUN_NAMES, HISTORY_RUN_NAMES, TABLE_NAMES, EVIDENCE_NAMES]
-        .iter()
-        .any(is_match)
+    [
+        RUN_NAMES,
+        HISTORY_RUN_NAMES,
+        TABLE_NAMES,
+        EVIDENCE_NAMES,
+        HEADER_NAMES,
+    ]
+    .iter()
+    .any(is_match)
 }
 
 /// Returns true for the files that hold a ledger, its state or its votes.

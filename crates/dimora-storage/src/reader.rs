@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    AccountEntry, BankId, Block, BlockCertificate, ClusterFile, Currency, Evidence, Height,
-    HistoryRange, MAX_PAGE_ENTRY_COUNT, Timestamp, View,
+    AccountEntry, BankId, Block, BlockCertificate, BlockHeader, ClusterFile, Currency, Evidence,
+    Height, HistoryRange, MAX_PAGE_ENTRY_COUNT, Timestamp, View,
 };
 use parking_lot::Mutex;
 
 use crate::directory::NamePattern;
 use crate::error::{Result, StorageError, tolerate_damage};
+use crate::headers::HeaderStore;
 use crate::log::LogReader;
 use crate::options::StoreOptions;
 use crate::state::{
@@ -20,6 +21,7 @@ use crate::state::{
 pub struct Reader {
     pub(crate) log: Arc<LogReader>,
     pub(crate) state: Arc<Mutex<ReadableState>>,
+    pub(crate) headers: Arc<HeaderStore>,
     pub(crate) settings: Arc<StoreSettings>,
     pub(crate) last_backup_time: Arc<Mutex<Option<Timestamp>>>,
 }
@@ -116,6 +118,24 @@ impl Reader {
     /// A block may have no certificate. A later block's certificate covers it.
     pub fn read_certificate(&self, height: Height) -> Result<Option<Arc<BlockCertificate>>> {
         self.log.read_certificate(height)
+    }
+
+    /// Returns the header of a block in the log, from its certificate or from this node's execution.
+    pub fn read_header(&self, height: Height) -> Result<Option<BlockHeader>> {
+        if let Some(certificate) = self.read_certificate(height)? {
+            return Ok(Some(certificate.header));
+        }
+        if !(self.get_first_height()..=self.get_last_height()).contains(&height) {
+            return Ok(None);
+        }
+        let Some(header) = self.headers.read_header(height)? else {
+            // A checkpoint drops the header once the certificate has arrived.
+            return Ok(self.read_certificate(height)?.map(|it| it.header));
+        };
+        // Recovery may have set aside the block that gave this header.
+        let block = tolerate_damage(self.log.find_block(height))?;
+        let digest = block.map(|block| block.record.proposal.digest());
+        Ok((digest == Some(header.chain_hash)).then_some(header))
     }
 
     /// Returns the evidence of up to `limit` views from `first_view`, skipping damaged files.

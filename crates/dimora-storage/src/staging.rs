@@ -31,12 +31,15 @@ pub(crate) struct Staging {
 
 impl Staging {
     /// Completes or discards the work of an interrupted predecessor.
-    pub fn begin(target: &DataDirectory) -> Result<Self> {
+    pub fn finish_interrupted(target: &DataDirectory) -> Result<()> {
         finish_commit(target)?;
-        let files = target.with_prefix(STAGED_PREFIX);
-        files.remove_all_files()?;
+        target.with_prefix(STAGED_PREFIX).remove_all_files()
+    }
+
+    pub fn begin(target: &DataDirectory) -> Result<Self> {
+        Self::finish_interrupted(target)?;
         Ok(Self {
-            files,
+            files: target.with_prefix(STAGED_PREFIX),
             target: target.clone(),
         })
     }
@@ -57,7 +60,7 @@ impl Drop for Staging {
     }
 }
 
-pub(crate) fn finish_commit(target: &DataDirectory) -> Result<()> {
+fn finish_commit(target: &DataDirectory) -> Result<()> {
     if !target.contains_file(COMMIT_NAME)? {
         return Ok(());
     }

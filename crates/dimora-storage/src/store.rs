@@ -10,13 +10,14 @@ use crate::directory::DataDirectory;
 use crate::disk::{Disk, FileDisk};
 use crate::error::{IoContext, Result, StorageError};
 use crate::executor::Executor;
+use crate::headers::HeaderStore;
 use crate::identity::{Origin, Purpose, inspect_archive, inspect_directory, write_identity};
 use crate::log::{ArchiveList, LogReader};
 use crate::maintenance::REBUILD_PREFIX;
 use crate::options::StoreOptions;
 use crate::reader::{Reader, StoreSettings};
 use crate::recovery::recover;
-use crate::staging::{finish_commit, open_committed};
+use crate::staging::{Staging, open_committed};
 use crate::state::StateSource;
 use crate::verify::VerifyError;
 use crate::writer::LogWriter;
@@ -44,15 +45,21 @@ impl Store {
             directory.sync()?;
         }
         directory.with_prefix(REBUILD_PREFIX).remove_all_files()?;
+        let headers = Arc::new(HeaderStore::new(directory.clone()));
         let source = StateSource::open(directory, cluster, &options)?;
         let mut executor = Executor::open(log.clone(), source)?;
+        executor.headers = Some(headers.clone());
         let (files, recovered) = recover(&log, &mut executor)?;
         (executor.readable_state().lock()).bound_loss(log.get_last_height());
+        if let Some(owner) = &options.owner {
+            owner.check_key(cluster, executor.ledger().directory())?;
+        }
         let ledger_cluster = cluster.with_newer_nodes(executor.ledger().directory().nodes());
         name_directories(log.list_directories(), &ledger_cluster, &options)?;
         let reader = Reader {
             log: log.clone(),
             state: executor.readable_state().clone(),
+            headers,
             last_backup_time: Arc::default(),
             settings: Arc::new(StoreSettings {
                 cluster: cluster.clone(),
@@ -94,7 +101,12 @@ fn claim_directories(
     if let Some(archive) = &archive {
         inspect_archive(archive, owner)?;
     }
-    let origin = inspect_directory(&open_committed(directory)?, cluster, owner)?;
+    let committed = open_committed(directory)?;
+    let origin = inspect_directory(&committed, cluster, owner)?;
+    // The restore of a copy checks the key against the ledger that it has proved.
+    if let Some(owner) = owner.filter(|_| origin != Origin::Copy) {
+        owner.check_stored_key(&committed, origin, cluster)?;
+    }
     if let (Origin::OwnUnnamed, Some(archive)) = (origin, &archive) {
         ArchiveList::write_whole_list(directory, archive)?;
     }
@@ -105,11 +117,12 @@ fn claim_directories(
                 VerifyError::Storage(error @ StorageError::Io { .. }) if !error.is_damage() => {
                     error
                 }
+                VerifyError::Storage(error @ StorageError::UnlistedKey(_)) => error,
                 error => StorageError::RefusedCopy(Box::new(error)),
             })?;
         tracing::info!(?report, "the copy is restored");
     }
-    finish_commit(directory)?;
+    Staging::finish_interrupted(directory)?;
     name_directories([directory].into_iter().chain(&archive), cluster, options)
 }
 

@@ -60,11 +60,11 @@ impl QueryService {
         if let Err(refusal) = self.context.check_agreement(height) {
             return Ok(Err(refusal));
         }
-        let Some(certificate) = reader.read_certificate(height)? else {
+        let Some(header) = reader.read_header(height)? else {
             return Ok(Err(Refusal::Pruned));
         };
         let (node, cluster_id) = (self.context.node, self.context.cluster.cluster_id());
-        let reply = Reply::sign(certificate.header, node, &self.node_key, cluster_id);
+        let reply = Reply::sign(header, node, &self.node_key, cluster_id);
         Ok(Ok(Answer::Reply(reply.into())))
     }
 }

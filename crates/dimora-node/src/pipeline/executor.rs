@@ -58,8 +58,12 @@ pub fn spawn_executor(
 
             // A new key is honoured before any receipt of this block reports the change.
             let directory = executor.ledger().directory();
-            if !Arc::ptr_eq(directory, &context.directory.read()) {
-                context.update_directory(directory)?;
+            if !Arc::ptr_eq(directory, &context.directory.read())
+                && let Err(error) = context.update_directory(directory)
+            {
+                // The checkpoint lets the next start refuse the replaced key without a recovery.
+                executor.write_checkpoint()?;
+                return Err(error);
             }
             context.send_to_core(CoreEvent::Executed(executed));
             context.command_inbox.record_block(&executor, &block);

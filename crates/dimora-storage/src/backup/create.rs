@@ -83,7 +83,8 @@ pub fn create_backup(
     let staging = Staging::begin(&target)?;
     let earlier_heights = target.list_numbers(SEGMENT_NAMES)?;
     let earlier_end = earlier.as_ref().map_or(0, |manifest| manifest.last_height);
-    let source = retry_read(|| Source::open(&directory, cluster, options, &earlier_heights))?;
+    let mut source = retry_read(|| Source::open(&directory, cluster, options, &earlier_heights))?;
+    source.check_history(&target)?;
 
     let mut manifest = Manifest {
         scope: options.scope,

@@ -12,25 +12,32 @@ use dimora_types::{
 
 use crate::error::Result;
 use crate::executor::Executor;
+use crate::headers::HeaderStore;
 use crate::verify::VerifyError;
 
 pub(super) struct CheckedExecution<'a> {
     executor: &'a mut Executor,
     committee: &'a Committee,
+    headers: &'a HeaderStore,
     is_state_proved: bool,
 }
 
 impl<'a> CheckedExecution<'a> {
-    pub fn new(executor: &'a mut Executor, committee: &'a Committee) -> Self {
+    pub fn new(
+        executor: &'a mut Executor,
+        committee: &'a Committee,
+        headers: &'a HeaderStore,
+    ) -> Self {
         Self {
             is_state_proved: executor.ledger().height() == 0,
             executor,
             committee,
+            headers,
         }
     }
 
-    /// Executes `block` unless the checkpoint covers it. Returns `certificate` if it is worth keeping:
-    /// one that needs a revoked key only if execution from a proved state has confirmed its header.
+    /// Executes `block` unless the checkpoint covers it. Returns `certificate` if it is worth keeping,
+    /// and otherwise keeps the header that a proved state has given.
     pub fn execute_block(
         &mut self,
         block: &Block,
@@ -38,9 +45,22 @@ impl<'a> CheckedExecution<'a> {
     ) -> Result<Option<Arc<BlockCertificate>>, VerifyError> {
         let is_new = block.height() > self.executor.ledger().height();
         let header = is_new.then(|| self.compute_header(block)).transpose()?;
-        let Some(certificate) = certificate else {
-            return Ok(None);
-        };
+        let proved_header = header.filter(|_| self.is_state_proved);
+        let checked = certificate.map(|it| self.check_certificate(block, header, it));
+        let certificate = checked.transpose()?.flatten();
+        if let (Some(header), None) = (proved_header, &certificate) {
+            self.headers.insert(header);
+        }
+        Ok(certificate)
+    }
+
+    /// One that needs a revoked key counts only if execution from a proved state has given its header.
+    fn check_certificate(
+        &mut self,
+        block: &Block,
+        header: Option<BlockHeader>,
+        certificate: Arc<BlockCertificate>,
+    ) -> Result<Option<Arc<BlockCertificate>>, VerifyError> {
         if self.is_state_proved && header == Some(certificate.header) {
             let is_signed = certificate.verify(&self.committee.with_all_keys()).is_ok();
             return Ok(is_signed.then_some(certificate));

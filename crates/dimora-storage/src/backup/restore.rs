@@ -21,6 +21,7 @@ use crate::disk::Disk;
 use crate::error::{StorageError, tolerate_damage};
 use crate::executor::Executor;
 use crate::format::is_store_file;
+use crate::headers::HeaderStore;
 use crate::identity::{IDENTITY_NAME, Purpose, write_identity};
 use crate::log::{LogAppender, LogReader, SEGMENT_NAMES};
 use crate::options::StoreOptions;
@@ -179,6 +180,9 @@ fn build_directory(
             return Err(VerifyError::WrongCheckpoint(report.checkpoint_height));
         }
     }
+    if let Some(owner) = &options.store.owner {
+        owner.check_key(cluster, executor.ledger().directory())?;
+    }
     executor.write_checkpoint()?;
     LogAppender::create(target, executor.last_proposal().cloned())?
         .publish(target, Sequences::default())?;
@@ -243,13 +247,15 @@ fn copy_blocks(
     let (first_heights, last_height) = (log.list_segments(), anchor.header.height);
     let mut groups = BlockGroups::new(log, cluster, last_height, options.checks_every_block)?;
     let mut appender = LogAppender::create(target, groups.parent().cloned())?;
-    let mut execution = CheckedExecution::new(executor, cluster.committee());
+    let headers = HeaderStore::new(target.clone());
+    let mut execution = CheckedExecution::new(executor, cluster.committee(), &headers);
     while let Some(blocks) = groups.read_group()? {
         check_cancellation(&options.is_cancelled)?;
         for block in &blocks {
             let height = block.height();
             if first_heights[1..].binary_search(&height).is_ok() {
                 appender.publish(target, Sequences::default())?;
+                headers.save(|_| Ok(false))?;
                 appender = appender.create_successor(target)?;
             }
             appender.add_compact_block(block)?;
@@ -268,5 +274,5 @@ fn copy_blocks(
         return Err(VerifyError::WrongResult(last_height));
     }
     appender.publish(target, Sequences::default())?;
-    Ok(())
+    Ok(headers.save(|_| Ok(false))?)
 }

@@ -6,6 +6,7 @@ use super::create::check_cancellation;
 use super::{BackupOptions, BackupScope};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
+use crate::index::Run;
 use crate::log::{LogReader, SegmentScan};
 use crate::record::RecordFile;
 use crate::state::{
@@ -34,7 +35,7 @@ impl Source {
         earlier_heights: &[Height],
     ) -> Result<Self> {
         let state = StoredState::read(directory, cluster)?;
-        // A restore rebuilds the history, so its damage must not prevent a backup of the ledger.
+        // Damage to the history must not prevent a backup of the ledger.
         let history = tolerate_damage(StoredHistory::read(directory))?.flatten();
         let log = LogReader::open(directory.clone(), options.archive.clone())?;
         let mut heights = log.list_segments();
@@ -141,12 +142,38 @@ impl Source {
         }
     }
 
+    /// The first block of the backup.
+    fn get_first_height(&self) -> Height {
+        let heights = self.segments.iter().map(|(height, _)| height);
+        heights.chain(&self.kept_heights).min().map_or(1, |it| *it)
+    }
+
+    /// Checks the history's runs that `earlier` lacks. From block 1 a restore derives the history, so
+    /// a damaged one is left out. Otherwise it may not replace the intact one of an earlier backup.
+    pub fn check_history(&mut self, earlier: &DataDirectory) -> Result<()> {
+        let first_height = self.get_first_height();
+        let earlier = tolerate_damage(StoredHistory::read(earlier))?.flatten();
+        let earlier_runs = earlier.as_ref().map_or(&[][..], |history| &history.runs);
+        let is_new = |run: &&Run| earlier_runs.iter().all(|it| it.file.salt != run.file.salt);
+        let runs = self.history.iter().flat_map(|history| history.runs.iter());
+        let checked = runs.filter(is_new).try_for_each(Run::verify_checksums);
+        let has_damaged_run = tolerate_damage(checked)?.is_none();
+        if first_height == 1 {
+            self.history.take_if(|_| has_damaged_run);
+            return Ok(());
+        }
+        let is_complete = |history: &StoredHistory| history.checkpoint.lost_height < first_height;
+        let is_intact = !has_damaged_run && self.history.as_ref().is_some_and(is_complete);
+        if !is_intact && earlier.as_ref().is_some_and(is_complete) {
+            return Err(StorageError::DamagedHistory);
+        }
+        Ok(())
+    }
+
     /// Checks the files of the id log that have been copied to `target`, unless the backup starts at
     /// block 1, from which a restore derives them.
     pub fn check_id_log(&self, target: &DataDirectory) -> Result<()> {
-        let mut first_heights =
-            (self.segments.iter().map(|(height, _)| height)).chain(&self.kept_heights);
-        if first_heights.any(|height| *height == 1) {
+        if self.get_first_height() == 1 {
             return Ok(());
         }
         for pages in self.state.iter().flat_map(|state| &state.page_files) {

@@ -251,11 +251,22 @@ impl LogReader {
     /// Looks in the block's segment and the next. A certificate that came later still is not
     /// found, and neither is a damaged one: a later certificate covers the block too.
     pub fn read_certificate(&self, height: Height) -> Result<Option<Arc<BlockCertificate>>> {
+        if let Some(certificate) = self.state.lock().unwritten_certificates.get(&height) {
+            return Ok(Some(certificate.clone()));
+        }
+        let Some((file, offset)) = self.locate_certificate(height)? else {
+            return Ok(None);
+        };
+        tolerate_damage(file.read_value(offset, RecordKind::Certificate))
+    }
+
+    pub fn has_durable_certificate(&self, height: Height) -> Result<bool> {
+        Ok(self.locate_certificate(height)?.is_some())
+    }
+
+    fn locate_certificate(&self, height: Height) -> Result<Option<(RecordFile, u64)>> {
         let candidates = {
             let state = self.state.lock();
-            if let Some(certificate) = state.unwritten_certificates.get(&height) {
-                return Ok(Some(certificate.clone()));
-            }
             let next = state.first_heights.range(height.saturating_add(1)..).next();
             [
                 state.first_heights.range(..=height).next_back().copied(),
@@ -265,7 +276,7 @@ impl LogReader {
         for first_height in candidates.into_iter().flatten() {
             let found = self.find_record(first_height, |table| table.certificates.get(&height));
             if let Some((file, Some(offset))) = tolerate_damage(found)? {
-                return tolerate_damage(file.read_value(offset, RecordKind::Certificate));
+                return Ok(Some((file, offset)));
             }
         }
         Ok(None)

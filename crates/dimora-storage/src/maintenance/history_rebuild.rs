@@ -1,9 +1,10 @@
-//! Rebuilds the account history and the evidence by a second execution of the log from block 1.
+//! Rebuilds the account history, the evidence and the headers by a second execution of the log from block 1.
 //!
 //! The running history keeps serving what it has, and is replaced once the second execution has
 //! reached the end of the log. A restart begins again.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use dimora_types::{Height, View};
 use parking_lot::Mutex;
@@ -28,14 +29,16 @@ pub(super) struct HistoryRebuild {
 }
 
 impl Maintenance {
-    /// Does one step of a rebuild if the history is incomplete and the log starts at block 1.
+    /// Does one step of a rebuild if the history or the headers are incomplete and the log starts at block 1.
     /// Returns true if the next step can follow at once.
     pub fn rebuild_history(&mut self) -> Result<bool> {
         let reader = &self.reader;
+        let is_incomplete = reader.is_history_incomplete()
+            || reader.headers.has_lost_headers.load(Ordering::Relaxed);
         // After an error the rebuild is dropped, and the next call starts another.
         let mut rebuild = match self.history_rebuild.take() {
             Some(rebuild) => rebuild,
-            None if reader.is_history_incomplete() && reader.get_first_height() == 1 => {
+            None if is_incomplete && reader.get_first_height() == 1 => {
                 HistoryRebuild::start(reader)?
             }
             None => return Ok(false),
@@ -64,7 +67,9 @@ impl Maintenance {
 
 impl HistoryRebuild {
     fn start(reader: &Reader) -> Result<Self> {
-        tracing::info!("the account history is incomplete; rebuilding it from block 1");
+        tracing::info!(
+            "the account history or the headers are incomplete; rebuilding them from block 1"
+        );
         let directory = reader.log.directory.with_prefix(REBUILD_PREFIX);
         directory.remove_all_files()?;
         let history = reader.state.lock().history.create_replacement()?;
@@ -74,7 +79,8 @@ impl HistoryRebuild {
             cluster: reader.settings.cluster.clone(),
             options: reader.settings.options.clone(),
         };
-        let executor = Executor::open(reader.log.clone(), source)?;
+        let mut executor = Executor::open(reader.log.clone(), source)?;
+        executor.headers = Some(reader.headers.clone());
         Ok(Self {
             executor,
             directory,
@@ -109,6 +115,11 @@ impl HistoryRebuild {
             state.evidence.insert(view, evidence);
         }
         drop((state, flush_guard));
+        (reader.headers).save(|height| reader.log.has_durable_certificate(height))?;
+        reader
+            .headers
+            .has_lost_headers
+            .store(false, Ordering::Relaxed);
         write_history_checkpoint(&reader.state)?;
         Ok(true)
     }

@@ -161,6 +161,7 @@ impl Maintenance {
         }
         self.reader.log.forget_segment(heights.start);
         self.reader.state.lock().pruned_below = self.reader.log.get_first_height();
+        self.reader.headers.prune_files(heights.end)?;
         remove_segment(&self.reader.log.directory, heights.start)?;
         Ok(true)
     }

@@ -63,9 +63,15 @@ impl Maintenance {
         let expected_last = log.read_segment_start(heights.end)?;
         let mut parent = self.find_parent(heights.start, committee, source)?;
         let mut appender = LogAppender::create(directory, parent.clone())?;
+        // The certificates of the previous segment's last blocks are in this one.
+        if let Ok(segment) = log.get_sealed_segment(heights.start) {
+            for (height, _) in segment.table.certificates.range(..heights.start) {
+                (log.read_certificate(*height)?).inspect(|it| appender.add_certificate(it));
+            }
+        }
         for height in heights.clone() {
-            let (block, certificate) = match self.reader.read_block(height)? {
-                Some(block) => (block, log.read_certificate(height)?),
+            let (block, fetched) = match self.reader.read_block(height)? {
+                Some(block) => (block, None),
                 None => fetch_block(height, parent.as_deref(), committee, source)?,
             };
             if parent
@@ -79,7 +85,11 @@ impl Maintenance {
             }
             // The compact form stores no field of a batch that its digest does not cover.
             appender.add_compact_block(&block)?;
-            certificate.inspect(|certificate| appender.add_certificate(certificate));
+            let stored = log.read_certificate(height)?;
+            let stored = stored.filter(|it| it.header.chain_hash == block.proposal.digest());
+            stored
+                .or(fetched)
+                .inspect(|certificate| appender.add_certificate(certificate));
             parent = Some(block.proposal);
             appender.sync_large_commit()?;
         }

@@ -57,6 +57,7 @@ impl Maintenance {
             if keeps_history && first_height > 1 && self.scrubbed_from >= first_height {
                 return self.report_gap(1..first_height);
             }
+            self.reader.headers.scrub_files()?;
             self.scrubbed_from = Height::MAX;
             return Ok(ScrubStep::PassComplete);
         };

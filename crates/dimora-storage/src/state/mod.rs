@@ -30,7 +30,7 @@ use history_queue::{HistoryQueue, QueuedEntry};
 use parking_lot::Mutex;
 pub(crate) use readable::ReadableState;
 pub(crate) use restore::StateSource;
-pub(crate) use stored::{StoredHistory, StoredState, retry_read};
+pub(crate) use stored::{StoredHistory, StoredState, read_checkpoint, retry_read};
 
 use crate::error::{Result, StorageError};
 use crate::ids::{FlushedIds, IdIndex};

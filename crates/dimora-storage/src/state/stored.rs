@@ -88,16 +88,23 @@ pub(crate) fn migrate_checkpoint(directory: &DataDirectory) -> Result<()> {
     directory.write_value_with_copy(CHECKPOINT_NAME, &checkpoint)
 }
 
+/// Returns `None` if there is no checkpoint.
+pub(crate) fn read_checkpoint(directory: &DataDirectory) -> Result<Option<Checkpoint>> {
+    if !directory.contains_value(CHECKPOINT_NAME)? {
+        return Ok(None);
+    }
+    match read_version_1(directory)? {
+        Some((checkpoint, _)) => Ok(Some(checkpoint)),
+        None => directory.read_value_or_copy(CHECKPOINT_NAME).map(Some),
+    }
+}
+
 impl StoredState {
     /// Returns `None` if there is no checkpoint.
     pub fn read(directory: &DataDirectory, cluster: &ClusterFile) -> Result<Option<Self>> {
-        if !directory.contains_value(CHECKPOINT_NAME)? {
-            return Ok(None);
-        }
         retry_read(|| {
-            let checkpoint = match read_version_1(directory)? {
-                Some((checkpoint, _)) => checkpoint,
-                None => directory.read_value_or_copy(CHECKPOINT_NAME)?,
+            let Some(checkpoint) = read_checkpoint(directory)? else {
+                return Ok(None);
             };
             let ledger = Ledger::decode_snapshot(cluster, &checkpoint.ledger)?;
             Ok(Some(Self {

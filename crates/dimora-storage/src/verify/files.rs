@@ -7,6 +7,7 @@ use super::VerifyError;
 use crate::commit::{Commit, CommitScanner};
 use crate::directory::{COPY_SUFFIX, DataDirectory};
 use crate::error::{Result, StorageError};
+use crate::headers::{HEADER_NAMES, read_headers};
 use crate::identity::IDENTITY_NAME;
 use crate::ids::PageFile;
 use crate::index::Run;
@@ -28,6 +29,8 @@ pub(super) fn check_derived_files(
             file.read_record(FILE_HEADER_BYTES, RecordKind::Value)?;
         } else if EVIDENCE_NAMES.parse_name(&name).is_some() {
             directory.read_value::<Evidence>(&name)?;
+        } else if HEADER_NAMES.parse_name(&name).is_some() {
+            read_headers(directory, &name)?;
         }
     }
     if let Some(state) = state {

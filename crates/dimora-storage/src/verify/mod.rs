@@ -17,8 +17,7 @@ use dimora_types::{
 };
 pub(crate) use files::open_log;
 use records::{check_running_hashes, compare_records};
-use replay::Replay;
-pub(crate) use replay::install_checkpoint;
+pub(crate) use replay::{Replay, install_checkpoint};
 
 use crate::backup::{Completeness, check_completeness};
 use crate::directory::DataDirectory;

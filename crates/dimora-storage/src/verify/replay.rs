@@ -15,7 +15,7 @@ use crate::log::LogReader;
 use crate::options::StoreOptions;
 use crate::state::{CHECKPOINT_NAME, Checkpoint, StateSource, StoredState};
 
-pub(super) struct Replay {
+pub(crate) struct Replay {
     pub executor: Executor,
     unique_ids: UniqueIdChecker,
     /// Last, so that it is removed after the others have stopped writing.

@@ -249,3 +249,51 @@ fn a_damaged_id_log_never_replaces_that_of_an_earlier_snapshot() {
     write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
     restore_disk(&script, &backup, true).unwrap();
 }
+
+/// Without block 1 nothing can rebuild the history either.
+#[test]
+fn a_damaged_history_never_replaces_that_of_an_earlier_backup() {
+    let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 20);
+    let whole = copy_disk(&script, &disk, BackupScope::Full);
+    prune_store(&script.open_store(&disk).unwrap().reader, 2);
+    let pruned = copy_disk(&script, &disk, BackupScope::Full);
+    script.write_certified_blocks(&disk, 30);
+    let (image, files) = (disk.copy_image(), read_files(&pruned));
+    let mut run_names = list_files(&disk, ".run");
+    run_names.retain(|name| name.starts_with("history") && pruned.open_file(name).is_err());
+    let run_name = run_names.pop().unwrap();
+    for (damaged_names, offset, restarts_node) in [
+        (&[&*run_name][..], 100, false),
+        (&[&*run_name], 10, true),
+        (&["history", "history.copy"], 100, false),
+    ] {
+        disk.restore_image(image.clone());
+        damaged_names
+            .iter()
+            .for_each(|name| flip_bit(&disk, name, offset));
+        if restarts_node {
+            script.open_store(&disk).unwrap();
+        }
+        let result = write_backup(&script, &disk, &pruned, BackupScope::Full);
+        assert!(
+            matches!(result, Err(StorageError::DamagedHistory)),
+            "{result:?}"
+        );
+        assert!(read_files(&pruned) == files);
+        write_backup(&script, &disk, &SimulatedDisk::default(), BackupScope::Full).unwrap();
+        write_backup(&script, &disk, &whole, BackupScope::Full).unwrap();
+        script.verify_disk(&whole).unwrap();
+    }
+    disk.restore_image(image);
+    write_backup(&script, &disk, &pruned, BackupScope::Full).unwrap();
+}
+
+#[test]
+fn a_start_removes_the_files_of_a_killed_restore_in_place() {
+    let script = Script::new(2);
+    let disk = script.write_disk();
+    disk.create_file("staged-checkpoint").unwrap();
+    script.open_store(&disk).unwrap();
+    assert!(disk.open_file("staged-checkpoint").is_err());
+}

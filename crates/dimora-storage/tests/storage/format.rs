@@ -17,6 +17,18 @@ fn get_fixture_path() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1")
 }
 
+pub fn load_fixture() -> SimulatedDisk {
+    let disk = SimulatedDisk::default();
+    for entry in std::fs::read_dir(get_fixture_path().join("data")).unwrap() {
+        let entry = entry.unwrap();
+        let file = disk.create_file(entry.file_name().to_str().unwrap());
+        let (file, bytes) = (file.unwrap(), std::fs::read(entry.path()).unwrap());
+        file.write_at(0, &bytes).and_then(|()| file.sync()).unwrap();
+    }
+    disk.sync_directory().unwrap();
+    disk
+}
+
 #[test]
 fn the_fixture_of_format_1_opens_and_continues() {
     let text = std::fs::read_to_string(get_fixture_path().join("cluster.toml")).unwrap();
@@ -119,14 +131,7 @@ fn a_directory_is_locked_while_it_is_open() {
 #[test]
 fn a_migration_of_format_1_that_loses_power_at_any_step_loses_nothing() {
     let script = Script::generate_with_upgrade(FIXTURE_HEIGHT, 4, 3600, FIXTURE_HEIGHT + 1);
-    let disk = SimulatedDisk::default();
-    for entry in std::fs::read_dir(get_fixture_path().join("data")).unwrap() {
-        let entry = entry.unwrap();
-        let file = disk.create_file(entry.file_name().to_str().unwrap());
-        let (file, bytes) = (file.unwrap(), std::fs::read(entry.path()).unwrap());
-        file.write_at(0, &bytes).and_then(|()| file.sync()).unwrap();
-    }
-    disk.sync_directory().unwrap();
+    let disk = load_fixture();
     let image = disk.copy_image();
     let open = || {
         let owner = Owner {

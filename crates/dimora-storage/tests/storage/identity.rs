@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dimora_ledger::testing::derive_test_key;
 use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
-use dimora_types::{AdminAction, Directory, NodeId, SecretKey, Submitter};
+use dimora_types::{AdminAction, ClusterFile, NodeId, Operation, SecretKey, Submitter};
 
 use crate::script::{
     Script, create_options, flip_bit, forge_value, list_files, read_file, read_files,
@@ -66,15 +66,20 @@ fn a_start_on_a_wrong_directory_is_refused_and_changes_nothing() {
     assert!(!open(1, &data, Some(&archive)).unwrap().recovered.is_damaged);
 }
 
-/// The node refuses a key that neither its cluster file nor its ledger lists, after the store opens.
 #[test]
 fn only_a_start_with_a_listed_new_key_locks_out_the_old_cluster_file() {
     let (script, node, key) = (Script::new(2), NodeId(1), SecretKey::from_seed([7; 32]));
-    let mut directory = Directory::clone(script.cluster.file.directory());
     let public_key = key.public_key();
-    (directory.apply_action(&AdminAction::SetNodeKey { node, public_key })).unwrap();
-    let newer_cluster = script.cluster.file.with_newer_nodes(directory.nodes());
-    for (cluster, is_listed) in [(&newer_cluster, true), (&script.cluster.file, false)] {
+    let request = (script.cluster).sign_command(1, AdminAction::SetNodeKey { node, public_key });
+    let Operation::Admin(command) = request.decode_operation() else {
+        unreachable!()
+    };
+    let mut spec = script.cluster.file.spec().clone();
+    spec.updates.push(command.into());
+    let unproven = ClusterFile::new(spec).unwrap();
+    let digest = unproven.compute_unproven_digest().unwrap();
+    let newer_cluster = unproven.accept_updates(&digest).unwrap();
+    for (cluster, is_listed) in [(&newer_cluster, true), (&unproven, false)] {
         let disk = SimulatedDisk::default();
         let open_with_old_key = || open_as(&script, create_owner(1), &disk, None);
         script.advance_store(&mut open_with_old_key().unwrap(), 2);
@@ -85,7 +90,8 @@ fn only_a_start_with_a_listed_new_key_locks_out_the_old_cluster_file() {
             }),
             ..create_options()
         };
-        Store::open(Arc::new(disk.clone()), cluster, options).unwrap();
+        let is_open = Store::open(Arc::new(disk.clone()), cluster, options).is_ok();
+        assert_eq!(is_open, is_listed);
         match open_with_old_key() {
             Ok(store) => assert!(!is_listed && !store.recovered.is_damaged),
             Err(error) => assert!(

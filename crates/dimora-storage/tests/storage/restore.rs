@@ -373,6 +373,7 @@ fn results_that_follow_an_unproved_checkpoint_are_not_kept() {
             reader.read_certificate(13).unwrap().is_some(),
             starts_at_genesis
         );
+        assert_eq!(reader.read_header(13).unwrap().is_some(), starts_at_genesis);
         assert_eq!(
             count_served_entries(&script, &reader) > 0,
             starts_at_genesis

@@ -94,6 +94,17 @@ fn a_node_key_is_replaced_and_revoked_and_history_still_verifies() {
             let run = cluster.run(&format!("node run --config {outdated_config_path}"));
             run.code == 1 && run.stderr.contains("replaced this node's key")
         });
+        // Without the stored updates only the ledger knows of the change. Any recovery would remove
+        // the temporary file.
+        let data_path = format!("node-{node}/data");
+        cluster.write_file(&format!("{data_path}/cluster-updates"), "");
+        cluster.write_file(&format!("{data_path}/checkpoint.tmp"), "unfinished");
+        let run = cluster.run(&format!("node run --config {outdated_config_path}"));
+        run.expect_error(1, "replaced this node's key");
+        assert_eq!(
+            cluster.read_file(&format!("{data_path}/checkpoint.tmp")),
+            "unfinished"
+        );
         fs::rename(
             cluster.get_path("new.key"),
             cluster.get_path(&format!("node-{node}/node.key")),

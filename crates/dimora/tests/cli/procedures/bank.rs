@@ -20,13 +20,29 @@ const INITIAL_TRANSFERS_PER_REQUEST: usize = 400;
 
 type Payment = (Vec<Transfer>, Verified<Vec<TransferResult>>);
 
-struct Payer {
+pub struct Payer {
     client: Client,
     runtime: Runtime,
     payments: Vec<Payment>,
 }
 
 impl Payer {
+    pub fn list_ids(&self) -> Vec<TransferId> {
+        let transfers = self.payments.iter().flat_map(|it| &it.0);
+        transfers.map(|transfer| transfer.id).collect()
+    }
+
+    /// Checks that f+1 nodes sign the header of each receipt again, under their current keys.
+    pub fn check_renewals(&self) {
+        for (_, answer) in &self.payments {
+            let header = answer.receipt.certificate.header;
+            wait_until(&format!("block {} is signed again", header.height), || {
+                let request = self.client.fetch_certificate(header.height);
+                (self.runtime.block_on(request)).is_ok_and(|it| it.header == header)
+            });
+        }
+    }
+
     fn send_until_answered(&self, transfers: &[Transfer]) -> Verified<Vec<TransferResult>> {
         let mut answer = None;
         wait_until("the bank has a receipt", || {
@@ -106,8 +122,8 @@ impl Load {
         }
     }
 
-    /// Checks that the ledger has each payment in the block of its receipt, and returns their ids.
-    pub fn stop_and_check(self) -> Vec<TransferId> {
+    /// Checks that the ledger has each payment in the block of its receipt.
+    pub fn stop_and_check(self) -> Payer {
         drop(self.stop_signal);
         let payer = self.thread.join().unwrap();
         assert!(payer.payments.len() > INITIAL_REQUEST_COUNT);
@@ -130,7 +146,7 @@ impl Load {
             let result = answer.to_receipt_file().verify(&cluster);
             assert!(result.err().is_none_or(|error| error.is_revoked_key()));
         }
-        transfers.iter().map(|transfer| transfer.id).collect()
+        payer
     }
 }
 

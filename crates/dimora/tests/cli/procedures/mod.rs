@@ -55,7 +55,9 @@ fn run_procedures(runner: Runner) {
     move_node(&mut site, 2);
     recover_from_losses(&site);
 
-    let ids = load.stop_and_check();
+    let payer = load.stop_and_check();
+    payer.check_renewals();
+    let ids = payer.list_ids();
     check_statement(&site.banks, &ids);
     check_ledgers(&site, ids.len());
     site.runner.pages.check_all_blocks_used();

@@ -1,0 +1,157 @@
+//! A node knows the header of each of its blocks, also without a certificate, and takes none on trust.
+
+use std::sync::Arc;
+
+use dimora_sim::{Random, SimulatedDisk};
+use dimora_storage::*;
+use dimora_types::{BlockCertificate, Digest, Height, SignedBatch, SignedProposal};
+
+use crate::identity::{create_owner, open_as};
+use crate::restore::restore_disk;
+use crate::script::{
+    Script, ScriptSource, create_options, flip_bit, forge_value, list_files, read_file,
+};
+
+fn list_unknown_heights(script: &Script, reader: &Reader) -> Vec<Height> {
+    let is_unknown = |height: &Height| {
+        let header = reader.read_header(*height).unwrap();
+        assert!(header.is_none_or(|it| it == script.get_step(*height).certificate.header));
+        header.is_none()
+    };
+    (1..=reader.get_last_height()).filter(is_unknown).collect()
+}
+
+/// Only every third block gets its certificate.
+fn append_block(script: &Script, store: &mut Store, height: Height) -> Result<(), StorageError> {
+    let mut group = script.build_group(height);
+    group.certificates.retain(|it| it.header.height % 3 == 0);
+    store.writer.commit(&group)?;
+    script.execute_block(store, height)
+}
+
+fn write_disk_with_gaps(script: &Script) -> SimulatedDisk {
+    let disk = SimulatedDisk::default();
+    let mut store = script.open_store(&disk).unwrap();
+    for height in 1..=script.last_height() {
+        append_block(script, &mut store, height).unwrap();
+    }
+    store.executor.write_checkpoint().unwrap();
+    store.writer.close().unwrap();
+    disk
+}
+
+#[test]
+fn every_header_survives_a_power_loss_at_any_step() {
+    let script = Script::new(8);
+    for operation_count in 0.. {
+        let disk = SimulatedDisk::default();
+        let mut store = script.open_store(&disk).unwrap();
+        disk.schedule_failure(operation_count);
+        let result = (1..=8).try_for_each(|height| append_block(&script, &mut store, height));
+        drop(store);
+        disk.clear_failure();
+        disk.lose_power(&mut Random::new(operation_count));
+        let reader = script.open_store(&disk).unwrap().reader;
+        assert_eq!(
+            list_unknown_heights(&script, &reader),
+            [0; 0],
+            "{operation_count}"
+        );
+        if result.is_ok() {
+            assert_eq!(reader.read_certificate(4).unwrap(), None);
+            assert_eq!(reader.read_header(9).unwrap(), None);
+            return;
+        }
+    }
+}
+
+#[test]
+fn a_header_is_dropped_once_its_certificate_is_durable() {
+    let script = Script::new(12);
+    let disk = script.write_disk();
+    let mut store = script.open_store(&disk).unwrap();
+    store.executor.write_checkpoint().unwrap();
+    let names = list_files(&disk, "headers-000000000000.dat");
+    // The file and record headers, the number of entries, and block 12 with its key.
+    assert_eq!(read_file(&disk, &names[0]).len(), 65 + 4 + 8 + 112);
+}
+
+#[test]
+fn a_restore_derives_the_headers_and_takes_none_from_the_copy() {
+    let script = Script::new(31);
+    let disk = write_disk_with_gaps(&script);
+    let name = "headers-000000000000.dat";
+    // The outcome root of block 1.
+    forge_value(&disk, name, |bytes| bytes[4 + 8 + 111] ^= 1);
+    let (restored, report) = restore_disk(&script, &disk, true).unwrap();
+    assert_eq!(report.last_height, 30);
+    let in_place = open_as(&script, create_owner(1), &disk, None);
+    for store in [script.open_store(&restored), in_place] {
+        assert_eq!(
+            list_unknown_heights(&script, &store.unwrap().reader),
+            [0; 0]
+        );
+    }
+}
+
+#[test]
+fn the_rebuild_replaces_a_damaged_file_of_headers() {
+    let script = Script::new(12);
+    let disk = write_disk_with_gaps(&script);
+    flip_bit(&disk, "headers-000000000000.dat", 100);
+    let reader = script.open_store(&disk).unwrap().reader;
+    assert_eq!(
+        list_unknown_heights(&script, &reader),
+        [1, 2, 4, 5, 7, 8, 10, 11, 12]
+    );
+    script.repair_store(&reader);
+    drop(reader);
+    let reader = script.open_store(&disk).unwrap().reader;
+    assert_eq!(list_unknown_heights(&script, &reader), [0; 0]);
+}
+
+/// A peer may have no certificate, or only one that needs a revoked key.
+struct SourceWithoutCertificates<'a>(ScriptSource<'a>);
+
+impl RepairSource for SourceWithoutCertificates<'_> {
+    fn fetch_proposal(
+        &mut self,
+        height: Height,
+    ) -> Option<(Arc<SignedProposal>, Option<Arc<BlockCertificate>>)> {
+        Some((self.0.fetch_proposal(height)?.0, None))
+    }
+
+    fn fetch_batch(&mut self, digest: &Digest) -> Option<Arc<SignedBatch>> {
+        self.0.fetch_batch(digest)
+    }
+}
+
+#[test]
+fn a_repair_keeps_the_intact_certificates_of_its_segment() {
+    let (script, disk) = (Script::new(20), SimulatedDisk::default());
+    let options = StoreOptions {
+        checkpoint_transfer_count: 1 << 30,
+        ..create_options()
+    };
+    let mut store = Store::open(Arc::new(disk.clone()), &script.cluster.file, options).unwrap();
+    script.advance_store(&mut store, 20);
+    let names = list_files(&disk, ".log");
+    let [start, end] = [1, 2].map(|index| names[index][8..20].parse::<Height>().unwrap());
+    let transfers = script.get_step(start + 1).block.requests().next().unwrap();
+    let (bytes, signature) = (read_file(&disk, &names[1]), transfers.signature().0);
+    let offset = bytes.windows(64).position(|it| it == signature).unwrap();
+    flip_bit(&disk, &names[1], offset);
+    assert!(store.reader.read_block(start + 1).unwrap().is_none());
+    let mut source = SourceWithoutCertificates(ScriptSource(&script));
+    let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll).unwrap();
+    let committee = script.cluster.file.committee();
+    maintenance
+        .repair_blocks(start..end, committee, &mut source)
+        .unwrap();
+    for height in 1..20 {
+        assert!(
+            store.reader.read_certificate(height).unwrap().is_some(),
+            "{height}"
+        );
+    }
+}

@@ -1,0 +1,78 @@
+//! A start with a key that the ledger does not list is refused before anything is written.
+
+use std::sync::Arc;
+
+use dimora_sim::SimulatedDisk;
+use dimora_storage::*;
+use dimora_types::{AdminAction, GroupCommit, NodeId, SecretKey, Timestamp};
+
+use crate::backup::copy_disk;
+use crate::format::load_fixture;
+use crate::identity::{create_owner, open_as};
+use crate::script::{Script, read_files};
+
+fn create_new_owner() -> Owner {
+    Owner {
+        key: SecretKey::from_seed([7; 32]),
+        list_journal_writers: |_| vec![NodeId(1)],
+        ..create_owner(1)
+    }
+}
+
+fn check_refusal(script: &Script, owner: Owner, disk: &SimulatedDisk) {
+    let files = read_files(disk);
+    let error = open_as(script, owner, disk, None).err().unwrap();
+    assert!(matches!(error, StorageError::UnlistedKey(_)), "{error}");
+    assert!(read_files(disk) == files);
+}
+
+/// Logs a command with `sequence` that gives node 1 the new key, and does not execute it.
+fn log_key_change(script: &Script, disk: &SimulatedDisk, sequence: u64) {
+    let mut store = open_as(script, create_owner(1), disk, None).unwrap();
+    script.advance_store(&mut store, script.last_height());
+    let action = AdminAction::SetNodeKey {
+        node: NodeId(1),
+        public_key: create_new_owner().key.public_key(),
+    };
+    let parent = script.get_step(script.last_height());
+    let time = Timestamp(parent.certificate.header.time.0 + 1000);
+    let requests = vec![script.cluster.sign_command(sequence, action)];
+    let block = (script.cluster).build_block(Some(&parent.block), time, requests);
+    let group = GroupCommit {
+        batches: block.batches.clone(),
+        blocks: vec![Arc::new(block)],
+        ..GroupCommit::default()
+    };
+    store.writer.commit(&group).unwrap();
+}
+
+#[test]
+fn an_unlisted_key_migrates_restores_and_creates_nothing() {
+    let script = Script::new(6);
+    let backup = copy_disk(&script, &script.write_disk(), BackupScope::Full);
+    for disk in [load_fixture(), backup, SimulatedDisk::default()] {
+        check_refusal(&script, create_new_owner(), &disk);
+    }
+}
+
+#[test]
+fn a_key_change_after_the_checkpoint_counts_only_if_it_succeeds() {
+    let script = Script::new(6);
+    let [rejected, accepted] = std::array::from_fn(|_| SimulatedDisk::default());
+    log_key_change(&script, &rejected, 9);
+    check_refusal(&script, create_new_owner(), &rejected);
+    log_key_change(&script, &accepted, 2);
+    open_as(&script, create_new_owner(), &accepted, None).unwrap();
+}
+
+#[test]
+fn a_key_that_only_the_ledger_has_replaced_changes_nothing() {
+    let (script, disk) = (Script::new(6), SimulatedDisk::default());
+    log_key_change(&script, &disk, 2);
+    let mut store = script.open_store(&disk).unwrap();
+    store.executor.write_checkpoint().unwrap();
+    drop(store);
+    // Any recovery would remove it.
+    disk.create_file("checkpoint.tmp").unwrap();
+    check_refusal(&script, create_owner(1), &disk);
+}
