@@ -6,11 +6,11 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use dimora_transport::Refusal::{UnsupportedVersion, WrongCluster};
 use dimora_transport::TransportError;
-use dimora_types::{BankId, NodeId, PublicKey, Refusal, RequestError, RequestFailure};
+use dimora_types::{BankId, NodeId, PublicKey, Refusal, RequestError, RequestFailure, Timestamp};
 
 use crate::connection::sanitize_text;
 
@@ -29,6 +29,16 @@ pub enum ClientError {
     /// f+1 nodes gave a cause that a retry does not remove. This is the most common one.
     #[error("the nodes refused the request: {0}")]
     Refused(Refusal),
+    /// A statement starts at or before an entry that the nodes have pruned.
+    #[error(
+        "the cluster no longer stores entries 1 to {last_sequence} of this account; the oldest \
+         usable `from` is {}, and the lowest usable `after` is {last_sequence}",
+        humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(oldest_time.0))
+    )]
+    PeriodPruned {
+        last_sequence: u64,
+        oldest_time: Timestamp,
+    },
     /// The ledger ordered the request and ignored it.
     #[error("the ledger ignored the request ({0}): {description}", description = .0.description())]
     Failed(RequestFailure),
@@ -80,6 +90,7 @@ impl ClientError {
             | Self::Closed => ClientErrorKind::Retryable,
             Self::Incompatible { .. }
             | Self::Refused(_)
+            | Self::PeriodPruned { .. }
             | Self::Failed(_)
             | Self::InvalidAnswer(_) => ClientErrorKind::Refused,
             Self::UnknownKey(_)
@@ -127,7 +138,7 @@ impl ClientError {
             Self::Timeout { .. } => "timeout",
             Self::NoQuorum { .. } => "no_quorum",
             Self::Incompatible { .. } => "incompatible",
-            Self::Refused(_) => "refused",
+            Self::Refused(_) | Self::PeriodPruned { .. } => "refused",
             Self::Failed(failure) => failure.as_str(),
             Self::Closed => "closed",
             Self::UnknownKey(_) | Self::NotABank | Self::NoSigner => "unknown_key",

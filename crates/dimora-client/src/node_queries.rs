@@ -108,7 +108,11 @@ impl Client {
         };
         let mut answers: FuturesUnordered<_> = committee.nodes().map(ask_node).collect();
         let (mut match_count, mut denial_count, mut failures) = (0, 0, NodeFailures::default());
+        let mut bounds = Vec::new();
         while let Some((node, result)) = answers.next().await {
+            if let Ok(Answer::EntryTime(bound)) = result {
+                bounds.push(bound);
+            }
             match result {
                 Ok(Answer::EntryTime(bound)) if bound < time => match_count += 1,
                 Ok(_) | Err(NodeFailure::Refused(Refusal::Pruned)) => denial_count += 1,
@@ -118,7 +122,15 @@ impl Client {
                 return Ok(());
             }
             if denial_count >= committee.quorum() {
-                return Err(ClientError::Refused(Refusal::Pruned));
+                if bounds.len() < committee.quorum() {
+                    return Err(ClientError::Refused(Refusal::Pruned));
+                }
+                // f+1 nodes accept any later time, and a correct node's bound is at least this one.
+                bounds.sort_unstable();
+                return Err(ClientError::PeriodPruned {
+                    last_sequence: sequence,
+                    oldest_time: Timestamp(bounds[committee.weak_quorum() - 1].0 + 1),
+                });
             }
         }
         // The nodes that did not answer could still complete the agreement.

@@ -116,7 +116,7 @@ impl StatementReader {
 
     /// Returns the number of entries whose ledger time is before `time`, by binary search. An entry
     /// whose time was later undone counts at the time to which the ledger fell. It fails with
-    /// [`Refusal::Pruned`] only if an entry at or after `time` may be pruned.
+    /// [`ClientError::PeriodPruned`] only if an entry at or after `time` may be pruned.
     pub async fn count_entries_before(&self, time: Timestamp) -> Result<u64, ClientError> {
         let extract_falls = |outcome: &Outcome| match outcome {
             Outcome::TimeFalls(falls) => Some(falls.clone()),

@@ -51,7 +51,9 @@ impl From<&ClientError> for ExitStatus {
     fn from(error: &ClientError) -> Self {
         match error {
             ClientError::InvalidAnswer(_) => Self::Rejected,
-            ClientError::Refused(Refusal::Pruned) => Self::Unknown,
+            ClientError::Refused(Refusal::Pruned) | ClientError::PeriodPruned { .. } => {
+                Self::Unknown
+            }
             _ if error.is_retryable() => Self::Unknown,
             _ => Self::BadInput,
         }

@@ -1,7 +1,7 @@
 //! Reads a selected range of an account's verified history.
 
-use dimora_client::{Client, ClientError, StatementReader};
-use dimora_types::{AccountEntry, Balance, Currency, Timestamp};
+use dimora_client::{Client, ClientError, StatementPage, StatementReader};
+use dimora_types::{AccountEntry, Balance, Currency, Refusal, Timestamp};
 
 use crate::time::format_time;
 
@@ -78,7 +78,7 @@ impl StatementRange {
             return Ok((self.read_boundary(self.last_sequence).await?.0, Vec::new()));
         }
         let count = (self.last_sequence - self.reader.position()).min(max_count as u64);
-        let page = self.reader.read_page(count as usize).await?;
+        let page = read_page(&mut self.reader, count as usize).await?;
         Ok((page.opening_balance, page.entries))
     }
 
@@ -89,7 +89,7 @@ impl StatementRange {
     ) -> Result<(Balance, Timestamp), ClientError> {
         let mut reader = self.reader.clone();
         reader.seek_after(sequence)?;
-        let page = reader.read_page(1).await?;
+        let page = read_page(&mut reader, 1).await?;
         Ok((
             page.opening_balance,
             page.entries
@@ -97,4 +97,16 @@ impl StatementRange {
                 .map_or(reader.time(), |entry| entry.time),
         ))
     }
+}
+
+/// If the page is pruned, the error names where the stored entries start.
+async fn read_page(
+    reader: &mut StatementReader,
+    max_entry_count: usize,
+) -> Result<StatementPage, ClientError> {
+    let result = reader.read_page(max_entry_count).await;
+    if matches!(result, Err(ClientError::Refused(Refusal::Pruned))) {
+        reader.count_entries_before(Timestamp(0)).await?;
+    }
+    result
 }

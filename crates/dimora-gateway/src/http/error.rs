@@ -65,7 +65,9 @@ impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
         let status = match error {
             ClientError::CursorBeyondEnd { .. } => StatusCode::BAD_REQUEST,
-            ClientError::Refused(Refusal::Pruned) => StatusCode::SERVICE_UNAVAILABLE,
+            ClientError::Refused(Refusal::Pruned) | ClientError::PeriodPruned { .. } => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             _ if error.kind() == ClientErrorKind::Refused => StatusCode::FORBIDDEN,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };

@@ -61,8 +61,13 @@ async fn search_by_date_needs_only_the_entries_of_its_period() {
     let error = count_entries_before(&quiet_bank, first_time)
         .await
         .unwrap_err();
-    assert!(
-        matches!(error, ClientError::Refused(Refusal::Pruned)),
-        "{error}"
-    );
+    let ClientError::PeriodPruned {
+        last_sequence: 8,
+        oldest_time,
+    } = error
+    else {
+        panic!("{error}");
+    };
+    let count = count_entries_before(&quiet_bank, oldest_time).await;
+    assert_eq!(count.unwrap(), 8);
 }

@@ -88,9 +88,16 @@ fn a_period_needs_none_of_the_pruned_entries() {
     let page = Gateway::start(&fixture, 2).get_json(&path, 200);
     assert_eq!(page["entries"][0]["sequence"], 9);
 
-    let run = export("--from 2020-01-01");
-    assert!(
-        run.code != 0 && run.stdout.is_empty() && run.stderr.contains("no longer stores"),
-        "{run:?}"
-    );
+    for selection in ["--from 2020-01-01", "--after 3", ""] {
+        let run = export(selection);
+        assert!(
+            run.code == 3 && run.stdout.is_empty() && run.stderr.contains("no longer stores"),
+            "{run:?}"
+        );
+        let (_, advice) = run.stderr.split_once("oldest usable `from` is ").unwrap();
+        let (oldest_time, advice) = advice.split_once(',').unwrap();
+        assert!(advice.ends_with("`after` is 8\n"), "{advice}");
+        check_period(&format!("--from {oldest_time}"), 2);
+    }
+    check_period("--after 8", 2);
 }
