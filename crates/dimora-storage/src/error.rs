@@ -66,6 +66,12 @@ pub enum StorageError {
     ArchiveAsDataDirectory,
     #[error("the archive directory is a data directory or a backup: correct the path")]
     NotAnArchive,
+    #[error(
+        "the archive directory has none of the segments that this node has archived: correct \
+         archive_directory or mount its disk; if the archive is lost, delete archive-list and \
+         archive-list.copy in the data directory"
+    )]
+    AbsentArchive,
     /// Holds the members as the directory's ledger lists them.
     #[error("the ledger or the cluster file lists another key for this node")]
     UnlistedKey(Arc<Directory>),

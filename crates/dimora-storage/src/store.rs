@@ -107,6 +107,9 @@ fn claim_directories(
     if let Some(owner) = owner.filter(|_| origin != Origin::Copy) {
         owner.check_stored_key(&committed, origin, cluster)?;
     }
+    if let (Origin::Own, Some(archive)) = (origin, &archive) {
+        ArchiveList::check_archive(&committed, archive)?;
+    }
     if let (Origin::OwnUnnamed, Some(archive)) = (origin, &archive) {
         ArchiveList::write_whole_list(directory, archive)?;
     }

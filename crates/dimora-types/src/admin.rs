@@ -134,7 +134,10 @@ pub enum AdminError {
     NoRetiringKey(NodeId),
     #[error("last_height must be at least {key_height}, where the key changed, and below {height}")]
     InvalidLastHeight { key_height: Height, height: Height },
-    #[error("last_view must be at least {key_view}, where the key changed, and below view {view}")]
+    #[error(
+        "last_view must be at least {key_view}, where the key changed, and below view {view}; \
+         `dimora node handover` on the master's primary starts a later view"
+    )]
     InvalidLastView { key_view: View, view: View },
     #[error(
         "the command has sequence number {actual}, and the next one was {expected}; \

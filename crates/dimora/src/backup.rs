@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
 use dimora_client::{Client, ClientConfig, read_wall_clock};
 use dimora_storage::{
@@ -82,8 +82,26 @@ impl Command {
 }
 
 impl CreateOptions {
+    /// A backup inside the data directory would be deleted with it after a restore.
+    fn check_target(&self) -> Result<()> {
+        let source = self.data_dir.canonicalize()?;
+        let target = std::path::absolute(&self.backup_dir)?;
+        let parent = target
+            .ancestors()
+            .skip(1)
+            .find_map(|it| it.canonicalize().ok());
+        ensure!(
+            !parent.is_some_and(|parent| parent.starts_with(&source)),
+            "{} is inside the data directory {}: choose another disk",
+            self.backup_dir.display(),
+            self.data_dir.display()
+        );
+        Ok(())
+    }
+
     async fn run(self, output: Output) -> CommandResult {
         let (cluster, source) = (self.cluster.load()?, open_source(&self.data_dir)?);
+        self.check_target()?;
         let mut options = BackupOptions {
             archive: self.archive.as_deref().map(open_source).transpose()?,
             ..BackupOptions::default()

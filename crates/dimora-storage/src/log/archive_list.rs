@@ -9,7 +9,7 @@ use dimora_types::Height;
 
 use super::SEGMENT_NAMES;
 use crate::directory::DataDirectory;
-use crate::error::{Result, tolerate_damage};
+use crate::error::{Result, StorageError, tolerate_damage};
 use crate::record::RecordFile;
 
 pub(crate) const ARCHIVE_LIST_NAME: &str = "archive-list";
@@ -43,6 +43,18 @@ impl ArchiveList {
         let found = read_fingerprints(archive)?.into_iter();
         let fingerprints: BTreeMap<_, _> = found.filter_map(|(key, it)| Some((key, it?))).collect();
         directory.write_value_with_copy(ARCHIVE_LIST_NAME, &fingerprints)
+    }
+
+    /// Refuses an `archive` without any listed segment. Writing to it would split the log over two
+    /// directories, and its peers may have pruned both parts.
+    pub fn check_archive(directory: &DataDirectory, archive: &DataDirectory) -> Result<()> {
+        let stored = tolerate_damage(directory.read_value_or_copy(ARCHIVE_LIST_NAME))?;
+        let listed: BTreeMap<Height, Fingerprint> = stored.unwrap_or_default();
+        let heights = archive.list_numbers(SEGMENT_NAMES)?;
+        if listed.is_empty() || heights.iter().any(|height| listed.contains_key(height)) {
+            return Ok(());
+        }
+        Err(StorageError::AbsentArchive)
     }
 
     pub fn open(directory: &DataDirectory, archive: &DataDirectory) -> Result<Self> {

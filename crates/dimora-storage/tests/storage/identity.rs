@@ -118,6 +118,31 @@ fn the_identity_of_an_archive_proves_no_data_directory() {
     }
 }
 
+#[test]
+fn an_archive_without_the_archived_segments_is_refused_until_the_list_is_deleted() {
+    let script = Script::new(30);
+    let [disk, archive, empty] = std::array::from_fn(|_| SimulatedDisk::default());
+    let open = |archive| open_as(&script, create_owner(1), &disk, Some(archive));
+    let mut store = open(&archive).unwrap();
+    script.advance_store(&mut store, 30);
+    let retention = Retention::Archive {
+        local_segment_count: 0,
+    };
+    let mut maintenance = Maintenance::new(store.reader.clone(), retention).unwrap();
+    while maintenance.process_sealed_segments().unwrap() {}
+    drop(maintenance);
+    drop(store);
+
+    let expected_files = read_files(&disk);
+    assert!(matches!(open(&empty), Err(StorageError::AbsentArchive)));
+    assert!(read_files(&disk) == expected_files && read_files(&empty).is_empty());
+    assert_eq!(open(&archive).unwrap().reader.get_first_height(), 1);
+    for name in ["archive-list", "archive-list.copy"] {
+        disk.remove_file(name).unwrap();
+    }
+    assert!(open(&empty).unwrap().reader.get_first_height() > 1);
+}
+
 /// Anyone can write a directory with a journal and an identity, but not the node's signature.
 #[test]
 fn a_directory_without_the_nodes_proof_is_restored_like_a_backup() {

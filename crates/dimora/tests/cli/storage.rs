@@ -63,6 +63,7 @@ fn a_running_nodes_backup_verifies_and_restores() {
     run("backup create node-0/data backup").expect_code(0);
     run("backup create node-0/data backup").expect_code(0);
     run("backup create node-0/data banks").expect_error(2, "must be empty");
+    run("backup create node-0/data node-0/data/a/b").expect_error(2, "inside the data directory");
     run("backup restore backup node-0/data").expect_error(2, "in use by another process");
     send();
 

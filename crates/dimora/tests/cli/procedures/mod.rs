@@ -50,8 +50,13 @@ fn run_procedures(runner: Runner) {
     // The backup is older than the key's revocation when it is restored.
     site.runner.run_block(&site.owners[3], "Back up", 0);
     replace_key(&site, 3);
+    restore_with_votes(&site, 3);
+    site.runner.run_block(&site.owners[3], "Recover", 0);
+    // This restore finds the `data.old` of the first.
     site.runner.run_block(&site.owners[3], "Restore", 0);
     site.runner.run_block(&site.owners[3], "Restore", 1);
+    let files = site.owners[3].run("ls /var/lib/dimora").expect_code(0);
+    assert!(!files.stdout.contains("data.old"), "{files:?}");
     move_node(&mut site, 2);
     recover_from_losses(&site);
 
@@ -168,6 +173,18 @@ fn move_node(site: &mut Site, node: usize) {
     site.owners[node] = new_machine;
     configure_pruning(site, node);
     site.revoke_node_key(node);
+}
+
+/// Runs every step of a restore that keeps the journal, except the final wait for all nodes.
+fn restore_with_votes(site: &Site, node: usize) {
+    let (runner, owner) = (&site.runner, &site.owners[node]);
+    let mut commands = runner.pages.use_block("Restore", 0).list_commands();
+    let block = (runner.pages).use_block("Restore while the ledger is stalled", 0);
+    commands.splice(2..2, block.list_commands());
+    commands.pop();
+    for command in commands {
+        runner.run_step(owner, owner, &command);
+    }
 }
 
 /// A power loss of all machines, and then the loss of one disk.

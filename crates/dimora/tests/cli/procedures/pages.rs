@@ -18,6 +18,7 @@ impl Block {
     /// Returns the shell commands, each with its continuation lines.
     pub fn list_commands(&self) -> Vec<String> {
         let text = self.text.replace("\\\n", "").replace("|\n", "|");
+        let text = text.replace("&&\n", "&&");
         text.lines().map(str::to_owned).collect()
     }
 }

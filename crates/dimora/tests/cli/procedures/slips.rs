@@ -7,7 +7,9 @@ use super::bank::Load;
 use super::machine::Machine;
 use super::runner::Runner;
 use super::site::Site;
-use super::{configure_pruning, found_cluster, wait_until_first_segment_is_removed};
+use super::{
+    configure_pruning, found_cluster, restore_with_votes, wait_until_first_segment_is_removed,
+};
 use crate::fixture::wait_until;
 
 fn wait_for_status_text(site: &Site, expected: &str) {
@@ -23,6 +25,17 @@ fn read_metrics(machine: &Machine) -> String {
     response.body_mut().read_to_string().unwrap()
 }
 
+/// Only a log from block 1 can replace the id log.
+fn damage_id_log(owner: &Machine) {
+    owner.run("systemctl stop dimora").expect_code(0);
+    let path = owner.get_path("/var/lib/dimora/data/ids-000000000000.pages");
+    let mut content = fs::read(&path).unwrap();
+    let index = content.len() / 2;
+    content[index] ^= 1;
+    fs::write(path, content).unwrap();
+    owner.run("systemctl start dimora").expect_code(0);
+}
+
 #[test]
 fn node_whose_peers_have_pruned_is_restored_from_another_owners_backup() {
     let site = Site::new(Runner::new(false));
@@ -32,14 +45,7 @@ fn node_whose_peers_have_pruned_is_restored_from_another_owners_backup() {
     let load = Load::start(&site.banks);
     wait_until_first_segment_is_removed(&site, &[0, 1, 2, 3]);
 
-    // Only a log from block 1 can replace the id log.
-    owners[3].run("systemctl stop dimora").expect_code(0);
-    let path = owners[3].get_path("/var/lib/dimora/data/ids-000000000000.pages");
-    let mut content = fs::read(&path).unwrap();
-    let index = content.len() / 2;
-    content[index] ^= 1;
-    fs::write(path, content).unwrap();
-    owners[3].run("systemctl start dimora").expect_code(0);
+    damage_id_log(&owners[3]);
     wait_for_status_text(&site, "restore this node from a newer backup");
     let status = site
         .ann
@@ -51,6 +57,31 @@ fn node_whose_peers_have_pruned_is_restored_from_another_owners_backup() {
     runner.run_block(&owners[3], "Restore", 0);
     // Every quorum now needs the restored node.
     owners[1].run("systemctl stop dimora").expect_code(0);
+    load.stop_and_check();
+}
+
+#[test]
+fn two_damaged_nodes_that_keep_their_votes_end_the_stall_by_a_restore() {
+    let site = Site::new(Runner::new(false));
+    let Site { runner, owners, .. } = &site;
+    found_cluster(&site);
+    (0..4).for_each(|node| configure_pruning(&site, node));
+    let load = Load::start(&site.banks);
+    wait_until_first_segment_is_removed(&site, &[0, 1, 2, 3]);
+    owners[2..].iter().for_each(damage_id_log);
+    wait_for_status_text(&site, "restore this node from a newer backup");
+    // They would go on voting until they are far behind.
+    for owner in &owners[2..] {
+        owner.run("systemctl stop dimora").expect_code(0);
+    }
+    wait_for_status_text(&site, "the ledger is stalled");
+
+    runner.run_block(&owners[0], "Back up", 0);
+    for node in [2, 3] {
+        owners[0].send_file("/srv/dimora-backup", &owners[node], "/srv/dimora-backup");
+        restore_with_votes(&site, node);
+    }
+    runner.run_block(&owners[3], "Recover", 0);
     load.stop_and_check();
 }
 
