@@ -31,6 +31,7 @@ tests of the CLI now have every receipt's header signed again.
 | a start with a key that only the ledger refuses has migrated, restored or created the directory | `owner_key::*`; `node_replacement` in the CLI | a logged key change that succeeds lets the new key start | fixed: the key is checked against the checkpoint first. A key command after the checkpoint is executed in a scratch directory, since only execution shows whether it succeeds. A node that executes the replacement of its key writes a checkpoint, so an ordinary start need not read the log twice |
 | a repeated backup of a pruned log replaces intact history | `backup::a_damaged_history_*`: a damaged run, a run that the node has dropped, and both copies of `history` | the same source without damage; a new directory; a backup from block 1 | fixed: it is refused. Keeping the earlier history would not help, since a restore follows the running hashes back from the newest entry |
 | a backup from block 1 takes a damaged run and then fails `verify ledger` | the same test | | fixed: it leaves the history out |
+| the same for a damaged id log or evidence file, after which `--skip-verification` failed too | `backup::a_damaged_id_log_*` | | fixed: it leaves out that evidence, or the checkpoint with its id log |
 | a repair drops intact certificates: those of the previous segment's last blocks, and those of the blocks that it fetches | `headers::a_repair_keeps_*`, with a peer that has none | | fixed. It was a second cause of failed renewals |
 | `staged-*` files stay after SIGKILL | `backup::a_backup_that_is_killed_*`, `a_start_removes_*` | | the next backup or restore removed them already, and now a start does too. Unnamed files would leave nothing, but need a descriptor for each of thousands of segments, and NFS has none |
 

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{ClusterFile, Height, Timestamp};
 
 use super::manifest::{MANIFEST_NAME, Manifest, check_completeness, read_manifest};
-use super::source::Source;
+use super::source::{Source, has_copy};
 use super::space::check_space;
 use crate::directory::DataDirectory;
 use crate::disk::Disk;
@@ -19,7 +19,6 @@ use crate::error::{IoContext, Result, StorageError};
 use crate::identity::IDENTITY_NAME;
 use crate::log::SEGMENT_NAMES;
 use crate::reader::BACKUP_TIME_NAMES;
-use crate::record::RecordFile;
 use crate::staging::{RetiredFiles, Staging, is_uncommitted, open_committed};
 use crate::state::retry_read;
 
@@ -84,6 +83,7 @@ pub fn create_backup(
     let earlier_heights = target.list_numbers(SEGMENT_NAMES)?;
     let earlier_end = earlier.as_ref().map_or(0, |manifest| manifest.last_height);
     let mut source = retry_read(|| Source::open(&directory, cluster, options, &earlier_heights))?;
+    source.check_id_log(&target)?;
     source.check_history(&target)?;
 
     let mut manifest = Manifest {
@@ -96,10 +96,7 @@ pub fn create_backup(
         .map(|height| SEGMENT_NAMES.format_name(*height))
         .collect();
     for (name, file) in source.list_state_files(&directory)? {
-        let is_same = |other: &RecordFile| {
-            other.salt == file.salt && other.get_size().ok() == file.get_size().ok()
-        };
-        if target.open_file(&name).is_ok_and(|other| is_same(&other)) {
+        if has_copy(&target, &name, &file) {
             kept_names.push(name);
         } else {
             new_files.push((name, file));
@@ -128,7 +125,6 @@ pub fn create_backup(
         check_cancellation(&options.is_cancelled)?;
         staging.files.copy_file_as(file, name)?;
     }
-    source.check_id_log(&staging.files)?;
     source.write_checkpoints(&staging.files)?;
     for name in staging.files.list_files()? {
         let size_bytes = staging.files.open_file(&name)?.get_size()?;

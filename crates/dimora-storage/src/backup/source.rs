@@ -1,11 +1,12 @@
 //! The files of a data directory that a backup copies, as they were at one moment.
 
-use dimora_types::{ClusterFile, Height};
+use dimora_types::{ClusterFile, Evidence, Height};
 
 use super::create::check_cancellation;
 use super::{BackupOptions, BackupScope};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
+use crate::ids::PageFile;
 use crate::index::Run;
 use crate::log::{LogReader, SegmentScan};
 use crate::record::RecordFile;
@@ -95,7 +96,9 @@ impl Source {
         }
         for view in directory.list_numbers(EVIDENCE_NAMES)? {
             let name = EVIDENCE_NAMES.format_name(view);
-            files.extend(tolerate_damage(directory.open_file(&name))?.map(|file| (name, file)));
+            if tolerate_damage(directory.read_value::<Evidence>(&name))?.is_some() {
+                files.push((name.clone(), directory.open_file(&name)?));
+            }
         }
         Ok(files)
     }
@@ -170,16 +173,18 @@ impl Source {
         Ok(())
     }
 
-    /// Checks the files of the id log that have been copied to `target`, unless the backup starts at
-    /// block 1, from which a restore derives them.
-    pub fn check_id_log(&self, target: &DataDirectory) -> Result<()> {
-        if self.get_first_height() == 1 {
-            return Ok(());
+    /// Checks the files of the id log that `earlier` lacks. From block 1 a restore derives the state, so
+    /// a checkpoint with a damaged id log is left out.
+    pub fn check_id_log(&mut self, earlier: &DataDirectory) -> Result<()> {
+        let page_files = self.state.iter().flat_map(|state| &state.page_files);
+        let checked = page_files
+            .filter(|pages| !has_copy(earlier, &pages.file.name, &pages.file))
+            .try_for_each(PageFile::verify_digest);
+        if self.get_first_height() > 1 {
+            return checked;
         }
-        for pages in self.state.iter().flat_map(|state| &state.page_files) {
-            if target.contains_file(&pages.file.name)? {
-                pages.verify_copy(target)?;
-            }
+        if tolerate_damage(checked)?.is_none() {
+            self.state = None;
         }
         Ok(())
     }
@@ -194,4 +199,10 @@ impl Source {
         }
         Ok(())
     }
+}
+
+/// Returns true if the file `name` in `backup` is a whole copy of `file`.
+pub(super) fn has_copy(backup: &DataDirectory, name: &str, file: &RecordFile) -> bool {
+    let copy = backup.open_file(name);
+    copy.is_ok_and(|it| it.salt == file.salt && it.get_size().ok() == file.get_size().ok())
 }

@@ -53,16 +53,6 @@ impl PageFile {
         }
     }
 
-    /// Like [`Self::verify_digest`], for the copy of this file in `directory`.
-    pub fn verify_copy(&self, directory: &DataDirectory) -> Result<()> {
-        let file = directory.open_file(&self.file.name)?;
-        Self {
-            file,
-            ..self.clone()
-        }
-        .verify_digest()
-    }
-
     pub(super) fn get_offset(&self, page_number: u64) -> u64 {
         FILE_HEADER_BYTES + (page_number - self.pages.start) * PAGE_RECORD_BYTES as u64
     }

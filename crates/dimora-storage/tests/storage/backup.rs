@@ -245,9 +245,13 @@ fn a_damaged_id_log_never_replaces_that_of_an_earlier_snapshot() {
     assert!(error.to_string().starts_with(&name), "{error}");
     assert!(read_files(&snapshot) == files);
 
-    let backup = SimulatedDisk::default();
-    write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
-    restore_disk(&script, &backup, true).unwrap();
+    // From block 1 the backup leaves out what is damaged, so it verifies and restores.
+    flip_bit(&disk, "evidence-000000000000.dat", 80);
+    let backup = copy_disk(&script, &disk, BackupScope::Full);
+    for checks_every_block in [true, false] {
+        let (restored, _) = restore_disk(&script, &backup, checks_every_block).unwrap();
+        script.check_reads(&script.open_store(&restored).unwrap().reader);
+    }
 }
 
 /// Without block 1 nothing can rebuild the history either.
