@@ -119,7 +119,7 @@ That leaves 0.43 s for each of three successors, of which the complaints and vot
 
 - **Full lanes on a starved host.** With 13 processes on 3.6 cores in all, `keep-full-lanes` had a median wait of 5 s, and the
   correct master resigned. The share measures only the executor and has a minimum, and the hostile lanes also cost signature checks
-  and hashing on the same cores. The attack was not separated from the host's load.
+  and hashing on the same cores. [The rate limit](lane-rate.md) followed from that.
 - **Accusers that stayed in `catching_up`.** Four nodes with `accuse` and `throttle` for 150 s never left `voting` in the simulator,
   nor in two real runs of `96ac404` at up to 2,000 requests/s. The likely cause is outside the core: each invalid message costs its
   sender 20 ms of a link budget of 80 ms per second, an accuser sends up to 40 per second, and so its own fetches wait behind them.

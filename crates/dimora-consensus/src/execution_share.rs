@@ -47,6 +47,11 @@ impl ExecutionShare {
         self.min_operation_count * MAX_SHARE_MULTIPLE
     }
 
+    /// Returns for how long the oldest unexecuted block has been with the executor.
+    pub fn get_delay(&self, uptime: Duration) -> Duration {
+        (self.arrivals.front()).map_or(Duration::ZERO, |(_, at)| uptime - *at)
+    }
+
     /// Samples the executor's queue, which holds the blocks above `executed_height` up to
     /// `durable_height`. Returns the share. `greatest_count` is what the busiest lane has outstanding.
     pub fn update_share(
@@ -61,7 +66,7 @@ impl ExecutionShare {
         }
         self.arrivals
             .retain(|(height, _)| *height > executed_height);
-        let delay = (self.arrivals.front()).map_or(Duration::ZERO, |(_, at)| uptime - *at);
+        let delay = self.get_delay(uptime);
         self.least_delay = self.least_delay.min(delay);
         if uptime >= self.period_started_at + PERIOD {
             let count = if self.least_delay > TARGET_DELAY {

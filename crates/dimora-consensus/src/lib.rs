@@ -16,6 +16,7 @@ mod flow_control;
 mod instance;
 mod journal;
 mod lane;
+mod lane_rate;
 mod outbox;
 mod peers;
 mod processes;

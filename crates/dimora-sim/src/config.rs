@@ -18,6 +18,8 @@ pub struct SimulationConfig {
     pub store: StoreOptions,
     /// A group commit takes from half to one and a half times this long.
     pub disk_latency: Duration,
+    /// Added to a group commit for each byte of its batches.
+    pub disk_time_per_byte: Duration,
     /// Verifying a batch, or executing a block, takes up to this long.
     pub processing_latency: Duration,
     /// Added to the execution of a block for each of its transfers.
@@ -44,6 +46,7 @@ impl SimulationConfig {
                 ..StoreOptions::default()
             },
             disk_latency: Duration::from_millis(1),
+            disk_time_per_byte: Duration::ZERO,
             processing_latency: Duration::from_millis(1),
             execution_time_per_transfer: Duration::ZERO,
             poll_delay: Duration::ZERO,

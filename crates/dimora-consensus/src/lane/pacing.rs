@@ -9,9 +9,13 @@ use dimora_types::{Height, SignedBatch};
 
 use super::Lane;
 use super::store::compute_batch_size;
+use crate::lane_rate::RateAccount;
 
 /// A certified batch counts as held by the master between one and two of these later.
 const HOLD_INTERVAL: Duration = Duration::from_millis(500);
+
+/// For the rate limit, a batch has at least one operation per this many bytes.
+const MAX_OPERATION_BYTES: usize = 256;
 
 /// What batches cost in memory and in execution.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,18 +50,24 @@ pub struct Pacing {
     /// The load as last measured, and that of the batches acked since.
     outstanding: Load,
     pub limit: Load,
+    pub rate_account: RateAccount,
     /// The certified heights at the last two samples, oldest first.
     sampled_heights: [Height; 2],
     sampled_at: Duration,
 }
 
 impl Pacing {
-    /// A batch passes if the lane is below both limits, so that no size of batch is blocked for good.
+    /// A batch passes if the lane is below all limits, so that no size of batch is blocked for good.
     pub(super) fn try_charge_batch(&mut self, batch: &Arc<SignedBatch>) -> bool {
         let has_room = self.outstanding.bytes < self.limit.bytes
-            && self.outstanding.operation_count < self.limit.operation_count;
+            && self.outstanding.operation_count < self.limit.operation_count
+            && self.rate_account.has_credit();
         if has_room {
-            self.outstanding = self.outstanding.add_load([batch].into_iter().collect());
+            let load: Load = [batch].into_iter().collect();
+            self.outstanding = self.outstanding.add_load(load);
+            let operation_count =
+                (batch.payload_bytes() / MAX_OPERATION_BYTES).max(load.operation_count);
+            self.rate_account.charge_operations(operation_count);
         }
         has_room
     }

@@ -23,6 +23,10 @@ const TARGET_BATCH_BYTES: usize = 256 << 10;
 /// request, and a view needs no commit to end (T4).
 const MAX_EVIDENCE_BYTES: usize = 16 << 20;
 
+/// The part of a certificate's or a write's delay that is not a queue. By withholding their acks, f nodes
+/// can add the round trip to the farthest correct node.
+const DELAY_ALLOWANCE: Duration = Duration::from_millis(100);
+
 #[derive(Debug, Default)]
 pub struct AdmissionQueue {
     requests: VecDeque<Arc<SignedRequest>>,
@@ -123,6 +127,20 @@ impl Replica {
                 operation_count: (share + held_count).min(self.execution_share.get_max_share()),
             };
         }
+        self.limit_lane_rates();
+    }
+
+    /// The time to this node's own certificates covers its links, and its peers' disks and verifiers.
+    fn limit_lane_rates(&mut self) {
+        let uptime = self.now.uptime;
+        let delay = (self.congestion.get_queueing_delay(uptime))
+            .max(self.commits.get_wait(uptime))
+            .saturating_sub(DELAY_ALLOWANCE)
+            .max(self.execution_share.get_delay(uptime));
+        let lanes = self.lanes.iter_mut();
+        let mut accounts: Vec<_> = lanes.map(|lane| &mut lane.pacing.rate_account).collect();
+        self.lane_rate
+            .update_accounts(&mut accounts, self.node.index(), delay, uptime);
     }
 
     pub(super) fn release_held_resends(&mut self) {

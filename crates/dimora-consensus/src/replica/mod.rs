@@ -52,6 +52,7 @@ use crate::delivery::Delivery;
 use crate::execution_share::ExecutionShare;
 use crate::instance::Instance;
 use crate::lane::Lane;
+use crate::lane_rate::LaneRate;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::replacement::Replacement;
@@ -93,6 +94,7 @@ pub struct Replica {
     resends: resends::Resends,
     verification: verification::VerificationDuty,
     execution_share: ExecutionShare,
+    lane_rate: LaneRate,
     fork_detector: epochs::ForkDetector,
     proposer: agreement::Proposer,
     view_changes: view_change::ViewChangeState,

@@ -15,6 +15,7 @@ use crate::execution_share::ExecutionShare;
 use crate::instance::Instance;
 use crate::journal::JournalRecord;
 use crate::lane::{Lane, StoredBatch, Verification};
+use crate::lane_rate::LaneRate;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::replacement::Replacement;
@@ -88,6 +89,7 @@ impl Replica {
             resends: resends::Resends::new(node_count),
             verification: verification::VerificationDuty::new(node_count),
             execution_share: ExecutionShare::new(config.lane_budget_bytes),
+            lane_rate: LaneRate::new(config.lane_budget_bytes),
             fork_detector: Default::default(),
             proposer: agreement::Proposer::new(committee.instance_count(), cut_policy),
             view_changes: view_change::ViewChangeState::new(committee.instance_count()),

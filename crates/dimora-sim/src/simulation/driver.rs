@@ -140,7 +140,9 @@ impl Simulation {
                     self.check_stored_block(host, block)?;
                 }
                 let latency = self.config.disk_latency;
-                let delay = latency / 2 + self.random.draw_up_to(latency);
+                let byte_count: usize = writes.batches.iter().map(|it| it.payload_bytes()).sum();
+                let transfer_time = self.config.disk_time_per_byte * byte_count as u32;
+                let delay = latency / 2 + self.random.draw_up_to(latency) + transfer_time;
                 let time = self.now + delay + self.hosts[host].conditions.disk_delay;
                 self.schedule_task(
                     host,

@@ -16,7 +16,7 @@ const SCALE: u32 = 100;
 
 /// Admits a request at one correct node only. A busy bank's client resends just a few of its requests.
 #[derive(Clone, Default)]
-struct DropResends(Arc<Mutex<BTreeSet<Digest>>>);
+pub struct DropResends(Arc<Mutex<BTreeSet<Digest>>>);
 
 impl Behavior for DropResends {
     fn filter_request(&mut self, request: &Arc<SignedRequest>, _: &mut Context) -> bool {

@@ -12,6 +12,7 @@ mod evidence;
 mod fetch_preemption;
 mod forged_logs;
 mod framing;
+mod full_lanes;
 mod held_lanes;
 mod hidden_tips;
 mod hostile_nodes;

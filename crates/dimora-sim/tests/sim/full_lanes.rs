@@ -1,0 +1,82 @@
+//! The limit on each lane's rate: it slows lanes that fill the disks, and spares a busy correct lane.
+
+use std::time::Duration;
+
+use dimora_sim::adversary::coalition::{Strategy, Tactic};
+use dimora_sim::{Fault, Load, Simulation, SimulationConfig};
+use dimora_types::NodeId;
+
+use crate::held_lanes::DropResends;
+use crate::support::*;
+
+/// Sizes and rates are divided by this, and the costs of a byte and of a transfer are multiplied by it.
+const SCALE: u32 = 50;
+const TRANSFERS_PER_REQUEST: u64 = 10;
+
+fn build_config() -> SimulationConfig {
+    let mut config = SimulationConfig::new(1, 7);
+    config.consensus.lane_budget_bytes /= SCALE as usize;
+    config
+}
+
+fn build_load(transfers_per_s: u32) -> Load {
+    Load {
+        size: TRANSFERS_PER_REQUEST..=TRANSFERS_PER_REQUEST,
+        ..Load::new(f64::from(transfers_per_s / SCALE) / TRANSFERS_PER_REQUEST as f64)
+    }
+}
+
+fn start_coalition(simulation: &mut Simulation, tactic: Tactic) {
+    simulation.start_fault(Fault::Coalition {
+        members: vec![NodeId(5), NodeId(6)],
+        strategy: Strategy {
+            tactics: vec![tactic],
+            terms: Vec::new(),
+        },
+    });
+    let filter = DropResends::default();
+    for node in simulation.get_correct_nodes() {
+        add_behavior(simulation, node, filter.clone());
+    }
+}
+
+/// The disks write 5 MB/s, of which the banks need about half. The executor has no queue.
+#[test]
+fn hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound() -> TestResult {
+    let mut config = build_config();
+    config.disk_time_per_byte = from_s(1) * SCALE / 5_000_000;
+    let mut simulation = Simulation::new(config);
+    simulation.start_load(build_load(40_000));
+    simulation.run_for(from_s(2))?;
+    start_coalition(&mut simulation, Tactic::FillLane);
+    simulation.start_attack_checks(from_ms(4200));
+    simulation.run_for(from_s(20))?;
+    let blocks = simulation.history().blocks();
+    let transfer_count: u64 = blocks.map(|block| block.transfer_count() as u64).sum();
+    let record = simulation.record();
+    assert!(transfer_count > 2 * TRANSFERS_PER_REQUEST * record.completions.len() as u64);
+    assert!(record.replacements.is_empty());
+    Ok(())
+}
+
+/// One bank sends 100,000 transfers/s, six times the least limit, to an executor that does 125,000.
+#[test]
+fn withheld_acks_do_not_throttle_a_correct_lane_that_has_most_of_the_capacity() -> TestResult {
+    let mut config = build_config();
+    config.execution_time_per_transfer = Duration::from_micros(8) * SCALE;
+    let mut simulation = Simulation::new(config);
+    simulation.start_load(Load {
+        payers: Some(1..=1),
+        ..build_load(100_000)
+    });
+    simulation.run_for(from_s(2))?;
+    start_coalition(&mut simulation, Tactic::HideAcks);
+    simulation.start_attack_checks(from_s(1));
+    simulation.run_for(from_s(15))?;
+    // A bank whose lane is throttled moves from one entry node to the next.
+    let completions = &simulation.record().completions;
+    let last_lane = completions.last().unwrap().lane;
+    let lane_request_count = completions.iter().filter(|it| it.lane == last_lane).count();
+    assert!(lane_request_count > completions.len() * 9 / 10);
+    Ok(())
+}
