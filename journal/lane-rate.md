@@ -70,6 +70,21 @@ A tenth needs 10 s to go from 130,000 to the minimum (computed), and the longest
 the steep decrease stays where there are banks to protect. A bulk load beside the peak still pays for it. Real runs of this case were too noisy
 to read: 52,000 / 34,000 and 22,000 / 24,000 served, without / with a decrease of a half.
 
+## The final code
+
+On the separate machines at 40,000 requests/s, in one run: longest wait 3.0 s, median 0.52 to 0.59 s, 565,000 executed transfers/s.
+
+The 4-node runs at 3,000 requests/s found no quiet host again. The nodes got 0.6 to 0.9 cores in all, and the control needs 1.3.
+
+| longest wait | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| no attack | 5.8 s | 22 s | 3.1 s |
+| attack, without the limit | 21 s | 30 s | 26 s |
+| attack, with it | 15 s | 30 s | 29 s |
+
+The nodes wrote 0.6 GB instead of 1.0 to 1.6, so the limit acted, but the waits did not fall. At this load the decrease is a tenth, so the
+2.9 s above is not shown for the final code.
+
 ## Open
 
 - A node with a light lane still refuses banks at four times a queue's target. Without that rule, a hostile lane full of uncertified
