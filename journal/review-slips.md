@@ -48,3 +48,4 @@ hostile nodes cannot raise it above every correct node's bound.
 - `backup create` does not read what it keeps, so it succeeds over a flipped bit in the earlier backup. `verify ledger` finds that.
 - `status` reports a node's oldest block, and not a gap after it, as when segments are removed from an archive by hand.
 - The upgrade of nodes that have pruned was not tried, since 96ac404 prunes only whole segments of 128 MiB.
+- For its first few seconds, a node whose peers have pruned its next block shows as `voting`, and `status --wait` succeeds.
