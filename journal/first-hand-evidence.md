@@ -72,3 +72,15 @@ A proof is now redundant only if the node has also voted. Test `handover_complet
 A forged snapshot of height 0 was restored, since no certificate covers that height, and the node then
 executed block 1 on false balances. The decoder now compares such a snapshot with the cluster file's opening
 state. Test `no_altered_snapshot_of_height_0_...`.
+
+## Second reading of changed tests
+
+| change since the release | verdict |
+|---|---|
+| the final audit let any node that had lost data lack early blocks | weaker; now only in runs that restore a snapshot |
+| the limit on a node's failed evidence was pinned to rule version 1 | weaker; version 2 has its own test now |
+| the simulated bank reaches f+1 nodes after 800 ms | easier from 7 nodes on, and the client's slowest schedule. The client resends only four requests at a time, which is not modelled |
+| blame is excused at a node with old keys, whatever the message | weaker, but only after a key change, which no run had before |
+| result code rows are compared in any order | the order is no longer checked; the rows are |
+| `OneChain` from counted proposals, and the wider `Memory` | new checks, so no loss; both are below the letter of their invariants |
+| conflicts, `EarlySequence`, the 15 s margin, page counts, vote events, endorsement causes | as strict |

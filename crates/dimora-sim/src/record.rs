@@ -27,6 +27,8 @@ pub struct Record {
     /// The numbers of backups and snapshots that were installed, and that were refused.
     pub restore_count: u64,
     pub refused_backup_count: u64,
+    /// True once a node has been given a snapshot, which lacks the earlier blocks.
+    pub has_snapshot: bool,
     /// The number of blocks that a node stored on the word of a key whose revocation it had missed.
     pub forged_block_count: u64,
     /// Each halt that the checks allow.

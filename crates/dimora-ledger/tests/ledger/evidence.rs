@@ -313,3 +313,32 @@ fn endorsements_of_a_handover_do_not_count_for_complaints() {
     submit_evidence(&mut fixture, 1, &handover);
     assert_eq!(end_view(&mut fixture), None);
 }
+
+#[test]
+fn a_block_verifies_no_more_evidence_of_a_node_after_two_failures() {
+    let mut fixture = Fixture::new();
+    let sign_submission = |node, evidence: &Evidence| {
+        let operation = Operation::RecordEvidence(endorse_evidence(&fixture, node, evidence));
+        (fixture.cluster).sign_request(Submitter::Node(NodeId(node)), &operation)
+    };
+    let [first, second] = [1, 2].map(|signer| build_evidence(&fixture, 0, signer));
+    let valid = build_evidence(&fixture, 0, 0);
+    let submissions = [
+        (1, &first),
+        (1, &second),
+        (1, &valid),
+        (2, &first),
+        (2, &valid),
+    ];
+    let requests = submissions.map(|(node, evidence)| sign_submission(node, evidence));
+    assert_eq!(
+        fixture.execute_block(requests.to_vec()),
+        [
+            INVALID,
+            INVALID,
+            INVALID,
+            INVALID,
+            Outcome::EvidenceRecorded
+        ]
+    );
+}

@@ -4,7 +4,6 @@ use dimora_storage::{HistoryPage, StorageError};
 use dimora_types::{HistoryRange, MAX_PAGE_ENTRY_COUNT, NodeId};
 
 use super::Simulation;
-
 use crate::violation::{CheckResult, Property, Violation, require};
 
 impl Simulation {
@@ -30,7 +29,7 @@ impl Simulation {
             return Ok(());
         };
         // A node that has started on a snapshot lacks the earlier blocks.
-        let first_height = if host.has_lost_data {
+        let first_height = if host.has_lost_data && self.record.has_snapshot {
             process.reader.get_first_height()
         } else {
             1

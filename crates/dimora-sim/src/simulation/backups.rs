@@ -25,6 +25,7 @@ impl Simulation {
             && !self.hosts[restore.source.index()].is_faulty;
         self.damage_disk(node, DiskDamage::Wipe);
         self.update_cluster_file(node);
+        self.record.has_snapshot |= restore.is_snapshot;
         let result = self.install_backup(node, source, restore);
         self.print_trace(format_args!("node {node}: {restore:?}: {result:?}"));
         match result {
