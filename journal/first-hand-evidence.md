@@ -67,6 +67,11 @@ A handover never completed, and no later one could in that view. Starting nodes 
 and lost power before they could sign their votes. Each then repeated the proof, and ignored it as known.
 A proof is now redundant only if the node has also voted. Test `handover_completes_although_...`.
 
+## Seed 104209
+
+With a lane budget of 10 KB, a correct lane stopped for good after several quick view ends. Admitting the
+batch above the certified tip into a full lane, as the only change, makes the seed pass.
+
 ## Seed 107764
 
 A forged snapshot of height 0 was restored, since no certificate covers that height, and the node then
