@@ -97,9 +97,13 @@ fn build_node_messages() -> Vec<NodeMessage> {
         Ok(Answer::History(
             store.entries.into_values().flatten().collect(),
         )),
-        Ok(Answer::Evidence(build_evidence())),
         Err(Refusal::Malformed("cause".to_owned())),
     ];
+    let evidence = build_evidence();
+    let evidence_pages = evidence
+        .chunks(MAX_PAGE_EVIDENCE_COUNT)
+        .map(|page| Ok(Answer::Evidence(page.to_vec())));
+    let results = results.into_iter().chain(evidence_pages);
     let receipts =
         receipts
             .into_iter()
