@@ -138,12 +138,13 @@ impl UpdateChain {
     }
 }
 
-/// A registration and a change of the node table leave a trace in the members for good.
+/// A registration and a change of the node table leave a trace in the members for good. A change of
+/// the operators is final too, or else removed ones could sign a command that follows an earlier update.
 fn is_reversible(action: &AdminAction) -> bool {
-    use AdminAction::{ResumeBank, SetBankKey, SetOperators, SuspendBank};
+    use AdminAction::{ResumeBank, SetBankKey, SuspendBank};
     matches!(
         action,
-        SuspendBank { .. } | ResumeBank { .. } | SetBankKey { .. } | SetOperators(_)
+        SuspendBank { .. } | ResumeBank { .. } | SetBankKey { .. }
     )
 }
 

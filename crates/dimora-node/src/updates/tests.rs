@@ -1,7 +1,7 @@
 use dimora_ledger::testing::{TestCluster, derive_test_key};
 use dimora_types::{
     AdminAction, BankId, ClusterFile, ClusterSpec, ClusterUpdate, ExecutedCommand, NodeId,
-    Operation, SecretKey, SignedCommand, Submitter,
+    Operation, OperatorSet, SecretKey, SignedCommand, Submitter,
 };
 
 use super::log::{LedgerReport, UpdateLog};
@@ -185,4 +185,22 @@ fn a_list_that_skips_a_key_change_continues_no_file_that_has_it() {
         let error = current.extend(updates).unwrap_err().to_string();
         assert!(error.contains("an earlier update is missing"), "{error}");
     }
+}
+
+/// One hostile node, a stolen node key whose revocation the file lacks, and removed operators.
+#[test]
+fn removed_operators_cannot_continue_a_file_from_before_their_removal() {
+    let prove = |commands: &[SignedCommand]| {
+        let [mut first, second] = [2, 3].map(|index| start_node(index, commands, commands, &[]));
+        first.merge_pending(second.pending());
+        assert_eq!(list_proven(&first), commands);
+        first.cluster().clone()
+    };
+    let keys = vec![SecretKey::from_seed([8; 32]).public_key()];
+    let removal = AdminAction::SetOperators(OperatorSet { keys, threshold: 1 });
+    let fork = prove(&[suspend_bank(1_000_000, 1)]);
+    prove(&[suspend_bank(1, 2)]).extend(fork.updates()).unwrap();
+    let result = prove(&[sign_command(1, removal)]).extend(fork.updates());
+    let error = result.map(|_| ()).unwrap_err().to_string();
+    assert!(error.contains("an earlier update is missing"), "{error}");
 }
