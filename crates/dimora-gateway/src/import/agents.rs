@@ -26,6 +26,8 @@ pub enum Party {
 pub enum AliasKind {
     Bic,
     MemberId,
+    /// May be a customer's name, so it is looked up in the cluster file and never sent to a node.
+    FreeText,
     Other,
 }
 
@@ -42,6 +44,17 @@ pub struct AgentCheck {
 }
 
 impl AgentCheck {
+    /// Returns the check that `text` names no other member than `party`, if it could name one.
+    pub fn for_free_text(field: &'static str, party: Party, text: &str) -> Option<Self> {
+        Some(Self {
+            party,
+            field,
+            kind: AliasKind::FreeText,
+            alias: text.parse().ok()?,
+            is_required: false,
+        })
+    }
+
     fn is_satisfied(&self, expected: &Bank, actual: Option<BankId>) -> bool {
         let Some(actual) = actual else {
             // A bank without a registered member id cannot contradict one.
@@ -98,6 +111,7 @@ impl Agents {
             let others = unknown_payees.collect();
             return Err(Problem::UnknownPayees { payee, others }.at(location).into());
         }
+        let cluster = banks.client().cluster();
         let mut checks: Vec<_> = self.checks.iter().collect();
         checks.sort_by_key(|(_, position)| **position);
         for (check, position) in checks {
@@ -110,7 +124,14 @@ impl Agents {
                 alias: check.alias.clone(),
                 source,
             })?;
-            if !check.is_satisfied(&expected, members.get(&check.alias).copied()) {
+            let actual = match check.kind {
+                AliasKind::FreeText => {
+                    let bank = cluster.directory().find_bank(check.alias.as_str());
+                    bank.map(|bank| bank.id)
+                }
+                _ => members.get(&check.alias).copied(),
+            };
+            if !check.is_satisfied(&expected, actual) {
                 let problem = Problem::OtherAgent {
                     field: check.field,
                     alias: check.alias.to_string(),
@@ -128,7 +149,8 @@ impl Agents {
         &self,
         banks: &BankResolver,
     ) -> Result<HashMap<Label, BankId>, SubmissionError> {
-        let checked_aliases = self.checks.keys().map(|check| &check.alias);
+        let checks = (self.checks.keys()).filter(|check| check.kind != AliasKind::FreeText);
+        let checked_aliases = checks.map(|check| &check.alias);
         let aliases: BTreeSet<_> = self.payees.keys().chain(checked_aliases).cloned().collect();
         let look_up = |alias: Label| async move {
             match banks.find_bank_id(alias.as_str()).await {

@@ -70,18 +70,33 @@ pub fn parse_text_id(text: &str) -> Result<TransferId, Problem> {
     });
     let is_formula = (text.strip_prefix('=')).is_some_and(|it| it.contains('"') || is_digits(it));
     let is_error_value = text.starts_with("##")
+        || text.strip_prefix("Err:").is_some_and(is_digits)
         || (text.starts_with('#') && (text.ends_with(['!', '?']) || text == "#N/A"));
     let is_invisible = |it: char| {
         it.is_control()
             || matches!(it, '\u{a0}' | '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202f}')
             || matches!(it, '\u{2060}'..='\u{2069}' | '\u{feff}' | '\u{fffd}')
     };
+    let is_null = matches!(
+        text,
+        "NULL" | "null" | "NaN" | "nan" | "None" | "undefined" | "N/A" | "<NA>" | "\\N"
+    );
+    // UTF-8 that was read as Windows-1252, as in `Ã¼` for `ü`.
+    let is_misdecoded = text.contains("â€")
+        || (text.split(['Â', 'Ã']).skip(1)).any(|rest| {
+            rest.starts_with(|it| matches!(it, '\u{a1}'..='\u{bf}' | '„' | 'œ' | 'Ÿ' | '‰'))
+        });
+    let has_typographic_dash =
+        text.contains(|it| matches!(it, '\u{2010}'..='\u{2015}' | '\u{2212}'));
     let cause = match text {
         "" => return Err(Problem::EmptyText),
         _ if is_rounded => "is a number that a spreadsheet has rounded; format the column as text",
         _ if has_zero_decimals => "is a number with added decimals; format the column as text",
         _ if has_digit_groups => "is a number with digit grouping; format the column as text",
         _ if is_error_value => "is a spreadsheet's error value",
+        _ if is_null => "is a program's text for a missing value",
+        _ if is_misdecoded => "was decoded in the wrong encoding",
+        _ if has_typographic_dash => "has a typographic dash, which may have been a hyphen",
         _ if is_formula || text.starts_with(['\'', '"', '‘', '’', '“', '„']) => {
             "starts like a formula or like quoted text; write the plain value"
         }

@@ -188,3 +188,26 @@ fn description_of_a_code_that_can_change_the_payment_is_refused() {
         assert_refused(input, "is not known");
     }
 }
+
+#[test]
+fn state_in_a_note_or_a_title_is_refused() {
+    let build =
+        |title, note| format!("{title}\nid,payee,amount,currency,note\nA,b,7.00,EUR,{note}\n");
+    for note in ["PAID", "Annulé", "*hold*", "DO NOT PAY - duplicate"] {
+        assert_refused(build("", note), "may not be meant to be paid");
+    }
+    for title in [
+        "Status: Rejected",
+        "TEST FILE",
+        "In EUR 000",
+        "Currency: GBP",
+        "Amounts in 1000 EUR",
+        "Value date: May 15 2099",
+    ] {
+        assert_refused(build(title, ""), "a title is not obeyed");
+    }
+    assert_eq!(
+        import_file(build("Sent to: Treasury 2000", "paid late")).len(),
+        1
+    );
+}

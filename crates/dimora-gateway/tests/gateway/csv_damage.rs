@@ -133,3 +133,20 @@ fn row_that_is_commented_out_is_not_paid() {
         assert_eq!(import_file(build(id)).len(), 1);
     }
 }
+
+#[test]
+fn text_that_a_program_has_put_in_place_of_an_id_or_amount_is_refused() {
+    let build = |id, amount| format!("id,payee,amount,currency\n{id},b,{amount},EUR\n");
+    for (id, cause) in [
+        ("Total", "totals row"),
+        ("b Total", "totals row"),
+        ("NULL", "missing value"),
+        ("Err:502", "error value"),
+        ("MÃ¼ller-1", "wrong encoding"),
+        ("INV–1", "typographic dash"),
+    ] {
+        assert_refused(build(id, "7.00"), cause);
+    }
+    assert_refused(build("A", "000001250"), "minor units");
+    assert_eq!(import_file(build("SÃO-Müller-1", "000012.50")).len(), 1);
+}

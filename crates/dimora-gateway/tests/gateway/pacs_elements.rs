@@ -142,3 +142,52 @@ fn file_that_its_envelope_marks_as_a_test_is_refused() {
     assert_refused(build("T"), "it marks a test file");
     assert_eq!(import_file(build("P")).len(), 1);
 }
+
+#[test]
+fn envelope_that_states_another_use_of_its_message_is_refused() {
+    let wrap = |start: &str, end| format!("{start}{}{end}", build_message("", ""));
+    for (start, end) in [
+        ("<Batch><Rejected>", "</Rejected></Batch>"),
+        ("<IncomingMessages>", "</IncomingMessages>"),
+        ("<Item status='CANCELLED'>", "</Item>"),
+        ("<Item><TxSts>RJCT</TxSts>", "</Item>"),
+        (
+            "<Item><NotBefore>2099-01-01T09:00:00Z</NotBefore>",
+            "</Item>",
+        ),
+        ("<Item isTest='true'>", "</Item>"),
+        ("<Item><Status>Draft</Status>", "</Item>"),
+        ("<Item><SubFormat>Output</SubFormat>", "</Item>"),
+    ] {
+        assert_refused(wrap(start, end), "not payments to make now");
+    }
+    let input = wrap("<Item><Service>swift.finplus!pc</Service>", "</Item>");
+    assert_refused(input, "test file");
+    assert_refused(
+        wrap("<Item><AmountUnit>minor</AmountUnit>", "</Item>"),
+        "a scale",
+    );
+    let input = wrap(
+        "<Item><AppHdr><BizSvc>swift.cbprplus.02!p</BizSvc></AppHdr>",
+        "</Item>",
+    );
+    assert_refused(input, "BizSvc");
+    let start = "<Item status='approved' isTest='false'><Rejected/><SubFormat>Input</SubFormat>";
+    assert_eq!(import_file(wrap(start, "</Item>")).len(), 1);
+}
+
+#[test]
+fn obeyed_element_in_another_namespace_is_refused() {
+    let input = build_message("", "<Cdtr><Nm xmlns='urn:vendor'>X</Nm></Cdtr>");
+    assert_eq!(import_file(&input).len(), 1);
+    let input = input.replace("Amt Ccy", "Amt xmlns='urn:vendor' Ccy");
+    assert_refused(input, "another namespace");
+}
+
+#[test]
+fn attribute_that_is_not_in_the_standard_is_refused() {
+    for name in ["<IntrBkSttlmAmt", "<CdtTrfTxInf"] {
+        let input = build_message("", "").replace(name, &format!("{name} unit='cents'"));
+        assert_refused(input, "has an attribute");
+    }
+}

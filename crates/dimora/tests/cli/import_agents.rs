@@ -58,8 +58,21 @@ fn identifiers_that_disagree_pay_nothing() {
         );
         import_message(&fixture, &header, &[("CdtrAgt", BIC_2)]).expect_error(2, name);
     }
+    let header = "<Header><Sender><X1>DIMOZZ03XXX</X1></Sender></Header>";
+    import_message(&fixture, header, &[("CdtrAgt", BIC_2)]).expect_error(2, "envelope's sender");
     for (column, cause) in [("payer", "the payer"), ("BIC", "the payee")] {
         let rows = format!("id,payee,amount,currency,{column}\nA,bank-2,1,EUR,DIMOZZ03\n");
+        fixture.write_file("rows.csv", &rows);
+        (fixture.run_as_bank(1, "transfer import rows.csv")).expect_error(2, cause);
+    }
+    for (title, name, cause) in [
+        ("Payer: bank-3", "", "the payer"),
+        ("Ordering bank,DIMOZZ03", "", "the payer"),
+        ("Payments from bank-3 for May", "", "the payer"),
+        ("Payments to bank-3", "", "the payee"),
+        ("Payments from bank-1 to bank-2", "Bank-3", "payee name"),
+    ] {
+        let rows = format!("{title}\nid,payee,amount,currency,Payee Name\nA,bank-2,1,EUR,{name}\n");
         fixture.write_file("rows.csv", &rows);
         (fixture.run_as_bank(1, "transfer import rows.csv")).expect_error(2, cause);
     }

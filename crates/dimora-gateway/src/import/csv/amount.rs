@@ -63,6 +63,12 @@ pub fn parse_amount(
             currency,
         });
     }
+    let is_padded = number.len() > 3 && number.starts_with('0');
+    if is_padded && currency.decimal_count() > 0 && number.bytes().all(|it| it.is_ascii_digit()) {
+        let cause = "is padded with zeros, so it may be in minor units; write its decimals";
+        let text = cell.to_owned();
+        return Err(Problem::AlteredText { text, cause });
+    }
     // `1.250` in a comma-delimited file is the canonical form of a three-decimal currency.
     let is_canonical = currency.decimal_count() == 3 && delimiter == b',' && !number.contains(',');
     let separator = separator.or(is_canonical.then_some(DecimalSeparator::Point));

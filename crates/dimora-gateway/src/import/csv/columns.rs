@@ -21,6 +21,8 @@ pub enum ColumnKind {
     Payer,
     /// Must name the same bank as `Payee`.
     PayeeAlias(AliasKind),
+    /// The name of the payee or of its customer. It may name no other member than `Payee`.
+    PayeeName,
     /// An option of a transfer that a file cannot set, so it must be false.
     UnsupportedFlag,
     /// Its name cannot change a payment. It is ignored unless a cell says not to pay the row.
@@ -32,12 +34,15 @@ pub enum ColumnKind {
 
 impl ColumnKind {
     pub fn is_free_text(self) -> bool {
-        matches!(self, Self::Reference | Self::Harmless | Self::Ignored)
+        matches!(
+            self,
+            Self::Reference | Self::PayeeName | Self::Harmless | Self::Ignored
+        )
     }
 }
 
 /// The names of the columns that are read, in lowercase and without accents or separators.
-const KNOWN_NAMES: [(ColumnKind, &str); 7] = [
+const KNOWN_NAMES: [(ColumnKind, &str); 8] = [
     (
         ColumnKind::Currency,
         "currency currencycode ccy curr cur wahrung waehrung devise divisa moneda moeda munt \
@@ -61,6 +66,7 @@ const KNOWN_NAMES: [(ColumnKind, &str); 7] = [
         ColumnKind::PayeeAlias(AliasKind::Other),
         "payeebank bankname memberid",
     ),
+    (ColumnKind::PayeeName, "payeename nameofpayee"),
     (
         ColumnKind::UnsupportedFlag,
         "istwophase twophase islinked linked",

@@ -6,8 +6,10 @@ use dimora_types::Currency;
 use super::amount::{is_currency_unit, split_unit};
 use super::header::Header;
 use super::rows::Row;
-use crate::import::error::{ImportError, Location, Problem};
+use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::number::{NumberError, normalize_cell_number};
+
+const TOTAL_WORDS: &str = "total totals subtotal sum summe gesamt zwischensumme totaal totale";
 
 /// Compares each row with the header and with the rows before it.
 #[derive(Default)]
@@ -124,6 +126,18 @@ pub fn check_comment(row: &Row<'_>) -> Result<(), Problem> {
         cell.starts_with("//") || cell.strip_prefix('#').is_some_and(|rest| !is_digits(rest));
     if has_marker && !row.is_quoted(0) {
         return Err(Problem::CommentRow);
+    }
+    Ok(())
+}
+
+/// Refuses a totals row that has a payee, with an id such as `Total` or `bank-2 Total`.
+pub fn check_total_label(row: &Row<'_>, header: &Header) -> Result<(), Problem> {
+    let (id, payee) = (row.get_cell(header.id), row.get_cell(header.payee));
+    let label = id.strip_prefix(payee).or(id.strip_suffix(payee));
+    let label = label.unwrap_or(id).trim_matches([' ', ':']);
+    if (TOTAL_WORDS.split(' ')).any(|word| word.eq_ignore_ascii_case(label)) {
+        let (text, cause) = (id.to_owned(), "labels a totals row; remove that row");
+        return name_field("id", Err(Problem::AlteredText { text, cause }));
     }
     Ok(())
 }

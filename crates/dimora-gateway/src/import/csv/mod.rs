@@ -4,14 +4,14 @@
 //! filled cell is obeyed, is in an ignored column, or fails the import.
 
 mod amount;
-mod columns;
+pub(super) mod columns;
 mod damage;
 mod harmless_names;
 mod header;
 mod rows;
-mod stop_phrases;
+pub(super) mod stop_phrases;
 mod table;
-mod title;
+pub(super) mod title;
 mod truncation;
 
 use std::io::BufRead;
@@ -20,12 +20,12 @@ use dimora_types::Timestamp;
 
 use self::amount::parse_amount;
 use self::columns::{ColumnKind, is_listed};
-use self::damage::{DamageDetector, check_comment};
+use self::damage::{DamageDetector, check_comment, check_total_label};
 pub use self::header::{Header, find_header};
 use self::rows::{Row, RowReader};
 use self::stop_phrases::is_stop_phrase;
 pub use self::table::{TableRow, read_table};
-use self::title::is_instruction;
+use self::title::{TitleValues, is_instruction};
 use self::truncation::TruncationDetector;
 use super::ImportOptions;
 use super::agents::{AgentCheck, AliasKind, Party};
@@ -47,15 +47,23 @@ pub fn read_csv(
     let mut rows = RowReader::new(input, header.delimiter);
     let mut detector = DamageDetector::default();
     let mut truncation = TruncationDetector::default();
+    let mut titles = TitleValues::default();
     while let Some(row) = rows.read_row()? {
         let locate = |problem: Problem| problem.at(Location::Row(row.number));
         if row.number < header.row_number {
             check_title(&row, header, options, now).map_err(locate)?;
+            titles.add_title(row.iter_cells());
         } else if row.number > header.row_number && row.iter_cells().any(|cell| !cell.is_empty()) {
             detector.check_shape(&row, header).map_err(locate)?;
             let mut instruction = parse_payment(&row, header, options).map_err(locate)?;
             check_comment(&row).map_err(locate)?;
-            let checks = read_other_cells(&row, header, now, &mut instruction).map_err(locate)?;
+            check_total_label(&row, header).map_err(locate)?;
+            let mut checks =
+                read_other_cells(&row, header, now, &mut instruction).map_err(locate)?;
+            titles
+                .check_currency(instruction.currency)
+                .map_err(locate)?;
+            checks.extend(titles.list_checks(&instruction.payee));
             let end = truncation.check_row(&row, header, instruction.currency);
             end.map_err(locate)?;
             detector.check_decimals(&row, header, instruction.currency)?;
@@ -157,9 +165,13 @@ fn read_other_cells(
             ColumnKind::UnsupportedFlag if !is_listed(FALSE_WORDS, &cell.to_lowercase()) => {
                 return name_field(&column.name, Err(Problem::UnsupportedFlag(cell.to_owned())));
             }
-            ColumnKind::Harmless if is_stop_phrase(cell) => {
+            ColumnKind::Harmless | ColumnKind::PayeeName if is_stop_phrase(cell) => {
                 let (name, text) = (column.name.clone(), cell.to_owned());
                 return Err(Problem::StopPhrase { name, text });
+            }
+            ColumnKind::PayeeName => {
+                let party = Party::Payee(instruction.payee.clone());
+                checks.extend(AgentCheck::for_free_text("payee name", party, cell));
             }
             ColumnKind::Unknown if column.name.is_empty() && is_row_index() => {}
             ColumnKind::Unknown if column.name.is_empty() => {

@@ -1,42 +1,59 @@
 //! Recognises free text that says that a row, or a whole file, is not a payment to make now.
 
-use super::columns::split_words;
+use super::columns::{is_listed, split_words};
 
-/// In lowercase and without accents.
-const STOP_PHRASES: [&str; 23] = [
+/// These count anywhere in a note. All lists are in lowercase and without accents.
+const PROHIBITIONS: [&str; 5] = [
     "do not pay",
     "don't pay",
+    "nicht zahlen",
+    "ne pas payer",
+    "no pagar",
+];
+/// These count anywhere in a title, as do `STOP_WORDS`.
+const STOP_PHRASES: [&str; 8] = [
+    "awaiting approval",
+    "pending approval",
+    "not approved",
     "already paid",
     "on hold",
-    "cancelled",
-    "canceled",
-    "void",
-    "draft",
-    "incoming",
-    "inbound",
     "direct debit",
     "direct debits",
-    "nicht zahlen",
     "bereits bezahlt",
-    "storniert",
-    "entwurf",
-    "lastschrift",
-    "lastschriften",
-    "ne pas payer",
-    "brouillon",
-    "no pagar",
-    "anulado",
-    "borrador",
 ];
+const STOP_WORDS: &str = "cancelled canceled void draft drafts incoming inbound rejected returned \
+    recalled revoked reversal reversals reversed deleted failed blocked unapproved unauthorised \
+    unauthorized copy copies duplicate duplicates collections test uat simulation storno storniert \
+    entwurf lastschrift lastschriften abgelehnt annule annulee rejete brouillon anulado rechazado \
+    borrador annullato declined stopped gesperrt forecast";
+/// A title may use these in another sense, as in `Sent to: Treasury`.
+const STATE_WORDS: &str = "paid bezahlt pagado hold held received sent settled archive archived \
+    template templates pilot training nack nacked rjct canc cancel";
+/// No cell that is longer consists of one phrase.
+const MAX_PHRASE_BYTES: usize = 24;
 
-/// Returns true if `cell` is such a phrase and nothing else. A longer note, such as "replaces the
-/// cancelled invoice", is about something other than its row.
+/// Returns true if `cell` has a prohibition, or is a stop phrase and nothing else. A longer note,
+/// such as "replaces the cancelled invoice", is about something other than its row.
 pub fn is_stop_phrase(cell: &str) -> bool {
-    let cell = cell.trim_end_matches(['.', '!']);
-    (STOP_PHRASES.iter()).any(|phrase| phrase.eq_ignore_ascii_case(cell))
+    let has_prohibition = |phrase: &&str| {
+        let mut windows = cell.as_bytes().windows(phrase.len());
+        windows.any(|window| window.eq_ignore_ascii_case(phrase.as_bytes()))
+    };
+    PROHIBITIONS.iter().any(has_prohibition)
+        || (cell.len() <= MAX_PHRASE_BYTES && {
+            let text = join_words(cell);
+            STOP_PHRASES.contains(&text.as_str())
+                || (!text.is_empty()
+                    && (is_listed(STOP_WORDS, &text) || is_listed(STATE_WORDS, &text)))
+        })
 }
 
 pub fn has_stop_phrase(title: &str) -> bool {
-    let text = format!(" {} ", split_words(title).join(" ").replace('!', ""));
-    (STOP_PHRASES.iter()).any(|phrase| text.contains(&format!(" {phrase} ")))
+    let text = format!(" {} ", join_words(title));
+    let phrases = PROHIBITIONS.into_iter().chain(STOP_PHRASES);
+    (phrases.chain(STOP_WORDS.split(' '))).any(|phrase| text.contains(&format!(" {phrase} ")))
+}
+
+fn join_words(text: &str) -> String {
+    split_words(&text.replace(['!', '*', '[', ']'], " ")).join(" ")
 }

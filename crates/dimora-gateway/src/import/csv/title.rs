@@ -1,14 +1,15 @@
 //! Recognises a title above the header that states something about the payments below it.
 
-use dimora_types::{Currency, Timestamp};
+use dimora_types::{Currency, Label, Timestamp};
 
-use super::columns::{is_listed, split_words};
+use super::columns::{ColumnKind, classify_column, is_listed, split_words};
 use super::stop_phrases::has_stop_phrase;
+use crate::import::agents::{AgentCheck, Party};
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::Problem;
 
 /// Words by which a title states that the amounts are not in major units.
-const SCALE_WORDS: &str = "thousand thousands million millions cent cents pence minor 000s '000 \
+pub const SCALE_WORDS: &str = "thousand thousands million millions cent cents pence minor 000s '000 \
     x100 x1000 teur keur meur tausend tsd millionen mio milliers centimes miles millones migliaia \
     milioni";
 /// These are currency codes only in capitals.
@@ -23,10 +24,76 @@ const CURRENCY_NAMES: [(&str, &str); 6] = [
     ("¥ yen yuan", "JPY CNY"),
 ];
 
+/// Words that introduce a party, as in `Payer: bank-3` and `Payments to bank-2`.
+const PAYER_WORDS: &str = "payer paying from debit debtor sender sending originator ordering instructing behalf \
+    auftraggeber absender von donneur emetteur ordenante ordinante";
+const PAYEE_WORDS: &str = "payee to credit beneficiary creditor receiver receiving recipient empfanger \
+    beneficiaire beneficiario";
+const MAX_NAME_WORD_COUNT: usize = 4;
+/// Limits the checks per row. The first titles have the parties.
+const MAX_PARTY_TEXT_COUNT: usize = 64;
+
+/// The texts that titles give as the payer, the payee or the currency of every row.
+#[derive(Default)]
+pub struct TitleValues {
+    payers: Vec<String>,
+    payees: Vec<String>,
+    currencies: Vec<Currency>,
+}
+
+impl TitleValues {
+    pub fn add_title<'a>(&mut self, cells: impl Iterator<Item = &'a str>) {
+        let parts = cells.flat_map(|cell| cell.split([':', '=', '(', ')']));
+        let parts: Vec<_> = parts.map(str::trim).filter(|it| !it.is_empty()).collect();
+        let pairs = parts.windows(2);
+        let pairs = pairs.filter(|pair| classify_column(pair[0]) == ColumnKind::Currency);
+        (self.currencies).extend(pairs.filter_map(|pair| pair[1].parse::<Currency>().ok()));
+        for (list, texts) in [
+            (PAYER_WORDS, &mut self.payers),
+            (PAYEE_WORDS, &mut self.payees),
+        ] {
+            let is_label = |text: &str| split_words(text).iter().any(|it| is_listed(list, it));
+            for (index, part) in parts.iter().enumerate() {
+                let words: Vec<_> = part.split_whitespace().collect();
+                let Some(position) = words.iter().position(|word| is_label(word)) else {
+                    continue;
+                };
+                // The party is the next part, or the words that follow the label.
+                texts.extend(parts.get(index + 1).map(|next| (*next).to_owned()));
+                let rest = &words[position + 1..];
+                let rest = rest.strip_prefix(&["of"]).unwrap_or(rest);
+                let counts = 1..=rest.len().min(MAX_NAME_WORD_COUNT);
+                let phrases = counts.map(|count| rest[..count].join(" "));
+                // In `Rows 1 to 4`, the number is no member id.
+                texts.extend(phrases.filter(|phrase| phrase.contains(char::is_alphabetic)));
+                texts.truncate(MAX_PARTY_TEXT_COUNT);
+            }
+        }
+    }
+
+    /// A file may have one title for each of its currencies.
+    pub fn check_currency(&self, currency: Currency) -> Result<(), Problem> {
+        match self.currencies.first() {
+            Some(other) if !self.currencies.contains(&currency) => {
+                Err(Problem::InstructionInTitle(format!("Currency: {other}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn list_checks(&self, payee: &Label) -> impl Iterator<Item = AgentCheck> {
+        let payers = self.payers.iter().map(|text| (Party::Payer, text));
+        let payees = (self.payees.iter()).map(|text| (Party::Payee(payee.clone()), text));
+        (payers.chain(payees))
+            .filter_map(|(party, text)| AgentCheck::for_free_text("title", party, text))
+    }
+}
+
 /// `default_currency` is that of the rows that have none.
 pub fn is_instruction(title: &str, default_currency: Option<Currency>, now: Timestamp) -> bool {
     (split_words(title).iter()).any(|word| is_listed(SCALE_WORDS, word))
         || has_scaled_currency(title)
+        || has_zeros_after_currency(title)
         || has_stop_phrase(title)
         || default_currency.is_some_and(|currency| has_other_currency(title, currency))
         || has_future_date(title, now)
@@ -43,6 +110,19 @@ fn has_scaled_currency(title: &str) -> bool {
     words.any(|word| {
         word.strip_prefix(FACTORS).is_some_and(is_currency)
             || word.strip_suffix(FACTORS).is_some_and(is_currency)
+    })
+}
+
+/// Finds `EUR 000`, `€000` or `in 1000`.
+fn has_zeros_after_currency(title: &str) -> bool {
+    title.match_indices("000").any(|(index, _)| {
+        let prefix = title[..index].trim_end_matches([' ', '(', '\'', '’']);
+        let word = prefix.rsplit([' ', '(']).next().unwrap_or_default();
+        is_listed("€ $ £", word)
+            || word.parse::<Currency>().is_ok()
+            || ["in 1", "in 1,", "in 1."]
+                .iter()
+                .any(|it| prefix.ends_with(it))
     })
 }
 
@@ -64,9 +144,10 @@ fn has_other_currency(title: &str, currency: Currency) -> bool {
 fn has_future_date(title: &str, now: Timestamp) -> bool {
     let words: Vec<_> = title.split([' ', ':', '(', ')']).collect();
     // A date with a named month has three words.
-    let mut phrases = words.windows(1).chain(words.windows(3));
-    phrases.any(|phrase| {
-        let text = phrase.join(" ");
+    let phrases = (words.windows(1).chain(words.windows(3))).map(|phrase| phrase.join(" "));
+    // `February 15, 2027` has its day second.
+    let swap_day = |it: &[&str]| format!("{} {} {}", it[1].trim_end_matches(','), it[0], it[2]);
+    (phrases.chain(words.windows(3).map(swap_day))).any(|text| {
         let text = text.trim_end_matches([',', '.', ';']);
         let result = TimeRange::parse(text, DateKind::Settlement, now);
         // A bare number is more often a batch number than a date.

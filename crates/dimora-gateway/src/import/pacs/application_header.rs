@@ -2,12 +2,15 @@
 
 use dimora_types::Timestamp;
 
+use super::envelope::is_test_service;
 use super::fields::Fields;
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::{Problem, name_field};
 
 /// Words in `BizSvc`, as in `swift.cbprplus.adv.02`, for a message that must not settle at once.
-const REFUSED_SERVICE_WORDS: [&str; 6] = ["adv", "advice", "inst", "instant", "sctinst", "test"];
+const REFUSED_SERVICE_WORDS: [&str; 9] = [
+    "adv", "advice", "inst", "instant", "sctinst", "test", "pilot", "uat", "training",
+];
 
 /// The default stands for a message without a header.
 #[derive(Default)]
@@ -26,7 +29,7 @@ impl ApplicationHeader {
         };
         let service = fields.get_text("BizSvc").to_ascii_lowercase();
         let mut words = service.split(|it: char| !it.is_ascii_alphabetic());
-        if words.any(|word| REFUSED_SERVICE_WORDS.contains(&word)) {
+        if is_test_service(&service) || words.any(|word| REFUSED_SERVICE_WORDS.contains(&word)) {
             return refuse("BizSvc", "it is an advice, a test or an instant payment");
         }
         let is_duplicate = match fields.get_text("CpyDplct") {

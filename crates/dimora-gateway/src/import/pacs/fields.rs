@@ -60,10 +60,7 @@ impl Fields {
         text: Option<&str>,
         currency: Option<String>,
     ) -> Result<(), Problem> {
-        let mut names = [""; MAX_RULE_DEPTH];
-        let slots = names.iter_mut().zip(path.split('/'));
-        let depth = slots.map(|(slot, name)| *slot = name).count();
-        let rule = get_rule(block, &names[..depth]);
+        let rule = get_path_rule(block, path);
         let text = match (&rule, text.map(str::trim)) {
             (Rule::Harmless, _) | (Rule::Container, None | Some("")) => return Ok(()),
             (Rule::Refused(reason), _) => return Err(Problem::RefusedElement(reason)),
@@ -97,15 +94,49 @@ impl Fields {
     }
 }
 
+fn get_path_rule(block: Block, path: &str) -> Rule {
+    let mut names = [""; MAX_RULE_DEPTH];
+    let slots = names.iter_mut().zip(path.split('/'));
+    let depth = slots.map(|(slot, name)| *slot = name).count();
+    get_rule(block, &names[..depth])
+}
+
+/// Refuses an extension of the standard: an element outside `namespace`, or an unknown attribute.
+fn check_start_tag(
+    reader: &XmlEventReader<impl BufRead>,
+    namespace: &str,
+) -> Result<(), ImportError> {
+    // An XML signature refers to an element by its `Id`.
+    let is_harmless = |name: &str| {
+        name == "Id" || name.starts_with("xml") || name.starts_with("xsi:") || name.ends_with(":Id")
+    };
+    let reason = if ![namespace, ""].contains(&reader.get_namespace()) {
+        "it is in another namespace than its message"
+    } else if !(reader.get_attributes().iter()).all(|(name, _)| is_harmless(name)) {
+        "it has an attribute that is not in the standard, and could change the payment"
+    } else {
+        return Ok(());
+    };
+    Err(Problem::RefusedElement(reason).at(reader.get_location()))
+}
+
 /// Reads from just after the start tag of `block` through its end tag.
 pub fn read_fields(
     reader: &mut XmlEventReader<impl BufRead>,
     block: Block,
 ) -> Result<Fields, ImportError> {
     let prefix_length = reader.get_path().len() + 1;
+    let namespace = reader.get_namespace().to_owned();
+    check_start_tag(reader, &namespace)?;
     let mut fields = Fields::default();
     while let Some(event) = reader.read_event()? {
         let XmlEvent::End { text, currency } = event else {
+            let path = &reader.get_path()[prefix_length..];
+            if let Err(error) = check_start_tag(reader, &namespace)
+                && !matches!(get_path_rule(block, path), Rule::Harmless)
+            {
+                return Err(error);
+            }
             continue;
         };
         let Some(path) = reader.get_path().get(prefix_length..) else {

@@ -5,6 +5,7 @@
 //! business application header applies to every message up to the next header.
 
 mod application_header;
+mod envelope;
 mod fields;
 mod message;
 mod parties;
@@ -15,7 +16,8 @@ use std::io::BufRead;
 
 use dimora_types::Timestamp;
 
-use self::application_header::{ApplicationHeader, is_set};
+use self::application_header::ApplicationHeader;
+use self::envelope::{build_sender_check, check_envelope_path, check_envelope_value};
 use self::fields::read_fields;
 use self::message::Message;
 use self::schema::{Block, UNKNOWN_ELEMENT};
@@ -30,16 +32,8 @@ const MESSAGE_ROOTS: [(&str, &str, Block); 3] = [
     // The root of pacs.009 up to version 03.
     ("FinInstnCdtTrf", "pacs.009", Block::Pacs009Transaction),
 ];
-/// How envelopes mark a copy or a repeat outside a business application header.
-const ENVELOPE_FLAGS: [&str; 7] = [
-    "CpyDplct",
-    "PssblDplct",
-    "PossibleDuplicate",
-    "IsPossibleDuplicate",
-    "IsDuplicate",
-    "PDE",
-    "PDIndication",
-];
+
+const MAX_SENDER_CHECK_COUNT: usize = 64;
 
 struct PacsReader<R, F> {
     events: XmlEventReader<R>,
@@ -48,6 +42,8 @@ struct PacsReader<R, F> {
     header: ApplicationHeader,
     /// Where `header` is, until a message follows it.
     unused_header: Option<Location>,
+    /// From the envelope since the last transaction.
+    sender_checks: Vec<AgentCheck>,
     transaction_count: u64,
 }
 
@@ -62,6 +58,7 @@ pub fn read_pacs(
         now,
         header: ApplicationHeader::default(),
         unused_header: None,
+        sender_checks: Vec::new(),
         transaction_count: 0,
     };
     while let Some(event) = reader.events.read_event()? {
@@ -80,21 +77,24 @@ where
 {
     fn handle_envelope_event(&mut self, event: XmlEvent) -> Result<(), ImportError> {
         let (parent, name) = self.events.get_path().rsplit_once('/').unwrap_or_default();
+        let refuse = |reason| Problem::RefusedElement(reason).at(self.events.get_location());
         if let XmlEvent::End { text, .. } = event {
-            // The file header of a SEPA clearing system has `P` for production and `T` for test.
-            if name == "TstCode" && text.as_deref().map(str::trim) != Some("P") {
-                let reason = "it marks a test file";
-                return Err(Problem::RefusedElement(reason).at(self.events.get_location()));
+            if self.sender_checks.len() < MAX_SENDER_CHECK_COUNT {
+                let path = self.events.get_path();
+                let check = text
+                    .as_ref()
+                    .and_then(|text| build_sender_check(path, text));
+                self.sender_checks.extend(check);
             }
-            if ENVELOPE_FLAGS.contains(&name) && text.is_none_or(|text| is_set(&text)) {
-                let reason = "it marks a copy or a possible duplicate";
-                return Err(Problem::RefusedElement(reason).at(self.events.get_location()));
-            }
-            return Ok(());
+            return check_envelope_value(name, text.as_deref(), self.now).map_err(refuse);
+        }
+        for (name, value) in self.events.get_attributes() {
+            check_envelope_value(name, Some(value), self.now).map_err(refuse)?;
         }
         let message_name = self.events.get_message_name();
         let is_in_header_namespace = message_name.is_some_and(|it| it.starts_with("head.001."));
         if let Some(&(_, message_type, block)) = MESSAGE_ROOTS.iter().find(|it| it.0 == name) {
+            check_envelope_path(parent).map_err(refuse)?;
             self.read_message(message_type, block)
         } else if name == "AppHdr" || (is_in_header_namespace && name != "Document") {
             self.read_application_header()
@@ -148,8 +148,9 @@ where
                     self.transaction_count += 1;
                     let position = self.transaction_count;
                     let result = message.add_transaction(&read_fields(events, block)?, position);
-                    let (instruction, checks) =
+                    let (instruction, mut checks) =
                         result.map_err(|problem| problem.at(Location::Transaction(position)))?;
+                    checks.append(&mut self.sender_checks);
                     (self.accept)(instruction, checks)?;
                 }
                 ("/GrpHdr" | "/CdtTrfTxInf", _) => {

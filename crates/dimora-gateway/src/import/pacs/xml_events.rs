@@ -35,7 +35,9 @@ pub struct XmlEventReader<R> {
     is_closing: bool,
     text: Option<String>,
     currency: Option<String>,
-    message_name: String,
+    /// Of the element that was last started, as is `attributes`.
+    namespace: String,
+    attributes: Vec<(String, String)>,
 }
 
 impl<R: BufRead> XmlEventReader<R> {
@@ -50,7 +52,8 @@ impl<R: BufRead> XmlEventReader<R> {
             is_closing: false,
             text: None,
             currency: None,
-            message_name: String::new(),
+            namespace: String::new(),
+            attributes: Vec::new(),
         }
     }
 
@@ -62,7 +65,17 @@ impl<R: BufRead> XmlEventReader<R> {
     /// Returns the message name, such as `pacs.008.001.08`, if the element that was last
     /// started is in an ISO 20022 namespace.
     pub fn get_message_name(&self) -> Option<&str> {
-        Some(self.message_name.as_str()).filter(|name| !name.is_empty())
+        self.namespace.strip_prefix(ISO_NAMESPACE_PREFIX)
+    }
+
+    /// Returns the namespace of the element that was last started, or the empty string.
+    pub fn get_namespace(&self) -> &str {
+        &self.namespace
+    }
+
+    /// Returns the names and values of that element's attributes, without `Ccy`.
+    pub fn get_attributes(&self) -> &[(String, String)] {
+        &self.attributes
     }
 
     pub fn read_event(&mut self) -> Result<Option<XmlEvent>, ImportError> {
@@ -124,17 +137,19 @@ impl<R: BufRead> XmlEventReader<R> {
         self.parent_path_lengths.push(self.path.len());
         self.path.push('/');
         self.path.push_str(name.as_ref());
-        self.message_name.clear();
+        self.namespace.clear();
+        self.attributes.clear();
         if let ResolveResult::Bound(namespace) = namespace {
-            self.message_name
-                .extend(namespace.0.strip_prefix(ISO_NAMESPACE_PREFIX));
+            self.namespace.push_str(namespace.0);
         }
         self.text = Some(String::new());
         self.currency = None;
         for attribute in tag.attributes() {
             let attribute = attribute.map_err(quick_xml::Error::from)?;
-            if attribute.key.0 == "Ccy" {
-                self.currency = Some(attribute.normalized_value(XmlVersion::Implicit1_0)?.into());
+            let value = attribute.normalized_value(XmlVersion::Implicit1_0)?.into();
+            match attribute.key.0 {
+                "Ccy" => self.currency = Some(value),
+                name => self.attributes.push((name.to_owned(), value)),
             }
         }
         Ok(())
