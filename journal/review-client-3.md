@@ -37,7 +37,7 @@ Still paid are the notes `Stopped by compliance`, `pay on 2027-03-01` and `amoun
 | Removed operators continue a file from before their removal, since `set-operators` counted as reversible | node `removed_operators_cannot_continue_*`; the control skips a suspension | reproduced and fixed. It also needs f+1 node keys that the file trusts, such as f hostile nodes and a stolen key whose revocation the file lacks. The file then had the old operators for good |
 | A rewind drops a key change or a revocation | the existing `a_list_that_skips_a_key_change_*` | refuted |
 | f nodes alone roll a file back or truncate it | read: a rewind needs a receipt and a higher sequence number, and the file is append-only | nothing found |
-| One paused node delays a command's first outcome | `transfer send` with each of 4 nodes paused, and with none | only the first command after the pause was slow, up to 2.5 s, whichever bank sent it |
+| One paused node delays a command's first outcome | `transfer send` with each of 4 nodes paused, and with none | later commands took 56 to 92 ms. The first took up to 3.6 s, whichever bank sent it, and 0.6 to 2.5 s if it started 2 s after the pause. That suggests a replacement of the primary and not the client, but it was not confirmed |
 
 A file that stops between two skipped changes of the operators now reports a gap, and needs the operators' file.
 
