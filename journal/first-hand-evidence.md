@@ -78,6 +78,12 @@ A forged snapshot of height 0 was restored, since no certificate covers that hei
 executed block 1 on false balances. The decoder now compares such a snapshot with the cluster file's opening
 state. Test `no_altered_snapshot_of_height_0_...`.
 
+## Seed 116465
+
+A node that catches up from block certificates does not advance its committed cut, which alone pruned the
+lanes' certificates. They exceeded their documented bound. Delivery now keeps only that many of delivered
+batches. Dropping all of them was not tried: the node may still have to prove such a tip to vote.
+
 ## Second reading of changed tests
 
 | change since the release | verdict |

@@ -14,7 +14,7 @@ use crate::api::HaltReason;
 use crate::committed::{CommitProof, CommittedProposals};
 use crate::config::Config;
 use crate::instance::ProposalStore;
-use crate::lane::Lane;
+use crate::lane::{Lane, get_uncommitted_limit};
 
 /// Committed proposals are kept for two windows above the last block and below the newest one, and
 /// for at least the ranges that a node fetches at once.
@@ -37,6 +37,8 @@ pub struct Delivery {
     /// The proposal and the size of each recent block.
     recent: VecDeque<(Arc<SignedProposal>, usize)>,
     recent_bytes: usize,
+    /// The limit on a lane's certificates of delivered batches.
+    max_proof_count: usize,
 }
 
 impl Delivery {
@@ -49,6 +51,7 @@ impl Delivery {
             agreed_height: 0,
             recent: VecDeque::new(),
             recent_bytes: 0,
+            max_proof_count: get_uncommitted_limit(config) as usize,
         }
     }
 
@@ -206,6 +209,7 @@ impl Delivery {
         let batches = (lanes.iter_mut().zip(&proposal.cut.0))
             .map(|(lane, tip)| {
                 let batches = lane.store.deliver(*tip, &mut writes.batches);
+                lane.limit_delivered_proofs(self.max_proof_count);
                 lane.pacing.unexecuted.push_back(batches.iter().collect());
                 batches
             })

@@ -64,6 +64,16 @@ impl Lane {
         }
     }
 
+    /// Keeps the highest `max_count` certificates of delivered batches. Blocks that arrive without a
+    /// commit certificate do not advance the committed cut, so nothing else bounds those.
+    pub fn limit_delivered_proofs(&mut self, max_count: usize) {
+        let delivered_height = self.store.delivered().height;
+        let delivered_count = self.proofs.range(..=delivered_height).count();
+        for _ in max_count..delivered_count {
+            self.proofs.pop_first();
+        }
+    }
+
     /// Returns the highest certificate if it is above `height`.
     fn get_highest_proof(&self, height: Height) -> Option<&Proof> {
         (self.proofs.values().next_back()).filter(|proof| proof.tip.height > height)
