@@ -50,4 +50,4 @@ message and formed the second lock again without the key, so the view has to end
 
 A hostile node could also send statements under its retiring key over its new connection, and correct nodes then
 formed such locks themselves. What remains needs nodes that have not executed the replacement when the revocation
-is ordered. They would have to lag through the operators' whole procedure. That case was not run.
+is ordered. They would have to lag through the operators' whole procedure. The [third review](review-trust-3.md) ran that case.

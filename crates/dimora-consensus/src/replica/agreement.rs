@@ -74,9 +74,7 @@ impl Replica {
         // Correct nodes have voted in the certificate's view, so a quorum has voted to enter it.
         self.enter_view(id, view);
         self.check_contradiction(&certificate.proposal);
-        if phase == Phase::Prepare
-            && !self.instances[id.index()].may_adopt_lock(&certificate, &self.committee)
-        {
+        if self.holds_retiring_key(&certificate) {
             return Ok(());
         }
         let was_awaiting = self.is_awaiting_new_view(id);
@@ -87,15 +85,27 @@ impl Replica {
         Ok(())
     }
 
+    /// T2: returns true if the valid `certificate` is the master's and holds a replaced key. The ledger may
+    /// have revoked that key in a block that this node lacks, so the rule for locks applies to commits too.
+    pub(super) fn holds_retiring_key(&self, certificate: &ProposalCertificate) -> bool {
+        let instance = &self.instances[certificate.proposal.instance.index()];
+        !instance.may_adopt_lock(certificate, &self.committee)
+    }
+
     fn adopt_certificate(&mut self, phase: Phase, certificate: Arc<ProposalCertificate>) {
         let proposal = certificate.proposal.clone();
         let instance = &mut self.instances[proposal.instance.index()];
-        instance.adopt_certificate(phase, certificate);
+        instance.adopt_certificate(phase, certificate.clone());
         if phase == Phase::Prepare {
             return;
         }
         if proposal.instance.is_master() {
-            self.record_committed(&proposal, CommitProof::Votes);
+            // The tally may hold a vote from before a key's replacement. Replies then await the next commit.
+            let proof = match self.holds_retiring_key(&certificate) {
+                true => CommitProof::Replies,
+                false => CommitProof::Votes,
+            };
+            self.record_committed(&proposal, proof);
         } else {
             instance.prune_proposals(proposal.height(), proposal.height());
             // The master is judged only on batches that this node could prove to its primary.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dimora_types::{
     BlockCertificate, BlockHeader, Committee, Height, InstanceId, NodeId, PeerMessage, Phase,
-    Reply, SignedProposal, admit_certificate, admit_proposal,
+    ProposalCertificate, Reply, SignedProposal, admit_certificate, admit_proposal,
 };
 
 use super::proposal_search::MAX_ATTESTED_DISTANCE;
@@ -36,11 +36,17 @@ impl Replica {
         self.committee = committee;
         self.delivery
             .discard_agreement(self.replies.executed_height());
-        if let Some(certificate) = self.master().committed().cloned()
-            && certificate.verify(Phase::Commit, &self.committee)
-        {
+        if let Some(certificate) = self.get_trusted_commit().cloned() {
             self.record_committed(&certificate.proposal, CommitProof::Votes);
         }
+    }
+
+    /// Returns the master's highest commit certificate, unless it needs a retiring or revoked key.
+    pub(super) fn get_trusted_commit(&self) -> Option<&Arc<ProposalCertificate>> {
+        self.master().committed().filter(|certificate| {
+            certificate.verify(Phase::Commit, &self.committee)
+                && !self.holds_retiring_key(certificate)
+        })
     }
 
     /// A proposal's voters are its only source until it is in their logs, however far behind those are.

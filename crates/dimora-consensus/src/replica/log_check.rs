@@ -5,8 +5,6 @@
 
 use std::time::Duration;
 
-use dimora_types::Phase;
-
 use super::Replica;
 use crate::api::Effect;
 
@@ -16,9 +14,9 @@ impl Replica {
     pub(super) fn check_log(&mut self) {
         let unconfirmed = self.delivery.agreed_height() + 1..=self.get_durable_height();
         if self.now.uptime >= self.next_log_check_at
-            && let Some(certificate) = self.master().committed()
+            && !unconfirmed.is_empty()
+            && let Some(certificate) = self.get_trusted_commit()
             && unconfirmed.contains(&certificate.proposal.height())
-            && certificate.verify(Phase::Commit, &self.committee)
         {
             let effect = Effect::CompareBlock(certificate.proposal.tip());
             self.outbox.effects.push_back(effect);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dimora_consensus::Input;
-use dimora_sim::{CrashKind, Fault, Simulation};
+use dimora_sim::{CrashKind, DiskDamage, Fault, Simulation};
 use dimora_types::*;
 
 use crate::support::*;
@@ -221,4 +221,27 @@ fn node_starts_when_the_probe_responses_hold_a_revoked_key() -> TestResult {
     );
     simulation.start_node(node);
     simulation.check_progress(from_s(5))
+}
+
+/// The peers' last locks hold the retiring key, and only an empty batch leads to another. The run without
+/// the key change is the control.
+#[test]
+fn node_with_a_new_key_and_an_empty_disk_recovers_in_an_idle_cluster() -> TestResult {
+    for is_replaced in [false, true] {
+        for node in (0..4).map(NodeId) {
+            let (mut simulation, load_id) = start_cluster(build_small_config(16, 4))?;
+            simulation.stop_load(load_id);
+            simulation.run_for(from_s(1))?;
+            if is_replaced {
+                simulation.submit_key_change(node);
+                assert!(simulation.run_until(from_s(10), |it| !it.has_queued_command())?);
+            }
+            simulation.run_for(from_ms(100))?;
+            simulation.crash_node(node, CrashKind::Kill);
+            simulation.damage_disk(node, DiskDamage::Wipe);
+            simulation.start_node(node);
+            simulation.await_role(node, Role::Voting, from_s(20))?;
+        }
+    }
+    Ok(())
 }

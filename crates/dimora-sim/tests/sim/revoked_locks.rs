@@ -1,5 +1,7 @@
 //! Locks and commit certificates that need a revoked key prove nothing and stop no view change (T2).
 
+mod missed_replacement;
+
 use std::sync::{Arc, Mutex};
 
 use dimora_consensus::Input;
@@ -145,7 +147,12 @@ fn voter_that_lacks_the_ancestors_of_a_base_with_a_revoked_key_obtains_them() ->
 
 /// After a key change, the hostile primaries of views 0 and 1 each complete a lock on their own branch,
 /// and show it to a part of the correct nodes. The second needs the retiring key, which is then revoked.
-fn hide_locks_in_two_views(is_revoked: bool, sends_statements: bool) -> TestResult {
+/// The last `lagging_count` correct nodes have not executed the key change when they receive that lock.
+fn hide_locks_in_two_views(
+    is_revoked: bool,
+    sends_statements: bool,
+    lagging_count: usize,
+) -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(14, 7))?;
     let committee = simulation.committee().clone();
     // No view ends before the revocation.
@@ -198,11 +205,10 @@ fn hide_locks_in_two_views(is_revoked: bool, sends_statements: bool) -> TestResu
     simulation.run_for(from_ms(60))?;
     for (index, node) in correct_nodes.iter().enumerate() {
         let mut inputs = build_inputs(primary.node, (index < 2).then(|| first_lock.clone()));
-        inputs.push(Input::KeysChanged(replace_key(
-            &committee,
-            primary.node,
-            None,
-        )));
+        if index + lagging_count < correct_nodes.len() {
+            let replaced = replace_key(&committee, primary.node, None);
+            inputs.push(Input::KeysChanged(replaced));
+        }
         if index >= 2 {
             let start = [
                 PeerMessage::NewView(new_view.clone()),
@@ -260,22 +266,22 @@ fn is_of_second_view(message: &PeerMessage) -> bool {
 /// The run without the revocation is the control.
 #[test]
 fn hidden_lock_under_a_retiring_key_does_not_split_the_nodes_at_its_revocation() -> TestResult {
-    hide_locks_in_two_views(false, false)?;
-    hide_locks_in_two_views(true, false)
+    hide_locks_in_two_views(false, false, 0)?;
+    hide_locks_in_two_views(true, false, 0)
 }
 
 #[test]
 fn hidden_vote_under_a_retiring_key_does_not_split_the_nodes_at_its_revocation() -> TestResult {
-    hide_locks_in_two_views(false, true)?;
-    hide_locks_in_two_views(true, true)
+    hide_locks_in_two_views(false, true, 0)?;
+    hide_locks_in_two_views(true, true, 0)
 }
 
-struct RecordReplies(Arc<Mutex<Vec<Height>>>);
+struct RecordReplies(Arc<Mutex<Vec<Arc<Reply>>>>);
 
 impl Behavior for RecordReplies {
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
         if let PeerMessage::Reply(reply) = message {
-            self.0.lock().unwrap().push(reply.height);
+            self.0.lock().unwrap().push(reply.clone());
         }
         Verdict::Pass
     }
@@ -291,8 +297,8 @@ fn commit_certificate_stops_counting_when_one_of_its_keys_is_revoked() -> TestRe
         // The test signs for more than f nodes, so the checks of the whole cluster do not apply.
         (0..4).for_each(|index| simulation.mark_faulty(NodeId(index)));
         (1..3).for_each(|index| simulation.crash_node(NodeId(index), CrashKind::Kill));
-        let (node, heights) = (NodeId(3), Arc::new(Mutex::new(Vec::new())));
-        add_behavior(&simulation, node, RecordReplies(heights.clone()));
+        let (node, replies) = (NodeId(3), Arc::new(Mutex::new(Vec::new())));
+        add_behavior(&simulation, node, RecordReplies(replies.clone()));
         let [first, second, _] = build_branch(&primary, &last, simulation.wall_time());
         let build_commit = |proposal, signers: [u8; 3]| {
             let signers = signers.map(|index| simulation.get_identity(NodeId(index)));
@@ -306,7 +312,8 @@ fn commit_certificate_stops_counting_when_one_of_its_keys_is_revoked() -> TestRe
         for (inputs, is_reply_expected) in [(inputs, !is_revoked), (later_inputs, true)] {
             add_behavior(&simulation, node, InjectInputs(inputs));
             simulation.run_for(from_ms(200))?;
-            let has_replied = heights.lock().unwrap().contains(&first.height());
+            let has_replied =
+                (replies.lock().unwrap().iter()).any(|it| it.height == first.height());
             assert_eq!(has_replied, is_reply_expected, "is_revoked: {is_revoked}");
         }
     }
