@@ -133,7 +133,7 @@ impl CreateOptions {
                 "warning: the node cannot report the age of this backup: {error}"
             ));
         }
-        let text = format!(
+        let mut text = format!(
             "Copied {} bytes to {backup_dir}, and kept {} from the earlier backup: blocks {} to {} \
              in {} log segments, and the checkpoint at block {}",
             report.copied_bytes,
@@ -143,6 +143,11 @@ impl CreateOptions {
             report.segment_count,
             report.checkpoint_height,
         );
+        if report.reused_bytes > 0 {
+            text.push_str(
+                "\nThe kept files were not checked again; `dimora verify ledger` finds damage in them.",
+            );
+        }
         output.print(&report, text)?;
         Ok(ExitStatus::Success)
     }
