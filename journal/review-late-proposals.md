@@ -24,7 +24,7 @@ A node now answers a complaint like a fetch, if its own vote is uncommitted for 
 The limits of `lag` now change only while the lag is within the cooldown's margin. Carrying the used share of the budget over was rejected on paper:
 a tolerated pause of 3 s would leave too little for a tolerated pause of 1 s.
 
-## Reproduced and not fixed
+## Withheld view changes
 
 A successor needs 2f+1 view changes. Hostile nodes vote for the view and withhold theirs, so it needs the slowest correct node's, while the others' timers run.
 The runs have 7 nodes and 30 requests/s. One correct node's messages are delayed, the primary resigns, and two nodes drop their view changes.
@@ -36,8 +36,37 @@ Cells are the replacements in 6 s, the resignation included. Each control, in wh
 | 300 ms, 2 | 1 | 1 | 4 | 1 | 4 | 1 |
 | 150 ms, 1 | 1 | 4 | 6 | 6 | 6 | 1 |
 
-Why some longer delays cause none was not established. The fix would be PBFT's: send view changes to all, forward them with their proofs to the successor,
-and start the timer at 2f+1 proven ones. That changes the wire format and the cost of a view change, and was not built.
+Why some longer delays cause none was not established. The table shows the timer that started on entering the view.
+
+The fix is PBFT's: the master's view changes go to all, and the timer starts at 2f+1 proven ones. Sim `withheld_view_changes` has the setup above, with
+the slow node fourth in the succession. Cells are the view after 6 s, and 1 is correct.
+
+| hostile nodes withhold their view changes from | delay | before | after |
+|---|---|---|---|
+| no node | 500 ms | 1 | 1 |
+| every node | 500 and 700 ms | 5 | 1 |
+| the successor only | 500 and 700 ms | 5 | 1 |
+
+| decision | reason, on paper |
+|---|---|
+| a node relays its quorum to the successor, with the proofs | hostile nodes could otherwise start the others' timers and withhold from the successor alone |
+| a proven view change is not displaced by an unproven or later one | its signer could otherwise withdraw it after the relay |
+| a claim counts by the primary's criterion, the certified heights | the first draft required a certificate at hand. Peers send none for a height that a node has announced, so a correct view change might never count |
+| the first 100 ms of the wait count towards the timeout | each hostile successor would otherwise gain the time of a normal exchange |
+| the wait counts after 5 s | a node that recovers signs no view change, and a revocation can void a proof |
+
+The waits at 13 nodes in the cooldown, with four hostile primaries in a row. "Before" is the recorded figure of an earlier commit, and was not rerun.
+
+| strategy | before | after |
+|---|---|---|
+| silent | 5.58 s | 5.56 s |
+| silent, with accusations, hidden acks and votes, starved nodes and false heights | | 5.72 s |
+| `worst-of-13` | 5.75 s | 5.67 s |
+| silent, with full lanes | 5.92 s | 5.97 s |
+| `drop-fill-four-stalls` | 6.53 s | 6.52 s |
+
+The last two still exceed 5.8 s. The wire format is unchanged. A master view change now costs up to 156 messages and 108 relayed ones at 13 nodes, instead of 12;
+their processor time was not measured. Beside a slow correct node, a hostile successor lasts longer by that node's delay, since nobody can tell it from a correct one until then.
 
 ## Attempts at the waits in the cooldown
 
@@ -72,7 +101,7 @@ during a delay of 300 to 600 ms, which is [how a delay becomes load](resends-und
 
 So under 5 s exists, and the correct fifth primary survived every one of these runs. But the table above shows the price: the timeout is also the delay of one correct
 node at which f nodes can unseat correct successors, and at 150 ms a delay of 200 ms suffices. That the quorum holds all the data does not help, since a successor waits for view
-changes and not for batches. A timer that starts at 2f+1 proven view changes would remove that price, and is the way to try next.
+changes and not for batches. The timer now starts at 2f+1 proven view changes, which should remove that price. A shorter timeout has not been tried with it.
 
 **Worse strategies turned up.** Full lanes add about 0.35 s to four silent primaries (5.92 s), and they add to a dropped request too: 4.82 s with one primary and 6.53 s
 with four. Both are in `crates/dimora-sim/trials/`.

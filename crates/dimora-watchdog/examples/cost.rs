@@ -23,6 +23,7 @@ const CONDITIONS: Conditions = Conditions {
     is_primary_responsive: true,
     is_quorum_responsive: true,
     is_master_stalled: false,
+    is_awaiting_view_changes: false,
 };
 /// Each case's name and the instance that stops for good.
 const CASES: [(&str, Option<InstanceId>); 3] = [

@@ -76,6 +76,8 @@ pub const RECONNECTION_GRACE: Duration = Duration::from_secs(2);
 pub const NO_PROGRESS: Duration = Duration::from_secs(5);
 /// `no_progress`: a new primary has not proposed the backlog after this long (R3).
 pub const NEW_VIEW_TIMEOUT: Duration = Duration::from_millis(500);
+/// The part of `NEW_VIEW_TIMEOUT` that may pass before 2f+1 view changes have arrived.
+pub const VIEW_CHANGE_EXCHANGE: Duration = Duration::from_millis(100);
 
 /// Returns the least `measured_ms` with which a correct node complains under `rule`, or `None` if
 /// `rule` rests on a proof and not on complaints.

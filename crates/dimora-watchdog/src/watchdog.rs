@@ -37,6 +37,8 @@ pub struct Conditions {
     pub is_quorum_responsive: bool,
     /// A master proposal that this node voted for has been uncommitted for 1 s.
     pub is_master_stalled: bool,
+    /// This node has neither the new-view message nor 2f+1 proven view changes for its view.
+    pub is_awaiting_view_changes: bool,
 }
 
 pub struct Watchdog {

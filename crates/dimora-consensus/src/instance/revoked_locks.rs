@@ -59,7 +59,7 @@ impl Instance {
             && unrevoked.count() >= committee.weak_quorum()
     }
 
-    /// As the primary of the current view, keeps `lock` for the case that its own is too low.
+    /// Keeps `lock` as a base of the current view, for the case that this node's own is too low.
     pub fn offer_base(&mut self, lock: Arc<ProposalCertificate>, committee: &Committee) {
         if get_rank(Some(&lock)) > get_rank(self.lock()).max(get_rank(self.offered_base.as_ref()))
             && self.admits_base(&lock, self.view(), committee)

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Height, InstanceView, NewView, ProposalCertificate, Signed, ViewCertificate, ViewChange, Votes,
-    get_rank,
+    Height, InstanceView, NewView, ProposalCertificate, Rank, Signed, ViewCertificate, ViewChange,
+    Votes, get_rank,
 };
 
 use super::Instance;
@@ -79,11 +79,35 @@ impl Instance {
         }
     }
 
-    pub fn record_view_change(&mut self, view_change: Arc<Signed<ViewChange>>) {
+    /// Keeps one view change per signer: a proven one of the current view, or else the newest. A
+    /// hostile signer thus cannot withdraw one that another node has relayed.
+    pub fn record_view_change(
+        &mut self,
+        view_change: Arc<Signed<ViewChange>>,
+        certified_heights: &[Height],
+    ) {
+        let base_rank = get_rank(self.lock()).max(get_rank(self.offered_base.as_ref()));
+        let get_priority = |view_change: &ViewChange| {
+            let is_usable = self.is_awaiting_new_view()
+                && self.is_proven(view_change, base_rank, certified_heights);
+            (is_usable, view_change.view)
+        };
         let previous = self.view_changes.get(&view_change.signer());
-        if previous.is_none_or(|previous| previous.view <= view_change.view) {
+        if previous.is_none_or(|previous| get_priority(previous) <= get_priority(&view_change)) {
             self.view_changes.insert(view_change.signer(), view_change);
         }
+    }
+
+    fn is_proven(
+        &self,
+        view_change: &ViewChange,
+        base_rank: Rank,
+        certified_heights: &[Height],
+    ) -> bool {
+        let mut heights = view_change.certified_heights.iter().zip(certified_heights);
+        view_change.view == self.view()
+            && view_change.lock_rank <= base_rank
+            && heights.all(|(claimed, certified)| claimed <= certified)
     }
 
     /// Returns the new-view message, once 2f+1 view changes claim no more than this node has seen
@@ -99,19 +123,10 @@ impl Instance {
         base: Option<&Arc<ProposalCertificate>>,
         certified_heights: &[Height],
     ) -> Option<NewView> {
-        let is_proven = |view_change: &&Arc<Signed<ViewChange>>| {
-            view_change.view == self.view()
-                && view_change.lock_rank <= get_rank(base)
-                && view_change
-                    .certified_heights
-                    .iter()
-                    .zip(certified_heights)
-                    .all(|(a, b)| a <= b)
-        };
         let view_changes: Vec<_> = self
             .view_changes
             .values()
-            .filter(is_proven)
+            .filter(|view_change| self.is_proven(view_change, get_rank(base), certified_heights))
             .cloned()
             .collect();
         (view_changes.len() >= self.committee.quorum()).then(|| NewView {

@@ -82,6 +82,7 @@ impl Replica {
             is_primary_responsive: is_primary || self.peers[primary].is_voting(uptime),
             is_quorum_responsive: self.has_quorum(),
             is_master_stalled: self.replacement.is_master_stalled,
+            is_awaiting_view_changes: self.is_awaiting_view_changes(),
         };
         let was_pending = self.watchdog.is_cooldown_pending();
         let finding = self.watchdog.poll_finding(conditions, uptime);

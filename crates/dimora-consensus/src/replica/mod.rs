@@ -32,6 +32,7 @@ mod time;
 mod tip_search;
 mod verification;
 mod view_change;
+mod view_change_relay;
 
 pub use inspection::{Inspection, TableSizes};
 pub use serve::MAX_BLOCK_FETCH_COUNT;

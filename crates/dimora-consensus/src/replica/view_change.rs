@@ -1,7 +1,8 @@
 //! Moves the instances from view to view.
 //!
 //! Votes to enter a view amplify at f+1 and take effect at 2f+1 (R1). Each node then sends its lock
-//! and its certified heights to the new primary, whose new-view message starts the chain.
+//! and its certified heights to the new primary, whose new-view message starts the chain. The master's
+//! view changes go to every node, because they start the new-view timeout (`view_change_relay.rs`).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use crate::lane::build_cut_certificate;
 use crate::tally::find_nth_highest;
 
 /// The interval at which a view change is repeated until the new-view message arrives.
-const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub struct ViewChangeState {
@@ -26,6 +27,8 @@ pub struct ViewChangeState {
     pub has_new_votes: bool,
     /// The last master view whose first proposal this node has relayed.
     pub relayed_view: InstanceView,
+    /// The last master view whose quorum of view changes this node has relayed, and when.
+    pub quorum_relay: Option<(InstanceView, Duration)>,
     /// When each instance next sends its view change.
     send_at: Vec<Duration>,
 }
@@ -35,6 +38,7 @@ impl ViewChangeState {
         Self {
             has_new_votes: false,
             relayed_view: InstanceView::default(),
+            quorum_relay: None,
             send_at: vec![Duration::ZERO; instance_count],
         }
     }
@@ -63,6 +67,7 @@ impl Replica {
                 self.start_view(id);
             }
         }
+        self.relay_view_changes();
     }
 
     fn follow_view_votes(&mut self, id: InstanceId) {
@@ -182,21 +187,32 @@ impl Replica {
             .collect();
         let view_change = self.sign(instance.build_view_change(proven_heights));
         let primary = instance.primary();
-        if primary == self.node {
-            self.instances[id.index()].record_view_change(view_change);
-        } else {
-            let progress = self.peers[primary].get_progress(self.now.uptime);
-            let unknown = vec![0; self.lanes.len()];
-            let known_heights = progress.map_or(&unknown, |progress| &progress.certified_heights);
-            let certified = build_cut_certificate(&self.lanes, known_heights);
-            let message = PeerMessage::ViewChange {
-                view_change,
-                lock: instance.lock().cloned(),
-                certified,
-            };
-            self.outbox
-                .send_after_commit(Recipient::Node(primary), message);
+        for node in self.committee.nodes() {
+            if node != self.node && (id.is_master() || node == primary) {
+                let message = PeerMessage::ViewChange {
+                    view_change: view_change.clone(),
+                    lock: instance.lock().cloned(),
+                    certified: self.build_missing_certificates(node),
+                };
+                self.outbox
+                    .send_after_commit(Recipient::Node(node), message);
+            }
         }
+        self.record_view_change(view_change);
+    }
+
+    /// Returns the certificates above the heights that `peer` has announced.
+    pub(super) fn build_missing_certificates(&self, peer: NodeId) -> Arc<CutCertificate> {
+        let progress = self.peers[peer].get_progress(self.now.uptime);
+        let unknown = vec![0; self.lanes.len()];
+        let known_heights = progress.map_or(&unknown, |progress| &progress.certified_heights);
+        build_cut_certificate(&self.lanes, known_heights)
+    }
+
+    fn record_view_change(&mut self, view_change: Arc<Signed<ViewChange>>) {
+        let id = view_change.instance;
+        let heights = self.get_certified_heights();
+        self.instances[id.index()].record_view_change(view_change, &heights);
     }
 
     pub(super) fn handle_view_change(
@@ -211,8 +227,14 @@ impl Replica {
         if view < instance.view() || (view == instance.view() && !instance.is_awaiting_new_view()) {
             return Ok(());
         }
-        if view_change.signer() != from
-            || self.committee.get_primary(id, view) != self.node
+        let is_primary = self.committee.get_primary(id, view) == self.node;
+        let is_direct = view_change.signer() == from;
+        let is_expected = if id.is_master() {
+            is_primary || is_direct
+        } else {
+            is_primary && is_direct
+        };
+        if !is_expected
             || view_change.certified_heights.len() != self.lanes.len()
             || !view_change.verify(&self.committee)
         {
@@ -223,7 +245,7 @@ impl Replica {
             self.instances[id.index()].offer_base(lock, &self.committee);
         }
         self.handle_cut_certificate(certified)?;
-        self.instances[id.index()].record_view_change(view_change);
+        self.record_view_change(view_change);
         Ok(())
     }
 

@@ -40,3 +40,4 @@ mod untrusted_copies;
 mod upgrade;
 mod vetoes;
 mod view_changes;
+mod withheld_view_changes;

@@ -4,13 +4,16 @@
 //! committed when its view began. Until then it gets `NEW_VIEW_TIMEOUT` and no lag budget, so
 //! hostile successors cannot each hold the same requests for a whole budget (R3). A view change
 //! takes about as many rounds as ordering does, so the timeout grows with the backups' latency.
+//! It does not count the time that a successor must wait for a slow node's view change.
 
 use std::time::Duration;
 
 use dimora_types::{Height, Rule};
 
 use crate::findings::Violation;
-use crate::limits::{DISCONNECTION, NEW_VIEW_TIMEOUT, NO_PROGRESS, RECONNECTION_GRACE};
+use crate::limits::{
+    DISCONNECTION, NEW_VIEW_TIMEOUT, NO_PROGRESS, RECONNECTION_GRACE, VIEW_CHANGE_EXCHANGE,
+};
 use crate::watchdog::Conditions;
 
 /// The new-view timeout is at least this multiple of the ordering latency, up to `NO_PROGRESS`.
@@ -18,6 +21,8 @@ const LATENCY_MULTIPLE: u32 = 3;
 const MAX_TIMEOUT_DOUBLING_COUNT: usize = 6;
 
 struct Takeover {
+    entered_at: Duration,
+    /// The start of the new-view timeout.
     started_at: Duration,
     backlog: Vec<Height>,
 }
@@ -54,6 +59,7 @@ impl LivenessRules {
 
     pub fn record_view(&mut self, backlog: Vec<Height>, time: Duration) {
         self.takeover = Some(Takeover {
+            entered_at: time,
             started_at: time,
             backlog,
         });
@@ -104,6 +110,13 @@ impl LivenessRules {
         }
         if !has_work && !conditions.is_master_stalled {
             self.progress_at = time;
+        }
+        // The wait is bounded, because a node that recovers signs no view change.
+        if let Some(takeover) = &mut self.takeover
+            && conditions.is_awaiting_view_changes
+        {
+            takeover.started_at = (time.saturating_sub(VIEW_CHANGE_EXCHANGE))
+                .clamp(takeover.entered_at, takeover.entered_at + NO_PROGRESS);
         }
         if !conditions.is_quorum_responsive {
             self.quorum_lost_at = time;

@@ -163,3 +163,18 @@ fn lane_that_starts_to_wait_in_the_new_view_shortens_an_inflated_timeout() {
         assert_eq!(timeout_ms, 500, "delay_ms: {delay_ms}");
     }
 }
+
+#[test]
+fn the_new_view_timeout_excludes_a_bounded_wait_for_view_changes() {
+    let timeouts_ms = [100, 1000, 20_000].map(|wait_ms| {
+        let mut observer = Observer::new();
+        observer.watchdog.record_view(View(1), observer.now);
+        observer.conditions.is_awaiting_view_changes = true;
+        if let Some((elapsed_ms, _)) = observer.run(wait_ms, propose_nothing) {
+            return elapsed_ms;
+        }
+        observer.conditions.is_awaiting_view_changes = false;
+        wait_ms + observer.run(5000, propose_nothing).unwrap().0
+    });
+    assert_eq!(timeouts_ms, [500, 1400, 5500]);
+}

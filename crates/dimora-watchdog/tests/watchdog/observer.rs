@@ -49,6 +49,7 @@ impl Observer {
                 is_primary_responsive: true,
                 is_quorum_responsive: true,
                 is_master_stalled: false,
+                is_awaiting_view_changes: false,
             },
             now,
             height: 0,
