@@ -38,6 +38,9 @@ impl Replica {
         // The first view change carries the proofs for all of them.
         let mut proofs = Some((quorum.base, self.build_missing_certificates(primary)));
         for view_change in quorum.view_changes {
+            if [self.node, primary].contains(&view_change.signer()) {
+                continue;
+            }
             let (lock, certified) = proofs.take().unwrap_or_default();
             messages.push(PeerMessage::ViewChange {
                 view_change,

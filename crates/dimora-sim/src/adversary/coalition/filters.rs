@@ -29,6 +29,13 @@ impl Member {
         message: &PeerMessage,
         context: &mut Context,
     ) -> bool {
+        // Every node receives the master's view changes, but only its primary starts a view on them.
+        if let PeerMessage::ViewChange { view_change, .. } = message
+            && (self.roster.committee).get_primary(view_change.instance, view_change.view)
+                != context.identity.node
+        {
+            return true;
+        }
         self.observer.record_message(from, message, &self.roster);
         if let Some(accuser) = &mut self.accuser {
             accuser.record_message(from, message);

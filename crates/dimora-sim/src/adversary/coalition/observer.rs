@@ -59,7 +59,7 @@ impl Observer {
             }
             PeerMessage::ViewChange {
                 view_change, lock, ..
-            } if is_correct && view_change.instance.is_master() => {
+            } if is_correct && view_change.signer() == from && view_change.instance.is_master() => {
                 let received = ReceivedViewChange {
                     view_change: view_change.clone(),
                     lock: lock.clone(),
