@@ -55,17 +55,20 @@ the slow node fourth in the succession. Cells are the view after 6 s, and 1 is c
 | the first 100 ms of the wait count towards the timeout | each hostile successor would otherwise gain the time of a normal exchange |
 | the wait counts after 5 s | a node that recovers signs no view change, and a revocation can void a proof |
 
+The first run failed `two_new_view_messages_are_proof_of_misbehavior`: the simulated coalition assumed that only a primary receives view changes, and
+only from their signers. It now ignores the others.
+
 The waits at 13 nodes in the cooldown, with four hostile primaries in a row. "Before" is the recorded figure of an earlier commit, and was not rerun.
 
 | strategy | before | after |
 |---|---|---|
-| silent | 5.58 s | 5.56 s |
-| silent, with accusations, hidden acks and votes, starved nodes and false heights | | 5.72 s |
-| `worst-of-13` | 5.75 s | 5.67 s |
-| silent, with full lanes | 5.92 s | 5.97 s |
-| `drop-fill-four-stalls` | 6.53 s | 6.52 s |
+| silent | 5.58 s | 5.54 s |
+| silent, with accusations, hidden acks and votes, starved nodes and false heights | | 5.62 s |
+| `worst-of-13` | 5.75 s | 5.74 s |
+| silent, with full lanes | 5.92 s | 5.90 s |
+| `drop-fill-four-stalls` | 6.53 s | 6.47 s |
 
-The last two still exceed 5.8 s. The wire format is unchanged. A master view change now costs up to 156 messages and 108 relayed ones at 13 nodes, instead of 12;
+The last two still exceed 5.8 s. The wire format is unchanged. A master view change now costs 156 messages at 13 nodes instead of 12, and up to 11 more for each node that relays;
 their processor time was not measured. Beside a slow correct node, a hostile successor lasts longer by that node's delay, since nobody can tell it from a correct one until then.
 
 ## Attempts at the waits in the cooldown
