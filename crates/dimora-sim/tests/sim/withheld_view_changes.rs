@@ -9,8 +9,8 @@ use crate::support::*;
 
 #[derive(Clone, Copy, Debug)]
 enum Withholding {
-    FromNoNode,
-    FromEveryNode,
+    Never,
+    Always,
     /// The other nodes then have 2f+1 view changes before the successor does.
     FromSuccessor,
 }
@@ -24,7 +24,7 @@ impl Behavior for WithholdViewChanges {
         };
         let successor = self.1.get_primary(view_change.instance, view_change.view);
         match self.0 {
-            Withholding::FromEveryNode => Verdict::Drop,
+            Withholding::Always => Verdict::Drop,
             Withholding::FromSuccessor if peer == successor => Verdict::Drop,
             _ => Verdict::Pass,
         }
@@ -61,9 +61,9 @@ fn run_resignation(withholding: Withholding, delay_ms: u64) -> Result<View, Viol
 fn correct_successor_stays_while_it_waits_for_a_slow_view_change() -> TestResult {
     let mut views = Vec::new();
     for (withholding, delay_ms) in [
-        (Withholding::FromNoNode, 500),
-        (Withholding::FromEveryNode, 500),
-        (Withholding::FromEveryNode, 700),
+        (Withholding::Never, 500),
+        (Withholding::Always, 500),
+        (Withholding::Always, 700),
         (Withholding::FromSuccessor, 500),
         (Withholding::FromSuccessor, 700),
     ] {
