@@ -211,3 +211,39 @@ fn state_in_a_note_or_a_title_is_refused() {
         1
     );
 }
+
+#[test]
+fn column_name_distinguishes_a_status_from_an_address_or_a_category() {
+    let build = |name, cell| format!("id,payee,amount,currency,{name}\nA,b,7.00,EUR,{cell}\n");
+    assert_refused(build("Payment State", "Open"), "is not known");
+    assert_refused(build("Invoice State", "Disputed"), "is not known");
+    assert_refused(build("Notes", "Training"), "may not be meant to be paid");
+    assert_refused(
+        build("Notes", "Don’t pay this"),
+        "may not be meant to be paid",
+    );
+    for (name, cell) in [("Billing State", "Ohio"), ("Category", "Training")] {
+        assert_eq!(import_file(build(name, cell)).len(), 1);
+    }
+}
+
+#[test]
+fn title_is_compared_with_the_row_currency_and_may_state_a_period() {
+    let build = |title| format!("{title}\nid,payee,amount,currency\nA,b,7.00,EUR\n");
+    for title in [
+        "All amounts in USD",
+        "Currency USD",
+        "Currency: GBP (base EUR)",
+        "Period 2099-01-01 to 2099-01-31",
+        "Moved from 2020-01-01 to 2099-01-31",
+    ] {
+        assert_refused(build(title), "a title is not obeyed");
+    }
+    for title in [
+        "Payments in USD and EUR",
+        "CITY MALL LTD",
+        "Period: 2020-01-01 to 2099-01-31",
+    ] {
+        assert_eq!(import_file(build(title)).len(), 1);
+    }
+}

@@ -191,3 +191,24 @@ fn attribute_that_is_not_in_the_standard_is_refused() {
         assert_refused(input, "has an attribute");
     }
 }
+
+#[test]
+fn envelope_flag_that_withholds_its_message_is_refused() {
+    let wrap = |flag| format!("<Batch>{flag}{}</Batch>", build_message("", ""));
+    for flag in [
+        "<Approved>false</Approved>",
+        "<IsProduction>N</IsProduction>",
+        "<DryRun>true</DryRun>",
+        "<Direction>IN</Direction>",
+        "<TestIndicator>T</TestIndicator>",
+    ] {
+        assert_refused(wrap(flag), "not payments to make now");
+    }
+    for flag in [
+        "<Approved>true</Approved>",
+        "<Direction>OUT</Direction>",
+        "<RejectedCount>1</RejectedCount>",
+    ] {
+        assert_eq!(import_file(wrap(flag)).len(), 1);
+    }
+}

@@ -115,3 +115,19 @@ fn branch_that_registers_later_is_paid_instead_of_its_head_office() {
         ["1000001.00", "1.00"]
     );
 }
+
+#[test]
+fn party_name_column_may_not_name_another_member() {
+    let fixture = Fixture::start_cluster(4);
+    let import = |column, name| {
+        let rows = format!("id,payee,amount,currency,{column}\nA,bank-2,1.00,EUR,{name}\n");
+        fixture.write_file("rows.csv", &rows);
+        fixture.run_as_bank(1, "transfer import rows.csv")
+    };
+    for column in ["Beneficiary Name", "Creditor Name", "Debtor Name"] {
+        let run = import(column, "bank-3").expect_code(2);
+        assert!(run.stderr.contains("does not identify"), "{run:?}");
+    }
+    import("Beneficiary Name", "Harbour Estates").expect_code(0);
+    assert_eq!(fixture.get_balance(2), "1000001.00");
+}

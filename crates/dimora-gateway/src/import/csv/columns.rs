@@ -23,6 +23,8 @@ pub enum ColumnKind {
     PayeeAlias(AliasKind),
     /// The name of the payee or of its customer. It may name no other member than `Payee`.
     PayeeName,
+    /// The name of the payer or of its customer. It may name no other member than the payer.
+    PayerName,
     /// An option of a transfer that a file cannot set, so it must be false.
     UnsupportedFlag,
     /// Its name cannot change a payment. It is ignored unless a cell says not to pay the row.
@@ -36,13 +38,13 @@ impl ColumnKind {
     pub fn is_free_text(self) -> bool {
         matches!(
             self,
-            Self::Reference | Self::PayeeName | Self::Harmless | Self::Ignored
+            Self::Reference | Self::PayeeName | Self::PayerName | Self::Harmless | Self::Ignored
         )
     }
 }
 
 /// The names of the columns that are read, in lowercase and without accents or separators.
-const KNOWN_NAMES: [(ColumnKind, &str); 8] = [
+const KNOWN_NAMES: [(ColumnKind, &str); 9] = [
     (
         ColumnKind::Currency,
         "currency currencycode ccy curr cur wahrung waehrung devise divisa moneda moeda munt \
@@ -66,7 +68,11 @@ const KNOWN_NAMES: [(ColumnKind, &str); 8] = [
         ColumnKind::PayeeAlias(AliasKind::Other),
         "payeebank bankname memberid",
     ),
-    (ColumnKind::PayeeName, "payeename nameofpayee"),
+    (
+        ColumnKind::PayeeName,
+        "payeename nameofpayee beneficiaryname creditorname recipientname",
+    ),
+    (ColumnKind::PayerName, "debtorname"),
     (
         ColumnKind::UnsupportedFlag,
         "istwophase twophase islinked linked",

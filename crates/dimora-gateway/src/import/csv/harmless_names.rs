@@ -38,6 +38,9 @@ const QUALIFIER_WORDS: &str = "payee beneficiary creditor debtor recipient inter
     internas our your billing payment order additional optional profit first last full line number \
     no nr num n numero id code codigo e of de du di";
 
+/// With one of these words or `INVOICE_WORDS`, `state` is a status and not part of an address.
+const STATUS_OWNER_WORDS: &str = "payment order batch row line contract po message";
+
 /// A cost is an amount, unless its name has one of `COST_CENTRE_WORDS` too.
 const COST_WORDS: &str = "cost cout couts coste costes costo custo";
 const COST_CENTRE_WORDS: &str = "centre center ctr centro";
@@ -63,6 +66,9 @@ pub fn is_harmless_name(words: &[String]) -> bool {
     let has_any = |lists: &[&str]| words.iter().any(|word| is_in_any(lists, word));
     let has_only = |lists: &[&str]| words.iter().all(|word| is_in_any(lists, word));
 
+    if has_any(&["state"]) && has_any(&[STATUS_OWNER_WORDS, INVOICE_WORDS]) {
+        return false;
+    }
     let is_text = match words[..] {
         [noun, "for" | "to" | "from", ..] | [.., noun] => is_listed(TEXT_NOUNS, noun),
         [] => false,

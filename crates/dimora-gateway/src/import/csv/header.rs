@@ -33,7 +33,11 @@ impl Header {
         let is_ignored = |column: &&Column| {
             matches!(
                 column.kind,
-                ColumnKind::Harmless | ColumnKind::Ignored | ColumnKind::Unknown
+                ColumnKind::Harmless
+                    | ColumnKind::PayeeName
+                    | ColumnKind::PayerName
+                    | ColumnKind::Ignored
+                    | ColumnKind::Unknown
             ) && !column.name.is_empty()
         };
         let columns = self.columns.iter().filter(is_ignored);

@@ -23,7 +23,7 @@ use self::columns::{ColumnKind, is_listed};
 use self::damage::{DamageDetector, check_comment, check_total_label};
 pub use self::header::{Header, find_header};
 use self::rows::{Row, RowReader};
-use self::stop_phrases::is_stop_phrase;
+use self::stop_phrases::is_stop_cell;
 pub use self::table::{TableRow, read_table};
 use self::title::{TitleValues, is_instruction};
 use self::truncation::TruncationDetector;
@@ -165,9 +165,14 @@ fn read_other_cells(
             ColumnKind::UnsupportedFlag if !is_listed(FALSE_WORDS, &cell.to_lowercase()) => {
                 return name_field(&column.name, Err(Problem::UnsupportedFlag(cell.to_owned())));
             }
-            ColumnKind::Harmless | ColumnKind::PayeeName if is_stop_phrase(cell) => {
+            ColumnKind::Harmless | ColumnKind::PayeeName | ColumnKind::PayerName
+                if is_stop_cell(&column.name, cell) =>
+            {
                 let (name, text) = (column.name.clone(), cell.to_owned());
                 return Err(Problem::StopPhrase { name, text });
+            }
+            ColumnKind::PayerName => {
+                checks.extend(AgentCheck::for_free_text("debtor name", Party::Payer, cell));
             }
             ColumnKind::PayeeName => {
                 let party = Party::Payee(instruction.payee.clone());

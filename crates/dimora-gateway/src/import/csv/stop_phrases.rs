@@ -3,9 +3,10 @@
 use super::columns::{is_listed, split_words};
 
 /// These count anywhere in a note. All lists are in lowercase and without accents.
-const PROHIBITIONS: [&str; 5] = [
+const PROHIBITIONS: [&str; 6] = [
     "do not pay",
     "don't pay",
+    "don’t pay",
     "nicht zahlen",
     "ne pas payer",
     "no pagar",
@@ -29,6 +30,9 @@ const STOP_WORDS: &str = "cancelled canceled void draft drafts incoming inbound 
 /// A title may use these in another sense, as in `Sent to: Treasury`.
 const STATE_WORDS: &str = "paid bezahlt pagado hold held received sent settled archive archived \
     template templates pilot training nack nacked rjct canc cancel";
+/// Outside a note, these name an expense or a department, as in the category `Training`.
+const TOPIC_WORDS: &str = "training pilot archive templates copies collections";
+const NOTE_WORDS: &str = "note notes comment comments remark remarks memo";
 /// No cell that is longer consists of one phrase.
 const MAX_PHRASE_BYTES: usize = 24;
 
@@ -46,6 +50,12 @@ pub fn is_stop_phrase(cell: &str) -> bool {
                 || (!text.is_empty()
                     && (is_listed(STOP_WORDS, &text) || is_listed(STATE_WORDS, &text)))
         })
+}
+
+/// Applies `is_stop_phrase` to a cell of the column `column_name`.
+pub fn is_stop_cell(column_name: &str, cell: &str) -> bool {
+    let is_note = || (split_words(column_name).iter()).any(|word| is_listed(NOTE_WORDS, word));
+    is_stop_phrase(cell) && (!is_listed(TOPIC_WORDS, &join_words(cell)) || is_note())
 }
 
 pub fn has_stop_phrase(title: &str) -> bool {

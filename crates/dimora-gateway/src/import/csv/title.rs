@@ -31,14 +31,17 @@ const PAYEE_WORDS: &str = "payee to credit beneficiary creditor receiver receivi
     beneficiaire beneficiario";
 const MAX_NAME_WORD_COUNT: usize = 4;
 /// Limits the checks per row. The first titles have the parties.
-const MAX_PARTY_TEXT_COUNT: usize = 64;
+const MAX_PARTY_TEXT_COUNT: usize = 128;
 
 /// The texts that titles give as the payer, the payee or the currency of every row.
 #[derive(Default)]
 pub struct TitleValues {
     payers: Vec<String>,
     payees: Vec<String>,
+    /// From a label and its value, as in `Currency: GBP`.
     currencies: Vec<Currency>,
+    /// From a sentence, as in `Payments in USD and EUR`.
+    sentence_currencies: Vec<Currency>,
 }
 
 impl TitleValues {
@@ -48,6 +51,7 @@ impl TitleValues {
         let pairs = parts.windows(2);
         let pairs = pairs.filter(|pair| classify_column(pair[0]) == ColumnKind::Currency);
         (self.currencies).extend(pairs.filter_map(|pair| pair[1].parse::<Currency>().ok()));
+        (self.sentence_currencies).extend(list_stated_currencies(&parts));
         for (list, texts) in [
             (PAYER_WORDS, &mut self.payers),
             (PAYEE_WORDS, &mut self.payees),
@@ -64,6 +68,9 @@ impl TitleValues {
                 let rest = rest.strip_prefix(&["of"]).unwrap_or(rest);
                 let counts = 1..=rest.len().min(MAX_NAME_WORD_COUNT);
                 let phrases = counts.map(|count| rest[..count].join(" "));
+                // A name may end in a point, so both forms are checked.
+                let phrases =
+                    phrases.flat_map(|it| [it.trim_end_matches(['.', ',', ';']).to_owned(), it]);
                 // In `Rows 1 to 4`, the number is no member id.
                 texts.extend(phrases.filter(|phrase| phrase.contains(char::is_alphabetic)));
                 texts.truncate(MAX_PARTY_TEXT_COUNT);
@@ -73,12 +80,14 @@ impl TitleValues {
 
     /// A file may have one title for each of its currencies.
     pub fn check_currency(&self, currency: Currency) -> Result<(), Problem> {
-        match self.currencies.first() {
-            Some(other) if !self.currencies.contains(&currency) => {
-                Err(Problem::InstructionInTitle(format!("Currency: {other}")))
+        for currencies in [&self.currencies, &self.sentence_currencies] {
+            if let Some(other) = currencies.first()
+                && !currencies.contains(&currency)
+            {
+                return Err(Problem::InstructionInTitle(format!("Currency: {other}")));
             }
-            _ => Ok(()),
         }
+        Ok(())
     }
 
     pub fn list_checks(&self, payee: &Label) -> impl Iterator<Item = AgentCheck> {
@@ -87,6 +96,22 @@ impl TitleValues {
         (payers.chain(payees))
             .filter_map(|(party, text)| AgentCheck::for_free_text("title", party, text))
     }
+}
+
+/// Returns every currency code in `parts` if one follows `in` or a label such as `Currency`.
+fn list_stated_currencies(parts: &[&str]) -> Vec<Currency> {
+    let words = parts
+        .iter()
+        .flat_map(|part| part.split(|it: char| !it.is_alphabetic()));
+    let words: Vec<_> = words.filter(|word| !word.is_empty()).collect();
+    let has_statement = words.windows(2).any(|pair| {
+        let is_label = classify_column(pair[0]) == ColumnKind::Currency;
+        let is_preposition = is_listed("in en code", &pair[0].to_lowercase())
+            && !is_listed(WORDS_LIKE_CODES, &pair[1].to_lowercase());
+        (is_label || is_preposition) && pair[1].parse::<Currency>().is_ok()
+    });
+    let codes = words.iter().filter_map(|word| word.parse().ok());
+    codes.filter(|_| has_statement).collect()
 }
 
 /// `default_currency` is that of the rows that have none.
@@ -104,7 +129,9 @@ fn has_scaled_currency(title: &str) -> bool {
     const FACTORS: [char; 5] = ['k', 'K', 'm', 'M', 'T'];
     let is_currency = |text: &str| {
         is_listed("€ $ £", text)
-            || (text == text.to_uppercase() && text.parse::<Currency>().is_ok())
+            || (text == text.to_uppercase()
+                && !is_listed(WORDS_LIKE_CODES, &text.to_lowercase())
+                && text.parse::<Currency>().is_ok())
     };
     let mut words = title.split(|it: char| !it.is_alphabetic() && !"€$£".contains(it));
     words.any(|word| {
@@ -142,7 +169,16 @@ fn has_other_currency(title: &str, currency: Currency) -> bool {
 }
 
 fn has_future_date(title: &str, now: Timestamp) -> bool {
-    let words: Vec<_> = title.split([' ', ':', '(', ')']).collect();
+    let mut words: Vec<_> = title.split([' ', ':', '(', ')']).collect();
+    // The end of an accounting period that has begun is no execution date.
+    let is_period = (words.iter()).any(|word| is_listed("period zeitraum", &word.to_lowercase()));
+    let range_index = words.windows(3).position(|range| {
+        is_listed("- – to bis", range[1])
+            && TimeRange::parse(range[0], DateKind::Settlement, now).is_ok()
+    });
+    if let Some(index) = range_index.filter(|_| is_period) {
+        words.remove(index + 2);
+    }
     // A date with a named month has three words.
     let phrases = (words.windows(1).chain(words.windows(3))).map(|phrase| phrase.join(" "));
     // `February 15, 2027` has its day second.

@@ -26,7 +26,12 @@ const ENVELOPE_FLAGS: [&str; 7] = [
 /// Words in the name of a value that says when to pay, unlike an expiry.
 const START_TIME_WORDS: &str = "before execute execution value settlement sttlm scheduled release";
 const SENDER_NAMES: &str = "Sender SenderBIC SndgInst Payer From";
-const TRUE_WORDS: &str = "true 1 yes y";
+const TRUE_WORDS: &str = "true t 1 yes y";
+const FALSE_WORDS: &str = "false f 0 no n";
+/// The last word in the name of a flag that must not be false.
+const RELEASE_WORDS: &str = "approved authorised authorized released production prod live";
+/// Words in the name of a number that is neither a flag nor a member id.
+const COUNTER_WORDS: &str = "count session sequence seq";
 const STATE_REASON: &str = "the envelope says that its messages are not payments to make now";
 
 /// Swift appends `!p`, `!x` or the like to the name of a pilot or test service.
@@ -46,11 +51,38 @@ pub fn check_envelope_path(path: &str) -> Result<(), &'static str> {
     Ok(())
 }
 
-/// Returns a check of `text` if the element at `path` is, or is inside, the envelope's sender.
-pub fn build_sender_check(path: &str, text: &str) -> Option<AgentCheck> {
-    let check = || AgentCheck::for_free_text("the envelope's sender", Party::Payer, text.trim());
-    let is_sender = path.split('/').any(|name| is_listed(SENDER_NAMES, name));
-    is_sender.then(check).flatten()
+/// Returns the checks of `text` if the value at `path` is, or is inside, the envelope's sender.
+pub fn build_sender_checks(path: &str, text: &str) -> Vec<AgentCheck> {
+    let (name, text) = (path.rsplit('/').next().unwrap_or_default(), text.trim());
+    let is_counter = split_words(name)
+        .iter()
+        .any(|word| is_listed(COUNTER_WORDS, word));
+    if is_counter || !path.split('/').any(|name| is_listed(SENDER_NAMES, name)) {
+        return Vec::new();
+    }
+    // A distinguished name has the BIC in `o=`, and a 12-character Swift address starts with it.
+    let organizations = text
+        .split(',')
+        .filter_map(|part| part.trim().strip_prefix("o="));
+    let is_address = text.len() == 12 && text.bytes().all(|it| it.is_ascii_alphanumeric());
+    (organizations
+        .chain([text])
+        .chain(is_address.then(|| &text[..8])))
+    .filter_map(|alias| AgentCheck::for_free_text("the envelope's sender", Party::Payer, alias))
+    .collect()
+}
+
+/// Returns true if a flag or a code says that the messages are not live, approved or outgoing.
+fn is_stop_flag(name: &str, text: &str) -> bool {
+    let (words, value) = (split_words(name), text.to_lowercase());
+    let has_word = |list| words.iter().any(|word| is_listed(list, word));
+    let is_dry_run = has_word("dry dryrun sandbox");
+    (is_listed(TRUE_WORDS, &value)
+        && !has_word(COUNTER_WORDS)
+        && (is_dry_run || has_state_word(name)))
+        || (is_listed(FALSE_WORDS, &value)
+            && words.last().is_some_and(|it| is_listed(RELEASE_WORDS, it)))
+        || (has_word("direction") && is_listed("in inward", &value))
 }
 
 /// Checks an element or an attribute. `text` is `None` if the element has child elements.
@@ -72,10 +104,7 @@ pub fn check_envelope_value(
         }
         // Swift calls a message that the bank has received an output message.
         "SubFormat" => text == "Output",
-        _ => {
-            is_stop_phrase(text)
-                || (has_state_word(name) && is_listed(TRUE_WORDS, &text.to_lowercase()))
-        }
+        _ => is_stop_phrase(text) || is_stop_flag(name, text),
     };
     let is_future = || {
         let result = TimeRange::parse(text, DateKind::Settlement, now);
@@ -86,4 +115,24 @@ pub fn check_envelope_value(
         return Err(STATE_REASON);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::build_sender_checks;
+
+    #[test]
+    fn sender_bic_is_extracted_from_swift_addresses() {
+        let has_alias = |path, text, expected: &str| {
+            (build_sender_checks(path, text).iter()).any(|it| it.alias.as_str() == expected)
+        };
+        assert!(has_alias(
+            "/A/Sender/DN",
+            "ou=xxx,o=dimozz03,o=swift",
+            "dimozz03"
+        ));
+        assert!(has_alias("/A/Sender/BIC12", "DIMOZZ03AXXX", "DIMOZZ03"));
+        assert!(!has_alias("/A/Sender/Session", "3", "3"));
+        assert!(!has_alias("/A/Receiver/BIC12", "DIMOZZ03AXXX", "DIMOZZ03"));
+    }
 }

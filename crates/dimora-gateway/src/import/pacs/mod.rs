@@ -17,7 +17,7 @@ use std::io::BufRead;
 use dimora_types::Timestamp;
 
 use self::application_header::ApplicationHeader;
-use self::envelope::{build_sender_check, check_envelope_path, check_envelope_value};
+use self::envelope::{build_sender_checks, check_envelope_path, check_envelope_value};
 use self::fields::read_fields;
 use self::message::Message;
 use self::schema::{Block, UNKNOWN_ELEMENT};
@@ -79,17 +79,17 @@ where
         let (parent, name) = self.events.get_path().rsplit_once('/').unwrap_or_default();
         let refuse = |reason| Problem::RefusedElement(reason).at(self.events.get_location());
         if let XmlEvent::End { text, .. } = event {
-            if self.sender_checks.len() < MAX_SENDER_CHECK_COUNT {
-                let path = self.events.get_path();
-                let check = text
-                    .as_ref()
-                    .and_then(|text| build_sender_check(path, text));
-                self.sender_checks.extend(check);
-            }
+            let checks =
+                build_sender_checks(self.events.get_path(), text.as_deref().unwrap_or_default());
+            self.sender_checks.extend(checks);
+            self.sender_checks.truncate(MAX_SENDER_CHECK_COUNT);
             return check_envelope_value(name, text.as_deref(), self.now).map_err(refuse);
         }
         for (name, value) in self.events.get_attributes() {
             check_envelope_value(name, Some(value), self.now).map_err(refuse)?;
+            let path = format!("{}/{name}", self.events.get_path());
+            self.sender_checks.extend(build_sender_checks(&path, value));
+            self.sender_checks.truncate(MAX_SENDER_CHECK_COUNT);
         }
         let message_name = self.events.get_message_name();
         let is_in_header_namespace = message_name.is_some_and(|it| it.starts_with("head.001."));
