@@ -93,9 +93,15 @@ pub fn query_ledger(
     } else {
         ledger.accounts = read_statements(deployment, &banks, openings)?;
     }
-    let fetch = async |_, client| Ok(fetch_evidence(&client, views.first).await);
-    for evidence in query_banks(deployment, &banks[..1], fetch)?.concat() {
-        apply_evidence(&evidence, deployment.cluster.committee(), views, violations);
+    // Evidence can hold the signature of a key that the operators have installed during the run.
+    let fetch = async |_, client: Client| {
+        client.update_cluster().await?;
+        Ok((fetch_evidence(&client, views.first).await, client.cluster()))
+    };
+    for (items, cluster) in query_banks(deployment, &banks[..1], fetch)? {
+        for evidence in items {
+            apply_evidence(&evidence, cluster.committee(), views, violations);
+        }
     }
     Ok(ledger)
 }
