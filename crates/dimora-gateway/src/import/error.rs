@@ -174,6 +174,8 @@ pub enum Problem {
          not to be paid, and a title is not obeyed"
     )]
     InstructionInTitle(String),
+    #[error("the title states a total of {stated}, but the total of the rows is {actual}")]
+    TitleTotal { stated: String, actual: String },
     #[error(
         "column {name:?} is not known, and its value {text:?} could change the payment; \
          if it cannot, pass --ignore-column {name:?}"

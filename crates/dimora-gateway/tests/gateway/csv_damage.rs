@@ -150,3 +150,36 @@ fn text_that_a_program_has_put_in_place_of_an_id_or_amount_is_refused() {
     assert_refused(build("A", "000001250"), "minor units");
     assert_eq!(import_file(build("SÃO-Müller-1", "000012.50")).len(), 1);
 }
+
+#[test]
+fn signed_amount_with_zero_padding_is_refused() {
+    assert_refused(
+        "id,payee,amount,currency\nA,b,+000004275,EUR\n",
+        "minor units",
+    );
+}
+
+#[test]
+fn localized_subtotal_row_is_refused() {
+    let build = |id| format!("id,payee,amount,currency\nA,b,7.00,EUR\n{id},b,7.00,EUR\n");
+    for id in ["b Ergebnis", "Grand Total", "Sous-total b", "b Итог"] {
+        assert_refused(build(id), "totals row");
+    }
+    assert_eq!(import_file(build("TOTAL-17")).len(), 2);
+}
+
+#[test]
+fn control_totals_in_a_title_must_match_the_rows() {
+    let build =
+        |title| format!("{title}\nid,payee,amount,currency\nA,b,7.00,EUR\nB,b,1200.50,EUR\n");
+    for title in ["Number of payments:,3,,", "Control total: 1300.50 EUR"] {
+        assert_refused(build(title), "the total of the rows is");
+    }
+    for title in [
+        "Number of payments: 2",
+        "Total amount,\"1,207.50\"",
+        "Total amount: 1,207.50",
+    ] {
+        assert_eq!(import_file(build(title)).len(), 2);
+    }
+}

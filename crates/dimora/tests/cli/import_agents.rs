@@ -60,6 +60,8 @@ fn identifiers_that_disagree_pay_nothing() {
     }
     let header = "<Header><Sender><X1>DIMOZZ03XXX</X1></Sender></Header>";
     import_message(&fixture, header, &[("CdtrAgt", BIC_2)]).expect_error(2, "envelope's sender");
+    let header = "<Header><Receiver><DN>OU=xxx,O=dimozz03,O=swift</DN></Receiver></Header>";
+    import_message(&fixture, header, &[("CdtrAgt", BIC_2)]).expect_error(2, "envelope's receiver");
     for (column, cause) in [("payer", "the payer"), ("BIC", "the payee")] {
         let rows = format!("id,payee,amount,currency,{column}\nA,bank-2,1,EUR,DIMOZZ03\n");
         fixture.write_file("rows.csv", &rows);

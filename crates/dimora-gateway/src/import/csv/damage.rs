@@ -4,12 +4,15 @@
 use dimora_types::Currency;
 
 use super::amount::{is_currency_unit, split_unit};
+use super::columns::{is_listed, split_words};
 use super::header::Header;
 use super::rows::Row;
 use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::number::{NumberError, normalize_cell_number};
 
-const TOTAL_WORDS: &str = "total totals subtotal sum summe gesamt zwischensumme totaal totale";
+const TOTAL_WORDS: &str = "total totals subtotal subtotals grandtotal sum summe gesamt gesamtsumme \
+    zwischensumme ergebnis teilergebnis gesamtergebnis totaal subtotaal eindtotaal totale subtotale \
+    soustotal totalgeneral somme suma summa totalt итог итого 集計 合計 小計 汇总 合计";
 
 /// Compares each row with the header and with the rows before it.
 #[derive(Default)]
@@ -134,8 +137,8 @@ pub fn check_comment(row: &Row<'_>) -> Result<(), Problem> {
 pub fn check_total_label(row: &Row<'_>, header: &Header) -> Result<(), Problem> {
     let (id, payee) = (row.get_cell(header.id), row.get_cell(header.payee));
     let label = id.strip_prefix(payee).or(id.strip_suffix(payee));
-    let label = label.unwrap_or(id).trim_matches([' ', ':']);
-    if (TOTAL_WORDS.split(' ')).any(|word| word.eq_ignore_ascii_case(label)) {
+    let label = split_words(label.unwrap_or(id)).concat();
+    if is_listed(TOTAL_WORDS, label.trim_matches('*')) {
         let (text, cause) = (id.to_owned(), "labels a totals row; remove that row");
         return name_field("id", Err(Problem::AlteredText { text, cause }));
     }

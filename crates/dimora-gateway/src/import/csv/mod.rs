@@ -5,6 +5,7 @@
 
 mod amount;
 pub(super) mod columns;
+mod control_totals;
 mod damage;
 mod harmless_names;
 mod header;
@@ -20,6 +21,7 @@ use dimora_types::Timestamp;
 
 use self::amount::parse_amount;
 use self::columns::{ColumnKind, is_listed};
+use self::control_totals::ControlTotals;
 use self::damage::{DamageDetector, check_comment, check_total_label};
 pub use self::header::{Header, find_header};
 use self::rows::{Row, RowReader};
@@ -48,11 +50,13 @@ pub fn read_csv(
     let mut detector = DamageDetector::default();
     let mut truncation = TruncationDetector::default();
     let mut titles = TitleValues::default();
+    let mut totals = ControlTotals::default();
     while let Some(row) = rows.read_row()? {
         let locate = |problem: Problem| problem.at(Location::Row(row.number));
         if row.number < header.row_number {
             check_title(&row, header, options, now).map_err(locate)?;
             titles.add_title(row.iter_cells());
+            totals.add_title(&row);
         } else if row.number > header.row_number && row.iter_cells().any(|cell| !cell.is_empty()) {
             detector.check_shape(&row, header).map_err(locate)?;
             let mut instruction = parse_payment(&row, header, options).map_err(locate)?;
@@ -67,10 +71,12 @@ pub fn read_csv(
             let end = truncation.check_row(&row, header, instruction.currency);
             end.map_err(locate)?;
             detector.check_decimals(&row, header, instruction.currency)?;
+            totals.add_transfer(instruction.amount, instruction.currency);
             accept(instruction, checks)?;
         }
     }
-    detector.check_split_row()
+    detector.check_split_row()?;
+    totals.check_totals(header.delimiter, options.decimal_separator)
 }
 
 fn check_title(

@@ -2,7 +2,7 @@
 //!
 //! An error is the reason for the refusal.
 
-use dimora_types::Timestamp;
+use dimora_types::{Label, Timestamp};
 
 use super::application_header::is_set;
 use crate::import::agents::{AgentCheck, Party};
@@ -26,6 +26,7 @@ const ENVELOPE_FLAGS: [&str; 7] = [
 /// Words in the name of a value that says when to pay, unlike an expiry.
 const START_TIME_WORDS: &str = "before execute execution value settlement sttlm scheduled release";
 const SENDER_NAMES: &str = "Sender SenderBIC SndgInst Payer From";
+const RECEIVER_NAMES: &str = "Receiver ReceiverBIC RcvgInst Payee";
 const TRUE_WORDS: &str = "true t 1 yes y";
 const FALSE_WORDS: &str = "false f 0 no n";
 /// The last word in the name of a flag that must not be false.
@@ -53,23 +54,33 @@ pub fn check_envelope_path(path: &str) -> Result<(), &'static str> {
 
 /// Returns the checks of `text` if the value at `path` is, or is inside, the envelope's sender.
 pub fn build_sender_checks(path: &str, text: &str) -> Vec<AgentCheck> {
+    (list_party_aliases(SENDER_NAMES, path, text).into_iter())
+        .filter_map(|alias| AgentCheck::for_free_text("the envelope's sender", Party::Payer, alias))
+        .collect()
+}
+
+/// Returns the aliases in `text` if the value at `path` is, or is inside, the envelope's receiver.
+pub fn list_receiver_aliases(path: &str, text: &str) -> Vec<Label> {
+    (list_party_aliases(RECEIVER_NAMES, path, text).into_iter())
+        .filter_map(|alias| alias.parse().ok())
+        .collect()
+}
+
+fn list_party_aliases<'a>(party_names: &str, path: &str, text: &'a str) -> Vec<&'a str> {
     let (name, text) = (path.rsplit('/').next().unwrap_or_default(), text.trim());
     let is_counter = split_words(name)
         .iter()
         .any(|word| is_listed(COUNTER_WORDS, word));
-    if is_counter || !path.split('/').any(|name| is_listed(SENDER_NAMES, name)) {
+    if is_counter || !path.split('/').any(|name| is_listed(party_names, name)) {
         return Vec::new();
     }
     // A distinguished name has the BIC in `o=`, and a 12-character Swift address starts with it.
     let organizations = text
         .split(',')
-        .filter_map(|part| part.trim().strip_prefix("o="));
+        .filter_map(|part| part.trim().strip_prefix(['o', 'O'])?.strip_prefix('='));
     let is_address = text.len() == 12 && text.bytes().all(|it| it.is_ascii_alphanumeric());
-    (organizations
-        .chain([text])
-        .chain(is_address.then(|| &text[..8])))
-    .filter_map(|alias| AgentCheck::for_free_text("the envelope's sender", Party::Payer, alias))
-    .collect()
+    let aliases = organizations.chain([text]);
+    aliases.chain(is_address.then(|| &text[..8])).collect()
 }
 
 /// Returns true if a flag or a code says that the messages are not live, approved or outgoing.

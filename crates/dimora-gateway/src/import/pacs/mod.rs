@@ -14,15 +14,17 @@ mod xml_events;
 
 use std::io::BufRead;
 
-use dimora_types::Timestamp;
+use dimora_types::{Label, Timestamp};
 
 use self::application_header::ApplicationHeader;
-use self::envelope::{build_sender_checks, check_envelope_path, check_envelope_value};
+use self::envelope::{
+    build_sender_checks, check_envelope_path, check_envelope_value, list_receiver_aliases,
+};
 use self::fields::read_fields;
 use self::message::Message;
 use self::schema::{Block, UNKNOWN_ELEMENT};
 use self::xml_events::{XmlEvent, XmlEventReader};
-use super::agents::AgentCheck;
+use super::agents::{AgentCheck, Party};
 use super::error::{ImportError, Location, Problem, name_field};
 use super::instruction::Instruction;
 
@@ -33,7 +35,7 @@ const MESSAGE_ROOTS: [(&str, &str, Block); 3] = [
     ("FinInstnCdtTrf", "pacs.009", Block::Pacs009Transaction),
 ];
 
-const MAX_SENDER_CHECK_COUNT: usize = 64;
+const MAX_PARTY_ALIAS_COUNT: usize = 64;
 
 struct PacsReader<R, F> {
     events: XmlEventReader<R>,
@@ -44,6 +46,8 @@ struct PacsReader<R, F> {
     unused_header: Option<Location>,
     /// From the envelope since the last transaction.
     sender_checks: Vec<AgentCheck>,
+    /// From the envelope since the last message.
+    receiver_aliases: Vec<Label>,
     transaction_count: u64,
 }
 
@@ -59,6 +63,7 @@ pub fn read_pacs(
         header: ApplicationHeader::default(),
         unused_header: None,
         sender_checks: Vec::new(),
+        receiver_aliases: Vec::new(),
         transaction_count: 0,
     };
     while let Some(event) = reader.events.read_event()? {
@@ -82,14 +87,21 @@ where
             let checks =
                 build_sender_checks(self.events.get_path(), text.as_deref().unwrap_or_default());
             self.sender_checks.extend(checks);
-            self.sender_checks.truncate(MAX_SENDER_CHECK_COUNT);
+            self.sender_checks.truncate(MAX_PARTY_ALIAS_COUNT);
+            let aliases =
+                list_receiver_aliases(self.events.get_path(), text.as_deref().unwrap_or_default());
+            self.receiver_aliases.extend(aliases);
+            self.receiver_aliases.truncate(MAX_PARTY_ALIAS_COUNT);
             return check_envelope_value(name, text.as_deref(), self.now).map_err(refuse);
         }
         for (name, value) in self.events.get_attributes() {
             check_envelope_value(name, Some(value), self.now).map_err(refuse)?;
             let path = format!("{}/{name}", self.events.get_path());
+            self.receiver_aliases
+                .extend(list_receiver_aliases(&path, value));
+            self.receiver_aliases.truncate(MAX_PARTY_ALIAS_COUNT);
             self.sender_checks.extend(build_sender_checks(&path, value));
-            self.sender_checks.truncate(MAX_SENDER_CHECK_COUNT);
+            self.sender_checks.truncate(MAX_PARTY_ALIAS_COUNT);
         }
         let message_name = self.events.get_message_name();
         let is_in_header_namespace = message_name.is_some_and(|it| it.starts_with("head.001."));
@@ -132,6 +144,7 @@ where
         self.unused_header = None;
         let type_check = self.header.check_message_type(message_type);
         type_check.map_err(|problem| problem.at(events.get_location()))?;
+        let receiver_aliases = std::mem::take(&mut self.receiver_aliases);
         let mut message = None;
         while let Some(XmlEvent::Start) = events.read_event()? {
             match (&events.get_path()[root_length..], &mut message) {
@@ -151,6 +164,10 @@ where
                     let (instruction, mut checks) =
                         result.map_err(|problem| problem.at(Location::Transaction(position)))?;
                     checks.append(&mut self.sender_checks);
+                    checks.extend(receiver_aliases.iter().filter_map(|alias| {
+                        let party = Party::Payee(instruction.payee.clone());
+                        AgentCheck::for_free_text("the envelope's receiver", party, alias.as_str())
+                    }));
                     (self.accept)(instruction, checks)?;
                 }
                 ("/GrpHdr" | "/CdtTrfTxInf", _) => {
