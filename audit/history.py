@@ -13,7 +13,12 @@ from typing import Any, NamedTuple
 Json = dict[str, Any]
 Key = tuple[str, str]
 """A transfer's payer and id."""
-UNKNOWN_OUTCOMES = ("not_found", "created_too_long_ago", "created_in_future", "record_limit")
+UNKNOWN_OUTCOMES = (
+    "not_found",
+    "created_too_long_ago",
+    "created_in_future",
+    "record_limit",
+)
 MAX_CLOCK_SKEW_S = 300
 
 
