@@ -35,7 +35,7 @@ Only 231653 was replayed. The blame comes 32 ms after the node's second change o
 ## Timing on one host
 
 Scenarios at 40,000 requests/s ran on 20 cores while builds and tests used the other 12. That was a mistake: latency grew before any attack began, and
-five of the first eight `replace-*` and `wait-*` files missed a limit, with waits of up to 9.5 s. They show nothing about the code either way, and the set has not run
+five of nine `replace-*` and `wait-*` files missed a limit, with waits of up to 9.5 s. They show nothing about the code either way, and the set has not run
 on a quiet host. Raising the process priority did not help, because the kernel groups each terminal's processes. A fresh 32-core machine was no better:
 its processors waited about as long as they ran, and the reference p99 was 7.1 to 17.9 s for 96ac404 and 0.4 to 4.3 s for 4a9512c, three runs each.
 
