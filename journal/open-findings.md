@@ -47,3 +47,7 @@ In a calmer period, with data in memory and one run each, 015fd1f against 96ac40
 | 348,000/s in requests of 100 | 65 against 42 | 129 against 63 | 16.2 against 14.5 | 315 against 248 |
 
 `flooding_peer_is_throttled_by_its_cpu_budget` failed in four runs on an overloaded host, and passes otherwise. It needs a third of a core to reach its limit.
+
+Two node tests failed once on an idle host, and passed 12 of 12 times afterwards. By reading, each had a race in its setup, and now waits for its precondition.
+One copied a snapshot into place before its checkpoint's certificate was on disk, which a start refuses by design. The other probably restarted the nodes before
+all had pruned, so that the history came back and the search rightly succeeded.

@@ -92,21 +92,30 @@ async fn node_joins_from_a_running_peers_snapshot_and_serves_in_a_bare_quorum() 
     let mut cluster = start_with_history().await;
     cluster.stop_node(1);
     let [source, path] = [0, 1].map(|index| cluster.build_config(index).data_directory);
-    std::fs::remove_dir_all(&path).unwrap();
-    let (source, target) = (
-        FileDisk::open_read_only(&source).unwrap(),
-        FileDisk::open(&path).unwrap(),
-    );
-    create_backup(
-        Arc::new(source),
-        Arc::new(target),
-        &cluster.spec.file,
-        &BackupOptions {
-            scope: BackupScope::Snapshot,
-            ..BackupOptions::default()
+    // A block's certificate reaches the disk after the block, and unlike `backup restore` a start
+    // asks no peer for one.
+    wait_until(
+        "a snapshot holds its checkpoint's certificate",
+        async || {
+            std::fs::remove_dir_all(&path).unwrap();
+            let backup = create_backup(
+                Arc::new(FileDisk::open_read_only(&source).unwrap()),
+                Arc::new(FileDisk::open(&path).unwrap()),
+                &cluster.spec.file,
+                &BackupOptions {
+                    scope: BackupScope::Snapshot,
+                    ..BackupOptions::default()
+                },
+            )
+            .unwrap();
+            let options = VerifyOptions::default();
+            match verify_ledger_directory(&path, &cluster.spec.file, options, |_, _| {}) {
+                Err(VerifyError::NoCertificate | VerifyError::UncertifiedCheckpoint(_)) => false,
+                report => report.unwrap().last_height >= backup.checkpoint_height,
+            }
         },
     )
-    .unwrap();
+    .await;
     assert!(!path.join(FIRST_SEGMENT_NAME).exists());
     cluster.start_node_with(1, shrink_storage);
     cluster.wait_until_ready().await;

@@ -5,6 +5,7 @@ use dimora_storage::Retention;
 use dimora_types::{Currency, Refusal, Timestamp};
 
 use crate::fixture::{Cluster, create_transfer, wait_until};
+use crate::monitoring::read_metric;
 
 async fn pay(client: &Client, payee: u32) -> Timestamp {
     let result = client.send_transfer(create_transfer(payee, 1)).await;
@@ -30,6 +31,15 @@ async fn search_by_date_needs_only_the_entries_of_its_period() {
     let first_time = pay(&payer, 2).await;
     for _ in 1..8 {
         pay(&payer, 2).await;
+    }
+    // A node that still had these blocks would supply them to the others after the restart.
+    let last_height = payer.get_accounts().await.unwrap().height();
+    for index in 0..4 {
+        wait_until("the node has pruned the 8 payments", async || {
+            pay(&other_bank, 1).await;
+            read_metric(&cluster, index, "dimora_oldest_block_height").await > last_height as f64
+        })
+        .await;
     }
     wait_until("all 8 entries are pruned", async || {
         pay(&other_bank, 1).await;
