@@ -98,7 +98,7 @@ async fn node_joins_from_a_running_peers_snapshot_and_serves_in_a_bare_quorum() 
         "a snapshot holds its checkpoint's certificate",
         async || {
             std::fs::remove_dir_all(&path).unwrap();
-            let backup = create_backup(
+            create_backup(
                 Arc::new(FileDisk::open_read_only(&source).unwrap()),
                 Arc::new(FileDisk::open(&path).unwrap()),
                 &cluster.spec.file,
@@ -110,8 +110,8 @@ async fn node_joins_from_a_running_peers_snapshot_and_serves_in_a_bare_quorum() 
             .unwrap();
             let options = VerifyOptions::default();
             match verify_ledger_directory(&path, &cluster.spec.file, options, |_, _| {}) {
-                Err(VerifyError::NoCertificate | VerifyError::UncertifiedCheckpoint(_)) => false,
-                report => report.unwrap().last_height >= backup.checkpoint_height,
+                Err(VerifyError::NoCertificate) => false,
+                report => !report.unwrap().is_checkpoint_unconfirmed,
             }
         },
     )
