@@ -139,7 +139,8 @@ def check_rows(
             for it in answers
             if it.outcome != "pending" and it.reason != "id_conflict"
         ]
-        if finals:
+        # A preloaded transfer is part of the opening balances.
+        if any(it.kind != "old_id" or not it.is_duplicate for it in finals):
             final = min(finals, key=lambda row: row.is_duplicate)
             payers = (it.bank for it in answers if it.kind not in ("accept", "reject"))
             events.append((row_indices[id(final)], final._replace(bank=next(payers))))

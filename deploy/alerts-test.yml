@@ -225,3 +225,32 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="DimoraKeyChangeUnfinished",alertstate="firing"})
         eval_time: 33m
         exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_link_up{peer="3",instance="bad"}', values: 1x160 0x40 }
+      - { series: 'dimora_link_up{peer="3",instance="good"}', values: 1x180 0x20 }
+    promql_expr_test:
+      - expr: count by (instance, peer) (ALERTS{alertname="DimoraLinkDown",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad",peer="3"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_link_loss_ratio{peer="1",instance="bad"}', values: 0.08x200 }
+      - { series: 'dimora_link_backlog_seconds{peer="2",instance="bad"}', values: 0.9x200 }
+      - { series: 'dimora_link_loss_ratio{peer="1",instance="good"}', values: 0.03x200 }
+      - { series: 'dimora_link_backlog_seconds{peer="2",instance="good"}', values: 0x195 0.9x5 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraLinkDegraded",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 2 }]
+
+  - interval: 10s
+    input_series:
+      - { series: 'dimora_link_state_info{peer="3",state="udp_blocked",instance="bad"}', values: 1x200 }
+      - { series: 'dimora_link_state_info{peer="3",state="tcp",instance="good"}', values: 1x200 }
+    promql_expr_test:
+      - expr: count by (instance, peer) (ALERTS{alertname="DimoraUdpBlocked",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad",peer="3"}', value: 1 }]

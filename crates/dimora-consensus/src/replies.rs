@@ -12,7 +12,7 @@ use dimora_types::{
 use crate::api::HaltReason;
 
 /// Replies are kept for this many blocks on either side of the last executed one.
-const WINDOW: Height = 1024;
+const WINDOW: u64 = 1024;
 
 #[derive(Debug, Default)]
 struct Collection {
@@ -55,7 +55,7 @@ impl Collection {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct ReplyCollector {
     executed_height: Height,
     collections: BTreeMap<Height, Collection>,
@@ -67,17 +67,16 @@ impl ReplyCollector {
     pub fn new(executed_height: Height) -> Self {
         Self {
             executed_height,
-            collections: BTreeMap::new(),
-            unsigned_headers: VecDeque::new(),
+            ..Self::default()
         }
     }
 
     /// Returns the greatest distance from the last executed block to a height with replies.
-    pub fn get_greatest_distance(&self) -> Height {
+    pub fn get_greatest_distance(&self) -> u64 {
         let mut heights = self.collections.keys();
         let ends = heights.next().into_iter().chain(heights.next_back());
-        ends.map(|height| height.abs_diff(self.executed_height))
-            .fold(0, Height::max)
+        ends.map(|height| height.0.abs_diff(self.executed_height.0))
+            .fold(0, u64::max)
     }
 
     pub fn executed_height(&self) -> Height {
@@ -116,7 +115,7 @@ impl ReplyCollector {
     }
 
     pub fn queue_own_reply(&mut self, header: BlockHeader) {
-        if self.unsigned_headers.len() as Height == WINDOW {
+        if self.unsigned_headers.len() as u64 == WINDOW {
             self.unsigned_headers.pop_front();
         }
         self.unsigned_headers.push_back(header);

@@ -34,10 +34,11 @@ pub fn build_complaint(node: u8) -> Arc<Signed<Complaint>> {
         transfers_per_s: vec![75, 100],
         held_batches: vec![HeldBatch {
             lane: NodeId(1),
-            height: 9,
+            height: LaneHeight(9),
             delay_ms: 1200,
         }],
         banks: vec![BankId(2), BankId(1)],
+        details: None,
     };
     sign_as_node(
         node,
@@ -103,6 +104,7 @@ pub fn build_actions() -> Vec<AdminAction> {
         member_id: "4".parse().ok(),
         public_key: derive_public_key(40),
         is_suspended: false,
+        is_debit_only: false,
     };
     vec![
         AdminAction::RegisterBank(Box::new(member)),
@@ -136,7 +138,7 @@ pub fn build_actions() -> Vec<AdminAction> {
         AdminAction::RevokeNodeKey {
             node,
             revocation: Revocation {
-                last_height: 1,
+                last_height: Height(1),
                 last_view: View(0),
             },
         },
@@ -227,7 +229,7 @@ pub fn build_history() -> History {
             .collect(),
     );
     let header = BlockHeader {
-        height: 1,
+        height: Height(1),
         time: TIME,
         chain_hash: block.proposal.digest(),
         state_hash: ledger.state_hash(),
@@ -268,8 +270,8 @@ pub fn certify_header(header: BlockHeader) -> Arc<BlockCertificate> {
     })
 }
 
-/// Returns `node`'s statement that acks `proposal`'s cut and votes for it in both phases.
-pub fn build_statement(node: u8, proposal: &SignedProposal) -> Arc<SignedStatement> {
+/// Returns `node`'s vote vector that acks `proposal`'s cut and votes for it in both phases.
+pub fn build_vote_vector(node: u8, proposal: &SignedProposal) -> Arc<SignedVoteVector> {
     let acks = proposal.cut.0.iter().map(|tip| Ack {
         stored: *tip,
         verified_height: tip.height,
@@ -286,7 +288,7 @@ pub fn build_statement(node: u8, proposal: &SignedProposal) -> Arc<SignedStateme
     ];
     sign_as_node(
         node,
-        Statement {
+        VoteVector {
             sequence: 1,
             acks: acks.collect(),
             votes,

@@ -2,9 +2,12 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use crate::era::Era;
 use crate::hash::Digest;
-use crate::ids::{Height, InstanceId, InstanceView, NodeId, View};
+use crate::height::Height;
+use crate::ids::{InstanceId, InstanceView, NodeId, View};
 use crate::keys::{KeyError, PublicKey};
 use crate::node_table::{FormerKey, NodeTable, Revocation};
 
@@ -23,7 +26,8 @@ pub enum CommitteeError {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committee {
-    cluster_id: Digest,
+    /// From era 0, whose id is the cluster id, to the one in which signatures are checked.
+    pub(crate) eras: Vec<Arc<Era>>,
     keys: Vec<PublicKey>,
     former_keys: Vec<FormerKey>,
     /// The keys that only updates without receipts name. They prove nothing.
@@ -58,9 +62,10 @@ impl Committee {
             regions.push(first_index.map_or(node, |index| NodeId(index as u8)));
         }
         ranks.sort();
+        let keys: Vec<_> = nodes.iter().map(|(key, _)| *key).collect();
         Ok(Self {
-            cluster_id,
-            keys: nodes.iter().map(|(key, _)| *key).collect(),
+            eras: vec![Era::create_first(cluster_id, keys.clone()).into()],
+            keys,
             former_keys: Vec::new(),
             unproven_keys: Vec::new(),
             succession: ranks.into_iter().map(|(_, node)| node).collect(),
@@ -68,8 +73,9 @@ impl Committee {
         })
     }
 
+    /// Names the ledger in every era. Signatures cover [`Self::era_id`].
     pub fn cluster_id(&self) -> &Digest {
-        &self.cluster_id
+        &self.eras[0].id
     }
 
     pub fn node_count(&self) -> usize {
@@ -132,6 +138,14 @@ impl Committee {
     pub fn is_revoked(&self, key: &PublicKey) -> bool {
         let mut former_keys = self.former_keys.iter();
         former_keys.any(|former| former.revocation.is_some() && former.key == *key)
+    }
+
+    /// Counts the proven replacements. A key that only an unproven update revokes is still listed as current.
+    pub fn count_replaced_keys(&self) -> u32 {
+        let former_keys = self.former_keys.iter();
+        former_keys
+            .filter(|it| !self.keys.contains(&it.key))
+            .count() as u32
     }
 
     pub fn has_retiring_key(&self, node: NodeId) -> bool {
@@ -206,15 +220,20 @@ impl Committee {
             .iter()
             .filter_map(|former| former.revocation);
         let heights = revocations.map(|revocation| revocation.last_height);
-        heights.max().unwrap_or(0)
+        heights.max().unwrap_or(Height(0))
     }
 
     /// Returns the committee for the evidence of `view`. After [`Self::without_revoked_keys`] it
     /// accepts no revoked key, not even one that is still listed as current.
     pub fn at_view(&self, view: View) -> Cow<'_, Self> {
-        self.accept_revoked_keys(|key, revocation| {
+        let mut committee = self.accept_revoked_keys(|key, revocation| {
             view <= revocation.last_view && !self.keys.contains(key)
-        })
+        });
+        let era_count = self.find_era_index(|record| record.first_view <= view) + 1;
+        if era_count < self.eras.len() {
+            committee.to_mut().eras.truncate(era_count);
+        }
+        committee
     }
 
     /// Returns the committee for a message whose digest is already known to be genuine.

@@ -10,13 +10,21 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
 use crate::encoding::implement_hex_text;
-use crate::ids::Height;
+use crate::height::{ChainHeight, Height, LaneHeight, ProposalHeight};
 
 #[derive(
     Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct Digest(pub [u8; 32]);
 implement_hex_text!(Digest);
+
+impl Digest {
+    /// Replaces the first byte with zero, which leaves 248 bits of the hash.
+    pub const fn with_zero_prefix(mut self) -> Self {
+        self.0[0] = 0;
+        self
+    }
+}
 
 /// An incremental hash under one domain tag.
 #[derive(Clone, Debug)]
@@ -118,34 +126,44 @@ pub fn hash_value<T: BorshSerialize + ?Sized>(domain: &'static str, value: &T) -
     Deserialize,
 )]
 #[serde(deny_unknown_fields)]
-pub struct Tip {
-    pub height: Height,
+pub struct Tip<H> {
+    pub height: H,
     pub digest: Digest,
 }
 
-impl Tip {
+pub type LaneTip = Tip<LaneHeight>;
+pub type ProposalTip = Tip<ProposalHeight>;
+
+impl ProposalTip {
+    /// Returns the height of the block that this master proposal becomes.
+    pub fn block_height(self) -> Height {
+        self.height.block_height()
+    }
+}
+
+impl<H: ChainHeight> Tip<H> {
     /// The tip of an empty chain.
     pub const GENESIS: Self = Self {
-        height: 0,
+        height: H::ZERO,
         digest: Digest([0; 32]),
     };
 }
 
 /// The header of a chain element: enough to prove its parent without its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Link {
-    pub parent: Tip,
+pub struct Link<H> {
+    pub parent: Tip<H>,
     pub content: Digest,
 }
 
-impl Link {
+impl<H: ChainHeight> Link<H> {
     pub fn compute_digest(&self) -> Digest {
         hash_value("dimora/link/1", self)
     }
 
-    pub fn compute_tip(&self) -> Tip {
+    pub fn compute_tip(&self) -> Tip<H> {
         Tip {
-            height: self.parent.height.saturating_add(1),
+            height: self.parent.height.get_child_height(),
             digest: self.compute_digest(),
         }
     }

@@ -6,7 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::decode_list;
-use crate::ids::{Height, Timestamp};
+use crate::height::Height;
+use crate::ids::Timestamp;
 
 /// At the limit the oldest fall is forgotten.
 const MAX_FALL_COUNT: usize = 1024;

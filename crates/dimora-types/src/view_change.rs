@@ -7,12 +7,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::certificate::ProposalCertificate;
 use crate::committee::{Committee, MAX_NODE_COUNT};
 use crate::encoding::decode_list;
-use crate::hash::Tip;
-use crate::ids::{Height, InstanceId, InstanceView};
+use crate::hash::{ProposalTip, Tip};
+use crate::height::{LaneHeight, ProposalHeight};
+use crate::ids::{InstanceId, InstanceView};
 use crate::signed::{Signable, Signed, has_distinct_signers};
 
 /// Orders prepared proposals: a later view wins, and within a view a greater height wins.
-pub type Rank = (InstanceView, Height);
+pub type Rank = (InstanceView, ProposalHeight);
 
 /// The signer's promise to vote in no view below `view`, with its state when it made the promise.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,7 +24,7 @@ pub struct ViewChange {
     pub lock_rank: Rank,
     /// The height in each lane that the signer can prove certified.
     #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
-    pub certified_heights: Vec<Height>,
+    pub certified_heights: Vec<LaneHeight>,
 }
 
 impl Signable for ViewChange {
@@ -53,7 +54,7 @@ pub fn get_rank(lock: Option<&Arc<ProposalCertificate>>) -> Rank {
 }
 
 impl NewView {
-    pub fn base_tip(&self) -> Tip {
+    pub fn base_tip(&self) -> ProposalTip {
         self.base
             .as_ref()
             .map_or(Tip::GENESIS, |base| base.proposal.tip())

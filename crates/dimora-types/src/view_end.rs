@@ -37,6 +37,7 @@ impl From<Rule> for ViewEndKind {
             | Rule::RequestAge
             | Rule::Unreachable
             | Rule::NoProgress
+            | Rule::LagIntegral
             | Rule::Deadline
             | Rule::Mixed
             | Rule::Unconfirmed

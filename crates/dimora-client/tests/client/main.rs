@@ -1,5 +1,8 @@
-//! The client against mock nodes that lie.
+//! The client against mock nodes that misbehave.
 
+mod coalescing;
+mod details;
+mod eras;
 mod mock;
 mod receipts;
 mod statements;

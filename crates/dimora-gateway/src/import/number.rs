@@ -30,7 +30,7 @@ pub enum NumberError {
     #[error("is not a positive decimal number such as 1250.50")]
     Malformed,
     #[error(
-        "is ambiguous: it has either a thousands separator or three decimal places; \
+        "is ambiguous: its last separator may group digits or start the decimals; \
          remove the thousands separator or set --decimal-separator"
     )]
     Ambiguous,

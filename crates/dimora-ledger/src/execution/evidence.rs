@@ -112,6 +112,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         self.ledger
             .cluster
             .committee()
+            .at_height(self.ledger.height)
             .with_keys(self.ledger.directory().nodes())
     }
 }

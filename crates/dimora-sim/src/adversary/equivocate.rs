@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use dimora_consensus::{Input, Recipient};
 use dimora_types::{
-    Batch, Cut, InstanceId, NodeId, PeerMessage, Proposal, SignedBatch, SignedProposal,
-    SignedStatement, Timestamp, Tip, ViewChange,
+    Batch, ChainHeight, Cut, InstanceId, LaneHeight, NodeId, PeerMessage, Proposal, ProposalHeight,
+    SignedBatch, SignedProposal, SignedVoteVector, Timestamp, Tip, ViewChange,
 };
 
 use super::{Behavior, Context, Verdict};
@@ -19,16 +19,16 @@ use super::{Behavior, Context, Verdict};
 const MAX_FORK_LENGTH: usize = 256;
 
 /// Maps the tip of an element of the core's chain to the element that replaces it.
-struct Fork<T>(VecDeque<(Tip, Arc<T>)>);
+struct Fork<H, T>(VecDeque<(Tip<H>, Arc<T>)>);
 
-impl<T> Default for Fork<T> {
+impl<H: ChainHeight, T> Default for Fork<H, T> {
     fn default() -> Self {
         Self(VecDeque::new())
     }
 }
 
-impl<T> Fork<T> {
-    fn get_element(&self, tip: Tip) -> Option<Arc<T>> {
+impl<H: ChainHeight, T> Fork<H, T> {
+    fn get_element(&self, tip: Tip<H>) -> Option<Arc<T>> {
         self.0
             .iter()
             .rev()
@@ -36,7 +36,7 @@ impl<T> Fork<T> {
             .map(|entry| entry.1.clone())
     }
 
-    fn add_element(&mut self, tip: Tip, element: Arc<T>) -> Arc<T> {
+    fn add_element(&mut self, tip: Tip<H>, element: Arc<T>) -> Arc<T> {
         if self.0.len() == MAX_FORK_LENGTH {
             self.0.pop_front();
         }
@@ -49,12 +49,12 @@ impl<T> Fork<T> {
 pub struct Equivocate {
     /// The peers that receive the forks.
     fork_side: Vec<NodeId>,
-    lane_fork: Fork<SignedBatch>,
-    instance_forks: BTreeMap<InstanceId, Fork<SignedProposal>>,
+    lane_fork: Fork<LaneHeight, SignedBatch>,
+    instance_forks: BTreeMap<InstanceId, Fork<ProposalHeight, SignedProposal>>,
     /// The cut of the newest proposal that the core has made in each instance.
     previous_cuts: BTreeMap<InstanceId, Cut>,
-    /// Each peer's newest statement, until it has been mirrored.
-    unmirrored_statements: BTreeMap<NodeId, Arc<SignedStatement>>,
+    /// Each peer's newest vote vector, until it has been mirrored.
+    unmirrored_vote_vectors: BTreeMap<NodeId, Arc<SignedVoteVector>>,
     sequence: u64,
 }
 
@@ -115,11 +115,12 @@ impl Behavior for Equivocate {
     fn filter_input(&mut self, input: Input, context: &mut Context) -> Option<Input> {
         if let Input::Message {
             from,
-            message: PeerMessage::Statement(statement),
+            message: PeerMessage::VoteVector(vote_vector),
         } = &input
             && !context.is_hostile(*from)
         {
-            self.unmirrored_statements.insert(*from, statement.clone());
+            self.unmirrored_vote_vectors
+                .insert(*from, vote_vector.clone());
         }
         Some(input)
     }
@@ -132,8 +133,8 @@ impl Behavior for Equivocate {
     ) -> Verdict {
         let (node, is_on_fork_side) = (context.identity.node, self.is_on_fork_side(peer, context));
         Verdict::Replace(match message {
-            PeerMessage::Statement(statement) if !context.is_hostile(peer) => {
-                self.sequence = self.sequence.max(statement.sequence);
+            PeerMessage::VoteVector(vote_vector) if !context.is_hostile(peer) => {
+                self.sequence = self.sequence.max(vote_vector.sequence);
                 return Verdict::Drop;
             }
             PeerMessage::Batch(batch) if is_on_fork_side && batch.signer() == node => {
@@ -160,8 +161,8 @@ impl Behavior for Equivocate {
     }
 
     fn handle_tick(&mut self, context: &mut Context) {
-        for (peer, statement) in std::mem::take(&mut self.unmirrored_statements) {
-            let mut mirror = statement.content().clone();
+        for (peer, vote_vector) in std::mem::take(&mut self.unmirrored_vote_vectors) {
+            let mut mirror = vote_vector.content().clone();
             self.sequence = self.sequence.saturating_add(1);
             mirror.sequence = self.sequence;
             for ack in &mut mirror.acks {
@@ -170,7 +171,7 @@ impl Behavior for Equivocate {
             for votes in &mut mirror.votes {
                 votes.commit = votes.prepare;
             }
-            let message = PeerMessage::Statement(context.identity.sign(mirror));
+            let message = PeerMessage::VoteVector(context.identity.sign(mirror));
             context.send_message(Recipient::Node(peer), message);
         }
     }

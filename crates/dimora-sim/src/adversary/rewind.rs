@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use dimora_consensus::{Effect, JournalRecord};
 use dimora_types::{
-    InstanceView, NewView, NodeId, PeerMessage, Proposal, ProposalCertificate, Tip, decode,
+    InstanceView, NewView, NodeId, PeerMessage, Proposal, ProposalCertificate, ProposalTip, decode,
 };
 
 use super::{Behavior, Context, Verdict};
@@ -21,7 +21,7 @@ pub struct Rewind {
     /// The view that is being rewound, and its false base.
     target: Option<(InstanceView, Arc<ProposalCertificate>)>,
     /// Each tip of the core's chain in that view, with the tip that replaces it.
-    tips: Vec<(Tip, Tip)>,
+    tips: Vec<(ProposalTip, ProposalTip)>,
 }
 
 impl Rewind {
@@ -41,7 +41,7 @@ impl Rewind {
         })
     }
 
-    fn find_replacement(&self, tip: Tip) -> Option<Tip> {
+    fn find_replacement(&self, tip: ProposalTip) -> Option<ProposalTip> {
         self.tips
             .iter()
             .find(|pair| pair.0 == tip)

@@ -1,6 +1,7 @@
 //! Locks and commit certificates that need a revoked key prove nothing and stop no view change (T2).
 
 mod missed_replacement;
+mod relayed_messages;
 
 use std::sync::{Arc, Mutex};
 
@@ -56,15 +57,15 @@ fn build_certificate(
         prepare: proposal.tip(),
         commit: proposal.tip(),
     };
-    let statement = Statement {
+    let vote_vector = VoteVector {
         sequence: 1,
         acks: vec![Ack::default(); committee.node_count()],
         votes: vec![votes; committee.instance_count()],
     };
-    let statements = signers.iter().map(|it| it.sign(statement.clone()));
+    let vote_vectors = signers.iter().map(|it| it.sign(vote_vector.clone()));
     Arc::new(ProposalCertificate {
         proposal: proposal.clone(),
-        statements: statements.collect(),
+        vote_vectors: vote_vectors.collect(),
         links: Vec::new(),
     })
 }
@@ -103,11 +104,11 @@ fn lock_that_a_revoked_key_has_forged_does_not_stop_the_view_changes() -> TestRe
         assert!(![primary.node, successor].contains(&stolen.node));
         let time = simulation.wall_time();
         let branch = build_branch(&primary, &last, time);
-        let [rival, ..] = build_branch(&primary, &last, time.saturating_add(from_ms(1)));
+        let [conflicting, ..] = build_branch(&primary, &last, time.saturating_add(from_ms(1)));
         for node in simulation.get_correct_nodes() {
             let proposals = match node == successor {
                 true => branch.to_vec(),
-                false => vec![rival.clone()],
+                false => vec![conflicting.clone()],
             };
             let messages = proposals.into_iter().map(PeerMessage::Proposal);
             let inputs = build_inputs(primary.node, messages);
@@ -131,7 +132,7 @@ fn voter_that_lacks_the_ancestors_of_a_base_with_a_revoked_key_obtains_them() ->
         let (primary, last) = stop_primary(&mut simulation);
         let branch = build_branch(&primary, &last, simulation.wall_time());
         let signers = [0, 1, 2].map(|index| simulation.get_identity(NodeId(index)));
-        let committee = revoke_key(simulation.committee(), primary.node, 0);
+        let committee = revoke_key(simulation.committee(), primary.node, Height(0));
         add_behavior(&simulation, NodeId(3), DropInputs(is_of_first_view));
         for node in simulation.get_correct_nodes() {
             let proposals = branch.iter().cloned().map(PeerMessage::Proposal);
@@ -150,7 +151,7 @@ fn voter_that_lacks_the_ancestors_of_a_base_with_a_revoked_key_obtains_them() ->
 /// The last `lagging_count` correct nodes have not executed the key change when they receive that lock.
 fn hide_locks_in_two_views(
     is_revoked: bool,
-    sends_statements: bool,
+    sends_vote_vectors: bool,
     lagging_count: usize,
 ) -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(14, 7))?;
@@ -187,7 +188,7 @@ fn hide_locks_in_two_views(
         instance: InstanceId::MASTER,
         view,
         lock_rank: Rank::default(),
-        certified_heights: vec![0; 7],
+        certified_heights: vec![LaneHeight(0); 7],
     };
     let new_view = successor.sign(NewView {
         instance: InstanceId::MASTER,
@@ -215,12 +216,12 @@ fn hide_locks_in_two_views(
                 PeerMessage::Proposal(second.clone()),
             ];
             inputs.extend(build_inputs(successor.node, start));
-            if sends_statements {
+            if sends_vote_vectors {
                 for signer in &hostile {
-                    let mut statement = second_lock.statements[0].content().clone();
-                    statement.sequence = u64::MAX / 2;
-                    statement.votes[0].commit = Tip::GENESIS;
-                    let message = PeerMessage::Statement(signer.sign(statement));
+                    let mut vote_vector = second_lock.vote_vectors[0].content().clone();
+                    vote_vector.sequence = u64::MAX / 2;
+                    vote_vector.votes[0].commit = Tip::GENESIS;
+                    let message = PeerMessage::VoteVector(signer.sign(vote_vector));
                     inputs.extend(build_inputs(signer.node, [message]));
                 }
             } else {
@@ -236,7 +237,7 @@ fn hide_locks_in_two_views(
     }
     simulation.run_for(from_ms(200))?;
     for node in correct_nodes.iter().filter(|_| is_revoked) {
-        let input = Input::KeysChanged(revoke_key(&committee, primary.node, 0));
+        let input = Input::KeysChanged(revoke_key(&committee, primary.node, Height(0)));
         add_behavior(&simulation, *node, InjectInputs(vec![input]));
     }
     simulation.run_for(from_ms(50))?;
@@ -307,13 +308,13 @@ fn commit_certificate_stops_counting_when_one_of_its_keys_is_revoked() -> TestRe
         };
         let mut inputs = build_commit(&first, [0, 1, 2]);
         let later_inputs = build_commit(&second, [0, 2, 3]);
-        let committee = revoke_key(simulation.committee(), NodeId(1), last.height());
+        let committee = revoke_key(simulation.committee(), NodeId(1), last.block_height());
         inputs.extend(is_revoked.then_some(Input::KeysChanged(committee)));
         for (inputs, is_reply_expected) in [(inputs, !is_revoked), (later_inputs, true)] {
             add_behavior(&simulation, node, InjectInputs(inputs));
             simulation.run_for(from_ms(200))?;
             let has_replied =
-                (replies.lock().unwrap().iter()).any(|it| it.height == first.height());
+                (replies.lock().unwrap().iter()).any(|it| it.height == first.block_height());
             assert_eq!(has_replied, is_reply_expected, "is_revoked: {is_revoked}");
         }
     }

@@ -73,3 +73,40 @@ fn correct_successor_stays_while_it_waits_for_a_slow_view_change() -> TestResult
     assert!(views.iter().all(|run| run.2 == View(1)), "{views:?}");
     Ok(())
 }
+
+/// Sends no new-view message, so its view never starts.
+struct WithholdNewViews;
+
+impl Behavior for WithholdNewViews {
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
+        match message {
+            PeerMessage::NewView(_) | PeerMessage::ViewChange { .. } => Verdict::Drop,
+            _ => Verdict::Pass,
+        }
+    }
+}
+
+/// The observers' timeout must start on the correct nodes' view changes alone, not after its 5 s bound.
+#[test]
+fn hostile_successor_gains_no_time_from_withheld_view_changes() -> TestResult {
+    for withholding in [Withholding::Never, Withholding::Always] {
+        let mut simulation = Simulation::new(SimulationConfig::new(1, 7));
+        simulation.check_progress(from_s(5))?;
+        simulation.start_load(Load::new(30.0));
+        let committee = simulation.committee().clone();
+        let get_primary = |view| committee.get_primary(InstanceId::MASTER, View(view).into());
+        simulation.mark_faulty(get_primary(1));
+        add_behavior(&simulation, get_primary(1), WithholdNewViews);
+        simulation.mark_faulty(get_primary(6));
+        add_behavior(
+            &simulation,
+            get_primary(6),
+            WithholdViewChanges(withholding, committee.clone()),
+        );
+        simulation.run_for(from_s(2))?;
+        simulation.resign_primary(get_primary(0));
+        simulation.run_for(from_ms(1500))?;
+        assert_eq!(simulation.get_view(), View(2), "{withholding:?}");
+    }
+    Ok(())
+}

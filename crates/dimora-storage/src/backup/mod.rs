@@ -1,6 +1,7 @@
 //! Backups: their creation, the manifest that makes one complete, and the restore.
 
 mod create;
+mod earlier;
 mod execution;
 mod manifest;
 mod restore;
@@ -8,6 +9,7 @@ mod source;
 mod space;
 
 pub use create::{BackupOptions, BackupReport, BackupScope, create_backup, record_backup_time};
+pub(crate) use execution::CheckedExecution;
 pub use manifest::Completeness;
 pub(crate) use manifest::{MANIFEST_NAME, check_completeness};
 pub(crate) use restore::restore_in_place;

@@ -8,6 +8,7 @@
 mod appender;
 mod archive_list;
 mod batch_record;
+mod packed_transfer;
 mod reader;
 mod request_table;
 mod segment;

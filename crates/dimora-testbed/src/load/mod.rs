@@ -10,6 +10,9 @@ mod bank;
 mod bank_tests;
 mod connector;
 mod generator;
+mod instant;
+mod old_ids;
+mod placement;
 mod pool;
 mod recorder;
 mod schedule;
@@ -17,4 +20,5 @@ mod schedule;
 mod tests;
 
 pub use generator::run_generator;
-pub use pool::{BankPlacement, GeneratorPool};
+pub use placement::{BankPlacement, BankRoute};
+pub use pool::GeneratorPool;

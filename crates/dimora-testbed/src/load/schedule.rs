@@ -65,13 +65,12 @@ async fn send_arrivals(
     while let Some(batch) = batches.recv().await {
         for prepared in batch {
             sleep_until(Instant::now() + clock.get_remaining(prepared.arrival.time)).await;
-            let bank_set = bank_set.clone();
-            tokio::spawn(async move { exit_on_error(bank_set.serve_arrival(prepared).await) });
+            bank_set.start_arrival(prepared);
         }
     }
 }
 
-fn exit_on_error(result: Result<()>) {
+pub fn exit_on_error(result: Result<()>) {
     if let Err(error) = result {
         eprintln!("error: cannot build a request: {error:#}");
         std::process::exit(2);

@@ -74,3 +74,60 @@ fn accuser_sends_nothing_invalid_once_its_event_has_ended() {
     let has_invalid = |lines: &[&str]| lines.iter().any(|it| it.contains("an invalid message"));
     assert!(has_invalid(attack) && !has_invalid(rest), "{log}");
 }
+
+#[test]
+fn loss_drops_real_packets_or_is_refused_by_a_host_without_namespaces() {
+    let network = "network = { nodes_per_region = [4], rtt_ms = [[2]], loss_percent = 3 }";
+    let fixture = Fixture::new(3, network, "");
+    let mut without_tools = fixture.build_command("run scenario.toml");
+    let output = without_tools.env("PATH", "").output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("need a network namespace"));
+
+    let unshare_output = std::process::Command::new("unshare")
+        .args(["-Urn", "ip", "tuntap", "add", "mode", "tun"])
+        .output();
+    if !unshare_output.is_ok_and(|it| it.status.success()) {
+        assert_eq!(
+            fixture.run_command("run scenario.toml").status.code(),
+            Some(2)
+        );
+        return;
+    }
+    let report = fixture.run_scenario("", 0);
+    let dropped_percent = report["forwarder"]["dropped_percent"].as_f64().unwrap();
+    assert!((1.5..4.5).contains(&dropped_percent), "{dropped_percent}");
+}
+
+#[test]
+fn banks_that_are_cut_off_wait_until_the_event_ends() {
+    let events = "event = [{ at_s = 0, until_s = 3, kind = 'cut_off_banks' }, \
+                  { at_s = 1, kind = 'drop_cache', nodes = 'all' }]\n\
+                  expect = { goodput_window_s = [1, 2.9] }";
+    let report = Fixture::new(4, events, "details_bytes = 500").run_scenario("", 0);
+    assert_eq!(report["goodput_per_s"], 0.0);
+    assert_eq!(
+        report["transfers"]["settled"],
+        report["transfers"]["submitted"]
+    );
+}
+
+#[test]
+fn instant_payments_are_timed_to_their_outcome_while_the_master_is_killed() {
+    let keys = "
+        network = { nodes_per_region = [2, 2], rtt_ms = [[2, 20], [20, 2]], bank_rtt_ms = 2 }
+        event = [{ at_s = 1, kind = 'kill', nodes = ['master'] }]";
+    let report = Fixture::new(4, keys, "instant_ranks = [1, 12]").run_scenario("", 0);
+    assert_eq!(report["instant_count"], report["transfers"]["submitted"]);
+    // The reservation and the decision each take two round trips between the regions.
+    assert!(report["instant_ms"]["p50"].as_f64().unwrap() > 80.0);
+}
+
+#[test]
+fn backup_of_a_running_node_is_reported_with_its_duration() {
+    let events = "event = [{ at_s = 1, kind = 'create_backup', nodes = [1] }]";
+    let report = Fixture::new(2, events, "").run_scenario("", 0);
+    let nodes = report["nodes"].as_array().unwrap().iter();
+    let backup_counts = nodes.map(|node| node["backup_ms"].as_array().unwrap().len());
+    assert_eq!(Vec::from_iter(backup_counts), [0, 1, 0, 0]);
+}

@@ -1,6 +1,7 @@
 //! `dimora status`: asks every node for its status.
 
 mod claims;
+mod links;
 mod report;
 #[cfg(test)]
 mod tests;

@@ -2,9 +2,10 @@
 
 use std::fmt::{self, Formatter};
 
-use dimora_types::{Role, TransferRates};
+use dimora_types::{Height, Role, TransferRates};
 
 use super::claims::LedgerState;
+use super::links::write_link_table;
 use super::report::{BankReport, InstanceReport, NodeReport, StatusReport};
 
 impl StatusReport {
@@ -60,6 +61,9 @@ impl StatusReport {
                 problem.message,
                 nodes.join(", ")
             )?;
+        }
+        for fault in &self.link_faults {
+            writeln!(formatter, "Link      {fault}")?;
         }
         if let Some(TransferRates {
             settled_per_s,
@@ -161,6 +165,7 @@ impl fmt::Display for StatusReport {
         self.write_summary(formatter)?;
         self.write_storage(formatter)?;
         self.write_watchdog(formatter)?;
+        write_link_table(&self.nodes, formatter)?;
         write!(
             formatter,
             "\nnode  region        address                version   wait ms  refused/s  state"
@@ -211,7 +216,7 @@ impl NodeReport {
             Some(Role::CatchingUp) => "catching up",
             Some(Role::Voting) => "voting",
         };
-        let height = self.block_height.unwrap_or(0);
+        let height = self.block_height.unwrap_or(Height(0));
         let mut text = format!("{role}, block {height}");
         if self.is_behind {
             text += &format!(", {} behind", self.behind_blocks.unwrap_or(0));

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use dimora_consensus::Recipient;
 use dimora_types::{
-    Cut, InstanceId, InstanceView, NodeId, PeerMessage, Proposal, SignedProposal, Timestamp, Tip,
+    Cut, InstanceId, InstanceView, NodeId, PeerMessage, Proposal, ProposalTip, SignedProposal,
+    Timestamp, Tip,
 };
 
 use crate::adversary::Context;
@@ -12,7 +13,7 @@ use crate::adversary::Context;
 #[derive(Clone)]
 pub struct Branch {
     pub view: InstanceView,
-    pub tip: Tip,
+    pub tip: ProposalTip,
     pub cut: Cut,
     pub receivers: Vec<NodeId>,
 }

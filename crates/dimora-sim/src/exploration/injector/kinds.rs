@@ -15,6 +15,8 @@ pub enum Kind {
     CrashMany,
     Pause,
     Slowness,
+    Stalls,
+    Congestion,
     ClockStep,
     Partition,
     OneWayPartition,
@@ -28,12 +30,14 @@ pub enum Kind {
     LogDamage,
 }
 
-pub const BENIGN_KINDS: [Kind; 10] = [
+pub const BENIGN_KINDS: [Kind; 12] = [
     Kind::Crash,
     Kind::CrashAtWrite,
     Kind::CrashMany,
     Kind::Pause,
     Kind::Slowness,
+    Kind::Stalls,
+    Kind::Congestion,
     Kind::ClockStep,
     Kind::Partition,
     Kind::OneWayPartition,
@@ -90,6 +94,19 @@ impl Injector {
             Kind::Slowness => Fault::SlowDisk {
                 node,
                 delay: random.draw_duration(10..=2000),
+            },
+            Kind::Stalls => Fault::Stalls {
+                nodes: group,
+                stalls_per_s: random.choose_value(&[1.0, 4.0]),
+                max_duration: random.draw_duration(50..=900),
+            },
+            Kind::Congestion if random.draw_bool(0.5) => Fault::LinkLimit {
+                nodes: group,
+                mbit_per_s: random.choose_value(&[0.1, 0.5, 2.0]),
+            },
+            Kind::Congestion => Fault::PacketLoss {
+                nodes: group,
+                probability: random.choose_value(&[0.01, 0.03, 0.2]),
             },
             Kind::ClockStep => {
                 let limit_ms = if self.unreliable_nodes.contains(&node) {

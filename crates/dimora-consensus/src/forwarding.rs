@@ -1,0 +1,171 @@
+//! L2: proves to the master's primary each batch that it has neither proposed nor claimed to know.
+//!
+//! When the primary is merely late, every node has such a certificate. So the nodes take turns, or
+//! their certificates would make it later still. A lane in which the primary is much later than in the
+//! others does not wait for a turn: its owner may be keeping the certificate from the primary.
+//!
+//! The heights are sampled once per progress interval, so a batch is due one to two intervals after its certificate.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use dimora_types::{Committee, LaneHeight, NodeId, PeerMessage};
+
+use crate::agreement::Agreement;
+use crate::context::{Context, Notice};
+use crate::lane::build_cut_certificate;
+use crate::lanes::Lanes;
+use crate::peers::Peers;
+use crate::tally::find_nth_highest;
+use crate::timers::ROUND_TRIP;
+
+/// The mean number of vote vectors that a node forwards per interval, which is about a third of those
+/// that it signs under load. Links do not count, since hostile signers could add some to delay a turn.
+const FORWARDED_VOTE_VECTOR_COUNT: f64 = 4.0;
+
+/// The greatest delay of the primary that is measured, in intervals.
+const SAMPLE_COUNT: usize = 8;
+
+/// A lane skips the turns if its delay exceeds that of all but f lanes by this many intervals.
+const URGENT_INTERVAL_COUNT: usize = 2;
+
+/// After a certificate, a node pauses for this many times the queue on its link with the primary. That
+/// queue makes the primary's claims stale, and the certificates of all nodes would add to it.
+const PAUSE_FACTOR: u32 = 3;
+
+#[derive(Debug)]
+pub struct Forwarding {
+    /// The certified heights at the last checks, newest first.
+    samples: VecDeque<Vec<LaneHeight>>,
+    /// The fraction of a certificate that this node's share of the rate has covered.
+    credit: f64,
+    paused_until: Duration,
+}
+
+impl Forwarding {
+    pub fn new(committee: &Committee, node: NodeId) -> Self {
+        Self {
+            samples: VecDeque::new(),
+            paused_until: Duration::ZERO,
+
+            credit: node.index() as f64 / committee.node_count() as f64,
+        }
+    }
+
+    /// Returns for how many intervals `lane` has been certified above `known_height`.
+    fn count_late_intervals(&self, lane: usize, known_height: LaneHeight) -> usize {
+        let earlier_samples = self.samples.iter().skip(1);
+        earlier_samples
+            .filter(|heights| heights[lane] > known_height)
+            .count()
+    }
+
+    fn take_turn(&mut self, vote_vector_count: usize) -> bool {
+        self.credit += (FORWARDED_VOTE_VECTOR_COUNT / vote_vector_count as f64).min(1.0);
+        let has_turn = self.credit >= 1.0;
+        self.credit = self.credit.fract();
+        has_turn
+    }
+}
+
+/// Returns the least delay at which a lane skips the turns. At most f lanes reach it.
+fn find_urgent_delay(delays: &[usize], weak_quorum: usize) -> usize {
+    find_nth_highest(delays.iter().copied(), weak_quorum).unwrap_or(0) + URGENT_INTERVAL_COUNT
+}
+
+impl Forwarding {
+    pub fn forward_certificates(
+        &mut self,
+        lanes: &Lanes,
+        agreement: &Agreement,
+        peers: &Peers,
+        context: &mut Context,
+    ) {
+        self.samples.truncate(SAMPLE_COUNT);
+        let heights = lanes.get_certified_heights();
+        self.samples.push_front(heights);
+        if context.now.uptime < self.paused_until {
+            return;
+        }
+        let Some(known_heights) = self.get_primary_heights(agreement, peers, context) else {
+            return;
+        };
+        let delays: Vec<_> = (known_heights.iter().enumerate())
+            .map(|(lane, height)| self.count_late_intervals(lane, *height))
+            .collect();
+        let build_certificate = |min_delay| {
+            let above_heights: Vec<_> = (known_heights.iter().zip(&delays))
+                .map(|(height, delay)| {
+                    if *delay >= min_delay {
+                        *height
+                    } else {
+                        LaneHeight::MAX
+                    }
+                })
+                .collect();
+            build_cut_certificate(lanes, &above_heights)
+        };
+        let mut certificate = build_certificate(1);
+        if certificate.lanes.is_empty() {
+            return;
+        }
+        if !self.take_turn(certificate.vote_vectors.len()) {
+            certificate =
+                build_certificate(find_urgent_delay(&delays, context.committee.weak_quorum()));
+        }
+        if !certificate.lanes.is_empty() {
+            let primary = agreement.master().primary();
+            let link_delay = peers[primary].ping().saturating_sub(ROUND_TRIP);
+            // A node times batches during its pause, and a long ping may be distance and no queue. If an owner hides
+            // its certificates, a correct primary overtakes them by the pause less `FORWARDING_DELAY`. That must stay
+            // below the watchdog's thresholds of 200 ms.
+            let pause = (link_delay * PAUSE_FACTOR).min(2 * ROUND_TRIP);
+            self.paused_until = context.now.uptime + pause;
+            context.post_notice(Notice::Serve(
+                primary,
+                PeerMessage::CutCertificate(certificate),
+            ));
+        }
+    }
+
+    /// Returns the heights that the master's primary has proposed or claims to know, if it is a
+    /// responsive peer.
+    fn get_primary_heights(
+        &self,
+        agreement: &Agreement,
+        peers: &Peers,
+        context: &Context,
+    ) -> Option<Vec<LaneHeight>> {
+        let progress = peers[agreement.master().primary()].get_progress(context.now.uptime)?;
+        let proposed = agreement
+            .master()
+            .get_accepted()
+            .map(|proposal| &proposal.cut.0);
+        let claims = progress.certified_heights.iter().enumerate();
+        let heights = claims.map(|(lane, claim)| {
+            proposed
+                .map_or(LaneHeight(0), |cut| cut[lane].height)
+                .max(*claim)
+        });
+        Some(heights.collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hidden_lanes_skip_the_turns_and_those_of_a_late_primary_do_not() {
+        let count_urgent = |delays: [usize; 13]| {
+            let urgent_delay = find_urgent_delay(&delays, 5);
+            delays
+                .iter()
+                .filter(|delay| **delay >= urgent_delay)
+                .count()
+        };
+        assert_eq!(count_urgent([2, 2, 2, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0]), 4);
+        assert_eq!(count_urgent([5, 4, 5, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4]), 0);
+        assert_eq!(count_urgent([8, 4, 5, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4]), 1);
+    }
+}

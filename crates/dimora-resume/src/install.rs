@@ -1,0 +1,123 @@
+//! Installs a record on one node, and starts its era once 2f+1 nodes have done so.
+
+use std::sync::Arc;
+
+use dimora_consensus::list_journal_writers;
+use dimora_storage::{Disk, InstalledEra, Owner, Store, StoreOptions, SurvivingCopy};
+use dimora_types::{
+    ClusterFile, ClusterUpdate, Era, EraRecord, NodeId, Phase, ReplySignature, SecretKey,
+    SignedCommand, SignedProposal, UpdateError, admit_proposal, get_rank,
+};
+
+use crate::commands::check_commands;
+use crate::error::{Result, ResumeError};
+use crate::pool::Pool;
+use crate::report::DiskReport;
+
+/// Brings the data directory `target`, which may be empty, to the base of the record in `command`, and
+/// returns the node's signature for the start. After an interruption it can be called again.
+pub fn install_era(
+    pool: &Pool,
+    command: &SignedCommand,
+    target: Arc<dyn Disk>,
+    key: &SecretKey,
+    options: &StoreOptions,
+) -> Result<ReplySignature> {
+    let cluster = &pool.cluster;
+    let era = Era::from_command(command).ok_or(UpdateError::InvalidEra("it is missing"))?;
+    if *cluster.era_id() != era.id {
+        cluster
+            .chain()
+            .enter_era(command, &cluster.chain().last_digest())?;
+    }
+    let index = era
+        .record
+        .node_keys
+        .iter()
+        .position(|it| *it == key.public_key());
+    let node = NodeId(index.ok_or(ResumeError::UnlistedKey(key.public_key()))? as u8);
+    let installed = InstalledEra::read(target.clone(), cluster)?;
+    if installed.id == era.id && installed.has_started {
+        return Ok(era.sign_start(node, key));
+    }
+    let is_listed = cluster
+        .committee()
+        .eras()
+        .iter()
+        .any(|it| it.id == installed.id);
+    if installed.id != era.id
+        && (installed.number >= era.record.era || (installed.has_started && !is_listed))
+    {
+        return Err(ResumeError::OtherRecord(installed.number));
+    }
+    let copy = SurvivingCopy::open(target.clone(), cluster)?;
+    if let Some(found) = copy.node.filter(|found| *found != node) {
+        return Err(ResumeError::ForeignDirectory {
+            found,
+            expected: node,
+        });
+    }
+    check_later_data(&copy, &era.record, cluster)?;
+    // A node that has never run on the directory has nothing there that is worth keeping.
+    if copy.node.is_none() && copy.get_heights().is_empty() && installed.number == 0 {
+        pool.restore_state(&target, era.record.base_tip(), options)?;
+    }
+    // This precedes the blocks, which the earlier era may never have committed.
+    let owner = Owner {
+        node,
+        key: key.clone(),
+        list_journal_writers,
+    };
+    InstalledEra::install(target.clone(), cluster, &era, &owner, options)?;
+    let mut store = Store::open(target, cluster, options.clone())?;
+    pool.extend_ledger(&mut store, era.record.base_tip())?;
+    store.executor.write_checkpoint()?;
+    if store.executor.ledger().state_hash() != era.record.state_hash {
+        return Err(ResumeError::WrongState(era.record.base_height()));
+    }
+    if *cluster.era_id() != era.id {
+        check_commands(&store, cluster, &era)?;
+    }
+    store.writer.close()?;
+    Ok(era.sign_start(node, key))
+}
+
+/// Refuses a record that omits a block of the log, or a lock that the operators have not seen.
+fn check_later_data(copy: &SurvivingCopy, record: &EraRecord, cluster: &ClusterFile) -> Result<()> {
+    let committee = cluster.committee();
+    let locks = DiskReport::read(copy, committee).locks.into_iter();
+    let unseen = locks
+        .filter(|it| get_rank(Some(it)) > record.lock_rank && it.verify(Phase::Prepare, committee));
+    let is_omitted = |it: &Arc<SignedProposal>| {
+        !record.keeps_block(it.block_height(), &it.digest())
+            || admit_proposal(committee, it).is_err()
+    };
+    let last_proposal = copy.read_proposal(*copy.get_heights().end());
+    match unseen
+        .map(|lock| lock.proposal.clone())
+        .chain(last_proposal)
+        .find(is_omitted)
+    {
+        Some(proposal) => Err(ResumeError::LaterData {
+            height: proposal.block_height(),
+            base_height: record.base_height(),
+        }),
+        None => Ok(()),
+    }
+}
+
+/// Returns `cluster` in the era of `command`, given the signatures of 2f+1 installations.
+pub fn start_era(
+    cluster: &ClusterFile,
+    command: SignedCommand,
+    mut replies: Vec<ReplySignature>,
+) -> Result<ClusterFile> {
+    let record = command
+        .action
+        .as_era_record()
+        .ok_or(UpdateError::InvalidEra("it is missing"))?;
+    replies.sort_by_key(|reply| reply.node);
+    replies.dedup();
+    let receipt = Some(record.build_receipt(replies));
+    Ok(cluster.extend(&[ClusterUpdate { command, receipt }])?)
+}
