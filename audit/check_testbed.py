@@ -139,8 +139,7 @@ def check_rows(
             for it in answers
             if it.outcome != "pending" and it.reason != "id_conflict"
         ]
-        # A preloaded transfer is part of the opening balances.
-        if any(it.kind != "old_id" or not it.is_duplicate for it in finals):
+        if finals:
             final = min(finals, key=lambda row: row.is_duplicate)
             payers = (it.bank for it in answers if it.kind not in ("accept", "reject"))
             events.append((row_indices[id(final)], final._replace(bank=next(payers))))

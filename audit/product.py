@@ -53,8 +53,6 @@ class Product:
         await self.run_checked("local", "stop", "--dir", self.directory)
         for data_directory in self.directory.glob("node-*/data"):
             shutil.rmtree(data_directory)
-            data_directory.mkdir(mode=0o700)
-            (data_directory / "new-ledger").touch(mode=0o600)
         path = self.directory / "cluster.toml"
         setting = f"id_window_s = {id_window_s}"
         path.write_text(re.sub(r"id_window_s = \d+", setting, path.read_text()))

@@ -7,7 +7,7 @@ import tomllib
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from playwright.sync_api import Page, Route, ViewportSize, expect
+from playwright.sync_api import Page, ViewportSize, expect
 
 from browser.harness import DESKTOP, PHONE, BrowserTestCase
 
@@ -82,38 +82,6 @@ class StatusPageTest(BrowserTestCase):
             for text in page.locator("span.bad").all_inner_texts():
                 self.assertTrue(text.startswith("⚠"), text)
             self.check_layout(page, "outage")
-
-    def test_lagging_node_shows_its_own_distance_from_the_ledger(self) -> None:
-        page = self.open_status_page(DESKTOP)
-        overview = page.evaluate("fetchJson('api/overview')")
-        status = overview["status"]
-        overview["ledger_height"] = status["block_height"] + 3700
-        for node in status["nodes"]:
-            node["block_height"] = overview["ledger_height"]
-        status["nodes"][OBSERVER]["block_height"] = status["block_height"]
-        page.route("**/api/overview*", lambda route: route.fulfill(json=overview))
-        expected = ["3,700" if index == OBSERVER else "0" for index in range(13)]
-        expect(page.locator("#nodes td:nth-child(5)")).to_have_text(expected)
-
-    def test_view_end_is_listed_when_its_evidence_arrives_a_minute_late(self) -> None:
-        """A node that catches up knows the current view before it has the evidence."""
-
-        def withhold_evidence(route: Route) -> None:
-            route.fulfill(json=[])
-
-        pattern = "**/api/replacements*"
-        page = self.open_status_page(DESKTOP)
-        page.route(pattern, withhold_evidence)
-        page.clock.install()
-        page.reload()
-        entries = page.locator("#replacements")
-        expect(entries).to_contain_text("no verified evidence")
-        page.clock.fast_forward(60_000)
-        expect(entries.locator("summary")).to_have_count(0)
-
-        page.unroute(pattern)
-        expect(entries.locator("summary").first).to_contain_text("UTC")
-        expect(entries).not_to_contain_text("no verified evidence")
 
     def test_stale_figures_are_dimmed_and_show_their_age(self) -> None:
         page = self.open_status_page(PHONE)

@@ -133,27 +133,6 @@ groups:
         annotations:
           summary: "A node's former key is not revoked yet, as seen by {{ $labels.instance }}"
 
-      - alert: DimoraLinkDown
-        expr: dimora_link_up == 0
-        for: 5m
-        labels: { severity: warning }
-        annotations:
-          summary: "{{ $labels.instance }} cannot send to node {{ $labels.peer }}"
-
-      - alert: DimoraUdpBlocked
-        expr: dimora_link_state_info{state="udp_blocked"} == 1
-        for: 5m
-        labels: { severity: warning }
-        annotations:
-          summary: "{{ $labels.instance }} cannot reach the UDP port of node {{ $labels.peer }}, and uses TCP"
-
-      - alert: DimoraLinkDegraded
-        expr: dimora_link_loss_ratio >= 0.05 or dimora_link_backlog_seconds >= 0.5
-        for: 2m
-        labels: { severity: warning }
-        annotations:
-          summary: "The link from {{ $labels.instance }} to node {{ $labels.peer }} loses packets or is full"
-
       - alert: DimoraLimitHit
         expr: rate(dimora_limit_hits_total[2m]) > 1
         for: 5m

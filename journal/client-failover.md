@@ -224,87 +224,3 @@ just as they time out, it is told after 6.9 s instead of 4.2 s. I kept that. The
 
 Not built: stopping the dispatcher's whole clock while it is late. That would also end the thousands of needless moves between entry nodes
 in these runs, but it would stretch the 10 s that a caller is promised. More generator processes would have hidden the fault.
-
-# With credit and lookups
-
-The sections above describe the dispatcher before [flow control](flow-control.md). The figures below are from `dimora-sim trouble --transport quic`, with
-every message of every client printed, unless a row names machines. The node's admission window was replaced between the second and the third step.
-
-## Lookups were the load
-
-A bank sent a lookup to five nodes in every tick of 50 ms, so a late request cost three to five messages. The lookup delay never rose, because an unused
-standby node counted as fast. The first "absent" caused a resend, also from a node that had needed a second to say it.
-
-| change | why it is safe |
-|---|---|
-| rounds, half a lookup delay apart, which include the requests that become due before the next | no request is looked up later than before |
-| the delay follows the latency of looked-up requests (`slowdown.rs`) | an "absent" caps the sample, so a holder cannot raise it; it takes two round trips, so a stall cannot |
-| "absent" counts once the request is three times as old as the answer took | only the answering node controls that time |
-| one lookup leads to at most f+1 holders | they include a correct one |
-
-| seed 1, all four together | before | after |
-|---|---|---|
-| lookups per second, `single-150-percent-retried`, for 1,500 calls | 3,800 to 5,400 | 500 to 1,500 |
-| duplicates there | 13.2% | 5.8% |
-| duplicates, `narrow-pause` | 4.1% | 2.6% |
-| duplicates, `colluding-entries` | 6.3% | 0.1% |
-| longest wait, `one-bank-bulk` | 7.9 s | 2.2 s |
-
-A factor of 6 instead of 3 gave 0.4% in `narrow-pause`, but 1.75 s against colluders, and 4 already fails the test of a censoring region. A far node's
-fence is as slow as a near congested one's. Subtracting the round trip would separate them, and is untried.
-
-## The backlog of an outage
-
-| step | `flapping-partition`: wait, duplicates | `banks-cut-off` |
-|---|---|---|
-| before | 9.4 s, 9.6% | over 40 s, 20.5% |
-| the lookups above; a retry keeps its priority; not kept: a node without a quorum does not refuse what it has admitted | 9.9 s, 11.7% | over 40 s, 9.1% |
-| not kept: an initial credit of 16 instead of 1,024 | 8.7 s, 9.9% | |
-| the new admission window; a retry returns to its holder | 11.8 s, 4.5% | 35.3 s, 3.5% |
-| no refusal while the backlog is queued | 6.2 s, 4.9% | 34.8 s, 4.7% |
-| **a window in proportion to the bank's rate** (`recovery.rs`) | 5.6 s, 1.6% | 22.4 s, 2.0% |
-| the same with at least eight requests and no less than the first window, seeds 1 to 3 | 4.4 to 5.8 s, 1.1 to 1.5% | 22.1 to 23.2 s, 4.1 to 5.4% |
-
-My first guess was that a retry lost its position in the queue. It did, but the trace showed a larger cause: every bank sent its whole backlog within a second, on
-its initial credit. The nodes needed 3 s to read it, refused what had then waited 200 ms, and the banks sent that to the next node. The oldest requests circled
-for 10 s. Fairness between banks also works against the longest wait, since it serves the largest bank last. Equal multiples of each bank's own rate cure both.
-
-## Six tests of the earlier dispatcher
-
-| assertion | now |
-|---|---|
-| a stall of 3,000 requests opens no connection | restored. Further links open only just after a receipt. It allowed 16 resends, and now none |
-| a slow cluster resends under 100 requests | none, by the rule of three. The entry node must still change. `move_count` no longer counts that, since nothing is proved against it |
-| a censor makes at most 350 requests late | restored: new requests leave a node at its first overdue one. A configured entry node gets at least 440, not 500, since a lookup convicts it sooner than a receipt did |
-| a node that delays by 250 ms is in `slow_nodes` | restored: it is reported at its second late receipt, if another node was punctual in between |
-| a bank returns to a near node in 2.5 s | restored, with a lookup as the probe (`probes.rs`). A hostile node gains one more turn, where the ordered probe gave it any number |
-| an overload opens at most 6 connections | exactly 9, from 13. A refusal needs 2f+1 full nodes, because f+1 could be the hostile ones and a slow one, so 6 cannot be met |
-
-`request_that_waited_in_the_client_is_not_resent` now runs without `overload_timeout`. Its nodes all refuse for 2 s, and the client now finds that out in time to fail two of its three requests, as it should.
-
-Letting only the first overdue node be left, so that a stall does not spread a bank over its nodes, took a censoring region from 1.25 to 1.67 s, and was dropped.
-
-## Colluders that refuse
-
-With the new admission window, a censor's window stays full, so it refuses after 200 ms. Four of them passed a request along for 800 ms, and each restarted
-its lookup delay: 1.48 to 1.58 s. After two late failures a request now skips the f nearest nodes: 1.27 to 1.38 s. Colluders that are spread over a bank's ranking keep their 800 ms.
-
-## Queries
-
-History, details and ledger queries each had a loop, which widened by f, 1 and 1 nodes after 350, 100 and 350 ms. `HedgedQuery` asks f+1 more after 350 ms, or after an
-answer that did not help. The first details page behind a silent node now takes 350 ms instead of 100. Later ones ask that node last.
-
-## Coalescing
-
-The reference load for 8 s on one host of 32 cores, with `banks.coalesce` off and on, alternately.
-
-| | off | on |
-|---|---|---|
-| transfers per signed request | 1 | 2.2 |
-| p50, ms | 285, 277, 304 | 240, 240, 236 |
-| p99, ms | 1,178, 358, 417 | 294, 275, 270 |
-| cores of all nodes | 17.2, 17.7, 16.5 | 14.6, 15.9, 15.3 |
-| bytes sent by all nodes, MB | 1,074, 1,071, 1,060 | 714, 714, 716 |
-| the busiest uplink, Mbit/s | 189, 219, 210 | 91, 108, 107 |
-
-The generator groups with the library's `spawn_grouping_task`, and not with `Coalescer`, because the checker needs the receipt.

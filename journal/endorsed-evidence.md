@@ -31,9 +31,3 @@ read as a replacement. A proof showed that a view could have ended, and never th
 An endorsement covers the cause, not the complaints. Someone who holds true endorsements of `complaints` and
 older complaints of that view can build a file that verifies with the older measurements. The ledger's own
 record, which `watchdog export` takes from f+1 nodes, is not affected.
-
-## An old vote on complaints
-
-A node dropped its vote on complaints only when a proof arrived 1 s later. One that followed the votes for a handover before it had the proof
-endorsed complaints of any age, and f hostile endorsers completed that to a replacement. The age is now checked when the node leaves the view, and
-2f+1 live complaints renew it, so a slow view change keeps its cause. If the complaints end over 1 s before the view does, the view can get no evidence of them.

@@ -229,7 +229,7 @@ The second check's table still applies. These promises had no independent check:
 | every bank is told of a lost quorum within 5 s, and none later than 5 s after its return | `late_refusal`, `stale_refusal`; `no_refusal` is now per bank |
 | P5 on separate machines | `check HISTORY --outage START_S END_S` |
 | a far-future `created_at` never executes, and keeps its id through compaction | `--postdated-ratio`, `executed_postdated`. The id is resent with the current time, so a forgotten one pays twice |
-| a crash during the recovery request does not hide a lost disk | `power-loss-during-recovery-request`, and a replaced machine |
+| a crash during the probe does not hide a lost disk | `power-loss-during-probe`, and a replaced machine |
 | P3 with a region lost | `region-lost-then-censor` |
 | a node fetches what is withheld from it | `repair-in-minimal-quorum` |
 | a bank leaves hostile entry nodes within 1.5 s | `stall-then-censor` |
@@ -245,7 +245,7 @@ The second check's table still applies. These promises had no independent check:
 | `local`, seed 11403, all 23 faults, `--id-window-s 24 --postdated-ratio 0.02` | 7 | 544,637 | no violation; 670 `created_in_future`; about 4,300 pages dropped |
 | `local`, seed 11404, a paused master and four outages | 13 | 269,522 | no violation; told within 3.2 s, last refusal after 2.8 s |
 | `five-silent` | 13 | 132,245 | passed; told within 2.8 s, last refusal after 1.1 s |
-| `power-loss-during-recovery-request` | 7 | 87,962 | passed; longest wait 2.7 s |
+| `power-loss-during-probe` | 7 | 87,962 | passed; longest wait 2.7 s |
 | `colluding-entries-power-loss` | 13 | 65,441 | passed; longest wait 8.5 s, over an outage of 5 s |
 | `region-lost-then-censor` | 13 | 78,898 | passed; replaced after 1.4 s |
 | `repair-in-minimal-quorum` | 13 | 112,473 | **failed**: 9.4 s against a limit of 5 s |

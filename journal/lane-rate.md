@@ -85,30 +85,6 @@ The 4-node runs at 3,000 requests/s found no quiet host again. The nodes got 0.6
 The nodes wrote 0.6 GB instead of 1.0 to 1.6, so the limit acted, but the waits did not fall. At this load the decrease is a tenth, so the
 2.9 s above is not shown for the final code.
 
-## A limit that sustained itself
-
-Seeds 300575 and 301238 left requests waiting for over 15 s after the faults had healed. Earlier failures of this kind had been blamed on the capacity of small lane budgets.
-With the rate limit switched off, the two waited 2.9 and 1.6 s.
-
-A stall lowers every node's limit to the minimum, and the lanes' mean rates with it. The backlog then waits for the peers' limits, and that wait is the delay which each node
-measures. The exempt rate should have ended this, but it is computed from the limited rates, and so grew by about 6% per second (computed).
-
-| longest wait after healing, s, in the 271 of seeds 0 to 3999 that offer more than the least limits | p50 | p90 | longest | seeds at 15 s or more |
-|---|---|---|---|---|
-| before | 1.3 | 5.7 | 38.3 | 4 |
-| the limit grows by a quarter while f+1 lanes are in debt | 1.2 | 5.4 | 15.3 | 1 |
-| also while the own lane is | 1.1 | 5.4 | 15.3 | 2 |
-| it doubles while f+1 lanes are in debt | 1.0 | 4.5 | ended at 15 | 1 |
-| it doubles if batches of f+1 lanes wait at the period's last tick | 1.1 | 4.7 | ended at 15 | 1 |
-| **it doubles if operations of f+1 lanes have waited in the period** | 1.1 | 4.9 | 14.6 | 0 |
-
-Unit tests rejected the two rows before the last: a lane that has gone idle stays in debt and raised the limit of another, and one tick misses a lane that waits most of the time.
-With the last row, `fill_lane` on 7 nodes in the cooldown and four bulk trouble cases have the same figures as before. Hostile lanes can now get twice the rate of a correct
-lane that is above the minimum, instead of a quarter more (by reading).
-
-Seed 284 failed before, and passes only narrowly: it waits 14.6 s, and 12.6 s without any limit. A hostile primary commits every 2 s without being replaced, so lanes of 16 KiB carry
-about 85 requests/s against 50 offered and a backlog of 500. A request that its client refuses as overloaded loses its position, so the oldest are not served first.
-
 ## Open
 
 - A node with a light lane still refuses banks at four times a queue's target. Without that rule, a hostile lane full of uncertified

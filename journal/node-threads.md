@@ -48,9 +48,3 @@ request handler needs to check a flag.
 On SIGTERM a master primary resigns first. With 13 idle nodes on loopback it entered the next view
 5 ms after the signal and had stopped after 23 ms. The cost is one `handover` record in the ledger per
 stop.
-
-## Readiness before the bank service knew
-
-The core published its status at once and sent it to the bank service through a channel, while sessions call the service directly. So a node could report
-itself ready and still refuse a request: 17 of 96 parallel runs of `pending_request_is_refused_when_the_quorum_is_lost` failed. A session now handles the
-core's queued inputs before its message, and 0 of 96 fail. Publishing the status from the service's thread was rejected, because that thread pauses for the core in an overload.

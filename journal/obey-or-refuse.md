@@ -65,19 +65,3 @@ We generated 239 variants of three CSV and two XML files, each changed in one wa
 | with a separate spool for the duplicate check | 7.6, 7.0, 8.3 | 2.8, 2.8, 3.2 |
 
 The duplicate check had decoded every instruction in each of its three passes. The noise is as large as the differences, so we conclude only that the import takes about as long as before. Before that change, the dry run of the XML file took 1.6 to 2.4 s against 1.2 to 1.4 s, since every element is now looked up and every agent is read.
-
-## Fields and free text
-
-Five reviews each found a note, title or envelope that contradicted its row, and each fix lengthened a list of forbidden words. The lists then refused "Miles & Sons Ltd" (Spanish for thousands) and `Do not pay late fees again`, and still paid `ON HOLD - awaiting approval`. Columns and message elements, which have allowlists of names, had almost no findings.
-
-| rule | verdict |
-|---|---|
-| Longer lists of forbidden words | Does not converge, and a user cannot predict the result. |
-| Refuse every title and note | Refuses most real exports. |
-| Judge names by an allowlist, and never obey free text | Chosen. A label with a value above the header and an envelope's element are fields, like columns. |
-
-`Unit: thousands` and a `status` column are refused, in any language. Deleting the word lists altogether was a wrong guess: "Amounts in thousands", "All amounts in USD" and the note `do not pay` were then paid again, as in 96ac404. A refusal costs an edit and a wrong payment is final, so the lists came back as a second check that only adds refusals. The promise is the rule for fields.
-
-Without `InstgAgt`, the schema's chain is `DbtrAgt`, `PrvsInstgAgt1` to `3`, then the instructing agent, and the header's `Fr` is the sender. A foreign `DbtrAgt`, a foreign `Fr` or a previous instructing agent may be a correspondent's order, but it is equally a message that the bank received: nothing in it names the key's bank. All three are refused, and adding `InstgAgt` resolves them.
-
-A customer's name is now compared with the cluster file while the file is read, so only names of members take memory. That removed the limit of 400,000 names.

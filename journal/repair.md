@@ -180,7 +180,3 @@ Taking the peers' *claimed* heights plus one window would halve the wait, but on
 block the recovery for good, and just after a view change the claims are all zero. On an idle
 cluster 1,024 heartbeats would take 17 minutes, so a recovering node asks its peers for an empty
 batch every 10 ms. A hostile node can ask too; it gains nothing that its own lane does not give it.
-
-## One fetcher
-
-Everything above "The recovery floor" was replaced; see [fetcher.md](fetcher.md).

@@ -14,23 +14,14 @@ Moving `data.old` back on node 1, as the guide advises, left it `recovering` for
 sequence number than `data.old` had. The same advice ended four other stalls. The likely difference is those votes,
 but no control confirmed it. All 4 nodes held the last block. Balances could not be read, and no other repair was tried.
 
-The simulator confirmed it (`stalled_restore.rs`). One node only answers recovery requests, and another loses its disk and later gets it
-back. Without a handover in between, the ledger resumed. With one, the node stayed `recovering` and the ledger stalled.
-
-| option | result |
-|---|---|
-| let the old journal pass a statement that only votes for a view | that statement replaces the node's last real one at the peers, so an outdated journal would pass too |
-| never vote for a floor's view | a floor in a view that the cluster never enters would keep the node out for ever |
-| vote only once the master's lock has advanced without this node | built. A new view needs 2f+1 view changes from nodes that have their votes, so the vote could never end a stall |
-
-If the others do order a block and stall later, the vote is cast and the old directory is outdated, as after any completed recovery.
+Open: a node that has run on a restored directory can make its intact `data.old` outdated.
 
 ## Other findings
 
 - After a repeated first `mv`, the directory with the votes is `data.old.~1~`. Moving `data.old` back left the ledger
   stalled, and moving `data.old.~1~` back ended the stall. The guide now names it.
 - A `data_directory` that names a backup converts it into a data directory. It still verifies and restores, but it loses
-  its manifest, and `backup create` refuses it. A node now refuses a directory with a manifest.
+  its manifest, and `backup create` refuses it.
 - `backup create` reported a flipped bit in the id log of a running node, and `status` did not within 10 s. A restart repaired it.
 - The journal step fails without a message if `data` has the marker `recovering`.
 

@@ -2,7 +2,7 @@
 
 One suspicion was run, with a control. The others were decided by reading.
 
-## A false header from a certificate that the node has not executed: confirmed, fixed
+## A false header from a certificate that the node has not executed: confirmed, open
 
 `Reader::read_header` prefers the stored certificate, and a renewal signs its header. A repair stores a
 peer's certificate without executing the block, if f+1 keys that the node then counts have signed it.
@@ -24,12 +24,7 @@ reading, an adopted archive and the blocks before a restore's checkpoint have th
 | store no certificate from a repair | it leaves the restore open, and catch-up from such a node needs certificates |
 | record the heights whose certificate no execution has confirmed, and sign those only after an execution from block 1 | it closes the fault, but needs a new file, and a pruning node can then renew none of them |
 
-The last is built, with two changes. A recorded header is still signed while unrevoked keys certify it, so a pruning
-node loses only the renewals that follow a revocation. And the execution from block 1 starts at the first refused renewal,
-because one after every repair would cost hours on a large ledger.
-
-A sibling appeared on the way: a checkpoint dropped a derived header as soon as any certificate of that height was durable,
-without comparing the two. It now drops only an equal one, and a derived header outranks a certificate.
+The last is the intended fix. Until then the threat model states the limit and the remedy.
 
 ## The saved headers: no fault found
 

@@ -36,19 +36,6 @@ verifier cannot take a decompressed key, so the batch equation is written out ov
 and tests compare it with zebra's single check on flipped bits and on small-order and non-canonical
 points. R cannot be spared: dalek has no public way to build a point from both coordinates.
 
-The cache was later timed by itself against ed25519-zebra's batch verifier, alternately and three times each, in
-CPU time on a busy host. The figures are microseconds per signature, over 18,432 signatures.
-
-| keys | signatures per batch | own equation | ed25519-zebra |
-|---|---|---|---|
-| 13 | 9 | 16.4, 16.7, 15.2 | 18.4, 22.0, 16.9 |
-| 2,400 | 16 | 15.6, 11.5, 16.0 | 17.7, 18.8, 19.5 |
-| 2,400 | 64 | 13.9, 17.9, 17.6 | 23.1, 22.4, 23.1 |
-| 2,400 | 256 | 15.4, 14.5, 14.3 | 20.3, 19.5, 20.0 |
-
-It won all 12 pairs. By the medians it saves 11% in the smallest batches and 28% in the largest, on the work that
-takes the most CPU, so it stays. A first signature of a key gains nothing.
-
 ## Verifiers by region
 
 A trace of every batch in the reference scenario showed certificates that waited up to 26 ms for their

@@ -102,16 +102,3 @@ Seeds 600000 to 699999 passed on the first, and two of 700000 to 799999 failed o
 |---|---|---|
 | 778251 | Two clocks were ahead at a start, so the node's sequence numbers jumped 2.6 s. It lost its disk and recovered within that time, and its restarted peers had forgotten its last statements. It reused a number, with no conflicting vote. | A start also skips 16,384 numbers beyond the highest one known. |
 | 793769 | Seed 3091925 again, but the primary was killed before anybody had heard its resignation. Its vote survived and the resignation did not. | The proof is journaled. Resigning again whenever a primary finds its own vote was rejected: a replacement for lag could then leave the evidence of a handover. |
-
-## Seeds 200000 to 299999
-
-| seeds | cause | fix |
-|---|---|---|
-| 211731, 231653 and 11 more | Nodes execute a revocation at different times, and the earlier one blamed the later one for relaying a proposal under that key. View certificates and relayed view changes had the same fault, which no seed showed | A message that verifies with the revoked keys is dropped without blame |
-| 257213 | A clock that was 7 days ahead had set the sequence number, so the clock no longer passed it. Two starts on lost disks were shown the same number, and added the same constant | Far ahead of the clock, a start adds the time of day |
-
-A random offset would also avoid the reuse, but half the time it puts the later start below the earlier one, whose vote vector a peer may hold.
-Always adding the time would leave the clock behind for good, and the clock is what passes a chain of lost starts.
-
-Only 231653 was traced. In the other 12 the blame came 0.1 to 1.3 s after the node's last change of keys or start, which fits that cause.
-With the fixes all 14 pass, as do seeds 204000 to 205199, the start of a range that had timed out: 50,000 steps on average, and none above the bound.

@@ -33,9 +33,3 @@ The proxies' time is nearly all system calls: one read and one write per message
 Shaping inside the node process would avoid them, but would charge the cost to the node and could not
 limit a node's total ingress. The 0.5 ms tick can add that much on each side of a link, which the runs
 above are too noisy to show.
-
-## The generator under overload
-
-At 160,000 requests/s one 8-core machine ran 5 to 13 s late. It had three generators, one for the busiest bank and two for all others, each with one event loop. With Zipf 1.2 the busiest bank pays 22%, which is 88,000 requests/s of 400,000. Machines that only play banks now start up to one generator per core, and a bank above 30,000 requests/s is played by several, each with its own client and an equal part of the Poisson process.
-
-That spreads the cost and does not lower it. Four nodes and eight generators at 100,000 requests/s for 5 s, on a host with a load average of 60 on 32 cores, took 27 s of the testbed's CPU time, or 54 µs per request, resends included. The signing threads had 37% of the samples, and the rest was flat: no function of the event loop had over 3.5%. At that cost 400,000/s needs 22 of the 32 cores of four machines (computed), before the packet forwarder. The generator was 1.6 s late at p99 in that run, which says nothing about a machine of its own.

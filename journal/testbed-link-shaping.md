@@ -31,19 +31,3 @@ Tokio's timer would have cost about 8 ms per transfer. Subtracting its mean over
 
 - The proxy accepts a connection at once and only then waits for the link. During a partition, each attempt that a node abandoned stayed open until the link healed. Found by reading: at one attempt per link every few seconds, a partition of some minutes would have used up the runner's descriptors. The proxy now drops a connection whose dialer has closed it.
 - The first runs on a host that was also compiling had a median of 10 s at a tenth of the peak load, although the compilers ran under `nice`. The first guess was fsync; moving the data to tmpfs changed nothing. The cause was the scheduler's autogroups: each session gets an equal share whatever its nice values, so 13 nodes shared 3 to 4 cores. `generator_lateness_p99_ms` showed it (2,000 ms against 2 ms), and is the first figure to read in a bad report.
-
-## Real packets
-
-A relayed stream cannot lose a packet, so it hid that one CUBIC connection carries 2 to 4 Mbit/s at 1% loss. The link model now has two carriers, and decides delay, limits, loss and partitions in one place for both.
-
-| option | for | against |
-|---|---|---|
-| `netem` | no code | root, and a kernel that has it |
-| a namespace and a TUN device per node | ordinary addresses | every child has to enter its namespace, and the devices' descriptors have to leave them |
-| **one namespace, and a pair of addresses per ordered pair of endpoints** | one `unshare` of the runner; the same code between machines | 272 addresses and routes for 13 nodes and 4 regions |
-
-The route to each remote address fixes the source address, so no socket has to bind one, and the forwarder reads both endpoints from the header. It exchanges one byte of the source address with one of the destination, at equal parity, so no checksum changes.
-
-Proxies stay the default without loss. They need no namespace, and every published figure was taken through them. A bank's connection is relayed in its generator there, so a node's limit is shared by several processes. Routing banks through the runner's proxies would need 24,000 descriptors for the standby connections alone, and shared memory needs unsafe code. Each generator therefore reports its bytes every 5 ms and gets the queue's length back. The limit holds on average, and a burst of bank traffic is charged up to 5 ms late.
-
-Jitter does not reorder packets, because TCP would take that for loss and `jitter_ms` would change its meaning.

@@ -7,7 +7,7 @@ ledger at any block.
 
 | option | why not |
 |---|---|
-| only self-signed X.509 around each key | A certificate generator and a parser on the unauthenticated path, only to carry 32 bytes. A key in a hardware module would also have to sign a certificate. It was rejected at first, and is now the [second form](#certificates-for-stock-tls-libraries). |
+| self-signed X.509 around each key | A certificate generator and a parser on the unauthenticated path, only to carry 32 bytes. A key in a hardware module would also have to sign a certificate. |
 | a verifier that knows the registered keys | An unknown bank gets a TLS alert with no cause. `dimora status` has no key at all. The check would be stale for the life of the connection. |
 | **raw public keys (RFC 7250), authorized after the handshake** | Chosen. TLS only proves possession. One more frame names the cluster, the channel and the wire versions, and a refusal names its cause. |
 
@@ -21,22 +21,6 @@ measurement.
 The same reading found that a session went on reading queries while responses waited, so a slow
 reader could queue 65,536 history pages. A session now reads only while its outbox is empty. The test
 floods a node with queries without reading, and finds at most 64 messages queued when it is cut off.
-
-## Certificates for stock TLS libraries
-
-The choice of raw keys overlooked the banks that do not use the Rust library: the TLS libraries of Python, Node.js and Java cannot negotiate RFC 7250.
-These options were weighed afterwards, and none was measured.
-
-| option | why not |
-|---|---|
-| raw keys only, and the gateway for everyone else | A bank could not write a client of its own, which the wire format exists for. |
-| certificates only | Released clients offer only raw keys, and each bank's hardware module would sign a certificate. |
-| a certificate authority | A second root of trust beside the cluster file, with expiry and revocation of its own. |
-| a second port | One more address per node in the cluster file and the firewall. |
-| **both forms on one port, selected by the client's first message** | Chosen. The certificate is only a container: its names, dates and signature decide nothing, and the same key is pinned. |
-
-The first objection stands as the price: rustls's X.509 parser now reads what strangers send, and a node's key signs one certificate.
-A bank must also turn its library's verification off and compare the key itself. The Python client's test has a control for that, with another node at the address.
 
 ## What rustls does that we had not assumed
 

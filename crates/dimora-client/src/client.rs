@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use dimora_dispatch::{ClientError, ClientStatistics, Dispatcher};
 use dimora_types::{
     BankId, ClusterFile, Digest, Height, Operation, Outcome, Receipt, ReceiptFile, SecretKey,
     SignedRequest, Submitter, Timestamp, convert_to_ms,
@@ -13,8 +12,11 @@ use tokio::task::AbortHandle;
 
 use crate::config::ClientConfig;
 use crate::context::ClusterContext;
+use crate::dispatch::Dispatcher;
+use crate::error::ClientError;
 use crate::session::Session;
 use crate::signer::{Identity, Signer};
+use crate::statistics::ClientStatistics;
 
 /// One party's connection to a cluster. Clones share it.
 ///
@@ -102,9 +104,9 @@ impl Client {
         submitter: Option<Submitter>,
         config: ClientConfig,
     ) -> Self {
-        let public_key = signer.public_key();
+        let (cluster_id, public_key) = (*context.cluster().cluster_id(), signer.public_key());
         let identity = Identity {
-            context: context.clone(),
+            cluster_id,
             signer,
             public_key,
             submitter,
@@ -200,7 +202,7 @@ impl Client {
         request: Arc<SignedRequest>,
         extract: impl FnOnce(&Outcome) -> Option<T>,
     ) -> Result<Verified<T>, ClientError> {
-        let (request, receipt) = self.fetch_receipt_in_current_era(request).await?;
+        let receipt = self.fetch_current_receipt(&request).await?;
         if let Outcome::Failed(failure) = receipt.outcome() {
             return Err(ClientError::Failed(*failure));
         }

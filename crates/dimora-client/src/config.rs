@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_dispatch::DispatchConfig;
 use dimora_transport::{Connector, TcpConnector};
 use dimora_types::{NodeId, Submitter};
 
@@ -21,17 +20,17 @@ pub struct ClientConfig {
     /// The time after which a request fails early if f+1 nodes are down or have no quorum.
     /// `None` keeps retrying until `timeout`.
     pub unavailable_timeout: Option<Duration>,
-    /// The age at which f+1 other nodes are asked where an unanswered request is. It grows up to
-    /// fourfold while the cluster is slow through every node.
+    /// The time by which an unanswered request goes to a second node. It goes to f+1 by twice this
+    /// time, and up to 40% earlier if recent requests were fast.
     pub resend_delay: Duration,
     /// The limit on the TCP connection and the TLS handshake together. It triples after failures,
     /// and grows while the client's own timer runs late.
     pub connect_timeout: Duration,
     /// The time without a request after which the connections are closed.
     pub idle_timeout: Duration,
-    /// For how long requests may arrive faster than the nodes give credit, before the excess fails with
-    /// [`ClientError::Overloaded`](crate::ClientError). `None` queues them until `timeout`.
-    pub overload_timeout: Option<Duration>,
+    /// The mean time between comparisons of the entry node with another node, while the client is
+    /// in use. Each costs one signed read. `None` turns them off.
+    pub probe_interval: Option<Duration>,
     /// The limit on unanswered requests. Further ones fail at once, and are not sent.
     pub max_pending_count: usize,
     /// Opens the byte streams that TLS runs over. Replace it to go through a proxy.
@@ -40,34 +39,18 @@ pub struct ClientConfig {
 
 impl Default for ClientConfig {
     fn default() -> Self {
-        let defaults = DispatchConfig::default();
         Self {
             submitter: None,
             region: None,
-            timeout: defaults.timeout,
-            unavailable_timeout: defaults.unavailable_timeout,
-            resend_delay: defaults.resend_delay,
-            connect_timeout: defaults.connect_timeout,
-            idle_timeout: defaults.idle_timeout,
-            overload_timeout: defaults.overload_timeout,
-            max_pending_count: defaults.max_pending_count,
-            entry_node: defaults.entry_node,
+            entry_node: None,
+            timeout: Duration::from_secs(10),
+            unavailable_timeout: Some(Duration::from_secs(3)),
+            resend_delay: Duration::from_millis(500),
+            connect_timeout: Duration::from_secs(2),
+            idle_timeout: Duration::from_secs(60),
+            probe_interval: Some(Duration::from_secs(20)),
+            max_pending_count: 1 << 17,
             connector: Arc::new(TcpConnector),
-        }
-    }
-}
-
-impl ClientConfig {
-    pub(crate) fn to_dispatch_config(&self) -> DispatchConfig {
-        DispatchConfig {
-            timeout: self.timeout,
-            unavailable_timeout: self.unavailable_timeout,
-            resend_delay: self.resend_delay,
-            connect_timeout: self.connect_timeout,
-            idle_timeout: self.idle_timeout,
-            overload_timeout: self.overload_timeout,
-            max_pending_count: self.max_pending_count,
-            entry_node: self.entry_node,
         }
     }
 }

@@ -4,25 +4,21 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use dimora_dispatch::{Link, NodeFailure};
-use dimora_transport::Refusal::{UnsupportedVersion, WrongCluster};
 use dimora_transport::{Connection, FrameReader, FrameWriter, TransportError};
-use dimora_types::{Answer, ClientMessage, ClusterFile, NodeMessage, Refusal};
+use dimora_types::{ClientMessage, ClusterFile, NodeId, NodeMessage};
 use tokio::sync::mpsc;
 
+use crate::error::NodeFailure;
 use crate::session::Session;
 use crate::updates::{adopt_page, connect_to_node};
 
 /// The size at which queued frames are written, even if more are waiting.
 const MAX_WRITE_BYTES: usize = 64 << 10;
 
-/// Between two submissions, a node may end an outage, take the credit away and return it.
-const MAX_CREDITS_PER_MESSAGE: usize = 3;
-
 /// Tells a connection from earlier ones to the same node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ConnectionId {
-    pub link: Link,
+    pub node: NodeId,
     pub serial: u64,
 }
 
@@ -32,9 +28,9 @@ pub(crate) async fn run_connection(
     messages: mpsc::Receiver<ClientMessage>,
 ) {
     let Err(failure) = serve_connection(&session, id, messages).await;
-    tracing::debug!(node = %id.link.node, %failure, "connection ended");
+    tracing::debug!(node = %id.node, %failure, "connection ended");
     session.update_from(id, |dispatcher, now| {
-        dispatcher.handle_disconnected(id.link, failure, now)
+        dispatcher.handle_disconnected(id.node, failure, now)
     });
 }
 
@@ -44,20 +40,17 @@ async fn serve_connection(
     messages: mpsc::Receiver<ClientMessage>,
 ) -> Result<Infallible, NodeFailure> {
     // The handshake's state is large and short-lived, so it stays out of the task's allocation.
-    let (connection, node_key) = Box::pin(connect_to_node(session, id.link.node)).await?;
+    let (connection, node_key) = Box::pin(connect_to_node(session, id.node)).await?;
     let Connection {
         reader, mut writer, ..
     } = connection;
     let after_sequence = session.context.cluster().chain().last_sequence();
-    (writer.write_message(&ClientMessage::FollowUpdates { after_sequence }))
-        .await
-        .map_err(convert_error)?;
+    (writer.write_message(&ClientMessage::FollowUpdates { after_sequence })).await?;
     session.update_from(id, |dispatcher, now| {
-        dispatcher.handle_connected(id.link, now)
+        dispatcher.handle_connected(id.node, now)
     });
     let sent_count = AtomicUsize::new(0);
-    let is_key_replaced =
-        |it: &ClusterFile| it.committee().get_key(id.link.node) != Some(&node_key);
+    let is_key_replaced = |it: &ClusterFile| it.committee().get_key(id.node) != Some(&node_key);
     tokio::select! {
         result = read_messages(session, id, reader, &sent_count, after_sequence) => result,
         result = write_messages(writer, messages, &sent_count) => result,
@@ -73,12 +66,7 @@ async fn write_messages(
     sent_count: &AtomicUsize,
 ) -> Result<Infallible, NodeFailure> {
     loop {
-        writer.queue_message(
-            &messages
-                .recv()
-                .await
-                .ok_or_else(|| convert_error(TransportError::Closed))?,
-        );
+        writer.queue_message(&messages.recv().await.ok_or(TransportError::Closed)?);
         let mut message_count = 1;
         while writer.queued_bytes() < MAX_WRITE_BYTES
             && let Ok(message) = messages.try_recv()
@@ -87,7 +75,7 @@ async fn write_messages(
             message_count += 1;
         }
         sent_count.fetch_add(message_count, Ordering::Relaxed);
-        writer.flush().await.map_err(convert_error)?;
+        writer.flush().await?;
     }
 }
 
@@ -98,29 +86,17 @@ async fn read_messages(
     sent_count: &AtomicUsize,
     mut update_sequence: u64,
 ) -> Result<Infallible, NodeFailure> {
-    let (mut answer_count, mut credit_count, mut node_era) = (0, 0, None);
+    let node = id.node;
+    let mut answer_count = 0;
     loop {
-        let mut message = reader.read_message().await.map_err(convert_error)?;
-        // A correct node that has missed a resumption still has the blocks that were rolled back.
-        if let NodeMessage::Answer { result, .. } = &mut message
-            && !matches!(result, Ok(Answer::Status(_)))
-            && node_era.unwrap_or(0) != session.context.get_era()
-        {
-            *result = Err(Refusal::NotReady);
-        }
+        let message = reader.read_message().await?;
         answer_count += match &message {
             NodeMessage::Receipts { proofs, .. } => proofs.len().max(1),
-            NodeMessage::ProtocolError { .. } | NodeMessage::Updates(_) | NodeMessage::Era(_) => 0,
-            NodeMessage::Credit { .. } => {
-                credit_count += 1;
-                0
-            }
+            NodeMessage::ProtocolError { .. } | NodeMessage::Updates(_) => 0,
             _ => 1,
         };
         // Otherwise a node could keep the client busy with valid receipts that it never asked for.
-        if answer_count.max(usize::div_ceil(credit_count, MAX_CREDITS_PER_MESSAGE))
-            > sent_count.load(Ordering::Relaxed)
-        {
+        if answer_count > sent_count.load(Ordering::Relaxed) {
             return Err(NodeFailure::Misbehaving(
                 "more answers than messages".to_owned(),
             ));
@@ -134,34 +110,43 @@ async fn read_messages(
                     .context
                     .verify_receipts(certificate, proofs)
                     .map_err(|error| NodeFailure::Misbehaving(error.to_string()))?;
+                session.update_from(id, |state, now| state.handle_receipts(node, receipts, now));
+            }
+            NodeMessage::Refusal {
+                request_digest,
+                refusal,
+            } => {
                 session.update_from(id, |state, now| {
-                    state.handle_receipts(id.link, receipts, now)
+                    state.handle_refusal(node, request_digest, refusal, now);
                 });
             }
-            NodeMessage::Era(era) => {
-                if node_era.replace(era).is_some() {
-                    return Err(NodeFailure::Misbehaving("a second era".to_owned()));
-                }
+            NodeMessage::Answer {
+                id: query_id,
+                result,
+            } => {
+                session.update_from(id, |state, now| {
+                    state.handle_answer(node, query_id, result, now);
+                });
+            }
+            NodeMessage::Pong { refusal } => {
+                session.update_from(id, |state, now| state.handle_pong(node, refusal, now));
             }
             NodeMessage::Updates(updates) => {
                 update_sequence = adopt_page(&session.context, update_sequence, &updates)?;
             }
-            message => {
-                session.update_from(id, |state, now| state.handle_message(id.link, message, now))
+            NodeMessage::ProtocolError { cause } => {
+                let cause = format!("it closed the connection: {}", sanitize_text(&cause));
+                return Err(NodeFailure::Unreachable(cause));
             }
         }
     }
 }
 
-pub(crate) fn convert_error(error: TransportError) -> NodeFailure {
-    match error {
-        TransportError::Malformed(_) | TransportError::FrameTooLarge { .. } => {
-            NodeFailure::Misbehaving(error.to_string())
-        }
-        TransportError::KeyMismatch { .. }
-        | TransportError::Refused(WrongCluster { .. } | UnsupportedVersion { .. }) => {
-            NodeFailure::Incompatible(error.to_string())
-        }
-        _ => NodeFailure::Unreachable(error.to_string()),
-    }
+/// Makes text from a node safe to log and to print on a terminal.
+pub(crate) fn sanitize_text(text: &str) -> String {
+    const MAX_CHARACTER_COUNT: usize = 200;
+    text.chars()
+        .filter(|character| !character.is_control())
+        .take(MAX_CHARACTER_COUNT)
+        .collect()
 }

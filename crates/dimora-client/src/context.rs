@@ -64,10 +64,6 @@ impl ClusterContext {
         self.cluster.borrow().clone()
     }
 
-    pub(crate) fn get_era(&self) -> u32 {
-        self.cluster.borrow().committee().era().record.era
-    }
-
     /// Completes once `is_reached` holds for the cluster file.
     pub(crate) async fn wait_for_cluster(&self, is_reached: impl Fn(&ClusterFile) -> bool) {
         // The sender is a field of `self`, so the channel is open.
@@ -82,7 +78,7 @@ impl ClusterContext {
             let new_updates = cluster.skip_known_updates(updates);
             if !new_updates.is_empty() {
                 result = cluster
-                    .extend_fetched(new_updates)
+                    .extend(new_updates)
                     .map(|it| *cluster = Arc::new(it));
             }
             !new_updates.is_empty() && result.is_ok()
@@ -135,7 +131,7 @@ impl ClusterContext {
         let (cluster, height) = (self.cluster(), certificate.header.height);
         let update_sequence = cluster.chain().last_sequence();
         // The lock is held during the check, so clients that get a block together check it once.
-        let mut slot = self.certificates[(height.0 % CACHED_BLOCK_COUNT as u64) as usize]
+        let mut slot = self.certificates[(height % CACHED_BLOCK_COUNT as u64) as usize]
             .lock()
             .unwrap_or_else(PoisonError::into_inner);
         if let Some(cached) = slot.as_ref()

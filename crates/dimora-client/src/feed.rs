@@ -1,26 +1,29 @@
 //! The feed of incoming credits, which resumes from a cursor with no gap or repeat.
 //!
-//! It starts with an ordered read of the entry counts. After that the nodes report new counts, so
-//! an idle feed orders nothing, and the entries are those that f+1 nodes send alike.
+//! The feed is the bank's statements, filtered to credits. While there are none, it polls its entry
+//! node for the next entry, which costs the ledger nothing. That answer is only a hint, so it also
+//! makes an ordered read every few seconds, which no node can falsify.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
-use dimora_types::{AccountEntry, AccountState, Currency, Direction, Height, MAX_PAGE_ENTRY_COUNT};
+use dimora_types::{AccountEntry, Currency, Direction, HistoryRange, MAX_PAGE_ENTRY_COUNT};
 
-use crate::client::{Client, Verified};
-use crate::entry_counts::{Counts, EntryCountWatch};
-use dimora_dispatch::ClientError;
+use crate::client::Client;
+use crate::error::ClientError;
+use crate::statement::StatementReader;
+
+const HINT_INTERVAL: Duration = Duration::from_millis(200);
+/// The longest time without an ordered read. It bounds the delay of a credit that the entry node
+/// conceals, and of the first credit in a new currency.
+const ORDERED_READ_INTERVAL: Duration = Duration::from_secs(3);
 
 /// A position in the feed: the last entry consumed of each account. Its text is `EUR:12,USD:3`, or
-/// `start` for the default, which precedes every entry. After a resumption it ends with the era, as
-/// in `EUR:12@1`.
+/// `start` for the default, which precedes every entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Cursor {
-    counts: Counts,
-    era: u32,
-}
+pub struct Cursor(BTreeMap<Currency, u64>);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0:?} is not a cursor such as `start` or `EUR:12,USD:3`")]
@@ -29,7 +32,7 @@ pub struct InvalidCursor(String);
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let parts: Vec<_> = self
-            .counts
+            .0
             .iter()
             .map(|(code, count)| format!("{code}:{count}"))
             .collect();
@@ -37,11 +40,7 @@ impl fmt::Display for Cursor {
             "start".to_owned()
         } else {
             parts.join(",")
-        })?;
-        if self.era > 0 {
-            write!(formatter, "@{}", self.era)?;
-        }
-        Ok(())
+        })
     }
 }
 
@@ -50,19 +49,16 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, InvalidCursor> {
         let mut cursor = Self::default();
-        let (positions, era) = text.split_once('@').unwrap_or((text, "0"));
-        cursor.era = era.parse().map_err(|_| InvalidCursor(text.to_owned()))?;
         let mut add_part = |part: &str| {
             let (currency, sequence) = part.split_once(':')?;
             cursor
-                .counts
+                .0
                 .insert(currency.parse().ok()?, sequence.parse().ok()?)
                 .is_none()
                 .then_some(())
         };
-        if positions != "start" {
-            positions
-                .split(',')
+        if text != "start" {
+            text.split(',')
                 .try_for_each(&mut add_part)
                 .ok_or(InvalidCursor(text.to_owned()))?;
         }
@@ -92,187 +88,101 @@ pub struct Credit {
 pub struct CreditFeed {
     client: Client,
     cursor: Cursor,
-    includes_debits: bool,
-    /// The number of entries that each account is known to have. `None` until an ordered read.
-    counts: Option<Counts>,
-    count_watch: EntryCountWatch,
-    /// The rest of the last page.
+    /// The statements of the last ordered read that have unread entries.
+    statements: VecDeque<StatementReader>,
     entries: VecDeque<AccountEntry>,
-    last_currency: Option<Currency>,
+    /// True if the last ordered read found no new entry.
+    is_idle: bool,
 }
 
 impl Client {
     /// Returns the feed of the credits after `cursor`.
     pub fn watch_credits(&self, cursor: Cursor) -> CreditFeed {
+        let (statements, entries) = Default::default();
         CreditFeed {
             client: self.clone(),
             cursor,
-            includes_debits: false,
-            counts: None,
-            count_watch: EntryCountWatch::new(self.clone()),
-            entries: VecDeque::new(),
-            last_currency: None,
+            statements,
+            entries,
+            is_idle: false,
         }
-    }
-
-    /// Returns the feed of all entries after the returned height.
-    pub(crate) async fn watch_entries_from_now(&self) -> Result<(CreditFeed, Height), ClientError> {
-        let accounts = self.get_accounts().await?;
-        let counts = collect_counts(&accounts.value);
-        let mut feed = self
-            .watch_credits(self.build_cursor(&accounts))
-            .with_debits(true);
-        feed.counts = Some(counts);
-        Ok((feed, accounts.height()))
     }
 
     /// Returns the cursor that follows every entry so far.
     pub async fn get_latest_cursor(&self) -> Result<Cursor, ClientError> {
-        Ok(self.build_cursor(&self.get_accounts().await?))
+        let accounts = self.get_accounts().await?.value;
+        Ok(Cursor(
+            accounts
+                .iter()
+                .map(|account| (account.currency, account.entry_count))
+                .collect(),
+        ))
     }
-
-    fn build_cursor(&self, accounts: &Verified<Vec<AccountState>>) -> Cursor {
-        Cursor {
-            counts: collect_counts(&accounts.value),
-            era: self.find_request_era(&accounts.request),
-        }
-    }
-}
-
-fn collect_counts(accounts: &[AccountState]) -> Counts {
-    let counts = accounts.iter().map(|it| (it.currency, it.entry_count));
-    counts.collect()
 }
 
 impl CreditFeed {
-    /// Also lists the entries in which the bank is the payer, such as the outcome of its two-phase
-    /// transfers.
-    pub fn with_debits(self, includes_debits: bool) -> Self {
-        Self {
-            includes_debits,
-            ..self
-        }
-    }
-
     /// Waits for the next credit. After an error or a cancellation, call it again: nothing is lost.
     pub async fn read_credit(&mut self) -> Result<Credit, ClientError> {
         loop {
-            match self.take_credit() {
-                Some(credit) => return Ok(credit),
-                None => self.fetch_page().await?,
+            if let Some(entry) = self.entries.pop_front() {
+                self.cursor.0.insert(entry.currency, entry.sequence);
+                if entry.direction == Direction::Credit {
+                    return Ok(Credit {
+                        entry,
+                        cursor: self.cursor.clone(),
+                    });
+                }
+            } else if let Some(statement) = self.statements.front_mut() {
+                self.entries = statement
+                    .read_page(MAX_PAGE_ENTRY_COUNT)
+                    .await?
+                    .entries
+                    .into();
+                // The accounts take turns, so that a busy one does not hold up the others.
+                self.statements.rotate_left(1);
+                self.statements.retain(|statement| !statement.is_finished());
+            } else {
+                if self.is_idle {
+                    let _ = tokio::time::timeout(ORDERED_READ_INTERVAL, self.wait_for_hint()).await;
+                }
+                self.statements = self.open_statements().await?;
+                self.is_idle = self.statements.is_empty();
             }
         }
     }
 
-    /// Like [`Self::read_credit`], but also returns the further credits that have been fetched.
-    pub async fn read_credits(&mut self) -> Result<Vec<Credit>, ClientError> {
-        let mut credits = vec![self.read_credit().await?];
-        credits.extend(std::iter::from_fn(|| self.take_credit()));
-        Ok(credits)
+    async fn open_statements(&mut self) -> Result<VecDeque<StatementReader>, ClientError> {
+        let accounts = self.client.get_accounts().await?;
+        for account in &accounts.value {
+            self.cursor.0.entry(account.currency).or_default();
+        }
+        let mut statements = VecDeque::new();
+        for (&currency, &sequence) in &self.cursor.0 {
+            let mut statement = StatementReader::new(self.client.clone(), &accounts, currency);
+            statement.seek_after(sequence)?;
+            statements.extend((!statement.is_finished()).then_some(statement));
+        }
+        Ok(statements)
     }
 
-    fn take_credit(&mut self) -> Option<Credit> {
-        if self.client.get_era() != self.cursor.era {
-            self.entries.clear();
-        }
+    /// Returns once the entry node claims to have an entry after the cursor.
+    async fn wait_for_hint(&self) {
         loop {
-            let entry = self.entries.pop_front()?;
-            self.cursor.counts.insert(entry.currency, entry.sequence);
-            if self.includes_debits || entry.direction == Direction::Credit {
-                let cursor = self.cursor.clone();
-                return Some(Credit { entry, cursor });
-            }
-        }
-    }
-
-    /// Fetches a page if there are unread entries, and otherwise waits until there are.
-    async fn fetch_page(&mut self) -> Result<(), ClientError> {
-        if !self.count_watch.has_current_keys() {
-            self.discard_counts();
-        }
-        let is_current = self.client.get_era() == self.cursor.era;
-        let Some(counts) = self.counts.as_mut().filter(|_| is_current) else {
-            return self.read_counts().await;
-        };
-        let get_position = |currency| {
-            self.cursor
-                .counts
-                .get(currency)
-                .copied()
-                .unwrap_or_default()
-        };
-        let unread = (counts.iter()).filter(|(currency, count)| **count > get_position(currency));
-        // The accounts take turns, so that a busy one does not hold up the others.
-        let next = unread.min_by_key(|(currency, _)| Some(**currency) <= self.last_currency);
-        if let Some((currency, count)) = next {
-            let position = get_position(currency);
-            let page_count = (count - position).min(MAX_PAGE_ENTRY_COUNT as u64);
-            self.entries = (self.count_watch).list_agreed_entries(*currency, position + 1..=*count);
-            if self.entries.is_empty() {
-                let page = self.client.fetch_entries(*currency, position, page_count);
-                self.entries = page.await?.into();
-            }
-            self.last_currency = Some(*currency);
-            return Ok(());
-        }
-        let bank = self.client.bank()?;
-        let new_counts = tokio::select! {
-            new_counts = self.count_watch.wait_for_counts(bank, counts) => new_counts,
-            () = self.client.wait_for_era_end(self.cursor.era) => None,
-        };
-        match new_counts {
-            Some(new_counts) => counts.extend(new_counts),
-            None => self.counts = None,
-        }
-        Ok(())
-    }
-
-    /// Drops all answers to polls, so that an ordered read comes next.
-    fn discard_counts(&mut self) {
-        (self.counts, self.count_watch) = (None, EntryCountWatch::new(self.client.clone()));
-    }
-
-    async fn read_counts(&mut self) -> Result<(), ClientError> {
-        let Cursor { counts, era } = self.client.get_latest_cursor().await?;
-        if let Some(kept_height) = self.client.find_kept_height(self.cursor.era) {
-            let mut kept = Cursor {
-                era,
-                ..self.cursor.clone()
-            };
-            for (currency, count) in &mut kept.counts {
-                let limit = counts.get(currency).map_or(0, |it| *it.min(count));
-                *count = self
-                    .client
-                    .count_kept_entries(*currency, limit, kept_height)
-                    .await?;
-            }
-            if kept.counts != self.cursor.counts {
-                return Err(ClientError::CursorRolledBack {
-                    kept_height: kept_height.0,
-                    cursor: kept.to_string(),
-                });
-            }
-            self.cursor = kept;
-            // The nodes' last counts may include entries that were rolled back.
-            self.discard_counts();
-        } else if self.cursor.era > era {
-            return Err(ClientError::UnknownEra(self.cursor.era));
-        }
-        for (currency, &sequence) in &self.cursor.counts {
-            let entry_count = counts.get(currency).copied().unwrap_or_default();
-            if sequence > entry_count {
-                let bank = self.client.bank()?;
-                return Err(ClientError::CursorBeyondEnd {
+            tokio::time::sleep(HINT_INTERVAL).await;
+            let Ok(bank) = self.client.bank() else { return };
+            let node = self.client.get_statistics().entry_node;
+            for (&currency, sequence) in &self.cursor.0 {
+                let first_sequence = sequence.saturating_add(1);
+                let range = HistoryRange {
                     bank,
-                    sequence,
-                    entry_count,
-                });
+                    currency,
+                    first_sequence,
+                    entry_count: 1,
+                };
+                if self.client.query_history(node, range).await.is_ok() {
+                    return;
+                }
             }
         }
-        for currency in counts.keys() {
-            self.cursor.counts.entry(*currency).or_default();
-        }
-        self.counts = Some(counts);
-        Ok(())
     }
 }

@@ -31,39 +31,27 @@
 //! ```
 
 mod client;
-mod coalescer;
 mod config;
 mod connection;
 mod context;
-mod details;
-mod entry_counts;
+mod dispatch;
+mod error;
 mod feed;
-mod hedged_query;
-mod ledger_queries;
 mod node_queries;
 mod operations;
-mod outcome_watch;
-mod readiness;
 mod renewal;
-mod rollback;
 mod session;
 mod signer;
 mod statement;
+mod statistics;
 mod updates;
 
 pub use client::{Client, Verified, read_wall_clock};
-pub use coalescer::{Coalescer, SIGNING_INTERVAL, spawn_grouping_task};
 pub use config::ClientConfig;
 pub use context::ClusterContext;
-pub use details::{
-    DetailsContent, DetailsError, DetailsKeyring, Payment, UnreadableDetails,
-    has_undelivered_details,
-};
-pub use dimora_dispatch::{
-    ClientError, ClientErrorKind, ClientStatistics, NodeFailure, NodeFailures, SlowNodeReport,
-};
+pub use error::{ClientError, ClientErrorKind, NodeFailure, NodeFailures};
 pub use feed::{Credit, CreditFeed, Cursor, InvalidCursor};
 pub use operations::is_registered_alias;
-pub use outcome_watch::{OutcomeSubscription, OutcomeWatch};
 pub use signer::Signer;
 pub use statement::{StatementPage, StatementReader};
+pub use statistics::{ClientStatistics, SlowNodeReport};

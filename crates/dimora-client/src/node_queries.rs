@@ -1,16 +1,23 @@
 //! Unordered queries: one node's claims, and immutable data on which f+1 nodes agree.
 
-use dimora_dispatch::{ClientError, NodeFailure, NodeFailures};
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use dimora_types::{
-    AccountEntry, Answer, ClusterFile, Currency, Evidence, HistoryRange, NodeId, NodeQuery,
-    Refusal, ReplicaStatus, Timestamp, View,
+    AccountEntry, Answer, Currency, Evidence, HistoryRange, NodeId, NodeQuery, Refusal,
+    ReplicaStatus, Timestamp, View,
 };
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::client::Client;
-use crate::hedged_query::HedgedQuery;
+use crate::error::{ClientError, NodeFailure, NodeFailures};
+
+/// The delay before a node that failed is asked again. It doubles with each attempt.
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Returns what `node` says about itself and the cluster. Nothing proves it.
@@ -50,6 +57,17 @@ impl Client {
     pub async fn request_handover(&self, node: NodeId) -> Result<(), NodeFailure> {
         match self.query_node(node, NodeQuery::Handover).await? {
             Answer::Handover => Ok(()),
+            _ => Err(build_answer_failure()),
+        }
+    }
+
+    pub(crate) async fn query_history(
+        &self,
+        node: NodeId,
+        range: HistoryRange,
+    ) -> Result<Vec<AccountEntry>, NodeFailure> {
+        match self.query_node(node, NodeQuery::History(range)).await? {
+            Answer::History(entries) => Ok(entries),
             _ => Err(build_answer_failure()),
         }
     }
@@ -123,63 +141,87 @@ impl Client {
     }
 
     /// Returns the entries that f+1 nodes send alike, so that one of them is correct.
-    pub async fn fetch_agreed_entries(
+    ///
+    /// It asks only as many nodes as could complete the agreement, and f more after the resend
+    /// delay. A node that is behind is asked again.
+    pub(crate) async fn fetch_agreed_entries(
         &self,
         range: HistoryRange,
     ) -> Result<Vec<AccountEntry>, ClientError> {
-        self.fetch_agreed_answer(NodeQuery::History(range), |answer| match answer {
-            Answer::History(entries) => Some(entries),
+        let weak_quorum = self.cluster().committee().weak_quorum();
+        let ranking = self
+            .session()
+            .inspect(|dispatcher, now| dispatcher.rank_query_nodes(now));
+        let mut candidates: VecDeque<_> = ranking.iter().map(|&node| (node, None)).collect();
+        let mut attempts = FuturesUnordered::new();
+        let mut answers: Vec<Vec<AccountEntry>> = Vec::new();
+        let mut failures = NodeFailures::default();
+        let (mut match_count, mut spare_count) = (0, 0);
+        let deadline = Instant::now() + self.timeout();
+        let mut widen_at = Instant::now() + self.resend_delay();
+        loop {
+            while match_count + attempts.len() < weak_quorum + spare_count
+                && let Some((node, delay)) = candidates.pop_front()
+            {
+                attempts.push(async move {
+                    if let Some(delay) = delay {
+                        sleep(delay).await;
+                    }
+                    (node, delay, self.query_history(node, range).await)
+                });
+            }
+            match timeout_at(widen_at.min(deadline), attempts.next()).await {
+                Ok(Some((node, _, Ok(entries)))) => {
+                    failures.0.retain(|(other, _)| *other != node);
+                    let count = 1 + answers.iter().filter(|other| **other == entries).count();
+                    if count >= weak_quorum {
+                        return Ok(entries);
+                    }
+                    match_count = match_count.max(count);
+                    answers.push(entries);
+                }
+                Ok(Some((node, delay, Err(failure)))) => {
+                    let is_final = matches!(&failure, NodeFailure::Refused(r) if !r.is_transient());
+                    if !is_final {
+                        let delay = delay.map_or(INITIAL_RETRY_DELAY, |delay| 2 * delay);
+                        candidates.push_back((node, Some(delay.min(MAX_RETRY_DELAY))));
+                    }
+                    failures.0.retain(|(other, _)| *other != node);
+                    failures.0.push((node, failure));
+                    let open_count = match_count + attempts.len() + candidates.len();
+                    if let Some(refusal) = find_final_refusal(&failures)
+                        && open_count < weak_quorum
+                    {
+                        return Err(ClientError::Refused(refusal));
+                    }
+                }
+                Ok(None) => return Err(ClientError::NoQuorum { failures }),
+                Err(_) if Instant::now() >= deadline => {
+                    return Err(ClientError::Timeout {
+                        timeout: self.timeout(),
+                        failures,
+                    });
+                }
+                Err(_) => {
+                    spare_count += weak_quorum - 1;
+                    widen_at += self.resend_delay();
+                }
+            }
+        }
+    }
+}
+
+/// Returns the most common refusal that a retry does not remove.
+fn find_final_refusal(failures: &NodeFailures) -> Option<Refusal> {
+    let refusals: Vec<_> = failures
+        .0
+        .iter()
+        .filter_map(|(_, failure)| match failure {
+            NodeFailure::Refused(refusal) if !refusal.is_transient() => Some(refusal.clone()),
             _ => None,
         })
-        .await
-    }
-
-    /// Returns the value that f+1 nodes send. `extract` returns `None` if an answer does not fit `query`.
-    ///
-    /// At most f nodes are hostile at a time, so the replacement of a node's key discards all answers
-    /// and restarts the query with a new timeout.
-    pub(crate) async fn fetch_agreed_answer<T: PartialEq>(
-        &self,
-        query: NodeQuery,
-        extract: fn(Answer) -> Option<T>,
-    ) -> Result<T, ClientError> {
-        loop {
-            let cluster = self.cluster();
-            let is_key_replaced = |current: &ClusterFile| {
-                let keys = current.nodes().iter().map(|node| node.public_key);
-                keys.ne(cluster.nodes().iter().map(|node| node.public_key))
-            };
-            tokio::select! {
-                biased;
-                () = self.session().context.wait_for_cluster(is_key_replaced) => {}
-                result = self.collect_matching_answers(&query, extract) => return result,
-            }
-        }
-    }
-
-    async fn collect_matching_answers<T: PartialEq>(
-        &self,
-        query: &NodeQuery,
-        extract: fn(Answer) -> Option<T>,
-    ) -> Result<T, ClientError> {
-        let weak_quorum = self.cluster().committee().weak_quorum();
-        let mut hedged_query = HedgedQuery::new(self, |node| {
-            (self.query_node(node, query.clone()))
-                .map(move |answer| extract(answer?).ok_or_else(build_answer_failure))
-        });
-        let (mut values, mut max_match_count) = (Vec::new(), 0);
-        loop {
-            let value = hedged_query
-                .receive_answer(weak_quorum - max_match_count)
-                .await?;
-            let match_count = 1 + values.iter().filter(|other| **other == value).count();
-            if match_count >= weak_quorum {
-                return Ok(value);
-            }
-            max_match_count = max_match_count.max(match_count);
-            values.push(value);
-        }
-    }
+        .collect();
+    crate::error::find_most_common(&refusals)
 }
 
 pub(crate) fn build_answer_failure() -> NodeFailure {

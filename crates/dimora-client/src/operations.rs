@@ -2,15 +2,13 @@
 //!
 //! A read is ordered like a write, so it reflects every transfer that had a receipt when it began.
 
-use std::sync::Arc;
-
-use dimora_dispatch::ClientError;
 use dimora_types::{
-    AccountState, Bank, BankId, Decision, Label, Operation, Outcome, Query, REQUEST_WORK,
-    Resolution, SignedRequest, Transfer, TransferKey, TransferRecord, TransferResult, is_bic,
+    AccountState, Bank, BankId, Decision, Label, Operation, Outcome, Query, Resolution, Transfer,
+    TransferKey, TransferRecord, TransferResult, is_bic,
 };
 
 use crate::client::{Client, Verified, read_wall_clock};
+use crate::error::ClientError;
 
 impl Client {
     /// Pays one transfer. After an error, send the same transfer again: it executes at most once.
@@ -18,7 +16,7 @@ impl Client {
         &self,
         transfer: Transfer,
     ) -> Result<Verified<TransferResult>, ClientError> {
-        let request = self.sign_transfers(vec![transfer])?;
+        let request = self.sign(&Operation::Transfers(vec![transfer]))?;
         self.submit_and_extract(request, |outcome| Some(extract_results(outcome, 1)?[0]))
             .await
     }
@@ -29,24 +27,9 @@ impl Client {
         transfers: Vec<Transfer>,
     ) -> Result<Verified<Vec<TransferResult>>, ClientError> {
         let count = transfers.len();
-        let request = self.sign_transfers(transfers)?;
+        let request = self.sign(&Operation::Transfers(transfers))?;
         self.submit_and_extract(request, |outcome| extract_results(outcome, count))
             .await
-    }
-
-    /// Fails if a request with `transfer_count` transfers would be refused now, so that the caller need
-    /// not sign it. The typed calls check this themselves.
-    pub fn check_capacity(&self, transfer_count: usize) -> Result<(), ClientError> {
-        let mut capacity = Ok(());
-        self.session().update(|dispatcher, _| {
-            capacity = dispatcher.check_capacity(REQUEST_WORK + transfer_count as u64)
-        });
-        capacity
-    }
-
-    fn sign_transfers(&self, transfers: Vec<Transfer>) -> Result<Arc<SignedRequest>, ClientError> {
-        self.check_capacity(transfers.len())?;
-        self.sign(&Operation::Transfers(transfers))
     }
 
     /// Accepts or rejects a pending two-phase transfer whose payee is this bank.

@@ -1,6 +1,5 @@
 //! Has the nodes sign an old block's header again, with their current keys.
 
-use dimora_dispatch::{ClientError, NodeFailure, NodeFailures};
 use dimora_types::{
     Answer, BlockCertificate, BlockHeader, Height, NodeId, NodeQuery, Refusal, ReplySignature,
 };
@@ -9,21 +8,13 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::client::Client;
+use crate::error::{ClientError, NodeFailure, NodeFailures};
 use crate::node_queries::build_answer_failure;
 
 impl Client {
     /// Returns a certificate of block `height` under the nodes' current keys. Any key may ask.
     pub async fn fetch_certificate(&self, height: Height) -> Result<BlockCertificate, ClientError> {
-        self.collect_replies(height, Vec::new(), is_overload).await
-    }
-
-    /// Like [`Self::fetch_certificate`], for a block that the nodes may still be executing.
-    pub async fn wait_for_certificate(
-        &self,
-        height: Height,
-    ) -> Result<BlockCertificate, ClientError> {
-        self.collect_replies(height, Vec::new(), Refusal::is_transient)
-            .await
+        self.collect_replies(height, Vec::new()).await
     }
 
     /// Returns `certificate` with new signatures in place of those under revoked keys. It fails if
@@ -35,7 +26,7 @@ impl Client {
         let header = certificate.header;
         let replies = certificate.replies.iter().map(|reply| (header, *reply));
         let renewed = self
-            .collect_replies(header.height, replies.collect(), is_overload)
+            .collect_replies(header.height, replies.collect())
             .await?;
         if renewed.header != header {
             return Err(ClientError::InvalidAnswer(
@@ -51,10 +42,9 @@ impl Client {
         &self,
         height: Height,
         mut replies: Vec<(BlockHeader, ReplySignature)>,
-        is_retried: fn(&Refusal) -> bool,
     ) -> Result<BlockCertificate, ClientError> {
         let nodes = self.cluster().committee().nodes();
-        let ask_node = async |node| (node, self.fetch_reply(node, height, is_retried).await);
+        let ask_node = async |node| (node, self.fetch_reply(node, height).await);
         let mut answers: FuturesUnordered<_> = nodes.map(ask_node).collect();
         let (mut certificate, mut failures) = (None, NodeFailures::default());
         let mut deadline = Instant::now() + self.timeout();
@@ -80,11 +70,11 @@ impl Client {
         })
     }
 
+    /// Asks again while the node limits this client's rate.
     async fn fetch_reply(
         &self,
         node: NodeId,
         height: Height,
-        is_retried: fn(&Refusal) -> bool,
     ) -> Result<(BlockHeader, ReplySignature), NodeFailure> {
         loop {
             match self.query_node(node, NodeQuery::Reply { height }).await {
@@ -93,7 +83,7 @@ impl Client {
                     return Ok((*reply.content(), ReplySignature { node, signature }));
                 }
                 Ok(_) => return Err(build_answer_failure()),
-                Err(NodeFailure::Refused(refusal)) if is_retried(&refusal) => {
+                Err(NodeFailure::Refused(Refusal::Overloaded)) => {
                     sleep(self.resend_delay() / 5).await
                 }
                 Err(failure) => return Err(failure),
@@ -107,7 +97,7 @@ impl Client {
         replies: &[(BlockHeader, ReplySignature)],
     ) -> Option<BlockCertificate> {
         let cluster = self.cluster();
-        let message = header.compute_signing_digest(cluster.era_id());
+        let message = header.compute_signing_digest(cluster.cluster_id());
         let mut replies: Vec<_> = replies
             .iter()
             .filter(|(other, reply)| {
@@ -120,8 +110,4 @@ impl Client {
         let is_complete = replies.len() >= cluster.committee().weak_quorum();
         is_complete.then_some(BlockCertificate { header, replies })
     }
-}
-
-fn is_overload(refusal: &Refusal) -> bool {
-    *refusal == Refusal::Overloaded
 }

@@ -3,13 +3,11 @@
 //! A client has one timer task and one task per connection, and none per request. Whoever has an
 //! input locks the dispatcher and applies its effects. Callbacks run after the lock is released.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use dimora_dispatch::{Dispatcher, Effect, Link, MAX_QUERY_COUNT, NodeFailure};
 use dimora_transport::Dialer;
-use dimora_types::ClientMessage;
+use dimora_types::{ClientMessage, NodeId, Query};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::AbortHandle;
@@ -18,18 +16,18 @@ use tokio::time::{Instant, timeout_at};
 use crate::config::ClientConfig;
 use crate::connection::{ConnectionId, run_connection};
 use crate::context::ClusterContext;
+use crate::dispatch::{Dispatcher, Effect, MAX_QUERY_COUNT};
+use crate::error::NodeFailure;
 use crate::signer::Identity;
 
 pub(crate) struct Session {
     pub context: Arc<ClusterContext>,
     pub identity: Identity,
     pub dialer: Dialer,
-    /// Set while too few nodes have answered the question for updates.
-    pub update_retry_at: Mutex<Option<Instant>>,
     /// The limit on the messages that wait for one connection. A node that exceeds it has stopped
     /// reading, and is disconnected.
     queue_capacity: usize,
-    pub runtime: Handle,
+    runtime: Handle,
     started_at: Instant,
     timer_wakeup: Notify,
     state: Mutex<State>,
@@ -37,7 +35,8 @@ pub(crate) struct Session {
 
 struct State {
     dispatcher: Dispatcher,
-    connections: BTreeMap<Link, ConnectionHandle>,
+    /// By node index.
+    connections: Vec<Option<ConnectionHandle>>,
     next_serial: u64,
     /// When the timer task wakes by itself.
     timer_deadline: Option<Duration>,
@@ -68,18 +67,12 @@ impl Session {
                 connector,
             ),
             queue_capacity: 2 * (config.max_pending_count.min(1 << 24) + MAX_QUERY_COUNT),
-            update_retry_at: Mutex::default(),
             runtime: Handle::current(),
             started_at: Instant::now(),
             timer_wakeup: Notify::new(),
             state: Mutex::new(State {
-                dispatcher: Dispatcher::new(
-                    committee,
-                    ranking,
-                    config.to_dispatch_config(),
-                    rand::random(),
-                ),
-                connections: BTreeMap::new(),
+                dispatcher: Dispatcher::new(committee, ranking, config, rand::random()),
+                connections: committee.nodes().map(|_| None).collect(),
                 next_serial: 0,
                 timer_deadline: None,
             }),
@@ -107,9 +100,8 @@ impl Session {
         input: impl FnOnce(&mut Dispatcher, Duration),
     ) {
         let state = self.lock();
-        if state
-            .connections
-            .get(&id.link)
+        if state.connections[id.node.index()]
+            .as_ref()
             .is_some_and(|it| it.serial == id.serial)
         {
             self.apply_input(state, input);
@@ -141,6 +133,7 @@ impl Session {
             match effect {
                 Effect::Complete(callback, result) => callback(result),
                 Effect::Answer(callback, result) => callback(result),
+                Effect::SignProbe => self.sign_probe(),
                 Effect::Connect(_) | Effect::Send(..) | Effect::Close(_) => {}
             }
         }
@@ -157,28 +150,28 @@ impl Session {
         overflowed: &mut Vec<ConnectionId>,
     ) -> bool {
         match effect {
-            Effect::Connect(link) => self.spawn_connection(state, *link),
-            Effect::Close(link) => drop(state.connections.remove(link)),
-            Effect::Send(link, message) => {
+            Effect::Connect(node) => self.spawn_connection(state, *node),
+            Effect::Close(node) => state.connections[node.index()] = None,
+            Effect::Send(node, message) => {
                 let message = std::mem::replace(message, ClientMessage::Ping);
-                if let Some(handle) = state.connections.get(link)
+                if let Some(handle) = &state.connections[node.index()]
                     && let Err(mpsc::error::TrySendError::Full(_)) = handle.sender.try_send(message)
                 {
                     overflowed.push(ConnectionId {
-                        link: *link,
+                        node: *node,
                         serial: handle.serial,
                     });
                 }
             }
-            Effect::Complete(..) | Effect::Answer(..) => return false,
+            Effect::Complete(..) | Effect::Answer(..) | Effect::SignProbe => return false,
         }
         true
     }
 
-    fn spawn_connection(self: &Arc<Self>, state: &mut State, link: Link) {
+    fn spawn_connection(self: &Arc<Self>, state: &mut State, node: NodeId) {
         state.next_serial += 1;
         let id = ConnectionId {
-            link,
+            node,
             serial: state.next_serial,
         };
         let (sender, receiver) = mpsc::channel(self.queue_capacity);
@@ -186,21 +179,25 @@ impl Session {
             .runtime
             .spawn(run_connection(self.clone(), id, receiver))
             .abort_handle();
-        state.connections.insert(
-            link,
-            ConnectionHandle {
-                serial: id.serial,
-                sender,
-                task,
-            },
-        );
+        state.connections[node.index()] = Some(ConnectionHandle {
+            serial: id.serial,
+            sender,
+            task,
+        });
     }
 
     fn disconnect_overflowed(self: &Arc<Self>, id: ConnectionId) {
         let cause = format!("it has left {} messages unread", self.queue_capacity);
         self.update_from(id, |dispatcher, now| {
-            dispatcher.handle_disconnected(id.link, NodeFailure::Unreachable(cause), now);
+            dispatcher.handle_disconnected(id.node, NodeFailure::Unreachable(cause), now);
         });
+    }
+
+    fn sign_probe(self: &Arc<Self>) {
+        match self.identity.sign_query(Query::Accounts) {
+            Ok(request) => self.update(|dispatcher, now| dispatcher.submit_probe(request, now)),
+            Err(error) => tracing::debug!(%error, "cannot sign a latency probe"),
+        }
     }
 
     /// Runs until it is aborted.

@@ -3,13 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
-use dimora_dispatch::ClientError;
 use dimora_transport::HandshakeSigner;
 use dimora_types::{
-    Operation, PublicKey, Query, SecretKey, Signature, SignedRequest, Submitter, UnsignedRequest,
+    Digest, Operation, PublicKey, Query, SecretKey, Signature, SignedRequest, Submitter,
+    UnsignedRequest,
 };
 
-use crate::context::ClusterContext;
+use crate::error::ClientError;
 
 /// An Ed25519 key that signs requests (32-byte digests) and TLS handshakes (130 bytes or more).
 ///
@@ -63,7 +63,7 @@ impl<T: Signer + ?Sized> Signer for Arc<T> {
 /// A signer and its role in one cluster.
 #[derive(Clone)]
 pub(crate) struct Identity {
-    pub context: Arc<ClusterContext>,
+    pub cluster_id: Digest,
     pub signer: Arc<dyn Signer>,
     pub public_key: PublicKey,
     /// `None` for an observer, whose key only serves the handshake.
@@ -79,7 +79,7 @@ impl Identity {
                 .map_err(|error| ClientError::InvalidRequest(Arc::new(error)))?;
         let signature = self
             .signer
-            .sign(&request.signing_digest(self.context.cluster().era_id()).0)
+            .sign(&request.signing_digest(&self.cluster_id).0)
             .map_err(|error| ClientError::Signer(Arc::new(error)))?;
         Ok(Arc::new(request.with_signature(signature)))
     }

@@ -4,13 +4,13 @@
 //! count never change, so they are fetched unordered, and f+1 nodes must send the same page. The
 //! reader also checks that the sequence numbers have no gap and that the balances add up.
 
-use dimora_dispatch::ClientError;
 use dimora_types::{
     AccountEntry, AccountState, Balance, Currency, Height, HistoryRange, MAX_PAGE_ENTRY_COUNT,
     Outcome, Query, Refusal, Timestamp,
 };
 
 use crate::client::{Client, Verified};
+use crate::error::ClientError;
 
 /// Consecutive entries: the opening balance plus the entries is the closing balance.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,7 +36,6 @@ pub struct StatementPage {
 pub struct StatementReader {
     client: Client,
     account: AccountState,
-    era: u32,
     height: Height,
     time: Timestamp,
     /// The sequence number of the last entry that was read or skipped.
@@ -57,7 +56,11 @@ impl Client {
 }
 
 impl StatementReader {
-    fn new(client: Client, accounts: &Verified<Vec<AccountState>>, currency: Currency) -> Self {
+    pub(crate) fn new(
+        client: Client,
+        accounts: &Verified<Vec<AccountState>>,
+        currency: Currency,
+    ) -> Self {
         let account = accounts
             .value
             .iter()
@@ -65,7 +68,6 @@ impl StatementReader {
         let account = account.copied().unwrap_or(AccountState::new(currency));
         let (height, time) = (accounts.height(), accounts.receipt.time());
         Self {
-            era: client.find_request_era(&accounts.request),
             client,
             account,
             height,
@@ -78,11 +80,6 @@ impl StatementReader {
     /// The account at [`Self::height`].
     pub fn account(&self) -> &AccountState {
         &self.account
-    }
-
-    /// The era of [`Self::height`] and of the entries' sequence numbers.
-    pub fn era(&self) -> u32 {
-        self.era
     }
 
     pub fn height(&self) -> Height {
@@ -134,11 +131,7 @@ impl StatementReader {
         let mut is_last_pruned = false;
         while low < high {
             let middle = low + (high - low) / 2;
-            let entry_time = match self
-                .client
-                .fetch_entries(self.account.currency, middle, 1)
-                .await
-            {
+            let entry_time = match self.fetch_entries(middle, 1).await {
                 Ok(entries) => Some(falls.correct_time(entries[0].height, entries[0].time)),
                 Err(ClientError::Refused(Refusal::Pruned)) => None,
                 Err(error) => return Err(error),
@@ -166,15 +159,7 @@ impl StatementReader {
     ) -> Result<StatementPage, ClientError> {
         let remaining_count = self.account.entry_count - self.position;
         let count = remaining_count.min(max_entry_count.clamp(1, MAX_PAGE_ENTRY_COUNT) as u64);
-        let entries = self
-            .client
-            .fetch_entries(self.account.currency, self.position, count)
-            .await?;
-        if (self.client.find_kept_height(self.era)).is_some_and(|kept| kept < self.height) {
-            return Err(ClientError::InvalidAnswer(
-                "a resumption has rolled back the block of a statement; open it again",
-            ));
-        }
+        let entries = self.fetch_entries(self.position, count).await?;
         let imbalance = || ClientError::InvalidAnswer("the balances of a statement do not add up");
         let opening_balance = match (self.balance, entries.first()) {
             (Some(balance), _) => balance,
@@ -200,13 +185,10 @@ impl StatementReader {
             entries,
         })
     }
-}
 
-impl Client {
     /// Returns exactly the `count` entries that follow entry `position`.
-    pub(crate) async fn fetch_entries(
+    async fn fetch_entries(
         &self,
-        currency: Currency,
         position: u64,
         count: u64,
     ) -> Result<Vec<AccountEntry>, ClientError> {
@@ -214,12 +196,12 @@ impl Client {
             return Ok(Vec::new());
         }
         let range = HistoryRange {
-            bank: self.bank()?,
-            currency,
+            bank: self.client.bank()?,
+            currency: self.account.currency,
             first_sequence: position + 1,
             entry_count: count as u32,
         };
-        let entries = self.fetch_agreed_entries(range).await?;
+        let entries = self.client.fetch_agreed_entries(range).await?;
         if !entries
             .iter()
             .map(|entry| entry.sequence)

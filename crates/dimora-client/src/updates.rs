@@ -4,28 +4,24 @@
 //! A node can withhold an update, but can neither forge nor skip one. A short program hears only
 //! from its entry node, so the first outcome waits until all nodes have been asked (T2).
 
-use std::sync::{Arc, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_dispatch::{ClientError, NodeFailure, NodeFailures};
 use dimora_transport::{Channel, Connection, Endpoint, TransportError, UpdateSource};
 use dimora_types::{
     ClusterUpdate, MAX_CLIENT_MESSAGE_BYTES, NodeId, PublicKey, Receipt, SignedRequest,
 };
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::client::Client;
-use crate::connection::convert_error;
 use crate::context::ClusterContext;
+use crate::error::{ClientError, NodeFailure, NodeFailures};
 use crate::session::Session;
 
 /// Nodes need about a round trip to collect the signatures of an update's receipt.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// The least time from a failed question for updates to the next.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Makes [`Self::cluster`] as current as one correct node's file, by asking at least f+1 nodes.
@@ -52,68 +48,25 @@ impl Client {
         Ok(())
     }
 
-    /// If the ledger turns out to be in a later era, it signs the same operation again. Returns the
-    /// request that the receipt answers.
-    pub(crate) async fn fetch_receipt_in_current_era(
-        &self,
-        mut request: Arc<SignedRequest>,
-    ) -> Result<(Arc<SignedRequest>, Receipt), ClientError> {
-        loop {
-            let era_id = *self.cluster().era_id();
-            let era_end = (self.session().context).wait_for_cluster(|it| *it.era_id() != era_id);
-            tokio::select! {
-                biased;
-                () = era_end => {}
-                receipt = self.fetch_current_receipt(&request) => return Ok((request.clone(), receipt?)),
-            }
-            request = self.sign(&request.decode_operation())?;
-        }
-    }
-
     /// Returns a receipt that is valid under the updates of all nodes that answer.
     pub(crate) async fn fetch_current_receipt(
         &self,
         request: &Arc<SignedRequest>,
     ) -> Result<Receipt, ClientError> {
         let context = &self.session().context;
-        if self
-            .lock_update_retry()
-            .take_if(|time| *time <= Instant::now())
-            .is_some()
-        {
-            let client = self.clone();
-            self.session()
-                .runtime
-                .spawn(async move { client.ask_for_updates().await });
-        }
         if !context.first_update.initialized() {
             // The receipt comes first, so that an outage costs one timeout, and the nodes are asked
             // while they run.
             let receipt = self.submit(request.clone()).await?;
-            context
-                .first_update
-                .get_or_init(|| self.ask_for_updates())
-                .await;
+            // Hostile nodes cannot make it fail, but a bank's network may reach few nodes.
+            let ask_nodes = async || self.update_cluster().await.unwrap_or_default();
+            context.first_update.get_or_init(ask_nodes).await;
             let (certificate, proof) = (receipt.certificate.clone(), receipt.proof.clone());
             if context.verify_receipts(certificate, vec![proof]).is_ok() {
                 return Ok(receipt);
             }
         }
         self.submit(request.clone()).await
-    }
-
-    /// A bank's network may reach few nodes, so a failure delays no call. A later call asks again.
-    async fn ask_for_updates(&self) {
-        if self.update_cluster().await.is_err() {
-            *self.lock_update_retry() = Some(Instant::now() + RETRY_INTERVAL);
-        }
-    }
-
-    fn lock_update_retry(&self) -> MutexGuard<'_, Option<Instant>> {
-        self.session()
-            .update_retry_at
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Waits until [`Self::cluster`] has every update up to command `sequence`.
@@ -160,8 +113,8 @@ pub(crate) async fn connect_to_node(
                 NodeFailure::Incompatible("it has a key that the cluster file revokes".to_owned())
             }
             Ok(connection) => return Ok((connection, key)),
-            Err(error @ TransportError::KeyMismatch { .. }) => convert_error(error),
-            Err(error) => return Err(convert_error(error)),
+            Err(error @ TransportError::KeyMismatch { .. }) => error.into(),
+            Err(error) => return Err(error.into()),
         };
         fetch_updates(session, &endpoints).await?;
         if session.context.cluster().committee().get_key(node) == Some(&key) {
@@ -171,15 +124,10 @@ pub(crate) async fn connect_to_node(
 }
 
 async fn fetch_updates(session: &Session, endpoints: &[Endpoint]) -> Result<(), NodeFailure> {
-    let mut source = UpdateSource::connect(&session.dialer, endpoints)
-        .await
-        .map_err(convert_error)?;
+    let mut source = UpdateSource::connect(&session.dialer, endpoints).await?;
     let mut sequence = session.context.cluster().chain().last_sequence();
     loop {
-        let updates = source
-            .fetch_page(sequence, false)
-            .await
-            .map_err(convert_error)?;
+        let updates = source.fetch_page(sequence, false).await?;
         if updates.is_empty() {
             return Ok(());
         }

@@ -3,14 +3,13 @@
 //! The driver passes in [`Input`]s, then calls [`Core::poll_effect`] until it returns `None`, and
 //! polls again no later than [`Core::get_deadline`].
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Block, BlockCertificate, BlockHeader, Committee, Cut, Fetch, Finding, GroupCommit, Height,
-    InstanceId, InstanceView, LaneHeight, Need, NodeId, PeerMessage, Problem, ProposalTip,
-    ReplicaStatus, Role, Rule, SignedBatch, SignedRequest, Timestamp, UnsupportedRuleVersion, View,
+    BatchFilter, Block, BlockCertificate, BlockHeader, Committee, Cut, FetchId, Finding,
+    GroupCommit, Height, InstanceId, InstanceView, NodeId, PeerMessage, Problem, ReplicaStatus,
+    Role, Rule, SignedBatch, SignedRequest, Timestamp, Tip, UnsupportedRuleVersion, View,
 };
 
 /// The driver's clocks.
@@ -26,8 +25,14 @@ pub trait Core: Send {
     fn handle_input(&mut self, input: Input, now: Now);
 
     /// Queues a request for this node's lane. The caller must have verified its signature, since
-    /// an invalid one stops the lane for good.
-    fn submit_request(&mut self, request: Arc<SignedRequest>, now: Now) -> Admission;
+    /// an invalid one stops the lane for good. `is_resend` is the bank's word that it has sent the
+    /// request to another node before.
+    fn submit_request(
+        &mut self,
+        request: Arc<SignedRequest>,
+        is_resend: bool,
+        now: Now,
+    ) -> Admission;
 
     fn poll_effect(&mut self, now: Now) -> Option<Effect>;
 
@@ -43,9 +48,8 @@ pub enum Input {
     Message { from: NodeId, message: PeerMessage },
     /// The connection to `peer` has opened or closed. Peers start out disconnected.
     Link { peer: NodeId, is_connected: bool },
-    /// The group commit of the last [`Effect::Persist`] is on disk. It ended `input_delay` ago, which
-    /// is a queue in front of the core and no time of the disk.
-    Durable { input_delay: Duration },
+    /// The group commit of the last [`Effect::Persist`] is on disk.
+    Durable,
     BatchVerified {
         batch: Arc<SignedBatch>,
         is_valid: bool,
@@ -54,62 +58,19 @@ pub enum Input {
     Executed(BlockHeader),
     /// The owner asks this node to give up its role as the master's primary, if it has it.
     Resign,
-    /// Seal a batch, an empty one if need be, and answer [`LaneNews::FencePassed`]. Ids must increase.
-    Fence(u64),
     /// The ledger has changed a node's keys. It must precede that block's [`Input::Executed`].
     KeysChanged(Arc<Committee>),
-    /// The nodes that the executed ledger bars from leading the master. None is barred until this arrives.
-    BarredNodes(Vec<NodeId>),
     /// The disk holds no block below this height.
     FirstBlockHeight(Height),
     /// The stored block at this height differs from the tip in an [`Effect::CompareBlock`].
     BlockMismatch(Height),
-    /// Replaces the request of a log segment's repair, or withdraws it. It is fetched when nothing else
-    /// needs a link, and has no deadline.
-    FetchForSegment(Option<SegmentRequest>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recipient {
     /// Every other node.
     All,
-    /// Every other node that is not in the set.
-    AllExcept(NodeSet),
     Node(NodeId),
-}
-
-impl Recipient {
-    pub fn includes(self, peer: NodeId) -> bool {
-        match self {
-            Self::All => true,
-            Self::AllExcept(excluded) => !excluded.contains(peer),
-            Self::Node(node) => node == peer,
-        }
-    }
-}
-
-/// One bit for each node.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct NodeSet(u64);
-
-impl NodeSet {
-    pub fn contains(self, node: NodeId) -> bool {
-        self.0 & (1 << node.index()) != 0
-    }
-
-    pub fn insert(&mut self, node: NodeId) {
-        self.0 |= 1 << node.index();
-    }
-
-    pub fn union(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-}
-
-impl FromIterator<NodeId> for NodeSet {
-    fn from_iter<I: IntoIterator<Item = NodeId>>(nodes: I) -> Self {
-        Self((nodes.into_iter()).fold(0, |bits, node| bits | (1 << node.index())))
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -135,60 +96,45 @@ pub enum Effect {
     /// An executed block has f+1 matching replies, so its receipts can be handed out. Heights may
     /// come out of order, and are skipped when replies were lost.
     Certified(Arc<BlockCertificate>),
-    /// Send `peer` the result of [`crate::read_stored_response`]. One peer's fetches are answered in
-    /// order. The driver may refuse one to limit its rate.
+    /// Read those of the blocks that are on disk, and send [`build_block_messages`] of each to
+    /// `peer`, **highest block first**, and then [`PeerMessage::EndOfAnswer`]. The driver may drop
+    /// this to limit its rate.
     ServeBlocks {
         peer: NodeId,
-        fetch: Fetch,
-    },
-    /// Ends an [`Input::FetchForSegment`], without a response if no peer can serve it.
-    SegmentItems {
-        request: SegmentRequest,
-        response: Option<SegmentItems>,
+        id: FetchId,
+        first_height: Height,
+        count: u16,
+        filter: BatchFilter,
     },
     /// Read the block at the height of this committed tip, and pass [`Input::BlockMismatch`] if it is
     /// another one. The core repeats this while it matters, so a failed read needs no answer.
-    CompareBlock(ProposalTip),
-    Lanes(LaneNews),
+    CompareBlock(Tip),
     Event(Event),
     /// A local invariant is broken. The core emits nothing more, and the node must stop.
     Halt(HaltReason),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SegmentRequest {
-    /// [`Need::Proposals`] or [`Need::BlockBatches`].
-    pub need: Need,
-    pub excluded_peers: NodeSet,
-}
-
-/// The core has checked only the kind and the size of the items.
-#[derive(Clone, Debug)]
-pub struct SegmentItems {
-    pub peer: NodeId,
-    /// A correct peer's response has reached this size, unless it holds all that was asked for.
-    pub target_bytes: u32,
-    pub items: Vec<PeerMessage>,
-}
-
-/// What the bank service needs to know about the lanes.
-#[derive(Clone, Debug)]
-pub enum LaneNews {
-    /// For newly certified batches of this node, the time that the newest request of each would have taken
-    /// to its certificate without a queue. It precedes the report of those batches.
-    Baselines(Vec<(LaneHeight, Duration)>),
-    /// A batch that this node receives only with its block is left out.
-    Certified(Vec<Arc<SignedBatch>>),
-    /// These certified batches of the lane may never be ordered, because their epoch is ending.
-    Abandonable(NodeId, RangeInclusive<LaneHeight>),
-    /// A batch that was sealed after this [`Input::Fence`] and all earlier ones is certified, and the
-    /// certified batches of all but f lanes have been reported.
-    FencePassed(u64),
+/// Returns the messages that carry a block, in the order in which each vouches for the next.
+pub fn build_block_messages(
+    block: &Block,
+    certificate: Option<Arc<BlockCertificate>>,
+    filter: &BatchFilter,
+) -> impl Iterator<Item = PeerMessage> {
+    let needed = block.batches.iter().filter(|batch| filter.contains(batch));
+    let batches = needed.rev().cloned().map(PeerMessage::Batch);
+    [PeerMessage::Block {
+        proposal: block.proposal.clone(),
+        certificate,
+    }]
+    .into_iter()
+    .chain(batches)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
     Accepted,
+    /// A certified batch holds the request already. Its outcome will come without a second copy.
+    AlreadyCertified,
     /// The lane is full.
     Overloaded,
     /// This node does not vote at present, or fewer than 2f+1 nodes do.
@@ -207,7 +153,7 @@ pub enum Event {
         has_quorum: bool,
         voting_node_count: usize,
     },
-    /// The disk is damaged, or a peer holds a newer vote vector of this node than the disk does.
+    /// The disk is damaged, or a peer holds a newer statement of this node than the disk does.
     DiskOutdated {
         is_damaged: bool,
         stored_sequence: u64,
@@ -257,15 +203,15 @@ pub enum HaltReason {
 pub trait CutPolicy: Send {
     /// `heights` starts at the certified heights, and may be lowered. The core keeps each at or
     /// above `context.parent`, and proposes nothing if no lane advances.
-    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [LaneHeight]);
+    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [Height]);
 }
 
 pub struct CutContext<'a> {
     pub instance: InstanceId,
     pub view: InstanceView,
     pub parent: &'a Cut,
-    /// The heights that voters require the first two cuts of a view to cover (I3), until one does.
-    pub required_heights: Option<&'a [LaneHeight]>,
-    pub get_batch: &'a dyn Fn(NodeId, LaneHeight) -> Option<Arc<SignedBatch>>,
+    /// For the first cut of a view, the heights that voters require it to cover (I3).
+    pub required_heights: Option<&'a [Height]>,
+    pub get_batch: &'a dyn Fn(NodeId, Height) -> Option<Arc<SignedBatch>>,
     pub now: Now,
 }

@@ -4,27 +4,27 @@
 
 use std::collections::VecDeque;
 
-use dimora_types::{ChainHeight, Digest, Link, Tip};
+use dimora_types::{Digest, Height, Link, Tip};
 
 #[derive(Debug)]
-pub struct Chain<H> {
-    root: Tip<H>,
-    elements: VecDeque<(Link<H>, Digest)>,
+pub struct Chain {
+    root: Tip,
+    elements: VecDeque<(Link, Digest)>,
 }
 
-impl<H: ChainHeight> Chain<H> {
-    pub fn new(root: Tip<H>) -> Self {
+impl Chain {
+    pub fn new(root: Tip) -> Self {
         Self {
             root,
             elements: VecDeque::new(),
         }
     }
 
-    pub fn root(&self) -> Tip<H> {
+    pub fn root(&self) -> Tip {
         self.root
     }
 
-    pub fn tip(&self) -> Tip<H> {
+    pub fn tip(&self) -> Tip {
         let digest = self
             .elements
             .back()
@@ -36,9 +36,8 @@ impl<H: ChainHeight> Chain<H> {
     }
 
     /// Returns the root or the element at `height`.
-    pub fn get_tip(&self, height: H) -> Option<Tip<H>> {
-        let offset = (height >= self.root.height).then(|| height - self.root.height)?;
-        match usize::try_from(offset).ok()? {
+    pub fn get_tip(&self, height: Height) -> Option<Tip> {
+        match usize::try_from(height.checked_sub(self.root.height)?).ok()? {
             0 => Some(self.root),
             offset => self
                 .elements
@@ -47,12 +46,12 @@ impl<H: ChainHeight> Chain<H> {
         }
     }
 
-    pub fn contains(&self, tip: Tip<H>) -> bool {
+    pub fn contains(&self, tip: Tip) -> bool {
         self.get_tip(tip.height) == Some(tip)
     }
 
     /// Appends the element if it is a child of the tip, and returns whether it is.
-    pub fn append(&mut self, link: Link<H>, digest: Digest) -> bool {
+    pub fn append(&mut self, link: Link, digest: Digest) -> bool {
         let is_child = link.parent == self.tip();
         if is_child {
             self.elements.push_back((link, digest));
@@ -61,7 +60,7 @@ impl<H: ChainHeight> Chain<H> {
     }
 
     /// Moves the root to a certified tip, and drops the elements that do not descend from it.
-    pub fn advance_root(&mut self, root: Tip<H>) {
+    pub fn advance_root(&mut self, root: Tip) {
         if self.contains(root) {
             self.elements
                 .drain(..(root.height - self.root.height) as usize);
@@ -71,25 +70,15 @@ impl<H: ChainHeight> Chain<H> {
         self.root = root;
     }
 
-    /// Takes the root and the elements of `prefix`, and keeps only the elements that descend from them.
-    pub fn adopt_prefix(&mut self, prefix: &Self) {
-        self.advance_root(prefix.root);
-        if !self.contains(prefix.tip()) && !prefix.contains(self.tip()) {
-            self.elements.clear();
-        }
-        let missing = prefix.elements.iter().skip(self.elements.len());
-        self.elements.extend(missing);
-    }
-
     /// Returns true if a node whose last vote was `previous` may vote on this chain. Every vote
     /// thus extends the node's previous vote, or a certified element that is at least as high, so
     /// two quorums can never certify different elements at one height.
-    pub fn permits_vote_after(&self, previous: Tip<H>) -> bool {
+    pub fn permits_vote_after(&self, previous: Tip) -> bool {
         previous.height <= self.root.height || self.contains(previous)
     }
 
     /// Returns the links of the elements above `height`, up to `last_height`.
-    pub fn get_links(&self, height: H, last_height: H) -> Vec<Link<H>> {
+    pub fn get_links(&self, height: Height, last_height: Height) -> Vec<Link> {
         let offsets =
             (height - self.root.height) as usize..(last_height - self.root.height) as usize;
         self.elements

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dimora_types::{Height, ProposalTip, SignedProposal};
+use dimora_types::{Height, SignedProposal, Tip};
 
 /// What shows that a proposal is committed. A proposal inherits it from its child.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,19 +19,20 @@ pub enum CommitProof {
     Votes,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct CommittedProposals {
-    kept_count: u64,
+    kept_count: Height,
     proposals: BTreeMap<Height, (Arc<SignedProposal>, CommitProof)>,
     /// The lowest known tip of each span of `kept_count` heights, by the index of the span.
-    anchors: BTreeMap<u64, (ProposalTip, CommitProof)>,
+    anchors: BTreeMap<Height, (Tip, CommitProof)>,
 }
 
 impl CommittedProposals {
-    pub fn new(kept_count: u64) -> Self {
+    pub fn new(kept_count: Height) -> Self {
         Self {
             kept_count,
-            ..Self::default()
+            proposals: BTreeMap::new(),
+            anchors: BTreeMap::new(),
         }
     }
 
@@ -39,8 +40,8 @@ impl CommittedProposals {
         self.proposals.get(&height).map(|(proposal, _)| proposal)
     }
 
-    pub fn kept_count(&self) -> u64 {
-        self.kept_count
+    pub fn count_proposals(&self) -> usize {
+        self.proposals.len()
     }
 
     pub fn get_last_height(&self) -> Option<Height> {
@@ -53,30 +54,25 @@ impl CommittedProposals {
     }
 
     /// Returns the proof that `tip` inherits from a committed child or from an anchor.
-    pub fn find_proof(&self, tip: ProposalTip) -> Option<CommitProof> {
-        let child =
-            (tip.block_height().checked_add(1)).and_then(|height| self.proposals.get(&height));
+    pub fn find_proof(&self, tip: Tip) -> Option<CommitProof> {
+        let child = (tip.height.checked_add(1)).and_then(|height| self.proposals.get(&height));
         let parent = child.map(|(child, proof)| (child.parent, *proof));
-        let anchor = self
-            .anchors
-            .get(&tip.block_height().get_span_index(self.kept_count))
-            .copied();
+        let anchor = self.anchors.get(&(tip.height / self.kept_count)).copied();
         let mut known = parent.into_iter().chain(anchor);
         known.find_map(|(known_tip, proof)| (known_tip == tip).then_some(proof))
     }
 
     /// Returns the highest proposal of the gap above `block_height` whose digest is known.
-    pub fn find_missing_ancestor(&self, block_height: Height) -> Option<ProposalTip> {
+    pub fn find_missing_ancestor(&self, block_height: Height) -> Option<Tip> {
         let parent = self.iter().next()?.parent;
         let mut anchors = self.anchors.values().map(|(tip, _)| *tip);
-        let anchor = anchors.find(|tip| tip.block_height() > block_height);
-        let lowest = anchor.filter(|tip| tip.block_height() < parent.block_height());
-        (parent.block_height() > block_height).then(|| lowest.unwrap_or(parent))
+        let anchor = anchors.find(|tip| tip.height > block_height);
+        let lowest = anchor.filter(|tip| tip.height < parent.height);
+        (parent.height > block_height).then(|| lowest.unwrap_or(parent))
     }
 
     pub fn insert(&mut self, proposal: Arc<SignedProposal>, proof: CommitProof) {
-        self.proposals
-            .insert(proposal.block_height(), (proposal, proof));
+        self.proposals.insert(proposal.height(), (proposal, proof));
     }
 
     /// Makes every proof count no more than replies do.
@@ -88,7 +84,7 @@ impl CommittedProposals {
 
     pub fn remove(&mut self, height: Height) -> Option<CommitProof> {
         while let Some(entry) = self.anchors.first_entry()
-            && entry.get().0.block_height() <= height
+            && entry.get().0.height <= height
         {
             entry.remove();
         }
@@ -98,18 +94,15 @@ impl CommittedProposals {
     /// Replaces the proposals that are far from both `block_height` and the newest one by anchors.
     pub fn prune(&mut self, block_height: Height) {
         let start = block_height + self.kept_count + 1;
-        let end = (self.get_last_height().unwrap_or(Height(0))).saturating_sub(self.kept_count);
+        let end = (self.get_last_height().unwrap_or(0)).saturating_sub(self.kept_count);
         for (_, (proposal, proof)) in self
             .proposals
             .extract_if(start..end.max(start), |_, _| true)
         {
             let parent = (proposal.parent, proof);
-            let span = proposal
-                .parent
-                .block_height()
-                .get_span_index(self.kept_count);
+            let span = proposal.parent.height / self.kept_count;
             let anchor = self.anchors.entry(span).or_insert(parent);
-            if parent.0.block_height() < anchor.0.block_height() {
+            if parent.0.height < anchor.0.height {
                 *anchor = parent;
             }
         }

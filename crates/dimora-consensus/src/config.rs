@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use dimora_types::Height;
 use dimora_watchdog::WatchdogConfig;
 
 /// Which nodes check the banks' signatures in a lane. A certificate needs f+1 of them either way.
@@ -19,15 +20,13 @@ pub struct Config {
     /// How long acks and backup votes wait after the end of the last group commit that sent any. A
     /// busy host or disk thus gets fewer and larger group commits.
     pub commit_interval: Duration,
+    /// The same for the master's proposals and votes. It is 0 by default, because latency ranks above
+    /// CPU. Raise it to `commit_interval` where cores are scarce (journal/group-commit.md).
+    pub master_commit_interval: Duration,
     /// The least time between two batches that are not full.
     pub batch_interval: Duration,
     /// The least time between two proposals of an instance.
     pub proposal_interval: Duration,
-    /// Below this load of all lanes together, `commit_interval` and `proposal_interval` grow in
-    /// inverse proportion to it. With 0 they never do (journal/pace.md).
-    pub full_pace_bytes_per_s: u64,
-    /// Both intervals stop growing when that between proposals has reached this.
-    pub max_proposal_interval: Duration,
     /// The period of the watchdog and of the checks for missing data.
     pub tick_interval: Duration,
     /// The period of progress announcements.
@@ -35,16 +34,16 @@ pub struct Config {
     /// How long the ledger may be idle before a node orders an empty batch (I5).
     pub heartbeat_interval: Duration,
     /// How far above its certified tip a lane is stored and acked.
-    pub lane_window: u64,
+    pub lane_window: Height,
     /// How far above its last commit an instance is voted on. At one proposal per `proposal_interval`
     /// it must hold more than 5 s (W1). The burst of accepted proposals is half of it, and a node
     /// stops voting when its log is twice as far behind (W8).
-    pub proposal_window: u64,
+    pub proposal_window: Height,
     /// The bytes that a node admits to its own lane before they are executed. Other nodes ack as
     /// much, store twice as much of that lane, and four times as much if it is certified.
     pub lane_budget_bytes: usize,
-    /// The bytes appended to the journal after which a compaction replaces it.
-    pub journal_compaction_bytes: usize,
+    /// The bytes appended to the journal after which a checkpoint replaces it.
+    pub checkpoint_bytes: usize,
     pub verification: VerificationPolicy,
     pub watchdog: WatchdogConfig,
 }
@@ -53,17 +52,16 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             commit_interval: Duration::from_millis(5),
+            master_commit_interval: Duration::ZERO,
             batch_interval: Duration::from_millis(4),
             proposal_interval: Duration::from_millis(10),
-            full_pace_bytes_per_s: 12 << 20,
-            max_proposal_interval: Duration::from_millis(40),
             tick_interval: Duration::from_millis(25),
             progress_interval: Duration::from_millis(50),
             heartbeat_interval: Duration::from_secs(1),
             lane_window: 256,
             proposal_window: 512,
             lane_budget_bytes: 12 << 20,
-            journal_compaction_bytes: 16 << 20,
+            checkpoint_bytes: 16 << 20,
             verification: VerificationPolicy::Designated,
             watchdog: WatchdogConfig::default(),
         }

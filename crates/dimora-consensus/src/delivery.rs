@@ -6,22 +6,19 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use dimora_types::{Block, GroupCommit, Height, ProposalTip, RuleVersion, SignedProposal, Tip};
+use dimora_types::{
+    BatchFilter, Block, GroupCommit, Height, NodeId, RuleVersion, SignedProposal, Tip,
+};
 
 use crate::api::HaltReason;
 use crate::committed::{CommitProof, CommittedProposals};
 use crate::config::Config;
 use crate::instance::ProposalStore;
-use crate::lane::get_uncommitted_limit;
-use crate::lanes::Lanes;
+use crate::lane::{Lane, get_uncommitted_limit};
 
 /// Committed proposals are kept for two windows above the last block and below the newest one, and
 /// for at least the ranges that a node fetches at once.
-const MIN_KEPT_PROPOSAL_COUNT: u64 = 256;
-
-/// No fetch relies on replies further above the last block. A forged block there would keep the node
-/// from voting, and no commit would ever contradict it.
-pub const MAX_ATTESTED_DISTANCE: u64 = 1024;
+const MIN_KEPT_PROPOSAL_COUNT: Height = 256;
 
 /// The limits on the delivered blocks that stay in memory for peers that are slightly behind.
 const RECENT_BLOCK_COUNT: usize = 192;
@@ -30,7 +27,7 @@ const RECENT_BLOCK_BYTES: usize = 32 << 20;
 #[derive(Debug)]
 pub struct Delivery {
     /// The proposal of the last block.
-    tip: ProposalTip,
+    tip: Tip,
     /// The highest rule version of a committed proposal.
     rule_version: RuleVersion,
     /// Committed proposals above `tip`.
@@ -51,7 +48,7 @@ impl Delivery {
             tip: last_proposal.map_or(Tip::GENESIS, SignedProposal::tip),
             rule_version: last_proposal.map_or(RuleVersion::V1, |last| last.rule_version()),
             committed: CommittedProposals::new(kept_count),
-            agreed_height: Height(0),
+            agreed_height: 0,
             recent: VecDeque::new(),
             recent_bytes: 0,
             max_proof_count: get_uncommitted_limit(config) as usize,
@@ -59,21 +56,12 @@ impl Delivery {
     }
 
     pub fn height(&self) -> Height {
-        self.tip.block_height()
+        self.tip.height
     }
 
-    /// Returns the committed proposals above the last block.
-    pub fn committed(&self) -> &CommittedProposals {
-        &self.committed
-    }
-
-    pub fn count_recent_blocks(&self) -> usize {
-        self.recent.len()
-    }
-
-    /// Returns the mean payload of the recent blocks, or 0 if there are none.
-    pub fn compute_mean_block_bytes(&self) -> usize {
-        self.recent_bytes / self.recent.len().max(1)
+    /// Returns the numbers of committed proposals that await their data, and of recent blocks.
+    pub fn count_proposals(&self) -> (usize, usize) {
+        (self.committed.count_proposals(), self.recent.len())
     }
 
     pub fn agreed_height(&self) -> Height {
@@ -92,36 +80,69 @@ impl Delivery {
 
     /// The greatest height known to be committed.
     pub fn committed_height(&self) -> Height {
-        self.committed.get_last_height().unwrap_or(self.height())
+        self.committed.get_last_height().unwrap_or(self.tip.height)
     }
 
-    /// Returns how many proposals above the last block are kept, and may be proven by replies alone.
-    pub fn get_lookahead_count(&self) -> u64 {
-        self.committed.kept_count().min(MAX_ATTESTED_DISTANCE)
+    /// Returns true if the peers may still hold the next block in memory.
+    pub fn is_next_block_recent(&self) -> bool {
+        self.committed_height() < self.tip.height + RECENT_BLOCK_COUNT as Height
     }
 
-    pub fn find_proposal(&self, tip: ProposalTip) -> Option<&Arc<SignedProposal>> {
-        self.get_proposal(tip.block_height())
+    pub fn mean_block_bytes(&self) -> usize {
+        self.recent_bytes / self.recent.len().max(1)
+    }
+
+    pub fn find_proposal(&self, tip: Tip) -> Option<&Arc<SignedProposal>> {
+        self.get_proposal(tip.height)
             .filter(|found| found.tip() == tip)
     }
 
     fn get_proposal(&self, height: Height) -> Option<&Arc<SignedProposal>> {
-        if height > self.height() {
+        let Some(depth) = self.tip.height.checked_sub(height) else {
             return self.committed.get(height);
-        }
-        let depth = self.height() - height;
+        };
         let (proposal, _) = self.recent.iter().rev().nth(usize::try_from(depth).ok()?)?;
         Some(proposal)
     }
 
+    /// Returns the tip of `lane` in each committed proposal above the last block, in ascending order.
+    pub fn list_committed_tips(&self, lane: NodeId) -> impl Iterator<Item = Tip> {
+        let proposals = self.committed.iter();
+        proposals.map(move |proposal| proposal.cut.0[lane.index()])
+    }
+
+    /// Returns true if the block at `height` lacks no batch of its own or of an earlier block.
+    pub fn has_data(&self, height: Height, lanes: &[Lane]) -> bool {
+        self.committed.get(height).is_some_and(|proposal| {
+            let mut pairs = lanes.iter().zip(&proposal.cut.0);
+            pairs.all(|(lane, tip)| lane.store.find_complete_height() >= tip.height)
+        })
+    }
+
+    /// Selects, in each lane, the lowest to the highest batch that the blocks up to `height` may lack.
+    pub fn build_batch_filter(&self, height: Height, lanes: &[Lane]) -> BatchFilter {
+        let ranges = lanes.iter().enumerate().map(|(index, lane)| {
+            let end = self.committed.get(height).map_or(Height::MAX, |proposal| {
+                lane.store.find_chain_end(proposal.cut.0[index]).height + 1
+            });
+            lane.store.find_complete_height() + 1..end
+        });
+        BatchFilter(ranges.collect())
+    }
+
+    /// Returns the proof that `tip` has as the ancestor of a committed proposal.
+    pub fn find_inherited_proof(&self, tip: Tip) -> Option<CommitProof> {
+        self.committed.find_proof(tip)
+    }
+
     /// Returns true if the block at `height` is neither delivered nor known to be committed.
     pub fn is_missing(&self, height: Height) -> bool {
-        height > self.height() && self.committed.get(height).is_none()
+        height > self.tip.height && self.committed.get(height).is_none()
     }
 
     /// Returns the proposal from which the gap above the last block can be filled, if there is a gap.
-    pub fn find_missing_ancestor(&self) -> Option<ProposalTip> {
-        self.committed.find_missing_ancestor(self.height())
+    pub fn find_missing_ancestor(&self) -> Option<Tip> {
+        self.committed.find_missing_ancestor(self.tip.height)
     }
 
     /// Records a committed proposal, and those of its ancestors that `store` holds.
@@ -130,36 +151,35 @@ impl Delivery {
         proposal: &Arc<SignedProposal>,
         proof: CommitProof,
         store: &ProposalStore,
-        lanes: &mut Lanes,
+        lanes: &mut [Lane],
     ) -> Result<(), HaltReason> {
         self.rule_version = self.rule_version.max(proposal.rule_version());
         let (mut tip, mut next) = (proposal.tip(), Some(proposal));
-        while let Some(proposal) = next.filter(|_| self.is_missing(tip.block_height())) {
+        while let Some(proposal) = next.filter(|_| self.is_missing(tip.height)) {
             self.committed.insert(proposal.clone(), proof);
-            lanes.mark_cut(&proposal.cut, proof);
+            mark_cut(lanes, proposal, proof);
             (tip, next) = (proposal.parent, store.find(proposal.parent));
         }
         if proof == CommitProof::Votes {
             self.confirm_tip(tip, lanes)?;
         }
-        self.committed.prune(self.height());
+        self.committed.prune(self.tip.height);
         Ok(())
     }
 
     /// Compares a tip that a commit certificate covers with what the log or replies have supplied.
-    fn confirm_tip(&mut self, tip: ProposalTip, lanes: &mut Lanes) -> Result<(), HaltReason> {
-        let height = tip.block_height();
-        let known = self.get_proposal(height).cloned();
+    fn confirm_tip(&mut self, tip: Tip, lanes: &mut [Lane]) -> Result<(), HaltReason> {
+        let (height, known) = (tip.height, self.get_proposal(tip.height).cloned());
         let known_tip = known.as_ref().map(|proposal| proposal.tip());
-        match known_tip.or((height == self.height()).then_some(self.tip)) {
+        match known_tip.or((height == self.tip.height).then_some(self.tip)) {
             None => return Ok(()),
             Some(known_tip) if known_tip != tip => return Err(HaltReason::Forked { height }),
             Some(_) => {}
         }
-        if height <= self.height() {
+        if height <= self.tip.height {
             self.agreed_height = self.agreed_height.max(height);
         } else if let Some(proposal) = known {
-            lanes.mark_cut(&proposal.cut, CommitProof::Votes);
+            mark_cut(lanes, &proposal, CommitProof::Votes);
             self.committed.insert(proposal, CommitProof::Votes);
         }
         Ok(())
@@ -168,17 +188,16 @@ impl Delivery {
     /// Returns the next block if its proposal and batches are in memory, and adds it to `writes`.
     pub fn deliver_block(
         &mut self,
-        lanes: &mut Lanes,
+        lanes: &mut [Lane],
         writes: &mut GroupCommit,
     ) -> Result<Option<Arc<Block>>, HaltReason> {
-        let height = self.height() + 1;
+        let height = self.tip.height + 1;
         let Some(proposal) = self.committed.get(height).cloned() else {
             return Ok(None);
         };
         let mut is_complete = true;
-        for (index, tip) in proposal.cut.0.iter().enumerate() {
-            let end = lanes.prepare_delivery(index, *tip);
-            let delivered = lanes[index].store.delivered();
+        for (lane, tip) in lanes.iter_mut().zip(&proposal.cut.0) {
+            let (end, delivered) = (lane.prepare_delivery(*tip), lane.store.delivered());
             if proposal.parent != self.tip || (end.height <= delivered.height && end != delivered) {
                 return Err(HaltReason::Forked { height });
             }
@@ -187,7 +206,14 @@ impl Delivery {
         if !is_complete {
             return Ok(None);
         }
-        let batches = lanes.deliver_cut(&proposal.cut, self.max_proof_count, &mut writes.batches);
+        let batches = (lanes.iter_mut().zip(&proposal.cut.0))
+            .map(|(lane, tip)| {
+                let batches = lane.store.deliver(*tip, &mut writes.batches);
+                lane.limit_delivered_proofs(self.max_proof_count);
+                lane.pacing.unexecuted.push_back(batches.iter().collect());
+                batches
+            })
+            .collect();
         let block = Arc::new(Block::assemble(proposal, batches));
         if self.committed.remove(height) == Some(CommitProof::Votes) {
             self.agreed_height = height;
@@ -198,7 +224,7 @@ impl Delivery {
         Ok(Some(block))
     }
 
-    fn retain_recent(&mut self, block: &Block, lanes: &mut Lanes) {
+    fn retain_recent(&mut self, block: &Block, lanes: &mut [Lane]) {
         let size_bytes = block
             .batches
             .iter()
@@ -210,7 +236,18 @@ impl Delivery {
             && let Some((proposal, size_bytes)) = self.recent.pop_front()
         {
             self.recent_bytes -= size_bytes;
-            lanes.drop_recent_batches(&proposal.cut);
+            for (lane, tip) in lanes.iter_mut().zip(&proposal.cut.0) {
+                lane.store.drop_recent(tip.height);
+            }
+        }
+    }
+}
+
+fn mark_cut(lanes: &mut [Lane], proposal: &SignedProposal, proof: CommitProof) {
+    for (lane, tip) in lanes.iter_mut().zip(&proposal.cut.0) {
+        match proof {
+            CommitProof::Replies => lane.mark_attested(*tip),
+            CommitProof::Votes => lane.mark_committed(*tip),
         }
     }
 }

@@ -1,22 +1,21 @@
 //! The records that a node keeps so that a restart neither forgets nor contradicts a vote.
 //!
 //! Format: each record is the Borsh encoding of [`JournalRecord`], inside storage's versioned and
-//! checksummed frames. A compaction replaces the journal with the records that still matter.
+//! checksummed frames. A checkpoint replaces the journal with the records that still matter.
 
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{
-    Committee, Complaint, DecodeError, Evidence, InstanceId, LaneHeight, NewView, NodeId,
-    ProposalCertificate, Rank, Signed, SignedProposal, SignedVoteVector, ViewCertificate,
-    VoteVector, decode,
+    Committee, DecodeError, Evidence, Height, InstanceId, NewView, NodeId, ProposalCertificate,
+    Rank, Signed, SignedProposal, SignedStatement, Statement, ViewCertificate, decode,
 };
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum JournalRecord {
-    /// This node's own vote vector, or at a compaction the newest one of a peer.
-    VoteVector(Arc<SignedVoteVector>),
+    /// This node's own statement, or at a checkpoint the newest one of a peer.
+    Statement(Arc<SignedStatement>),
     /// A proposal that this node has voted for.
     Proposal(Arc<SignedProposal>),
     /// A prepare certificate.
@@ -33,32 +32,26 @@ pub enum JournalRecord {
     DataLost,
     /// The bounds on forgotten acks, by lane, and on forgotten votes, by instance.
     Floors {
-        lanes: Vec<LaneHeight>,
+        lanes: Vec<Height>,
         instances: Vec<Option<Rank>>,
     },
-    /// The height of the node's own lane at a start whose recovery request is incomplete. Catching up refills
+    /// The height of the node's own lane at a start whose probe is incomplete. Catching up refills
     /// the lane, which would hide a loss from the next start.
     UnconfirmedStart {
-        lane_height: LaneHeight,
+        lane_height: Height,
     },
     /// The resignation or proof of misbehaviour that the node repeats until the view ends.
     Proof(Arc<Evidence>),
-    /// The acks and votes that bind the node, where its last signed vote vector shows fewer.
-    WithheldVoteVector(VoteVector),
-    /// The complaints behind the node's vote to end the view. The last such record counts.
-    VoteComplaints(Vec<Arc<Signed<Complaint>>>),
-    /// What the node submits about a view that it has left.
-    EndorsedEvidence(Arc<Evidence>),
+    /// The acks and votes that bind the node, where its last signed statement shows fewer.
+    WithheldStatement(Statement),
 }
 
 impl JournalRecord {
     /// Returns the acks and votes of `node` that the record holds. Those of its last such record bind it.
-    pub fn get_own_vote_vector(&self, node: NodeId) -> Option<&VoteVector> {
+    pub fn get_own_statement(&self, node: NodeId) -> Option<&Statement> {
         match self {
-            Self::VoteVector(vote_vector) if vote_vector.signer() == node => {
-                Some(vote_vector.content())
-            }
-            Self::WithheldVoteVector(vote_vector) => Some(vote_vector),
+            Self::Statement(statement) if statement.signer() == node => Some(statement.content()),
+            Self::WithheldStatement(statement) => Some(statement),
             _ => None,
         }
     }
@@ -68,17 +61,17 @@ impl JournalRecord {
         let record = decode(bytes)?;
         let (node_count, instance_count) = (committee.node_count(), committee.instance_count());
         let has_instance = |instance: InstanceId| instance.index() < instance_count;
-        let fits_vote_vector = |vote_vector: &VoteVector| {
-            (vote_vector.acks.len(), vote_vector.votes.len()) == (node_count, instance_count)
+        let fits_statement = |statement: &Statement| {
+            (statement.acks.len(), statement.votes.len()) == (node_count, instance_count)
         };
         let fits_proposal = |proposal: &SignedProposal| {
             has_instance(proposal.instance) && proposal.cut.0.len() == node_count
         };
         let fits_committee = match &record {
-            Self::VoteVector(vote_vector) => {
-                vote_vector.signer().index() < node_count && fits_vote_vector(vote_vector)
+            Self::Statement(statement) => {
+                statement.signer().index() < node_count && fits_statement(statement)
             }
-            Self::WithheldVoteVector(vote_vector) => fits_vote_vector(vote_vector),
+            Self::WithheldStatement(statement) => fits_statement(statement),
             Self::Proposal(proposal) => fits_proposal(proposal),
             Self::Lock(lock) => fits_proposal(&lock.proposal),
             Self::ViewCertificate(certificate) => has_instance(certificate.instance),
@@ -95,9 +88,7 @@ impl JournalRecord {
             Self::Cooldown { .. }
             | Self::DataLost
             | Self::UnconfirmedStart { .. }
-            | Self::Proof(_)
-            | Self::VoteComplaints(_)
-            | Self::EndorsedEvidence(_) => true,
+            | Self::Proof(_) => true,
         };
         if !fits_committee {
             let message = format!("a journal record does not fit a cluster of {node_count} nodes");

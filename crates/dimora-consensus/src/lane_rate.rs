@@ -7,9 +7,10 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use dimora_types::TokenBucket;
-
-use crate::timers::{CONTROL_PERIOD, TARGET_DELAY};
+/// The limit falls when the mean delay exceeds this in two periods in a row. At twice this delay nodes
+/// begin to refuse banks, and what those then give up would go to the lanes that ignore the delay.
+const TARGET_DELAY: Duration = Duration::from_millis(50);
+const PERIOD: Duration = Duration::from_millis(500);
 
 /// The least limit is one operation per second per this many bytes of a lane's budget. By default
 /// that is 16,384, a third more than the busiest lane's peak.
@@ -26,47 +27,22 @@ const MAX_DECREASE: RangeInclusive<f64> = 0.1..=0.5;
 /// alternate between bursts and silence.
 const PERIOD_WEIGHT: f64 = 0.125;
 
-/// Returns the operations per second that every lane is granted.
-pub fn compute_min_lane_rate(lane_budget_bytes: usize) -> f64 {
-    lane_budget_bytes.div_ceil(BUDGET_BYTES_PER_OPERATION) as f64
-}
-
 /// One lane's token bucket, and its measured rate.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct RateAccount {
-    /// It is refilled at each tick, and is in debt after a batch that was larger than its balance.
-    bucket: TokenBucket<Duration>,
+    /// Negative after a batch that was larger than the credit.
+    credit: f64,
     period_operation_count: usize,
     mean_rate: f64,
-    /// Set if operations have found no credit in this period.
-    has_waited: bool,
-}
-
-impl Default for RateAccount {
-    fn default() -> Self {
-        Self {
-            bucket: TokenBucket::new(MAX_RATE, 0.0, Duration::ZERO),
-            period_operation_count: 0,
-            mean_rate: 0.0,
-            has_waited: false,
-        }
-    }
 }
 
 impl RateAccount {
-    /// Charges a batch and returns true, unless the lane is in debt.
-    pub fn try_charge_operations(&mut self, operation_count: usize) -> bool {
-        let has_credit = self.bucket.get_balance(self.bucket.refilled_at()) >= 0.0;
-        if has_credit {
-            self.charge_operations(operation_count);
-        }
-        self.has_waited |= !has_credit && operation_count > 0;
-        has_credit
+    pub fn has_credit(&self) -> bool {
+        self.credit >= 0.0
     }
 
-    fn charge_operations(&mut self, operation_count: usize) {
-        self.bucket
-            .charge(operation_count as f64, self.bucket.refilled_at());
+    pub fn charge_operations(&mut self, operation_count: usize) {
+        self.credit -= operation_count as f64;
         self.period_operation_count += operation_count;
     }
 
@@ -83,7 +59,7 @@ impl RateAccount {
 pub struct LaneRate {
     limit: f64,
     min_limit: f64,
-
+    updated_at: Duration,
     period_started_at: Duration,
     delay_sum: Duration,
     sample_count: u32,
@@ -95,8 +71,8 @@ impl LaneRate {
     pub fn new(lane_budget_bytes: usize) -> Self {
         Self {
             limit: MAX_RATE,
-            min_limit: compute_min_lane_rate(lane_budget_bytes),
-
+            min_limit: lane_budget_bytes.div_ceil(BUDGET_BYTES_PER_OPERATION) as f64,
+            updated_at: Duration::ZERO,
             period_started_at: Duration::ZERO,
             delay_sum: Duration::ZERO,
             sample_count: 0,
@@ -116,20 +92,20 @@ impl LaneRate {
         self.delay_sum += delay;
         self.sample_count += 1;
         let period = uptime - self.period_started_at;
-        if period >= CONTROL_PERIOD {
+        if period >= PERIOD {
             let rates = accounts.iter_mut().map(|it| it.finish_period(period));
             let greatest_rate = rates.fold(0.0, f64::max);
             self.adjust_limit(&summarize_rates(accounts, own_index, greatest_rate));
-            accounts.iter_mut().for_each(|it| it.has_waited = false);
             self.period_started_at = uptime;
             self.delay_sum = Duration::ZERO;
             self.sample_count = 0;
         }
-
-        let max_credit = self.limit * CONTROL_PERIOD.as_secs_f64();
+        let refill = self.limit * (uptime - self.updated_at).as_secs_f64();
+        let max_credit = self.limit * PERIOD.as_secs_f64();
         for account in accounts {
-            account.bucket.set_limits(self.limit, max_credit, uptime);
+            account.credit = (account.credit + refill).min(max_credit);
         }
+        self.updated_at = uptime;
     }
 
     fn adjust_limit(&mut self, rates: &RateSummary) {
@@ -138,10 +114,7 @@ impl LaneRate {
         // A queue that shrinks needs no further decrease, and one that stands while all lanes are below
         // `min_limit` is not caused by their rates.
         let is_congested = previous_delay > TARGET_DELAY && delay >= previous_delay;
-        if rates.is_correct_lane_limited {
-            // The limit then causes the delay, and the measured rates are below what the lanes need.
-            self.limit *= 2.0;
-        } else if is_congested && rates.greatest > self.min_limit {
+        if is_congested && rates.greatest > self.min_limit {
             let max_decrease = (MAX_DECREASE.end() * rates.light_sum / self.min_limit)
                 .clamp(*MAX_DECREASE.start(), *MAX_DECREASE.end());
             let factor = TARGET_DELAY.div_duration_f64(previous_delay);
@@ -164,8 +137,6 @@ struct RateSummary {
     exempt: f64,
     /// The sum of the mean rates of all but the f busiest lanes.
     light_sum: f64,
-    /// Set if f+1 lanes have waited for credit.
-    is_correct_lane_limited: bool,
 }
 
 fn summarize_rates(accounts: &[&mut RateAccount], own_index: usize, greatest: f64) -> RateSummary {
@@ -176,7 +147,6 @@ fn summarize_rates(accounts: &[&mut RateAccount], own_index: usize, greatest: f6
         greatest,
         exempt: rates[max_faulty].max(accounts[own_index].mean_rate),
         light_sum: rates[max_faulty..].iter().sum(),
-        is_correct_lane_limited: accounts.iter().filter(|it| it.has_waited).count() > max_faulty,
     }
 }
 

@@ -12,7 +12,7 @@ use dimora_types::{
 use crate::api::HaltReason;
 
 /// Replies are kept for this many blocks on either side of the last executed one.
-const WINDOW: u64 = 1024;
+const WINDOW: Height = 1024;
 
 #[derive(Debug, Default)]
 struct Collection {
@@ -55,7 +55,7 @@ impl Collection {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct ReplyCollector {
     executed_height: Height,
     collections: BTreeMap<Height, Collection>,
@@ -67,16 +67,17 @@ impl ReplyCollector {
     pub fn new(executed_height: Height) -> Self {
         Self {
             executed_height,
-            ..Self::default()
+            collections: BTreeMap::new(),
+            unsigned_headers: VecDeque::new(),
         }
     }
 
     /// Returns the greatest distance from the last executed block to a height with replies.
-    pub fn get_greatest_distance(&self) -> u64 {
+    pub fn get_greatest_distance(&self) -> Height {
         let mut heights = self.collections.keys();
         let ends = heights.next().into_iter().chain(heights.next_back());
-        ends.map(|height| height.0.abs_diff(self.executed_height.0))
-            .fold(0, u64::max)
+        ends.map(|height| height.abs_diff(self.executed_height))
+            .fold(0, Height::max)
     }
 
     pub fn executed_height(&self) -> Height {
@@ -115,7 +116,7 @@ impl ReplyCollector {
     }
 
     pub fn queue_own_reply(&mut self, header: BlockHeader) {
-        if self.unsigned_headers.len() as u64 == WINDOW {
+        if self.unsigned_headers.len() as Height == WINDOW {
             self.unsigned_headers.pop_front();
         }
         self.unsigned_headers.push_back(header);

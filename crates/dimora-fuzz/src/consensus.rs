@@ -65,12 +65,7 @@ fn drain_effects(replica: &mut Replica) {
         let mut effect_count = 0;
         while let Some(effect) = replica.poll_effect(now) {
             if let Effect::Persist { .. } = effect {
-                replica.handle_input(
-                    Input::Durable {
-                        input_delay: Duration::ZERO,
-                    },
-                    now,
-                );
+                replica.handle_input(Input::Durable, now);
             }
             effect_count += 1;
             assert!(

@@ -16,9 +16,7 @@ struct Certificates {
 }
 
 fn build_certificates(proposal: &Arc<SignedProposal>) -> Certificates {
-    let vote_vectors: Vec<_> = (0..3)
-        .map(|node| build_vote_vector(node, proposal))
-        .collect();
+    let statements: Vec<_> = (0..3).map(|node| build_statement(node, proposal)).collect();
     let (instance, view, links) = (
         InstanceId::MASTER,
         View(1).into(),
@@ -27,15 +25,12 @@ fn build_certificates(proposal: &Arc<SignedProposal>) -> Certificates {
     let lane = LaneProof {
         lane: NodeId(0),
         tip: proposal.cut.0[0],
-        vote_vector_indices: vec![0, 1, 2],
-        links: vec![Link {
-            parent: proposal.cut.0[0],
-            content: proposal.digest(),
-        }],
+        statement_indices: vec![0, 1, 2],
+        links: links.clone(),
     };
     let lock = Arc::new(ProposalCertificate {
         proposal: proposal.clone(),
-        vote_vectors: vote_vectors.clone(),
+        statements: statements.clone(),
         links,
     });
     let view_change = ViewChange {
@@ -49,13 +44,13 @@ fn build_certificates(proposal: &Arc<SignedProposal>) -> Certificates {
         .collect();
     Certificates {
         cut: Arc::new(CutCertificate {
-            vote_vectors: vote_vectors.clone(),
+            statements: statements.clone(),
             lanes: vec![lane],
         }),
         view: Arc::new(ViewCertificate {
             instance,
             view: proposal.view,
-            vote_vectors,
+            statements,
         }),
         new_view: sign_as_node(
             1,
@@ -80,10 +75,7 @@ pub fn build_peer_messages() -> Vec<PeerMessage> {
         view,
         new_view,
     } = build_certificates(&block.proposal);
-    let (certificate, vote_vector) = (
-        receipts[0].certificate.clone(),
-        lock.vote_vectors[0].clone(),
-    );
+    let (certificate, statement) = (receipts[0].certificate.clone(), lock.statements[0].clone());
     let (tip, instance, progress) = (
         block.proposal.tip(),
         InstanceId::MASTER,
@@ -93,11 +85,11 @@ pub fn build_peer_messages() -> Vec<PeerMessage> {
     replica.handle_input(
         Input::Message {
             from: NodeId(0),
-            message: PeerMessage::RecoveryRequest { nonce: 1 },
+            message: PeerMessage::Probe { nonce: 1 },
         },
         read_clocks(1),
     );
-    // A starting replica sends a recovery request, a recovery response and its progress.
+    // A starting replica sends a probe, a probe response and its progress.
     let sent =
         std::iter::from_fn(|| replica.poll_effect(read_clocks(100))).flat_map(
             |effect| match effect {
@@ -109,8 +101,7 @@ pub fn build_peer_messages() -> Vec<PeerMessage> {
     let mut messages: Vec<_> = sent.map(|envelope| envelope.message).collect();
     messages.extend([
         PeerMessage::Batch(block.batches[0].clone()),
-        PeerMessage::BatchLink(block.batches[0].link().into()),
-        PeerMessage::VoteVector(vote_vector),
+        PeerMessage::Statement(statement),
         PeerMessage::Proposal(block.proposal.clone()),
         PeerMessage::Reply(sign_as_node(0, certificate.header)),
         PeerMessage::CutCertificate(cut.clone()),
@@ -131,36 +122,27 @@ pub fn build_peer_messages() -> Vec<PeerMessage> {
             proposal: block.proposal,
             certificate: Some(certificate),
         },
-        build_fetch(Need::Batches {
+        PeerMessage::Fetch(Fetch::Batches {
+            id: FetchId::default(),
             lane: NodeId(0),
-            tip: Tip::GENESIS,
-            above_height: LaneHeight(0),
-        }),
-        PeerMessage::FetchResponse(Arc::new(FetchResponse {
-            id: FetchId(1),
-            is_bulk: true,
-            items: vec![PeerMessage::Batch(block.batches[0].clone())],
-        })),
-        build_fetch(Need::Certified {
-            above_heights: vec![LaneHeight(0); 4],
-        }),
-        build_fetch(Need::Instance { instance, progress }),
-        build_fetch(Need::Tips(vec![(NodeId(0), LaneHeight(1))])),
-        build_fetch(Need::Links {
-            lane: NodeId(0),
-            tip: block.batches[0].tip(),
-            above_height: LaneHeight(0),
-        }),
-        build_fetch(Need::Ancestors {
             tip,
-            above_height: ProposalHeight(0),
+            above_height: 0,
         }),
-        build_fetch(Need::Proposals {
-            heights: Height(1)..Height(3),
+        PeerMessage::EndOfAnswer(FetchId(1)),
+        PeerMessage::Fetch(Fetch::Certified {
+            above_heights: vec![0; 4],
         }),
-        build_fetch(Need::BlockBatches {
-            heights: Height(1)..Height(3),
-            filter: BatchFilter(vec![(NodeId(0), LaneHeight(1)..LaneHeight(9))]),
+        PeerMessage::Fetch(Fetch::Instance { instance, progress }),
+        PeerMessage::Fetch(Fetch::Ancestors {
+            id: FetchId::default(),
+            tip,
+            above_height: 0,
+        }),
+        PeerMessage::Fetch(Fetch::Blocks {
+            id: FetchId::default(),
+            first_height: 1,
+            count: 8,
+            filter: BatchFilter::default(),
         }),
     ]);
     messages.extend(
@@ -187,21 +169,13 @@ pub fn build_journal() -> Vec<JournalRecord> {
         },
         JournalRecord::DataLost,
         JournalRecord::Floors {
-            lanes: vec![LaneHeight(1); 4],
+            lanes: vec![1; 4],
             instances: vec![Some(Rank::default()), None],
         },
-        JournalRecord::VoteVector(build_vote_vector(3, &proposal)),
+        JournalRecord::Statement(build_statement(3, &proposal)),
         JournalRecord::Proposal(proposal),
         JournalRecord::Lock(lock),
         JournalRecord::ViewCertificate(view),
         JournalRecord::NewView(new_view),
     ]
-}
-
-fn build_fetch(need: Need) -> PeerMessage {
-    PeerMessage::Fetch(Fetch {
-        id: FetchId(1),
-        target_bytes: MAX_TARGET_BYTES,
-        need,
-    })
 }

@@ -188,8 +188,8 @@ fn check_directory(input: &[u8]) -> bool {
     };
     let mut is_readable = store.reader.read_evidence(View(0), 4).is_ok();
     for height in 1..=BLOCK_COUNT {
-        is_readable &= store.reader.read_block(Height(height)).is_ok()
-            & store.reader.read_certificate(Height(height)).is_ok();
+        is_readable &=
+            store.reader.read_block(height).is_ok() & store.reader.read_certificate(height).is_ok();
     }
     for bank in [1, 2].map(BankId) {
         let range = HistoryRange {

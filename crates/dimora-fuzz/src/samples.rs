@@ -34,11 +34,10 @@ pub fn build_complaint(node: u8) -> Arc<Signed<Complaint>> {
         transfers_per_s: vec![75, 100],
         held_batches: vec![HeldBatch {
             lane: NodeId(1),
-            height: LaneHeight(9),
+            height: 9,
             delay_ms: 1200,
         }],
         banks: vec![BankId(2), BankId(1)],
-        details: None,
     };
     sign_as_node(
         node,
@@ -104,7 +103,6 @@ pub fn build_actions() -> Vec<AdminAction> {
         member_id: "4".parse().ok(),
         public_key: derive_public_key(40),
         is_suspended: false,
-        is_debit_only: false,
     };
     vec![
         AdminAction::RegisterBank(Box::new(member)),
@@ -138,7 +136,7 @@ pub fn build_actions() -> Vec<AdminAction> {
         AdminAction::RevokeNodeKey {
             node,
             revocation: Revocation {
-                last_height: Height(1),
+                last_height: 1,
                 last_view: View(0),
             },
         },
@@ -229,7 +227,7 @@ pub fn build_history() -> History {
             .collect(),
     );
     let header = BlockHeader {
-        height: Height(1),
+        height: 1,
         time: TIME,
         chain_hash: block.proposal.digest(),
         state_hash: ledger.state_hash(),
@@ -270,8 +268,8 @@ pub fn certify_header(header: BlockHeader) -> Arc<BlockCertificate> {
     })
 }
 
-/// Returns `node`'s vote vector that acks `proposal`'s cut and votes for it in both phases.
-pub fn build_vote_vector(node: u8, proposal: &SignedProposal) -> Arc<SignedVoteVector> {
+/// Returns `node`'s statement that acks `proposal`'s cut and votes for it in both phases.
+pub fn build_statement(node: u8, proposal: &SignedProposal) -> Arc<SignedStatement> {
     let acks = proposal.cut.0.iter().map(|tip| Ack {
         stored: *tip,
         verified_height: tip.height,
@@ -288,7 +286,7 @@ pub fn build_vote_vector(node: u8, proposal: &SignedProposal) -> Arc<SignedVoteV
     ];
     sign_as_node(
         node,
-        VoteVector {
+        Statement {
             sequence: 1,
             acks: acks.collect(),
             votes,

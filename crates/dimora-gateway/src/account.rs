@@ -1,13 +1,13 @@
 //! Balances and statement pages in the JSON form that the gateway and the command line share.
 
 use dimora_client::{Client, ClientError, Verified};
-use dimora_types::{AccountState, Currency, Outcome, Query};
+use dimora_types::{AccountEntry, AccountState, Currency, Direction, Outcome, Query, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::entry::Entry;
+use crate::banks::BankResolver;
 use crate::export::{EntrySelection, StatementError, StatementRange};
-use crate::session::BankSession;
+use crate::time::format_time;
 
 #[derive(Serialize, ToSchema)]
 pub struct Account {
@@ -70,6 +70,53 @@ impl Account {
 }
 
 #[derive(Serialize, ToSchema)]
+pub struct Entry {
+    pub sequence: u64,
+    pub height: u64,
+    pub time: String,
+    /// `transfer`, `funding` or `withdrawal`; or `reservation` or `release`, which change no balance.
+    pub kind: &'static str,
+    /// `debit` or `credit`.
+    pub direction: &'static str,
+    #[schema(value_type = String, format = "uuid")]
+    pub id: TransferId,
+    pub counterparty: Option<String>,
+    pub amount: String,
+    pub currency: String,
+    /// The balance after this entry.
+    pub balance: String,
+    pub reference: String,
+}
+
+impl Entry {
+    pub async fn build(entry: &AccountEntry, banks: &BankResolver) -> Result<Self, ClientError> {
+        Ok(Self {
+            sequence: entry.sequence,
+            height: entry.height,
+            time: format_time(entry.time),
+            kind: entry.kind.as_str(),
+            direction: format_direction(entry.direction),
+            id: entry.id,
+            counterparty: banks
+                .get_counterparty(entry)
+                .await?
+                .map(|bank| bank.name.to_string()),
+            amount: entry.amount.format(entry.currency),
+            currency: entry.currency.to_string(),
+            balance: entry.balance.format(entry.currency),
+            reference: entry.reference.to_string(),
+        })
+    }
+}
+
+pub(crate) fn format_direction(direction: Direction) -> &'static str {
+    match direction {
+        Direction::Debit => "debit",
+        Direction::Credit => "credit",
+    }
+}
+
+#[derive(Serialize, ToSchema)]
 pub struct StatementPage {
     pub currency: String,
     pub opening_balance: String,
@@ -83,24 +130,20 @@ pub struct StatementPage {
 impl StatementPage {
     /// Reads the first `max_count` entries of `selection`.
     pub async fn read(
-        session: &BankSession,
+        banks: &BankResolver,
         currency: Currency,
         selection: EntrySelection,
         max_count: usize,
     ) -> Result<Self, StatementError> {
-        let mut range = StatementRange::open(session.client(), currency, selection).await?;
+        let mut range = StatementRange::open(banks.client(), currency, selection).await?;
         let (opening_balance, mut unconverted) = range.read_entries(max_count).await?;
         let mut closing_balance = opening_balance;
         let mut entries = Vec::new();
         loop {
-            closing_balance = unconverted.last().map_or(closing_balance, |it| it.balance);
-            entries.extend(
-                session
-                    .resolve_entries(unconverted)
-                    .await?
-                    .into_iter()
-                    .map(Entry::from),
-            );
+            for entry in &unconverted {
+                closing_balance = entry.balance;
+                entries.push(Entry::build(entry, banks).await?);
+            }
             if range.is_finished() || entries.len() >= max_count {
                 break;
             }
@@ -112,7 +155,7 @@ impl StatementPage {
             closing_balance: closing_balance.format(currency),
             entries,
             next_after: (!range.is_finished()).then(|| range.reader.position()),
-            height: range.reader.height().0,
+            height: range.reader.height(),
         })
     }
 }

@@ -3,13 +3,8 @@
 
 pub mod account;
 pub mod banks;
-pub mod details;
-pub mod entry;
 pub mod export;
-pub mod feed;
 pub mod http;
 pub mod import;
-pub mod outcome_wait;
 pub mod report;
-pub mod session;
 pub mod time;

@@ -5,14 +5,12 @@
 
 use std::sync::Arc;
 
-use dimora_client::{ClientError, ClientErrorKind, Payment, Verified, has_undelivered_details};
+use dimora_client::{Client, ClientError, ClientErrorKind, Verified};
 use dimora_types::{
-    FirstStatus, RejectReason, TransferId, TransferResult, TransferStatus, UnknownReason,
+    FirstStatus, RejectReason, Transfer, TransferId, TransferResult, TransferStatus, UnknownReason,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
-
-use crate::session::BankSession;
 
 /// `settled` and `rejected` are final. `pending` is a two-phase transfer that awaits its payee.
 /// `unknown` is not an outcome: send the same transfer again, with the same id. `conflict` means
@@ -73,23 +71,12 @@ pub struct TransferReport {
     /// In a conflict, why the first transfer was rejected.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub first_reason: Option<&'static str>,
-    /// In a file, true if the payee has no details key, so that it has received only the reference.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    #[schema(required = false)]
-    pub has_undelivered_details: bool,
-    /// The answer of the ledger, if there is one.
-    #[serde(skip)]
-    pub result: Option<TransferResult>,
     /// Why there is no receipt.
     #[serde(skip)]
     pub failure: Option<ClientErrorKind>,
 }
 
 impl TransferReport {
-    pub(crate) fn is_overloaded(&self) -> bool {
-        self.reason == Some(ClientError::Overloaded.reason())
-    }
-
     pub fn from_result(id: TransferId, result: &TransferResult) -> Self {
         let status = Status::from(result.status);
         let first_status = result.status.first_status();
@@ -100,12 +87,10 @@ impl TransferReport {
             reason: result.status.reason(),
             iso_reason: code.map(|(iso_code, _)| iso_code),
             message: code.map(|(_, description)| description.into()),
-            height: (status != Status::Unknown).then_some(result.height.0),
+            height: (status != Status::Unknown).then_some(result.height),
             is_duplicate: result.is_duplicate,
             first_status: first_status.map(Status::from),
             first_reason: first_status.and_then(TransferStatus::reason),
-            has_undelivered_details: false,
-            result: Some(*result),
             failure: None,
         }
     }
@@ -122,8 +107,6 @@ impl TransferReport {
             is_duplicate: false,
             first_status: None,
             first_reason: None,
-            has_undelivered_details: false,
-            result: None,
             failure: Some(ClientErrorKind::Retryable),
         }
     }
@@ -190,20 +173,16 @@ impl StatusCounts {
     }
 }
 
-/// Sends `payments` as one request. Returns one report each, and the receipt if there is one.
+/// Sends `transfers` as one request. Returns one report each, and the receipt if there is one.
 pub(crate) async fn send_and_report(
-    session: &BankSession,
-    payments: Vec<Payment>,
+    client: &Client,
+    transfers: Vec<Transfer>,
 ) -> (Vec<TransferReport>, Option<Verified<Vec<TransferResult>>>) {
-    let ids: Vec<_> = payments.iter().map(|it| it.transfer().id).collect();
-    let (reports, answer): (Vec<_>, _) = match session.keyring.send_payments(payments).await {
+    let ids: Vec<_> = transfers.iter().map(|transfer| transfer.id).collect();
+    match client.send_transfers(transfers).await {
         Ok(answer) => {
-            let results = answer.request.transfers().zip(&answer.value);
-            let reports = results.map(|(transfer, result)| TransferReport {
-                has_undelivered_details: has_undelivered_details(&transfer)
-                    && result.status.is_success(),
-                ..TransferReport::from_result(transfer.id, result)
-            });
+            let results = ids.into_iter().zip(&answer.value);
+            let reports = results.map(|(id, result)| TransferReport::from_result(id, result));
             (reports.collect(), Some(answer))
         }
         Err(error) => {
@@ -214,12 +193,5 @@ pub(crate) async fn send_and_report(
             };
             (ids.into_iter().map(report).collect(), None)
         }
-    };
-    for report in &reports {
-        session
-            .transfer_counters
-            .get_or_create(&[("status", report.status.as_str())])
-            .inc();
     }
-    (reports, answer)
 }

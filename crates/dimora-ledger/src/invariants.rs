@@ -19,8 +19,6 @@ pub enum InvariantError {
     WrongReservation(BankId),
     #[error("bank {0} has a pending transfer with an invalid payee")]
     InvalidPayee(BankId),
-    #[error("the opening balance and the turnover of bank {0} do not add up to its balance")]
-    WrongTurnover(BankId),
 }
 
 impl Ledger {
@@ -30,11 +28,7 @@ impl Ledger {
             self.registry.supply.keys().map(|key| (*key, 0)).collect();
         for (bank, book) in self.books.list_books() {
             let mut unexplained = BTreeMap::<Currency, i128>::new();
-            for (account, history) in book.accounts.iter().zip(&book.histories) {
-                let closing_balance = history.turnover.compute_closing_balance();
-                if self.has_version_2_rules() && closing_balance != Some(account.balance) {
-                    return Err(InvariantError::WrongTurnover(bank));
-                }
+            for account in &book.accounts {
                 *totals.entry(account.currency).or_default() += i128::from(account.balance.0);
                 unexplained.insert(account.currency, account.reserved.0.into());
             }

@@ -1,22 +1,20 @@
 //! The ledger's state between blocks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dimora_types::{
     AccountState, AliasIndex, Balance, BankId, Block, ClusterFile, Digest, Directory,
-    ExecutedCommand, Height, NodeId, Outcome, RuleVersion, TimeFalls, Timestamp, View,
+    ExecutedCommand, Hasher, Height, Outcome, RuleVersion, TimeFalls, Timestamp, View,
 };
 
 use crate::books::Books;
-use crate::calendar::{Calendar, ClosingPositions};
 use crate::clock::Clock;
 use crate::execution::Execution;
 use crate::hashed::Hashed;
 use crate::history::AccountHistory;
 use crate::id_log::IdLog;
-use crate::registry::{CommandBlocks, Registry, ReplayGuards};
-use crate::state_hash::StateDigests;
+use crate::registry::{Registry, ReplayGuards};
 use crate::store::LedgerStore;
 use crate::tally::Tally;
 
@@ -38,16 +36,12 @@ pub struct Ledger {
     pub(crate) clock: Clock,
     pub(crate) registry: Hashed<Registry>,
     pub(crate) guards: Hashed<ReplayGuards>,
-    pub(crate) barred_nodes: Hashed<BTreeSet<NodeId>>,
     pub(crate) tallies: Hashed<BTreeMap<View, Tally>>,
-    pub(crate) command_blocks: Hashed<CommandBlocks>,
-    pub(crate) calendar: Hashed<Calendar>,
-    pub(crate) closing_positions: ClosingPositions,
     /// A cache, and no part of the state.
     pub(crate) aliases: AliasIndex,
     pub(crate) books: Books,
     pub(crate) id_log: IdLog,
-    pub(crate) digests: StateDigests,
+    state_hash: Digest,
 }
 
 impl Ledger {
@@ -88,14 +82,7 @@ impl Ledger {
             evidence_views: Default::default(),
             key_changes: BTreeMap::new(),
         };
-        let mut ledger = Self::from_parts(
-            cluster,
-            Height(0),
-            Timestamp(0),
-            registry,
-            books,
-            IdLog::new(),
-        );
+        let mut ledger = Self::from_parts(cluster, 0, Timestamp(0), registry, books, IdLog::new());
         ledger.update_state_hash();
         ledger
     }
@@ -116,15 +103,11 @@ impl Ledger {
             clock: Clock::from_confirmed_time(time),
             registry: Hashed::new(registry),
             guards: Hashed::default(),
-            barred_nodes: Hashed::default(),
             tallies: Hashed::default(),
             aliases: AliasIndex::default(),
             books,
             id_log,
-            command_blocks: Hashed::default(),
-            calendar: Hashed::default(),
-            closing_positions: ClosingPositions::new(),
-            digests: StateDigests::default(),
+            state_hash: Digest::default(),
         }
     }
 
@@ -155,7 +138,7 @@ impl Ledger {
     }
 
     /// Migrates the state to rule version 2, before the first such block, which is in `view`.
-    pub(crate) fn upgrade(&mut self, view: View) {
+    fn upgrade(&mut self, view: View) {
         self.version = RuleVersion::V2;
         self.books.upgrade();
         let guards = self.guards.get_mut();
@@ -175,11 +158,9 @@ impl Ledger {
             .time
             .unwrap_or_else(|| block.compute_time(self.time()));
         if self.has_version_2_rules() {
-            let previous_time = self.time();
             for step in self.clock.apply_stamp(self.height, stamp, id_window) {
                 self.books.pending.undo_step(&step);
             }
-            self.advance_calendar(previous_time);
         } else {
             self.clock = Clock::from_confirmed_time(stamp);
         }
@@ -232,7 +213,7 @@ impl Ledger {
 
     /// Commits to everything in a snapshot, and through the id log to every retained record.
     pub fn state_hash(&self) -> Digest {
-        self.digests.state
+        self.state_hash
     }
 
     pub fn id_log(&self) -> &IdLog {
@@ -256,15 +237,31 @@ impl Ledger {
         &self.registry.directory
     }
 
-    /// The nodes that the operators have barred from leading the master instance.
-    pub fn barred_nodes(&self) -> &BTreeSet<NodeId> {
-        &self.barred_nodes
-    }
-
     /// Returns the accounts by ascending currency code, and none for an unknown bank.
     pub fn get_accounts(&self, bank: BankId) -> &[AccountState] {
         self.directory()
             .get_bank(bank)
             .map_or(&[], |_| self.books.get_accounts(bank))
+    }
+
+    pub(crate) fn update_state_hash(&mut self) {
+        let header = (*self.cluster.cluster_id(), self.height, self.time());
+        let (domain, books) = match self.version {
+            RuleVersion::V1 => ("dimora/state/1", self.books.compute_version_1_digest()),
+            RuleVersion::V2 => ("dimora/state/2", self.books.compute_digest()),
+        };
+        let mut hasher = Hasher::new(domain);
+        hasher
+            .add(&header)
+            .add(&self.registry.compute_digest("dimora/registry/1"))
+            .add(&books)
+            .add(&self.id_log.compute_digest());
+        if self.has_version_2_rules() {
+            hasher
+                .add(&self.clock.compute_digest())
+                .add(&self.guards.compute_digest("dimora/guards/1"))
+                .add(&self.tallies.compute_digest("dimora/tallies/1"));
+        }
+        self.state_hash = hasher.finish();
     }
 }

@@ -4,11 +4,9 @@
 //! hash-order iteration. State that grows with history lives behind [`LedgerStore`].
 
 mod books;
-mod calendar;
 mod clock;
 mod digest_tree;
 mod execution;
-mod extract;
 mod hashed;
 mod history;
 mod id_log;
@@ -16,26 +14,19 @@ mod invariants;
 mod ledger;
 mod limits;
 mod memory_store;
-mod positions;
 mod registry;
 mod snapshot;
-mod state_hash;
 mod store;
 mod tally;
 pub mod testing;
 
-pub use books::Turnover;
-pub use calendar::{Calendar, DayClose};
-pub use extract::{CertifiedExtract, CommandSummary, ExtractError, LedgerExtract};
 pub use history::{AccountHistory, HISTORY_CHUNK_ENTRY_COUNT, HistoryHasher};
 pub use id_log::{
-    Generation, ID_PAGE_BYTES, IdLog, PageRecords, RecordLocation, decode_id_page,
-    decode_id_page_keys, hash_id_page,
+    Generation, ID_PAGE_BYTES, IdLog, PageRecords, RecordLocation, decode_id_page, hash_id_page,
 };
 pub use invariants::InvariantError;
 pub use ledger::{ExecuteError, Ledger};
 pub use limits::*;
 pub use memory_store::{MemoryPages, MemoryStore};
-pub use positions::{Position, Positions};
 pub use snapshot::{SNAPSHOT_VERSION, SnapshotError};
 pub use store::{LedgerStore, Posting, PostingSide, TransferSource};

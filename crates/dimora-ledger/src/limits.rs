@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-pub use dimora_types::DEFAULT_PENDING_TIMEOUT;
-
 /// How far a bank's clock may be ahead of ledger time, or behind it when it resolves a transfer.
 pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(5 * 60);
+
+/// How long a two-phase transfer without an expiry stays pending.
+pub const DEFAULT_PENDING_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 
 pub const MAX_PENDING_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -53,8 +54,3 @@ pub(crate) const MAX_EVIDENCE_VIEW_AGE: u64 = 32;
 /// After this many different requests with invalid signatures inside, a block verifies no more for
 /// their submitter.
 pub(crate) const MAX_FAILED_VERIFICATION_COUNT: usize = 2;
-
-/// The ledger keeps the closing positions of this many days, as far as they fit in
-/// [`MAX_CLOSE_BYTES`], and always the newest. Every checkpoint writes them.
-pub const MAX_CLOSE_COUNT: usize = 400;
-pub const MAX_CLOSE_BYTES: usize = 6 << 20;

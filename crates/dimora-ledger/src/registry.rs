@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{
-    AdminError, Currency, Digest, Directory, Height, NodeId, PublicKey, Timestamp, View,
-};
+use dimora_types::{AdminError, Currency, Digest, Directory, Height, NodeId, PublicKey, View};
 
 /// The result of an executed command, kept so that a repeated submission gets the same answer.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -33,16 +31,6 @@ impl Registry {
         self.commands.len() as u64 + 1
     }
 }
-
-/// The block that executed or rejected a command.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct CommandBlock {
-    pub height: Height,
-    pub time: Timestamp,
-}
-
-/// By sequence number, for the commands of rule version 2.
-pub(crate) type CommandBlocks = BTreeMap<u64, CommandBlock>;
 
 /// What rule version 2 keeps so that no rejected command and no replaced key takes effect later.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]

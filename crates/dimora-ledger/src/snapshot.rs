@@ -6,8 +6,7 @@
 //! - Version 1 goes on with each bank's accounts and pending transfers. Once the id log has been
 //!   compacted, the next page to compact (u64) follows.
 //! - Version 2 goes on with the next page to compact, the clock, the replay guards, the tallies of
-//!   evidence, the barred nodes, the details keys, the commands' blocks, the calendar, the closing
-//!   positions and the books.
+//!   evidence, each bank's accounts with their histories and its quota, and the pending transfers.
 //!
 //! Equal states give equal bytes. The state hash is not stored but recomputed, so comparing it with
 //! a certified block header authenticates a snapshot from an untrusted peer.
@@ -17,10 +16,10 @@ use std::num::NonZeroU64;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{
-    ClusterFile, Digest, Height, MAX_CURRENCY_COUNT, RuleVersion, decode_list, encode,
+    AccountState, BankId, ClusterFile, Digest, MAX_CURRENCY_COUNT, RuleVersion, decode_list, encode,
 };
 
-use crate::books::Books;
+use crate::books::{Books, History, PendingTransfer};
 use crate::id_log::IdLog;
 use crate::invariants::InvariantError;
 use crate::ledger::Ledger;
@@ -64,20 +63,7 @@ impl Ledger {
         bytes
     }
 
-    pub fn decode_snapshot(cluster: &ClusterFile, bytes: &[u8]) -> Result<Self, SnapshotError> {
-        let ledger = Self::decode_own_snapshot(cluster, bytes)?;
-        // No certificate covers height 0, so only the cluster file can confirm that state.
-        if ledger.height == Height(0) && ledger.state_hash() != Self::new(cluster).state_hash() {
-            return Err(SnapshotError::WrongGenesis);
-        }
-        Ok(ledger)
-    }
-
-    /// For a snapshot that this node has written or confirmed. At height 0 it may have preloaded ids.
-    pub fn decode_own_snapshot(
-        cluster: &ClusterFile,
-        mut bytes: &[u8],
-    ) -> Result<Self, SnapshotError> {
+    pub fn decode_snapshot(cluster: &ClusterFile, mut bytes: &[u8]) -> Result<Self, SnapshotError> {
         let reader = &mut bytes;
         let number = u32::deserialize(reader)?;
         let version = u8::try_from(number)
@@ -107,6 +93,10 @@ impl Ledger {
         }
         ledger.check_invariants()?;
         ledger.update_state_hash();
+        // No certificate covers height 0, so only the cluster file can confirm that state.
+        if height == 0 && ledger.state_hash() != Self::new(cluster).state_hash() {
+            return Err(SnapshotError::WrongGenesis);
+        }
         Ok(ledger)
     }
 
@@ -147,17 +137,17 @@ impl Ledger {
             &self.clock,
             &self.guards,
             &self.tallies,
-            &self.barred_nodes,
-            &self.books.details_keys,
         )
             .serialize(bytes)?;
-        (
-            &self.command_blocks,
-            &self.calendar,
-            &self.closing_positions,
-        )
-            .serialize(bytes)?;
-        self.books.write_books(bytes)
+        for (bank, book) in self.books.list_books() {
+            let accounts: Vec<_> = book.accounts.iter().zip(&book.histories).collect();
+            (accounts, self.books.get_quota(bank)).serialize(bytes)?;
+        }
+        (self.books.pending.len() as u64).serialize(bytes)?;
+        self.books
+            .pending
+            .iter()
+            .try_for_each(|element| element.serialize(bytes))
     }
 
     fn read_version_2(&mut self, reader: &mut &[u8]) -> io::Result<()> {
@@ -166,17 +156,31 @@ impl Ledger {
             self.clock,
             self.guards,
             self.tallies,
-            self.barred_nodes,
-            self.books.details_keys,
         ) = BorshDeserialize::deserialize(reader)?;
-        (self.command_blocks, self.calendar, self.closing_positions) =
-            BorshDeserialize::deserialize(reader)?;
-        self.check_closing_positions()?;
-        self.books
-            .read_books(reader, self.registry.directory.banks().len())
+        for _ in self.registry.directory.banks() {
+            let bank = self.books.add_bank();
+            for (account, history) in
+                decode_list::<MAX_CURRENCY_COUNT, (AccountState, History)>(reader)?
+            {
+                *self.books.set_account(bank, account) = history;
+            }
+            if let Some(quota) = BorshDeserialize::deserialize(reader)? {
+                *self.books.get_quota_mut(bank) = quota;
+            }
+        }
+        for _ in 0..u64::deserialize(reader)? {
+            let (payer, pending) = <(BankId, PendingTransfer)>::deserialize(reader)?;
+            if self.directory().get_bank(payer).is_none() {
+                return Err(build_format_error(format!(
+                    "payer {payer} is not registered"
+                )));
+            }
+            self.books.pending.insert(payer, pending);
+        }
+        Ok(())
     }
 }
 
-pub(crate) fn build_format_error(message: String) -> io::Error {
+fn build_format_error(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)
 }

@@ -1,9 +1,8 @@
 //! The interface to the state that grows with history: the id index, entries and evidence.
 
 use dimora_types::{
-    AccountEntry, Amount, Balance, BankId, Currency, Digest, Direction, EntryExtras, EntryKind,
-    Evidence, Height, Reference, Timestamp, TransferId, TransferKey, TransferPosition,
-    TransferRecord, View,
+    AccountEntry, Amount, Balance, BankId, Currency, Digest, Direction, EntryKind, Evidence,
+    Height, Reference, Timestamp, TransferId, TransferKey, TransferRecord, View,
 };
 
 use crate::id_log::{PageRecords, RecordLocation};
@@ -52,16 +51,6 @@ pub struct TransferSource {
     pub transfer_index: u16,
 }
 
-impl TransferSource {
-    pub fn to_position(self, height: Height) -> TransferPosition {
-        TransferPosition {
-            height,
-            request_index: self.request_index,
-            transfer_index: self.transfer_index,
-        }
-    }
-}
-
 /// One account's part in a posting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PostingSide {
@@ -84,7 +73,6 @@ pub struct Posting<'a> {
     pub amount: Amount,
     pub currency: Currency,
     pub reference: &'a Reference,
-    pub extras: &'a EntryExtras,
     /// Present if the block holds the transfer, so that a store need not copy its fields.
     pub source: Option<TransferSource>,
     /// Absent from a funding.
@@ -112,7 +100,6 @@ impl Posting<'_> {
             currency: self.currency,
             balance: side.balance,
             reference: self.reference.clone(),
-            extras: *self.extras,
         };
         Some((side.bank, entry))
     }

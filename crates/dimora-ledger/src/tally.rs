@@ -26,7 +26,7 @@ pub(crate) struct Tally {
     pub endorsements: BTreeMap<NodeId, Arc<Signed<Endorsement>>>,
     /// The newest complaint of each signer, so that a stored one never displaces a live one.
     complaints: BTreeMap<NodeId, Arc<Signed<Complaint>>>,
-    /// The first proof of each confession of the primary. The last is the most severe.
+    /// The first proof of each statement of the primary. The last is the most severe.
     proofs: BTreeMap<Cause, Proof>,
 }
 
@@ -50,21 +50,19 @@ impl Tally {
     pub fn build_proof(&self, committee: &Committee, time: Timestamp) -> Option<Proof> {
         let has_timed_out = time.duration_since(self.ended_at?) >= ENDORSEMENT_TIMEOUT;
         let weak_quorum = committee.weak_quorum();
-        let confession = self.proofs.values().next_back();
-        let confession_count =
-            confession.map_or(0, |proof| self.count_endorsers(proof.get_cause()));
+        let statement = self.proofs.values().next_back();
+        let statement_count = statement.map_or(0, |proof| self.count_endorsers(proof.get_cause()));
         let findings = (self.endorsements.values()).filter_map(|it| it.finding.as_ref());
         let finding_count = findings.filter(|it| is_violation(it)).count();
         let missing_count = committee.node_count() - self.endorsements.len();
         // The missing nodes can then confirm neither complaints as the cause nor further findings.
-        let is_decided = confession_count >= committee.quorum()
+        let is_decided = statement_count >= committee.quorum()
             && (finding_count >= weak_quorum || finding_count + missing_count < weak_quorum);
         let proof = if self.count_endorsers(Cause::Complaints) >= weak_quorum {
             Proof::Complaints(self.select_complaints(committee.quorum()))
-        } else if is_decided
-            || (has_timed_out && confession_count.max(finding_count) >= weak_quorum)
+        } else if is_decided || (has_timed_out && statement_count.max(finding_count) >= weak_quorum)
         {
-            confession.cloned().unwrap_or(Proof::Complaints(Vec::new()))
+            statement.cloned().unwrap_or(Proof::Complaints(Vec::new()))
         } else {
             return None;
         };

@@ -9,8 +9,6 @@ use dimora_types::{
     Signed, SignedCommand, SignedRequest, Submitter, Timestamp, Tip, View, hash_value,
 };
 
-pub use crate::id_log::preload::IdPreload;
-
 /// Each bank's opening balance: 1000000.00 EUR.
 pub const TEST_BALANCE: Money = Money {
     amount: Amount(100_000_000),
@@ -79,7 +77,7 @@ impl TestCluster {
     /// Signs with the submitter's genesis key. Panics if `operation` exceeds a limit.
     pub fn sign_request(&self, submitter: Submitter, operation: &Operation) -> Arc<SignedRequest> {
         let key = derive_test_key(submitter);
-        let request = SignedRequest::sign(self.file.era_id(), submitter, &key, operation);
+        let request = SignedRequest::sign(self.file.cluster_id(), submitter, &key, operation);
         Arc::new(request.expect("the test operation must be valid"))
     }
 
@@ -88,7 +86,7 @@ impl TestCluster {
         let mut command = SignedCommand::new(sequence, action);
         for index in 0..2 {
             command.add_signature(
-                self.file.era_id(),
+                self.file.cluster_id(),
                 &derive_test_key(Submitter::Operator(index)),
             );
         }
@@ -102,12 +100,17 @@ impl TestCluster {
         time: Timestamp,
         requests: Vec<Arc<SignedRequest>>,
     ) -> Block {
-        let (committee, era_id) = (self.file.committee(), self.file.era_id());
+        let (committee, cluster_id) = (self.file.committee(), self.file.cluster_id());
         let genesis_cut = || Cut::genesis(committee.node_count());
         let mut cut = parent.map_or_else(genesis_cut, |block| block.proposal.cut.clone());
         let lane = NodeId(0);
         let batch = Batch::new(lane, cut.0[0], time, requests);
-        let batch = Signed::sign(batch, lane, &derive_test_key(Submitter::Node(lane)), era_id);
+        let batch = Signed::sign(
+            batch,
+            lane,
+            &derive_test_key(Submitter::Node(lane)),
+            cluster_id,
+        );
         cut.0[0] = batch.tip();
         let (instance, view) = (InstanceId::MASTER, self.view.into());
         let parent = parent.map_or(Tip::GENESIS, |block| block.proposal.tip());
@@ -123,7 +126,7 @@ impl TestCluster {
             },
             primary,
             &key,
-            era_id,
+            cluster_id,
         );
         Block {
             proposal: Arc::new(proposal),

@@ -2,35 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_service::BankLimits;
 use dimora_storage::{Retention, StoreOptions};
-use dimora_transport::QuicIdentity;
-use dimora_types::files::FileError;
-use dimora_types::{ClusterFile, NodeId, PublicKey, SecretKey, Submitter, TomlError};
+use dimora_types::{ClusterFile, NodeId, SecretKey, Submitter};
 use serde::{Deserialize, Serialize};
 
-#[derive(Debug, thiserror::Error)]
-pub enum ConfigError {
-    #[error(transparent)]
-    File(#[from] FileError),
-    #[error("{} is not a valid node configuration: {cause}", path.display())]
-    NodeFile { path: PathBuf, cause: TomlError },
-    #[error("{0} has mode {mode:03o}, so other users can access it: run `chmod 600 {0}`", path.display())]
-    KeyFileMode { path: PathBuf, mode: u32 },
-    #[error(
-        "the cluster file has no node with the public key {0}; for a new key, run `dimora cluster update`"
-    )]
-    UnknownKey(PublicKey),
-    #[error("[storage] takes either `archive_directory`, or `prune = true` with `local_log_mib`")]
-    Retention,
-    #[error("[peer_addresses] {node} = {address:?} needs the index of another node, and host:port")]
-    PeerAddress { node: NodeId, address: String },
-}
+use crate::config_file::ConfigError;
 
 #[derive(Clone)]
 pub struct NodeConfig {
@@ -49,8 +30,6 @@ pub struct NodeConfig {
     pub bank_limits: BankLimits,
     /// The limit on the blocks that are read from disk for all lagging peers together.
     pub catch_up_bytes_per_s: u64,
-    /// The share of the core thread that the control links of f peers can take together. It is positive.
-    pub control_cpu_share: f64,
     /// Only one of the threads runs unless there is a backlog.
     pub verifier_thread_count: NonZeroUsize,
     /// The least time between two rounds of signature checks that are not full. Larger rounds
@@ -59,15 +38,12 @@ pub struct NodeConfig {
     /// The least time between two wake-ups of the thread that serves the peers. The one that serves the
     /// banks is on a transfer's path twice instead of six times, and waits twice as long.
     pub wake_interval: Duration,
-    pub peer_transport: PeerTransport,
     pub consensus: dimora_consensus::Config,
     pub storage: StoreOptions,
     /// Holds the sealed segments that [`Retention::Archive`] has moved.
     pub archive_directory: Option<PathBuf>,
     pub retention: Retention,
     pub scrub_bytes_per_s: u64,
-    /// The delay after a scrub pass that leaves no damage.
-    pub scrub_interval: Duration,
 }
 
 impl NodeConfig {
@@ -96,43 +72,16 @@ impl NodeConfig {
             log_format: LogFormat::default(),
             bank_limits: BankLimits::default(),
             catch_up_bytes_per_s: 64 << 20,
-            control_cpu_share: 0.32,
-            verifier_thread_count: choose_verifier_thread_count(),
+            verifier_thread_count: const { NonZeroUsize::new(2).unwrap() },
             verify_interval: Duration::from_millis(3),
             wake_interval: Duration::from_micros(500),
-            peer_transport: PeerTransport::default(),
             consensus: dimora_consensus::Config::default(),
             storage: stagger_checkpoints(node, node_count),
             archive_directory: None,
             retention: Retention::KeepAll,
             scrub_bytes_per_s: 32 << 20,
-            scrub_interval: Duration::from_secs(3600),
         })
     }
-}
-
-/// What carries the messages between nodes. A link uses QUIC only if both of its nodes allow it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum PeerTransport {
-    /// A link falls back to TCP while UDP does not pass.
-    #[default]
-    Quic,
-    /// For networks that forbid UDP. It takes less CPU per byte, but cannot carry the peak load at 0.1%
-    /// of packet loss, so it is not the default (`journal/lossy-links.md`).
-    Tcp,
-}
-
-impl PeerTransport {
-    pub(crate) fn create_quic_identity(self, key: &SecretKey) -> Option<QuicIdentity> {
-        (self == Self::Quic).then(|| QuicIdentity::new(Arc::new(key.clone())))
-    }
-}
-
-/// Returns half of the processors, from 2 to 4. More threads would outrun the core and the executor.
-fn choose_verifier_thread_count() -> NonZeroUsize {
-    let processor_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    NonZeroUsize::new((processor_count / 2).clamp(2, 4)).expect("the count is at least 2")
 }
 
 /// Gives each node another checkpoint period. All execute the same blocks, so they would otherwise
@@ -156,4 +105,31 @@ pub enum LogFormat {
     Text,
     /// One JSON object per line.
     Json,
+}
+
+/// What one bank may ask of this node. Each rate allows a burst of one second's worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BankLimits {
+    /// Signed requests that carry transfers, whatever their number of transfers.
+    pub writes_per_s: NonZeroU32,
+    /// Signed requests without transfers, most of which are ordered reads.
+    pub reads_per_s: NonZeroU32,
+    /// Unordered queries: status, history pages and evidence.
+    pub queries_per_s: NonZeroU32,
+    /// A further connection closes the bank's oldest one.
+    pub connection_count: NonZeroU32,
+}
+
+impl Default for BankLimits {
+    fn default() -> Self {
+        const {
+            Self {
+                writes_per_s: NonZeroU32::new(50_000).unwrap(),
+                reads_per_s: NonZeroU32::new(5_000).unwrap(),
+                queries_per_s: NonZeroU32::new(200).unwrap(),
+                connection_count: NonZeroU32::new(32).unwrap(),
+            }
+        }
+    }
 }

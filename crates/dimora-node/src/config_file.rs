@@ -3,23 +3,50 @@
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::{fs, io};
 
-use dimora_service::BankLimits;
 use dimora_storage::Retention;
-use dimora_types::files::{self, FileError};
-use dimora_types::{ClusterFile, Digest, NodeId, SecretKey, is_socket_address, parse_toml};
+use dimora_types::{
+    ClusterFile, ClusterFileError, Digest, KeyError, NodeId, PublicKey, SecretKey, TomlError,
+    is_socket_address, parse_toml,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::config::{ConfigError, LogFormat, NodeConfig, PeerTransport};
+use crate::config::{BankLimits, LogFormat, NodeConfig};
 
 /// Node `i` serves HTTP on this loopback port plus `i`, unless `http_address` is set.
 const DEFAULT_HTTP_BASE_PORT: u16 = 9640;
 
 /// About three days of average traffic.
 const DEFAULT_LOCAL_LOG_MIB: u32 = 100 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read {}: {cause}", path.display())]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("{} is not a valid node configuration: {cause}", path.display())]
+    NodeFile { path: PathBuf, cause: TomlError },
+    #[error("{} is not a valid cluster file: {cause}", path.display())]
+    ClusterFile {
+        path: PathBuf,
+        cause: Box<ClusterFileError>,
+    },
+    #[error("{}: {cause}", path.display())]
+    KeyFile { path: PathBuf, cause: KeyError },
+    #[error("{0} has mode {mode:03o}, so other users can access it: run `chmod 600 {0}`", path.display())]
+    KeyFileMode { path: PathBuf, mode: u32 },
+    #[error(
+        "the cluster file has no node with the public key {0}; for a new key, run `dimora cluster update`"
+    )]
+    UnknownKey(PublicKey),
+    #[error("[storage] takes either `archive_directory`, or `prune = true` with `local_log_mib`")]
+    Retention,
+    #[error("[peer_addresses] {node} = {address:?} needs the index of another node, and host:port")]
+    PeerAddress { node: NodeId, address: String },
+}
 
 /// The content of `node.toml`. An absent value keeps the default of [`NodeConfig::new`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +62,6 @@ pub struct NodeFile {
     /// The default is `127.0.0.1`, at port 9640 plus the node's index.
     pub http_address: Option<SocketAddr>,
     pub log_format: Option<LogFormat>,
-    pub peer_transport: Option<PeerTransport>,
     pub verifier_thread_count: Option<NonZeroUsize>,
     pub catch_up_mib_per_s: Option<NonZeroU32>,
     /// By node index: an address to dial before those of the cluster file and the ledger.
@@ -58,7 +84,6 @@ pub struct StorageTable {
     pub checkpoint_operation_count: Option<NonZeroU32>,
     pub id_filter_mib: Option<u32>,
     pub scrub_mib_per_s: Option<NonZeroU32>,
-    pub scrub_interval_s: Option<NonZeroU32>,
 }
 
 impl StorageTable {
@@ -92,9 +117,6 @@ impl StorageTable {
         if let Some(mib_per_s) = self.scrub_mib_per_s {
             config.scrub_bytes_per_s = u64::from(mib_per_s.get()) << 20;
         }
-        if let Some(interval_s) = self.scrub_interval_s {
-            config.scrub_interval = Duration::from_secs(interval_s.get().into());
-        }
         Ok(())
     }
 }
@@ -116,7 +138,6 @@ impl NodeFile {
         let default_http_address = (Ipv4Addr::LOCALHOST, default_port).into();
         config.http_address = Some(self.http_address.unwrap_or(default_http_address));
         config.listen_address = self.listen_address.unwrap_or(config.listen_address);
-        config.peer_transport = self.peer_transport.unwrap_or(config.peer_transport);
         config.log_format = self.log_format.unwrap_or(config.log_format);
         config.bank_limits = self.bank_limits.unwrap_or(config.bank_limits);
         for (index, address) in self.peer_addresses {
@@ -143,8 +164,8 @@ impl NodeFile {
 impl NodeConfig {
     /// Reads the `node.toml` at `path`, and the cluster file and the key file that it names.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let file: NodeFile = parse_toml(&files::read_text_file(path, "node configuration")?)
-            .map_err(|cause| ConfigError::NodeFile {
+        let file: NodeFile =
+            parse_toml(&read_text(path)?).map_err(|cause| ConfigError::NodeFile {
                 path: path.to_owned(),
                 cause,
             })?;
@@ -152,29 +173,42 @@ impl NodeConfig {
     }
 }
 
+fn read_text(path: &Path) -> Result<String, ConfigError> {
+    fs::read_to_string(path).map_err(|cause| ConfigError::Read {
+        path: path.to_owned(),
+        cause,
+    })
+}
+
 fn read_cluster_file(
     path: &Path,
     accepted_digest: Option<Digest>,
-) -> Result<ClusterFile, FileError> {
-    let cluster = files::read_cluster_file(path)?;
-    let Some(digest) = accepted_digest else {
-        return Ok(cluster);
-    };
-    cluster
-        .accept_updates(&digest)
-        .map_err(|cause| FileError::ClusterFile {
-            path: path.to_owned(),
-            cause: Box::new(cause),
-        })
+) -> Result<ClusterFile, ConfigError> {
+    let mut result = ClusterFile::from_toml(&read_text(path)?);
+    if let Some(digest) = accepted_digest {
+        result = result.and_then(|cluster| cluster.accept_updates(&digest));
+    }
+    result.map_err(|cause| ConfigError::ClusterFile {
+        path: path.to_owned(),
+        cause: Box::new(cause),
+    })
 }
 
 fn read_key_file(path: &Path) -> Result<SecretKey, ConfigError> {
-    let file = files::read_key_file(path)?;
-    match file.exposed_mode {
-        Some(mode) => Err(ConfigError::KeyFileMode {
+    let key = SecretKey::from_text(&read_text(path)?).map_err(|cause| ConfigError::KeyFile {
+        path: path.to_owned(),
+        cause,
+    })?;
+    let metadata = fs::metadata(path).map_err(|cause| ConfigError::Read {
+        path: path.to_owned(),
+        cause,
+    })?;
+    let mode = metadata.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(ConfigError::KeyFileMode {
             path: path.to_owned(),
             mode,
-        }),
-        None => Ok(file.key),
+        });
     }
+    Ok(key)
 }

@@ -36,10 +36,6 @@ pub enum NodeError {
          or copy their `accept_updates` into node.toml"
     )]
     UnprovenKey,
-    #[error(
-        "the operators have resumed the ledger in era {0}; run `dimora cluster update` on this node's cluster file, and then `dimora resume install`"
-    )]
-    EraEnded(u32),
     #[error("thread `{0}` panicked")]
     Panicked(&'static str),
     #[error("cannot start a thread or a signal handler: {0}")]

@@ -3,32 +3,27 @@
 //! | thread | work |
 //! |---|---|
 //! | `accept` | TLS handshakes, block serving, the HTTP endpoints |
-//! | `banks` | client connections, receipts |
-//! | `links` | outgoing peer connections |
+//! | `banks` | client connections, receipts, outgoing bulk connections |
 //! | `verify` | batched checks of the banks' signatures |
-//! | `core` | the core, incoming peer connections |
+//! | `core` | the core, incoming peer connections, outgoing control connections |
 //! | `commit` | group commits, and the votes that wait for them |
 //! | `execute` | the ledger and its indexes |
 //! | `maintain` | archiving, pruning, the scrub and its repairs |
 //!
 //! A transfer passes through `banks::session`, `pipeline::verifier`, `pipeline::driver`,
-//! `pipeline::committer`, `pipeline::executor` and `banks::service_driver`, in that order.
+//! `pipeline::committer`, `pipeline::executor` and `banks::receipts`, in that order.
 
 mod banks;
 mod config;
 mod config_file;
 mod connection_pool;
-mod core_inbox;
-mod core_priority;
-mod core_status;
-mod cpu_budget;
-mod cpu_time;
+mod context;
 mod error;
 mod hooks;
+mod journal_writers;
 mod lifecycle;
 mod listener;
 mod maintenance;
-mod membership;
 mod monitor;
 mod node;
 mod peers;
@@ -36,15 +31,13 @@ mod pipeline;
 mod process;
 mod socket;
 mod socket_budget;
+mod token_bucket;
 mod updates;
 
-pub use config::{ConfigError, LogFormat, NodeConfig, PeerTransport};
-pub use config_file::{NodeFile, StorageTable};
-pub use dimora_service::BankLimits;
+pub use config::{BankLimits, LogFormat, NodeConfig};
+pub use config_file::{ConfigError, NodeFile, StorageTable};
 pub use error::NodeError;
 pub use hooks::{DiskWrapper, Hooks, ResponseFilter, WallClock};
 pub use monitor::logging::{LogGuard, start_logging};
 pub use node::Node;
-pub use process::run;
-pub use socket_budget::{get_open_file_limit, raise_open_file_limit};
-pub use updates::load_updates;
+pub use process::{get_open_file_limit, raise_open_file_limit, run};

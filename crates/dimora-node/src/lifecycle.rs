@@ -20,20 +20,6 @@ pub struct Threads {
     handles: Vec<(&'static str, JoinHandle<()>)>,
 }
 
-/// The threads whose work grows with what banks send. Agreement gets a processor before them.
-const LOW_PRIORITY_THREADS: [&str; 3] = ["verify", "banks", "accept"];
-
-/// A third of the usual weight. A much lower one would starve them beside other processes.
-const NICE_INCREMENT: i32 = 5;
-
-/// Only Linux keeps a nice value per thread.
-fn lower_thread_priority() -> rustix::io::Result<()> {
-    if cfg!(target_os = "linux") {
-        rustix::process::nice(NICE_INCREMENT)?;
-    }
-    Ok(())
-}
-
 impl Threads {
     /// Is cancelled when the node begins to stop.
     pub fn stop_signal(&self) -> &CancellationToken {
@@ -50,11 +36,6 @@ impl Threads {
         let first_failure = self.first_failure.clone();
         let run = move || {
             let _stop_guard = stop_guard;
-            if LOW_PRIORITY_THREADS.contains(&name)
-                && let Err(error) = lower_thread_priority()
-            {
-                tracing::warn!(thread = name, %error, "cannot lower the thread's priority");
-            }
             if let Err(error) = work() {
                 tracing::error!(thread = name, %error, "the node stops");
                 first_failure.lock().get_or_insert(error);

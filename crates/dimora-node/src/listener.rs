@@ -11,9 +11,9 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use crate::banks::BankServer;
+use crate::banks::BankService;
 use crate::connection_pool::ConnectionPool;
-use crate::monitor::metrics::Metrics;
+use crate::context::Context;
 use crate::peers::InboundLinks;
 pub use crate::socket::BoundSocket;
 use crate::socket::{Accepted, ListeningSocket};
@@ -22,21 +22,20 @@ use crate::socket_budget::SocketBudget;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Listener {
-    pub node_count: usize,
-    pub metrics: Arc<Metrics>,
+    pub context: Arc<Context>,
     pub acceptor: Acceptor,
     /// The FIFO queue of the clients that wait for their handshake.
     pub client_queue: Mutex<()>,
     pub peers: InboundLinks,
     pub peer_runtime: Handle,
-    pub banks: Arc<BankServer>,
+    pub banks: Arc<BankService>,
     pub bank_runtime: Handle,
 }
 
 impl Listener {
     pub async fn run(self, mut socket: ListeningSocket) {
-        let budget = SocketBudget::read(self.node_count);
-        let limits = &self.metrics.limits;
+        let budget = SocketBudget::read(self.context.cluster.nodes().len());
+        let limits = &self.context.metrics.limits;
         let limit = limits.create("handshakes", budget.handshake_count);
         let (listener, handshakes) = (Arc::new(self), ConnectionPool::new(limit));
         let permits = Arc::new(Semaphore::new(budget.accepted_count));
@@ -46,7 +45,7 @@ impl Listener {
             tokio::spawn(async move {
                 let handshake = timeout(HANDSHAKE_TIMEOUT, listener.route(accepted));
                 if !matches!(slot.run_until_evicted(handshake).await, Some(Ok(true))) {
-                    listener.metrics.failed_handshakes.inc();
+                    listener.context.metrics.failed_handshakes.inc();
                 }
             });
         }

@@ -6,35 +6,29 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_consensus::{Input, JournalRecord, Replica, ReplicaOptions, list_journal_writers};
-use dimora_service::{BankService, WorkLimits};
-use dimora_storage::{FileDisk, Owner, StorageError, Store, has_new_ledger_marker};
+use dimora_consensus::{Input, Replica, ReplicaOptions};
+use dimora_storage::{FileDisk, Owner, StorageError, Store};
 use dimora_transport::{Acceptor, Dialer};
-use dimora_types::{RecoveredState, ReplicaStatus, encode};
+use dimora_types::ReplicaStatus;
 use tokio::sync::{mpsc, watch};
 
-use crate::banks::{BankServer, ServiceDriver};
+use crate::banks::BankService;
 use crate::config::NodeConfig;
-use crate::core_inbox::CoreInbox;
-use crate::core_priority::CorePriority;
-use crate::core_status::CoreStatus;
+use crate::context::{Context, merge_nodes};
 use crate::error::NodeError;
 use crate::hooks::Hooks;
+use crate::journal_writers::list_journal_writers;
 use crate::lifecycle::Threads;
 use crate::listener::{BoundSocket, Listener};
-use crate::maintenance::{create_segment_channel, spawn_maintenance};
-use crate::membership::{KnownUpdates, Membership, merge_nodes};
-use crate::monitor::operator_status::OperatorStatus;
+use crate::maintenance::spawn_maintenance;
 use crate::monitor::{self, metrics::Metrics};
 use crate::peers::{BlockServer, InboundLinks, OutboundLinks};
 use crate::pipeline::{Clock, Driver, Verifier, spawn_committer, spawn_executor};
-use crate::updates::{CommandInbox, UpdateService, load_updates};
+use crate::updates::{KnownUpdates, UpdateService, load_updates};
 
 /// A running node. It owns its threads, and dropping it stops them.
 pub struct Node {
-    operator_status: OperatorStatus,
-    metrics: Arc<Metrics>,
-    core: CoreInbox,
+    context: Arc<Context>,
     threads: Threads,
     listen_address: SocketAddr,
     http_address: Option<SocketAddr>,
@@ -45,11 +39,6 @@ impl Node {
     pub fn start(config: NodeConfig, hooks: Hooks) -> Result<Self, NodeError> {
         let (cluster, node) = (config.cluster.clone(), config.node);
         let disk = lock_directory(&config.data_directory)?;
-        let is_prepared =
-            has_new_ledger_marker(&disk).map_err(|cause| NodeError::DataDirectory {
-                path: config.data_directory.clone(),
-                cause,
-            })?;
         let disk = (hooks.wrap_disk)(Arc::new(disk));
         let socket = BoundSocket::bind(&config.listen_address)?;
         let listen_address = socket.address;
@@ -70,9 +59,6 @@ impl Node {
             list_journal_writers,
         });
         let updated = load_updates(&cluster, &config.data_directory);
-        if updated.era_id() != cluster.era_id() {
-            return Err(NodeError::EraEnded(updated.committee().era().record.era));
-        }
         // A key that is known to be replaced must not sign the directory's identity.
         let public_key = config.key.public_key();
         if let Err(error @ NodeError::KeyReplaced(_)) =
@@ -93,11 +79,9 @@ impl Node {
         })?;
         tracing::info!(
             %node,
-            version = env!("CARGO_PKG_VERSION"),
-            signature_backend = crate::pipeline::get_signature_backend(),
             address = %socket.address,
             http_address = http_address.map(tracing::field::display),
-            height = %store.reader.get_last_height(),
+            height = store.reader.get_last_height(),
             recovery_ms = recovery_start.elapsed().as_millis(),
             "the node starts"
         );
@@ -113,17 +97,14 @@ impl Node {
             nonce: rand::random(),
             cut_policy: hooks.cut_policy,
         };
-        let mut recovered = store.recovered;
-        if !is_prepared && is_blank(&recovered) {
-            (recovered.journal_records).push(encode(&JournalRecord::DataLost));
-        }
-        let replica = Replica::new(options, recovered, clock.read());
+        let replica = Replica::new(options, store.recovered, clock.read());
         let core = (hooks.wrap_core)(replica.map_err(NodeError::Journal)?);
 
-        let (core_inbox, inbox) = CoreInbox::create();
-        let membership = Arc::new(Membership {
+        let (core_events, inbox) = mpsc::unbounded_channel();
+        let context = Arc::new(Context {
             cluster: cluster.clone(),
             node,
+            metrics: Metrics::new(),
             directory: directory.into(),
             current_nodes: watch::Sender::new(current_nodes),
             peer_addresses: config.peer_addresses.clone(),
@@ -131,125 +112,62 @@ impl Node {
                 cluster: updated,
                 pending: Vec::new(),
             }),
-            core: core_inbox.clone(),
+            command_inbox: Default::default(),
+            status: watch::Sender::new(Arc::new(core.get_status(clock.read()))),
+            replied_height: Default::default(),
+            repair_inbox: Default::default(),
+            core_events,
         });
-        let metrics = Arc::new(Metrics::new());
-        let status = Arc::new(CoreStatus::new(core.get_status(clock.read())));
-        let operator_status = OperatorStatus {
-            core: status.clone(),
-            membership: membership.clone(),
-            service: metrics.service.clone(),
-            links: metrics.links.clone(),
-        };
-        let command_inbox = Arc::new(CommandInbox::default());
-        let (segment_items, segment_channel) = create_segment_channel(core_inbox.clone());
 
         let mut threads = Threads::default();
         let accept_runtime = threads.spawn_runtime("accept", Duration::ZERO, pending())?;
         let bank_runtime = threads.spawn_runtime("banks", 2 * config.wake_interval, pending())?;
-        let priority = Arc::new(CorePriority::default());
-        accept_runtime.spawn(priority.clone().pause_runtime());
-        bank_runtime.spawn(priority.clone().pause_runtime());
-        let outbound = Arc::new(OutboundLinks::new(&membership, &metrics, &config));
-        let verifier = Verifier::spawn(&mut threads, &core_inbox, &priority, &metrics, &config)?;
-        let (service, service_inputs) = mpsc::unbounded_channel();
-        let bank_service = BankService::new(
-            config.bank_limits,
-            WorkLimits::default(),
-            &config.consensus,
-            membership.directory.read().clone(),
-        );
-        let service_driver = Arc::new(ServiceDriver::new(
-            bank_service,
-            service_inputs,
-            verifier.queue().clone(),
-            core_inbox.clone(),
-            metrics.clone(),
-        ));
-        bank_runtime.spawn(service_driver.clone().run());
-        let executor = Arc::new(parking_lot::Mutex::new(store.executor));
-        let banks = BankServer::new(
-            &operator_status,
-            &metrics,
-            &core_inbox,
+        let outbound = Arc::new(OutboundLinks::new(&context));
+        let verifier = Verifier::spawn(&mut threads, &context, &config)?;
+        let banks = BankService::new(
+            &context,
             &config,
-            service_driver,
+            verifier.queue().clone(),
             store.reader.clone(),
-            Arc::downgrade(&executor),
             hooks.response_filter,
         );
-        let inbound = InboundLinks::new(
-            &membership,
-            &metrics,
-            &core_inbox,
-            &outbound,
-            &config,
-            &accept_runtime,
-        );
+        let inbound = InboundLinks::new(&context, &outbound);
         let driver = Driver {
-            status: status.clone(),
-            metrics: metrics.clone(),
+            context: context.clone(),
             core,
-            priority,
             clock,
             inbound: inbound.clone(),
             outbound: outbound.clone(),
             verifier,
-            committer: spawn_committer(
-                &mut threads,
-                core_inbox.clone(),
-                metrics.clone(),
-                store.writer,
-                outbound.clone(),
-            )?,
-            executor: spawn_executor(
-                &mut threads,
-                core_inbox.clone(),
-                membership.clone(),
-                metrics.clone(),
-                command_inbox.clone(),
-                banks.get_entry_watch(),
-                executor,
-            )?,
-            segment_items,
+            committer: spawn_committer(&mut threads, &context, store.writer, outbound.clone())?,
+            executor: spawn_executor(&mut threads, &context, store.executor)?,
             block_server: BlockServer::spawn(
                 &accept_runtime,
-                &core_inbox,
-                &metrics,
+                &context,
                 &config,
                 store.reader.clone(),
                 outbound.clone(),
             ),
-            service,
+            receipts: banks.spawn_receipt_dispatcher(&bank_runtime),
         };
         let peer_runtime =
             threads.spawn_runtime("core", config.wake_interval, driver.run(inbox))?;
 
         spawn_maintenance(
             &mut threads,
-            membership.clone(),
-            metrics.clone(),
-            segment_channel,
+            &context,
             &config,
             store.reader.clone(),
+            outbound.clone(),
         )?;
 
         let signer = Arc::new(config.key.clone());
         let dialer = Dialer::new(*cluster.cluster_id(), signer.clone(), hooks.connector);
-        let link_runtime = threads.spawn_runtime("links", config.wake_interval, pending())?;
-        outbound.spawn_senders(&dialer, &link_runtime);
-        let updates = UpdateService::new(
-            &membership,
-            status.clone(),
-            command_inbox,
-            &config,
-            store.reader.clone(),
-            dialer,
-        );
+        outbound.spawn_senders(&dialer, &peer_runtime, &bank_runtime);
+        let updates = UpdateService::new(&context, &config, store.reader.clone(), dialer);
         threads.spawn_runtime("updates", Duration::ZERO, updates.run())?;
         let listener = Listener {
-            node_count: cluster.nodes().len(),
-            metrics: metrics.clone(),
+            context: context.clone(),
             acceptor: Acceptor::new(*cluster.cluster_id(), signer),
             client_queue: Default::default(),
             peers: inbound,
@@ -258,27 +176,18 @@ impl Node {
             bank_runtime,
         };
         accept_runtime.spawn(listener.run(socket.listen(&accept_runtime)?));
-        monitor::spawn_reporters(
-            &accept_runtime,
-            &status,
-            &metrics.service,
-            store.reader.clone(),
-            outbound,
-        );
+        monitor::spawn_reporters(&accept_runtime, &context, store.reader.clone(), outbound);
         if let Some(socket) = http_socket {
             let socket = socket.listen(&accept_runtime)?;
             accept_runtime.spawn(monitor::run(
-                operator_status.clone(),
-                metrics.clone(),
+                context.clone(),
                 store.reader,
                 hooks.wall_clock,
                 socket,
             ));
         }
         Ok(Self {
-            operator_status,
-            metrics,
-            core: core_inbox,
+            context,
             threads,
             listen_address,
             http_address,
@@ -287,12 +196,12 @@ impl Node {
 
     /// Returns the status that operators see. The core's part is at most 100 ms old.
     pub fn get_status(&self) -> Arc<ReplicaStatus> {
-        Arc::new(self.operator_status.build_status())
+        Arc::new(self.context.build_operator_status())
     }
 
     /// Returns the bytes sent to nodes and banks, without the overhead of TLS and TCP.
     pub fn get_sent_bytes(&self) -> u64 {
-        let metrics = &self.metrics;
+        let metrics = &self.context.metrics;
         metrics.peer_sent_bytes.get() + metrics.client_sent_bytes.get()
     }
 
@@ -308,9 +217,9 @@ impl Node {
     /// If this node is the master's primary, resigns and waits up to `timeout` for a successor.
     /// Returns true if another node is the primary.
     pub async fn hand_over(&self, timeout: Duration) -> bool {
-        let node = self.operator_status.membership.node;
-        let mut status = self.operator_status.core.subscribe();
-        self.core.send_input(Input::Resign);
+        let node = self.context.node;
+        let mut status = self.context.status.subscribe();
+        self.context.send_input(Input::Resign);
         let successor = status.wait_for(|status| status.master_primary != node);
         tokio::time::timeout(timeout, successor).await.is_ok()
     }
@@ -324,11 +233,6 @@ impl Node {
     pub fn stop(mut self) -> Result<(), NodeError> {
         self.threads.stop()
     }
-}
-
-/// Returns true if the directory shows neither an earlier start nor a block.
-fn is_blank(recovered: &RecoveredState) -> bool {
-    recovered.journal_records.is_empty() && recovered.last_proposal.is_none()
 }
 
 fn lock_directory(path: &Path) -> Result<FileDisk, NodeError> {

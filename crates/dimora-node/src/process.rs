@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::config::NodeConfig;
@@ -9,7 +10,7 @@ use crate::error::NodeError;
 use crate::hooks::Hooks;
 use crate::monitor::logging::start_logging;
 use crate::node::Node;
-use crate::socket_budget::{SocketBudget, raise_open_file_limit};
+use crate::socket_budget::SocketBudget;
 
 /// How long a master primary that is asked to stop waits for its successor.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -40,4 +41,19 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
         tracing::info!("the node has stopped");
         Ok(())
     })
+}
+
+/// Returns the soft limit on open files.
+pub fn get_open_file_limit() -> usize {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// Raises the soft limit on open files, often 1,024, to the hard limit. Each bank needs a socket.
+pub fn raise_open_file_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
 }

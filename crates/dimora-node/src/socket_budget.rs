@@ -3,9 +3,8 @@
 //! Invariant: accepted connections never hold the descriptors that storage and the links to peers
 //! need, so no number of connections makes a write to the disk fail.
 
-use rustix::process::{Resource, getrlimit, setrlimit};
-
 use crate::error::NodeError;
+use crate::process::get_open_file_limit;
 
 const MAX_CLIENT_COUNT: usize = 49_152;
 /// Every bank may reconnect at once after a restart.
@@ -13,15 +12,11 @@ const MAX_HANDSHAKE_COUNT: usize = 4096;
 const MAX_HTTP_COUNT: usize = 64;
 
 /// Storage and the runtimes keep this many descriptors, or half of a smaller limit, or a twentieth
-/// of a larger one. A window of 1.5 billion ids has about 530 files, and a rebuild of the history
-/// opens a second window.
-const RESERVED_FILE_COUNT: usize = 1280;
+/// of a larger one.
+const RESERVED_FILE_COUNT: usize = 256;
 
 /// Each peer has a control and a bulk connection in each direction.
 const PEER_SOCKET_COUNT: usize = 2;
-
-/// A QUIC socket in each direction, and a second descriptor of the outgoing control connection.
-const EXTRA_PEER_FILE_COUNT: usize = 3;
 
 /// The numbers of open connections that a node allows.
 #[derive(Clone, Copy, Debug)]
@@ -51,8 +46,7 @@ impl SocketBudget {
         let file_limit = file_limit.clamp(get_min_file_limit(node_count), 1 << 20);
         let reserved_count = RESERVED_FILE_COUNT.min(file_limit / 2).max(file_limit / 20);
         let peer_count = PEER_SOCKET_COUNT * (node_count - 1);
-        let extra_count = EXTRA_PEER_FILE_COUNT * (node_count - 1);
-        let shared_count = file_limit - reserved_count - 2 * peer_count - extra_count;
+        let shared_count = file_limit - reserved_count - 2 * peer_count;
         let http_count = MAX_HTTP_COUNT.min(shared_count / 20);
         Self {
             client_count: MAX_CLIENT_COUNT.min(shared_count * 4 / 5),
@@ -64,22 +58,7 @@ impl SocketBudget {
 }
 
 fn get_min_file_limit(node_count: usize) -> usize {
-    104 + 14 * node_count
-}
-
-/// Returns the soft limit on open files.
-pub fn get_open_file_limit() -> usize {
-    let limit = getrlimit(Resource::Nofile).current;
-    limit.map_or(usize::MAX, |limit| limit as usize)
-}
-
-/// Raises the soft limit on open files, often 1,024, to the hard limit. Each bank needs a socket.
-pub fn raise_open_file_limit() {
-    let mut limit = getrlimit(Resource::Nofile);
-    limit.current = limit.maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, limit) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
+    128 + 8 * node_count
 }
 
 #[cfg(test)]
@@ -93,8 +72,7 @@ mod tests {
                 let budget = SocketBudget::divide(file_limit, node_count);
                 let peer_count = PEER_SOCKET_COUNT * (node_count - 1);
                 let socket_count = budget.accepted_count + budget.http_count + 1 + peer_count;
-                let extra_count = EXTRA_PEER_FILE_COUNT * (node_count - 1);
-                assert!(socket_count + extra_count + 80 <= file_limit, "{budget:?}");
+                assert!(socket_count + 80 <= file_limit, "{budget:?}");
                 let served_count = budget.client_count + budget.handshake_count + peer_count;
                 assert!(served_count < budget.accepted_count, "{budget:?}");
                 assert!(budget.http_count > 0 && budget.handshake_count > 0);

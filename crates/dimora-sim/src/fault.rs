@@ -21,26 +21,6 @@ pub enum Fault {
     SlowCpu { node: NodeId, delay: Duration },
     /// The messages from all peers share one queue, which drains at `bytes_per_s`.
     SlowDownlink { node: NodeId, bytes_per_s: f64 },
-    /// Limits each direction of each node's link, which its peers and its banks share.
-    LinkLimit { nodes: Vec<NodeId>, mbit_per_s: f64 },
-    /// Every connection of `nodes` loses packets in both directions, and retransmits them.
-    /// `probability` must be below 1.
-    PacketLoss {
-        nodes: Vec<NodeId>,
-        probability: f64,
-    },
-    /// Replaces `SimulationConfig::core_count`.
-    CoreLimit { nodes: Vec<NodeId>, core_count: f64 },
-    /// Each sync of a group commit takes `delay` longer.
-    SlowSync { node: NodeId, delay: Duration },
-    /// Pauses a random one of `nodes` for up to `max_duration`, `stalls_per_s` times a second.
-    Stalls {
-        nodes: Vec<NodeId>,
-        stalls_per_s: f64,
-        max_duration: Duration,
-    },
-    /// Nothing passes between banks and nodes, and no connection is reset.
-    BanksCutOff,
     /// The wall clock steps by `step_ms`, and steps back when the fault stops.
     ClockStep { node: NodeId, step_ms: i64 },
     /// Applies to each link from one of `sources` to one of `targets`.

@@ -1,7 +1,6 @@
 //! Runs ranges of seeds on many cores, replays one seed with a trace, or runs a coalition.
 
 mod attack_commands;
-mod trouble_command;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -30,8 +29,6 @@ enum Command {
     Attack(attack_commands::AttackArguments),
     /// Searches for the coalition that does the most harm, and prints the worst trials as JSON.
     Search(attack_commands::SearchArguments),
-    /// Runs named cases of ordinary trouble at the peak load, and compares them with their limits.
-    Trouble(trouble_command::TroubleArguments),
 }
 
 #[derive(Args)]
@@ -71,7 +68,7 @@ fn count_coverage(run: &SeedRun) -> Counters {
             simulation.now().as_secs_f64().round() as u64,
         ),
         ("steps", record.step_count),
-        ("blocks", simulation.history().height().0),
+        ("blocks", simulation.history().height()),
         ("receipts", record.completions.len() as u64),
         ("replacements", record.replacements.len() as u64),
         ("crashes at a disk operation", record.write_crash_count),
@@ -167,7 +164,6 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Replay { seed } => replay_seed(seed),
         Command::Attack(arguments) => attack_commands::run_attack(&arguments)?,
         Command::Search(arguments) => attack_commands::run_search(&arguments)?,
-        Command::Trouble(arguments) => trouble_command::run_trouble(&arguments)?,
     };
     Ok(if has_passed {
         ExitCode::SUCCESS

@@ -132,16 +132,6 @@ impl Network {
         conditions.duplication_probability += added.duplication_probability;
     }
 
-    pub fn get_rtt(&self, first: NodeId, second: NodeId) -> Duration {
-        let get_delay = |source: NodeId, target: NodeId| {
-            let added = self.links[source.index()][target.index()].conditions.delay;
-            self.topology
-                .get_delay(self.topology.node_regions[source.index()], target)
-                + added
-        };
-        get_delay(first, second) + get_delay(second, first)
-    }
-
     pub fn is_cut(&self, source: NodeId, target: NodeId) -> bool {
         self.links[source.index()][target.index()].conditions.is_cut
     }

@@ -13,8 +13,6 @@ pub struct Record {
     pub replacements: Vec<Replacement>,
     /// One entry per verified receipt, in order of arrival.
     pub completions: Vec<Completion>,
-    /// One entry per finished call of a client.
-    pub attempts: Vec<Attempt>,
     /// The number of submissions that a node has refused.
     pub refusal_count: u64,
     /// The number of receipts that a bank received and that did not verify.
@@ -39,8 +37,6 @@ pub struct Record {
     pub vetoes: BTreeMap<View, NodeId>,
     /// Under the attack checks: the most correct nodes that complained about a correct primary at once.
     pub max_accuser_count: usize,
-    /// The bytes that each node has sent and received, with the banks' traffic.
-    pub link_byte_counts: BTreeMap<NodeId, [u64; 2]>,
     pub step_count: u64,
     /// A hash of the times of all steps. Two runs of one seed have the same.
     pub fingerprint: u64,
@@ -59,15 +55,6 @@ pub struct Replacement {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Attempt {
-    pub bank: Option<BankId>,
-    pub started_at: Duration,
-    pub finished_at: Duration,
-    /// The reason of the client's error, or `None` for a receipt.
-    pub error: Option<&'static str>,
-}
-
-#[derive(Clone, Copy, Debug)]
 pub struct Completion {
     /// `None` for an operator's request.
     pub bank: Option<BankId>,
@@ -77,7 +64,6 @@ pub struct Completion {
     /// The master view in which the request's block was proposed.
     pub view: View,
     pub lane: NodeId,
-    pub transfer_count: usize,
 }
 
 impl Completion {

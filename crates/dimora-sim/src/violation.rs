@@ -38,7 +38,7 @@ pub enum Property {
     Complaints,
     /// Under attack, every correct node votes and sees a quorum (W8).
     Participation,
-    /// Under attack, and once faults have healed, no request waits longer than its bound.
+    /// Under attack, no request waits longer than its bound.
     Wait,
     /// Under attack, no correct primary is replaced (P4).
     CorrectPrimary,

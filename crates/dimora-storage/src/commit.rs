@@ -13,10 +13,6 @@ const HEADER_PAYLOAD_BYTES: usize = 24;
 const COMMIT_HEADER_BYTES: usize = RECORD_HEADER_BYTES + HEADER_PAYLOAD_BYTES;
 pub(crate) const FIRST_RECORD_OFFSET: u64 = FILE_HEADER_BYTES + COMMIT_HEADER_BYTES as u64;
 const SEARCH_CHUNK_BYTES: u64 = 1 << 20;
-/// A file is filled with zeros in this many steps: 1 MiB each for a segment of the default size.
-const PREALLOCATION_STEP_COUNT: u64 = 128;
-/// Zeros double the bytes written, so a step must last for at least this many commits.
-const MIN_COMMITS_PER_STEP: u64 = 8;
 
 /// The numbers of the last group commits that wrote to the log and to the journal.
 ///
@@ -39,8 +35,6 @@ pub(crate) struct CommitWriter {
     pub file: RecordFile,
     /// The end of the last written commit.
     end: u64,
-    /// The end of the zeros behind it, or of the commit before it if that is later.
-    allocated_end: u64,
     /// The open commit, starting with space for its header.
     buffer: Vec<u8>,
 }
@@ -51,7 +45,6 @@ impl CommitWriter {
         Self {
             file,
             end: FILE_HEADER_BYTES,
-            allocated_end: FILE_HEADER_BYTES,
             buffer: vec![0; COMMIT_HEADER_BYTES],
         }
     }
@@ -63,7 +56,6 @@ impl CommitWriter {
         file.sync()?;
         Ok(Self {
             end,
-            allocated_end: end,
             ..Self::new(file)
         })
     }
@@ -102,23 +94,6 @@ impl CommitWriter {
         self.file.write_at(self.end, &self.buffer)?;
         self.end += self.buffer.len() as u64;
         self.buffer.truncate(COMMIT_HEADER_BYTES);
-        Ok(())
-    }
-
-    /// Writes zeros behind a commit that has extended the file, so that the syncs of the next ones
-    /// change no metadata. A file that reaches `max_bytes` ends with its last commit.
-    pub fn preallocate(&mut self, max_bytes: u64) -> Result<()> {
-        let Some(excess_bytes) = self.end.checked_sub(self.allocated_end) else {
-            return Ok(());
-        };
-        let zero_count =
-            (max_bytes / PREALLOCATION_STEP_COUNT).min(max_bytes.saturating_sub(self.end));
-        self.allocated_end = self.end;
-        if excess_bytes < zero_count / MIN_COMMITS_PER_STEP {
-            self.file
-                .write_at(self.end, &vec![0; zero_count as usize])?;
-            self.allocated_end += zero_count;
-        }
         Ok(())
     }
 }
@@ -191,15 +166,6 @@ impl<'a> CommitScanner<'a> {
     pub fn has_stopped_at_damage(&self) -> Result<bool> {
         // The first commit is durable before the file gets its name.
         Ok(self.end == FILE_HEADER_BYTES || self.find_header(self.end + 1)?.is_some())
-    }
-
-    /// Returns true if the commit at which the scan stopped is valid now. A running node overwrites
-    /// its files, and has completed that commit if it has written a later one.
-    pub fn has_completed_commit(&mut self) -> Result<bool> {
-        let end = self.end;
-        let is_valid = self.read_commit()?.is_some();
-        self.end = end;
-        Ok(is_valid)
     }
 
     /// After the scan has stopped, moves to the next valid commit header, and returns the intact

@@ -7,12 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{Digest, Height, encode};
+use dimora_types::{Digest, encode};
 use siphasher::sip::SipHasher13;
 
 use crate::disk::{Disk, DiskFile, PrefixedDisk};
 use crate::error::{IoContext, Result, tolerate_damage};
-use crate::format::is_managed_file;
 use crate::index::RUN_NAMES;
 use crate::record::{FILE_HEADER_BYTES, RecordFile, RecordKind};
 
@@ -43,8 +42,7 @@ pub(crate) struct NamePattern {
 }
 
 impl NamePattern {
-    pub fn format_name(self, number: impl Into<u64>) -> String {
-        let number: u64 = number.into();
+    pub fn format_name(self, number: u64) -> String {
         format!("{}-{number:012}.{}", self.prefix, self.extension)
     }
 
@@ -96,13 +94,6 @@ impl DataDirectory {
         Ok(names)
     }
 
-    /// Omits the files that the owner has put into the directory.
-    pub fn list_managed_files(&self) -> Result<Vec<String>> {
-        let mut names = self.list_files()?;
-        names.retain(|name| is_managed_file(name));
-        Ok(names)
-    }
-
     pub fn contains_file(&self, name: &str) -> Result<bool> {
         Ok(self.list_files()?.iter().any(|other| other == name))
     }
@@ -130,15 +121,6 @@ impl DataDirectory {
             .collect();
         numbers.sort_unstable();
         Ok(numbers)
-    }
-
-    /// Returns the heights in the names that match `pattern`, in ascending order.
-    pub fn list_heights(&self, pattern: NamePattern) -> Result<Vec<Height>> {
-        Ok(self
-            .list_numbers(pattern)?
-            .into_iter()
-            .map(Height)
-            .collect())
     }
 
     pub fn open_file(&self, name: &str) -> Result<RecordFile> {
@@ -203,35 +185,14 @@ impl DataDirectory {
     }
 
     pub fn copy_file_as(&self, source: &RecordFile, name: &str) -> Result<u64> {
-        self.copy_prefix(source, name, source.get_size()?)
-    }
-
-    pub fn copy_prefix(&self, source: &RecordFile, name: &str, size: u64) -> Result<u64> {
-        self.copy_chunks(source, name, size, |_| {})?
-            .release_cache();
-        Ok(size)
-    }
-
-    /// Calls `report_size` with the size of the copy after each chunk, which the cache then has.
-    /// Returns the copy, which is durable and still cached.
-    pub fn copy_chunks(
-        &self,
-        source: &RecordFile,
-        name: &str,
-        size: u64,
-        mut report_size: impl FnMut(u64),
-    ) -> Result<Arc<dyn DiskFile>> {
-        let target = self.create_file(name)?;
-        let mut buffer = vec![0; COPY_CHUNK_BYTES.min(size) as usize];
+        let (size, target) = (source.get_size()?, self.create_file(name)?);
         for offset in (0..size).step_by(COPY_CHUNK_BYTES as usize) {
-            let chunk = &mut buffer[..COPY_CHUNK_BYTES.min(size - offset) as usize];
-            source.read_at(offset, chunk)?;
-            target.write_at(offset, chunk)?;
+            let length = COPY_CHUNK_BYTES.min(size - offset) as usize;
+            target.write_at(offset, &source.read_bytes(offset, length)?)?;
             target.sync()?;
-            report_size(offset + chunk.len() as u64);
         }
         self.publish_file(&target)?;
-        self.disk.open_file(name).add_context("open", name)
+        Ok(size)
     }
 
     /// Renames a file durably.
@@ -266,13 +227,13 @@ impl DataDirectory {
         self.rename_file(name, &target)
     }
 
-    pub fn remove_managed_files(&self) -> Result<()> {
-        let names = self.list_managed_files()?;
+    pub fn remove_all_files(&self) -> Result<()> {
+        let names = self.list_files()?;
         names.iter().try_for_each(|name| self.remove_file(name))
     }
 
     pub fn remove_temporary_files(&self) -> Result<()> {
-        let names = self.list_managed_files()?;
+        let names = self.list_files()?;
         let mut temporary_names = names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX));
         temporary_names.try_for_each(|name| self.remove_file(name))
     }

@@ -48,7 +48,7 @@ pub enum StorageError {
     NonEmptyTarget(String),
     #[error(
         "the {directory} directory belongs to node {found}, and this is the key of node {expected}: \
-         correct the path or the key, or take over that node's ledger with `dimora backup restore`"
+         correct the path or the key, or use `dimora backup` to take over another node's ledger"
     )]
     ForeignNode {
         directory: &'static str,
@@ -64,11 +64,6 @@ pub enum StorageError {
     ForeignFile(String),
     #[error("the data directory is an archive directory: correct the path")]
     ArchiveAsDataDirectory,
-    #[error(
-        "the data directory is a backup: correct the path, or run `dimora backup restore` from it \
-         into an empty directory"
-    )]
-    BackupAsDataDirectory,
     #[error("the archive directory is a data directory or a backup: correct the path")]
     NotAnArchive,
     #[error(
@@ -103,20 +98,10 @@ pub enum StorageError {
         earlier_last_height: Height,
     },
     #[error(
-        "block {0} of the source differs from that of the earlier backup, as after a resumption or in \
-         a second ledger: keep that backup, and use a new directory"
-    )]
-    DivergentSource(Height),
-    #[error(
         "the node's account history is damaged, and that of the earlier backup cannot be rebuilt \
          without block 1: keep it, and use a new directory"
     )]
     DamagedHistory,
-    #[error(
-        "{0} of the earlier backup is damaged, and the node has pruned its blocks: keep that \
-         backup, and use a new directory"
-    )]
-    DamagedBackup(String),
     #[error("a snapshot and a full backup cannot replace each other: use a new directory")]
     OtherScope,
     #[error(
@@ -130,20 +115,6 @@ pub enum StorageError {
     },
     #[error("interrupted before the end, so nothing has changed")]
     Cancelled,
-    #[error(
-        "the data directory has installed era {directory_era}, and the cluster file is in era {cluster_era}; start the node with the cluster file that `dimora resume start` writes for that record"
-    )]
-    LaterEra {
-        directory_era: u32,
-        cluster_era: u32,
-    },
-    #[error(
-        "the data directory is from era {directory_era}, and the ledger has been resumed in era {cluster_era}; run `dimora resume install` with the record of that era"
-    )]
-    EarlierEra {
-        directory_era: u32,
-        cluster_era: u32,
-    },
     #[error("archiving is configured without an archive directory")]
     MissingArchive,
     #[error("an earlier write failed, so the store accepts no writes until it is opened again")]

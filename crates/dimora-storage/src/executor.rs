@@ -7,12 +7,11 @@
 use std::sync::Arc;
 
 use dimora_ledger::Ledger;
-use dimora_types::{Block, Height, Outcome, SignedProposal, TransferKey, TransferRecord};
+use dimora_types::{Block, Height, Outcome, SignedProposal};
 use parking_lot::Mutex;
 
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::executed_block::ExecutedBlock;
-use crate::founding::NEW_LEDGER_MARKER_NAME;
 use crate::headers::HeaderStore;
 use crate::ids::FlushedIds;
 use crate::log::LogReader;
@@ -35,7 +34,7 @@ pub struct Executor {
 impl Executor {
     /// Opens the last checkpoint, or the genesis state if there is no usable one.
     pub(crate) fn open(log: Arc<LogReader>, source: StateSource) -> Result<Self> {
-        let state = source.open_state(log.get_first_height() == Height(1))?;
+        let state = source.open_state(log.get_first_height() == 1)?;
         Ok(Self {
             checkpoint_height: state.ledger.height(),
             state,
@@ -54,15 +53,6 @@ impl Executor {
         &self.state.ledger
     }
 
-    /// Returns the record of `key` in the id window, as of the last executed block.
-    pub fn find_record(&mut self, key: &TransferKey) -> Result<Option<TransferRecord>> {
-        if self.has_failed {
-            return Err(StorageError::Stopped);
-        }
-        let record = self.state.ids.get_record(key, None)?;
-        Ok(record.filter(|record| record.retain_until >= self.ledger().id_horizon()))
-    }
-
     pub(crate) fn last_proposal(&self) -> Option<&Arc<SignedProposal>> {
         self.state.last_proposal.as_ref()
     }
@@ -77,17 +67,6 @@ impl Executor {
         let executed = self.compute_result(block)?;
         self.finish_block()?;
         Ok(executed)
-    }
-
-    /// Durably removes the marker of [`crate::prepare_new_ledger`], so that a later loss of the journal
-    /// and the log does not count as a first start.
-    pub fn remove_new_ledger_marker(&self) -> Result<()> {
-        let directory = &self.log.directory;
-        if directory.contains_file(NEW_LEDGER_MARKER_NAME)? {
-            directory.remove_file(NEW_LEDGER_MARKER_NAME)?;
-            directory.sync()?;
-        }
-        Ok(())
     }
 
     /// Optional: names the block after the next, so that its id lookups are prepared meanwhile.
@@ -160,7 +139,7 @@ impl Executor {
     /// Returns false at a damaged block. A damaged index is an error.
     fn replay_blocks(&mut self, last_height: Height) -> Result<bool> {
         let mut awaited_height = None;
-        for height in Height::iter_range(self.state.ledger.height() + 1..=last_height) {
+        for height in self.state.ledger.height() + 1..=last_height {
             let block = match self.log.read_block(height) {
                 Err(error) if error.is_damage() => {
                     awaited_height = Some(height);
@@ -196,8 +175,7 @@ impl Executor {
             self.state.finish_checkpoint(flushed);
         }
         self.state.maintain_indexes()?;
-        if self.state.ids.has_unlisted_runs
-            || self.transfers_since_checkpoint >= self.source.options.checkpoint_transfer_count
+        if self.transfers_since_checkpoint >= self.source.options.checkpoint_transfer_count
             || self.state.ledger.height() - self.checkpoint_height
                 >= self.source.options.checkpoint_block_count
         {
@@ -214,7 +192,7 @@ impl Executor {
         self.running_checkpoint = Some(self.checkpoint_worker.submit(move || {
             // The headers come first, because no block up to the checkpoint is executed again.
             if let Some(headers) = headers {
-                headers.save(|header| log.has_durable_certificate(header))?;
+                headers.save(|height| log.has_durable_certificate(height))?;
             }
             job.write_files()
         }));
@@ -240,7 +218,7 @@ impl Executor {
             tolerate_damage(handle.wait_for_result())?;
         }
         let first_height = self.log.get_first_height();
-        self.state = self.source.rebuild_state(first_height == Height(1))?;
+        self.state = self.source.rebuild_state(first_height == 1)?;
         let height = self.state.ledger.height();
         (self.checkpoint_height, self.transfers_since_checkpoint) = (height, 0);
         if height + 1 < first_height {

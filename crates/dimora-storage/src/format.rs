@@ -8,19 +8,15 @@
 //! The other kinds are at version 1. Every older version stays readable.
 
 use crate::backup::MANIFEST_NAME;
-use crate::directory::{COPY_SUFFIX, DAMAGED_SUFFIX, DataDirectory, NamePattern, TEMPORARY_SUFFIX};
-use crate::era::ERA_NAME;
+use crate::directory::{COPY_SUFFIX, DAMAGED_SUFFIX, DataDirectory, NamePattern};
 use crate::error::Result;
 use crate::headers::HEADER_NAMES;
-use crate::identity::IDENTITY_NAME;
-use crate::ids::{PAGE_FILE_NAMES, SPILL_NAMES};
+use crate::ids::PAGE_FILE_NAMES;
 use crate::index::RUN_NAMES;
 use crate::journal::JOURNAL_NAME;
 use crate::log::{ARCHIVE_LIST_NAME, SEGMENT_NAMES, TABLE_NAMES};
 use crate::recovery::{DAMAGE_MARKER_NAME, LOG_DAMAGE_MARKER_NAME};
-use crate::staging::COMMIT_NAME;
 use crate::state::{CHECKPOINT_NAME, EVIDENCE_NAMES, HISTORY_NAME, HISTORY_RUN_NAMES};
-use crate::unconfirmed::UNCONFIRMED_NAME;
 
 /// Returns the version in which this program writes the file `name`.
 pub(crate) fn get_format_version(name: &str) -> u32 {
@@ -55,32 +51,21 @@ pub(crate) fn is_store_file(name: &str) -> bool {
         HISTORY_NAME,
         MANIFEST_NAME,
         ARCHIVE_LIST_NAME,
-        UNCONFIRMED_NAME,
         DAMAGE_MARKER_NAME,
         LOG_DAMAGE_MARKER_NAME,
     ];
     is_derived(name)
         || fixed_names.contains(&name)
-        || (name.split('.').next() == Some(JOURNAL_NAME) && !name.ends_with(DAMAGED_SUFFIX))
+        || (name.starts_with(JOURNAL_NAME) && !name.ends_with(DAMAGED_SUFFIX))
         || [SEGMENT_NAMES, PAGE_FILE_NAMES]
             .iter()
             .any(|it| it.parse_name(name).is_some())
 }
 
-/// Returns true for a name that the store writes, or its temporary form. Cleanup removes no other file.
-pub(crate) fn is_managed_file(name: &str) -> bool {
-    let name = name.strip_suffix(TEMPORARY_SUFFIX).unwrap_or(name);
-    let name = name.strip_suffix(COPY_SUFFIX).unwrap_or(name);
-    is_store_file(name)
-        || [IDENTITY_NAME, ERA_NAME, COMMIT_NAME].contains(&name)
-        || SPILL_NAMES.parse_name(name).is_some()
-        || name.ends_with(DAMAGED_SUFFIX)
-}
-
 /// Returns the highest version among the journal, the checkpoint and the newest segment, or 0. It
 /// fails if one belongs to another cluster or has an unknown version.
 pub(crate) fn read_newest_version(directory: &DataDirectory) -> Result<u32> {
-    let segment_height = directory.list_heights(SEGMENT_NAMES)?.pop();
+    let segment_height = directory.list_numbers(SEGMENT_NAMES)?.pop();
     let segment_name = segment_height.map(|height| SEGMENT_NAMES.format_name(height));
     let mut version = 0;
     for name in [JOURNAL_NAME, CHECKPOINT_NAME]

@@ -1,5 +1,5 @@
-//! The headers of executed blocks that have no equal certificate in the log, which a node needs to
-//! sign them again. A stop between a block and its certificate leaves such a gap.
+//! The headers of executed blocks that have no certificate in the log, which a node needs to sign
+//! them again. A stop between a block and its certificate leaves such a gap.
 //!
 //! Only execution from a proved state adds a header (T1), and no backup holds one. The file
 //! `headers-<first height>.dat` is a map from height to header, for [`FILE_HEIGHT_COUNT`] heights. It
@@ -20,22 +20,21 @@ pub(crate) const HEADER_NAMES: NamePattern = NamePattern {
 };
 
 /// Bounds a file, which a lookup reads whole, to half a megabyte.
-const FILE_HEIGHT_COUNT: u64 = 4096;
+const FILE_HEIGHT_COUNT: Height = 4096;
 
 type Headers = BTreeMap<Height, BlockHeader>;
 
 pub(crate) struct HeaderStore {
     directory: DataDirectory,
     unsaved: Mutex<Headers>,
-    /// Set when a file is found damaged or an unconfirmed header is needed, and cleared by an execution
-    /// from block 1.
+    /// Set when a file is found damaged, and cleared once an execution from block 1 has replaced it.
     pub has_lost_headers: AtomicBool,
     /// The history's rebuild saves from another thread than the executor.
     save_lock: Mutex<()>,
 }
 
 fn compute_first_height(height: Height) -> Height {
-    height - height.0 % FILE_HEIGHT_COUNT
+    height - height % FILE_HEIGHT_COUNT
 }
 
 impl HeaderStore {
@@ -60,18 +59,18 @@ impl HeaderStore {
         Ok(headers.and_then(|mut headers| headers.remove(&height)))
     }
 
-    /// Makes the inserted headers durable, except those for which `is_certified` holds.
-    pub fn save(&self, is_certified: impl Fn(&BlockHeader) -> Result<bool>) -> Result<()> {
+    /// Makes the inserted headers durable, except at the heights for which `has_certificate` holds.
+    pub fn save(&self, has_certificate: impl Fn(Height) -> Result<bool>) -> Result<()> {
         let _save_guard = self.save_lock.lock();
         let unsaved = self.unsaved.lock().clone();
         // The last headers of the previous save have usually got their certificates since.
-        let heights = unsaved.keys().flat_map(|height| [*height - 1, *height]);
+        let heights = unsaved.keys().flat_map(|height| [height - 1, *height]);
         for first_height in heights.map(compute_first_height).collect::<BTreeSet<_>>() {
             let stored = self.load_file(first_height)?;
             let added = unsaved.range(first_height..first_height + FILE_HEIGHT_COUNT);
             let mut headers = Headers::new();
             for (&height, &header) in stored.iter().flatten().chain(added) {
-                if !is_certified(&header)? {
+                if !has_certificate(height)? {
                     headers.insert(height, header);
                 }
             }
@@ -89,7 +88,7 @@ impl HeaderStore {
 
     /// Removes the files whose blocks are all below `first_kept_height`.
     pub fn prune_files(&self, first_kept_height: Height) -> Result<()> {
-        let first_heights = self.directory.list_heights(HEADER_NAMES)?.into_iter();
+        let first_heights = self.directory.list_numbers(HEADER_NAMES)?.into_iter();
         first_heights
             .take_while(|height| *height < compute_first_height(first_kept_height))
             .try_for_each(|height| (self.directory).remove_file(&HEADER_NAMES.format_name(height)))
@@ -97,7 +96,7 @@ impl HeaderStore {
 
     /// Reads every file, so that damage is found before a header is needed.
     pub fn scrub_files(&self) -> Result<()> {
-        let mut first_heights = self.directory.list_heights(HEADER_NAMES)?.into_iter();
+        let mut first_heights = self.directory.list_numbers(HEADER_NAMES)?.into_iter();
         first_heights.try_for_each(|height| self.load_file(height).map(drop))
     }
 

@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{
-    ClusterFile, Digest, Height, NodeId, PublicKey, SecretKey, Signature, compute_signing_digest,
+    ClusterFile, Digest, NodeId, PublicKey, SecretKey, Signature, compute_signing_digest,
     hash_value,
 };
 
@@ -15,7 +15,6 @@ use crate::commit::Sequences;
 use crate::directory::{COPY_SUFFIX, DAMAGED_SUFFIX, DataDirectory};
 use crate::error::{IoContext, Result, StorageError, tolerate_damage};
 use crate::format::{is_store_file, read_newest_version};
-use crate::founding::NEW_LEDGER_MARKER_NAME;
 use crate::journal::{JOURNAL_NAME, Journal};
 use crate::log::SEGMENT_NAMES;
 use crate::staging::is_uncommitted;
@@ -26,14 +25,7 @@ pub(crate) const IDENTITY_NAME: &str = "identity";
 const MAX_IDENTITY_BYTES: u64 = 512;
 
 /// Files that say nothing about a directory's use. The node keeps the last one beside the store.
-const HARMLESS_PREFIXES: [&str; 6] = [
-    NEW_LEDGER_MARKER_NAME,
-    ".",
-    IDENTITY_NAME,
-    crate::era::ERA_NAME,
-    "backup-",
-    "cluster-updates",
-];
+const HARMLESS_PREFIXES: [&str; 4] = [".", IDENTITY_NAME, "backup-", "cluster-updates"];
 
 /// The node that opens a directory.
 #[derive(Clone)]
@@ -120,20 +112,6 @@ fn read_identity(
     Ok(Some(identity))
 }
 
-/// Returns the node that has signed the identity of a data directory.
-pub(crate) fn read_proven_node(
-    directory: &DataDirectory,
-    cluster: &ClusterFile,
-) -> Result<Option<NodeId>> {
-    let claim = read_identity(directory, Purpose::Data, None)?.and_then(|it| it.claim);
-    let is_valid = |claim: &Claim| {
-        let message = compute_claim_digest(cluster, claim.node, Purpose::Data);
-        (cluster.committee().get_accepted_keys(claim.node))
-            .any(|key| key.verify(&message, &claim.signature))
-    };
-    Ok(claim.filter(is_valid).map(|claim| claim.node))
-}
-
 fn check_node(purpose: Purpose, possible_nodes: &[NodeId], owner: &Owner) -> Result<()> {
     match possible_nodes.first() {
         Some(&found) if !possible_nodes.contains(&owner.node) => Err(StorageError::ForeignNode {
@@ -166,9 +144,6 @@ pub(crate) fn inspect_directory(
     let names = directory.list_files()?;
     if !names.iter().any(|name| is_store_file(name)) {
         return check_unused(&names).map(|()| Origin::Own);
-    }
-    if owner.is_some() && directory.contains_file(MANIFEST_NAME)? {
-        return Err(StorageError::BackupAsDataDirectory);
     }
     let journal_writers = match owner {
         Some(owner) if identity.as_ref().is_none_or(|it| it.claim.is_none()) => {
@@ -254,9 +229,9 @@ fn check_unused(names: &[String]) -> Result<()> {
 fn has_blocks(directory: &DataDirectory) -> Result<bool> {
     let log = crate::log::LogReader::open(directory.clone(), None)?;
     let has_scan = log.activate_last_segment()?.is_some();
-    Ok(log.get_last_height() > Height(0)
+    Ok(log.get_last_height() > 0
         || directory.contains_value(CHECKPOINT_NAME)? && !has_scan
-        || directory.list_heights(SEGMENT_NAMES)?.len() > 1)
+        || directory.list_numbers(SEGMENT_NAMES)?.len() > 1)
 }
 
 fn is_proved(

@@ -1,21 +1,15 @@
-//! The consensus journal: one file of opaque records, in which a compaction supersedes all earlier ones.
+//! The consensus journal: one file of opaque records, appended to or replaced atomically.
 //!
 //! Each commit is one LZ4 block, since votes repeat the same digests and certificates the same
-//! vote vectors. A compaction also starts a rotation: it and the next commit are written to a spare
-//! file as well, which then takes the journal's name. So the file of that name is always whole, and
-//! no commit waits for two syncs in a row.
-//!
-//! The spare file is the journal before last under a new salt, which invalidates its old content.
-//! Allocating and freeing its blocks instead would stall every sync on the device.
+//! statements. A replacement overwrites the file before last under a new salt, which invalidates
+//! its old content. Allocating and freeing its blocks instead would stall every sync on the device.
 
 use dimora_types::encode;
 
 use crate::commit::{CommitScanner, CommitWriter, Sequences};
 use crate::directory::DataDirectory;
-use crate::error::{IoContext, Result};
-use crate::format::get_format_version;
+use crate::error::Result;
 use crate::record::{FILE_HEADER_BYTES, RawBytes, Record, RecordFile, RecordKind};
-use crate::worker::DiskJob;
 
 pub(crate) const JOURNAL_NAME: &str = "journal";
 /// The file that the next replacement overwrites.
@@ -27,9 +21,7 @@ const PREVIOUS_NAME: &str = "journal.previous";
 const MAX_EXPANSION: usize = 255;
 
 pub(crate) struct Journal {
-    commits: CommitWriter,
-    /// The spare file during a rotation.
-    successor: Option<CommitWriter>,
+    pub commits: CommitWriter,
     /// The number of the last group commit in the journal.
     pub sequence: u64,
     /// Where a last commit starts whose log commit is missing.
@@ -56,7 +48,6 @@ impl JournalContent {
         }
         let journal = Journal {
             commits: CommitWriter::resume(self.file, self.end)?,
-            successor: None,
             sequence: self.sequences.journal,
             orphan_offset: self.orphan_offset,
         };
@@ -71,23 +62,23 @@ impl Journal {
         records: &[Vec<u8>],
         sequences: Sequences,
     ) -> Result<Self> {
-        let mut commits = CommitWriter::new(directory.reuse_file(SPARE_NAME, JOURNAL_NAME)?);
-        let block = compress_records(records);
-        commits.add_record(RecordKind::JournalCompaction, &RawBytes(&block));
-        commits.write_commit(sequences)?;
-        commits.file.sync()?;
-        directory.sync()?;
-        swap_files(directory)?;
-        Ok(Self {
+        let commits = CommitWriter::new(directory.reuse_file(SPARE_NAME, JOURNAL_NAME)?);
+        let mut journal = Self {
             commits,
-            successor: None,
-            sequence: sequences.journal,
+            sequence: 0,
             orphan_offset: None,
-        })
-    }
-
-    pub fn has_old_version(&self) -> bool {
-        self.commits.file.version < get_format_version(JOURNAL_NAME)
+        };
+        journal.append(records, sequences)?;
+        journal.commits.file.sync()?;
+        let has_previous = directory.contains_file(JOURNAL_NAME)?;
+        if has_previous {
+            directory.rename_file(JOURNAL_NAME, PREVIOUS_NAME)?;
+        }
+        directory.rename_file(SPARE_NAME, JOURNAL_NAME)?;
+        if has_previous {
+            directory.rename_file(PREVIOUS_NAME, SPARE_NAME)?;
+        }
+        Ok(journal)
     }
 
     /// Durably removes the orphan commit. Any later commit in either file would make it look whole.
@@ -98,41 +89,15 @@ impl Journal {
         Ok(())
     }
 
-    /// Writes `records` as one commit, which is durable once all returned jobs have run. They may
-    /// run at the same time, and must end before the next call.
-    pub fn append(
-        &mut self,
-        directory: &DataDirectory,
-        records: &[Vec<u8>],
-        is_compaction: bool,
-        sequences: Sequences,
-    ) -> Result<Vec<DiskJob>> {
-        let block = compress_records(records);
-        let write_commit = |commits: &mut CommitWriter| -> Result<DiskJob> {
-            if is_compaction {
-                commits.add_record(RecordKind::JournalCompaction, &RawBytes(&block));
-            } else if !records.is_empty() {
-                commits.add_record(RecordKind::Journal, &RawBytes(&block));
-            }
-            commits.write_commit(sequences)?;
-            let file = commits.file.clone();
-            Ok(Box::new(move || file.sync()))
-        };
-        self.sequence = sequences.journal;
-        let mut jobs = vec![write_commit(&mut self.commits)?];
-        let directory = directory.clone();
-        if let Some(successor) = self.successor.take() {
-            self.commits = successor;
-            jobs.push(write_commit(&mut self.commits)?);
-            jobs.push(Box::new(move || swap_files(&directory)));
-        } else if is_compaction {
-            let file = directory.reuse_file(SPARE_NAME, JOURNAL_NAME)?;
-            jobs.push(write_commit(
-                self.successor.insert(CommitWriter::new(file)),
-            )?);
-            jobs.push(Box::new(move || directory.sync()));
+    /// Writes `records` as one commit. The caller syncs the file.
+    pub fn append(&mut self, records: &[Vec<u8>], sequences: Sequences) -> Result<()> {
+        if !records.is_empty() {
+            let block = lz4_flex::block::compress_prepend_size(&encode(records));
+            self.commits
+                .add_record(RecordKind::Journal, &RawBytes(&block));
         }
-        Ok(jobs)
+        self.sequence = sequences.journal;
+        self.commits.write_commit(sequences)
     }
 
     /// Frees the spare file and the old content behind the last commit, so that every byte of a
@@ -153,7 +118,7 @@ impl Journal {
         log: Sequences,
         ends_at_newest_commit: bool,
     ) -> Result<JournalContent> {
-        // Until a swap is durable, the old file has every acknowledged commit.
+        // A replacement that was interrupted has never been acknowledged.
         let is_interrupted =
             !directory.contains_file(JOURNAL_NAME)? && directory.contains_file(PREVIOUS_NAME)?;
         let name = if is_interrupted {
@@ -164,18 +129,14 @@ impl Journal {
         let file = directory.open_file(name)?;
         let mut scanner = CommitScanner::new(&file)?;
         let (mut records, mut sequences) = (Vec::new(), Sequences::default());
-        let (mut compaction_index, mut before_orphan) = (0, None);
+        let mut before_orphan = None;
         while let Some(commit) = scanner.read_commit()? {
             let is_orphan = commit.offset > FILE_HEADER_BYTES
                 && sequences.log <= log.log
                 && commit.sequences.log > log.log
                 && commit.sequences.log == commit.sequences.journal;
-            before_orphan =
-                is_orphan.then_some((commit.offset, compaction_index..records.len(), sequences));
+            before_orphan = is_orphan.then_some((commit.offset, records.len(), sequences));
             for record in &commit.records {
-                if record.has_kind(RecordKind::JournalCompaction) {
-                    compaction_index = records.len();
-                }
                 records.extend(decompress_records(&file, record)?);
             }
             sequences = commit.sequences;
@@ -185,16 +146,15 @@ impl Journal {
             return Err(file.report_damage(end));
         }
         let (mut orphan_records, mut orphan_offset) = (Vec::new(), None);
-        if let Some((offset, live_range, previous_sequences)) = before_orphan
+        if let Some((offset, record_count, previous_sequences)) = before_orphan
             && ends_at_newest_commit
             && !scanner.has_next_header()?
         {
-            orphan_records = records.split_off(live_range.end);
-            compaction_index = live_range.start;
+            orphan_records = records.split_off(record_count);
             (orphan_offset, sequences) = (Some(offset), previous_sequences);
         }
         Ok(JournalContent {
-            records: records.split_off(compaction_index),
+            records,
             orphan_records,
             orphan_offset,
             sequences,
@@ -202,25 +162,6 @@ impl Journal {
             end,
         })
     }
-}
-
-/// Durably gives the spare file the journal's name, and keeps the old journal as the next spare.
-fn swap_files(directory: &DataDirectory) -> Result<()> {
-    let rename_file =
-        |source, target| (directory.disk.rename_file(source, target)).add_context("rename", source);
-    let has_previous = directory.contains_file(JOURNAL_NAME)?;
-    if has_previous {
-        rename_file(JOURNAL_NAME, PREVIOUS_NAME)?;
-    }
-    directory.rename_file(SPARE_NAME, JOURNAL_NAME)?;
-    if has_previous {
-        rename_file(PREVIOUS_NAME, SPARE_NAME)?;
-    }
-    Ok(())
-}
-
-fn compress_records(records: &[Vec<u8>]) -> Vec<u8> {
-    lz4_flex::block::compress_prepend_size(&encode(records))
 }
 
 fn decompress_records(file: &RecordFile, record: &Record<'_>) -> Result<Vec<Vec<u8>>> {

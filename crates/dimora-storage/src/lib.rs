@@ -7,16 +7,12 @@
 
 mod backup;
 mod commit;
-mod copy;
-mod details_reader;
 mod directory;
 mod disk;
-mod era;
 mod error;
 mod executed_block;
 mod executor;
 mod format;
-mod founding;
 mod headers;
 mod identity;
 mod ids;
@@ -26,16 +22,12 @@ mod log;
 mod maintenance;
 mod options;
 mod owner_key;
-mod progress;
 mod reader;
 mod record;
 mod recovery;
 mod staging;
 mod state;
 mod store;
-mod surviving_copy;
-pub mod testing;
-mod unconfirmed;
 mod verify;
 mod worker;
 mod writer;
@@ -44,21 +36,15 @@ pub use backup::{
     BackupOptions, BackupReport, BackupScope, Completeness, LOW_SPACE_PERCENT, RestoreOptions,
     RestoreReport, create_backup, record_backup_time, restore_backup,
 };
-pub use copy::{CopyScope, LedgerCopy};
 pub use disk::{Disk, DiskFile, DiskSpace, FileDisk};
-pub use era::InstalledEra;
 pub use error::StorageError;
 pub use executed_block::{ExecutedBlock, RequestOutcome};
 pub use executor::Executor;
-pub use founding::{NEW_LEDGER_MARKER_NAME, has_new_ledger_marker, prepare_new_ledger};
 pub use identity::Owner;
-pub use ids::LookupCounts;
 pub use maintenance::{Maintenance, RepairError, RepairSource, Retention, ScrubStep};
 pub use options::StoreOptions;
-pub use progress::ProgressReporter;
 pub use reader::{HistoryPage, Reader};
 pub use store::Store;
-pub use surviving_copy::SurvivingCopy;
 pub use verify::{
     LedgerReport, VerifyError, VerifyOptions, verify_ledger, verify_ledger_directory,
 };

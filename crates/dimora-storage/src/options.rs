@@ -2,11 +2,8 @@
 
 use std::sync::Arc;
 
-use dimora_types::hash_value;
-
 use crate::disk::Disk;
 use crate::identity::Owner;
-use crate::progress::ProgressReporter;
 
 #[derive(Clone)]
 pub struct StoreOptions {
@@ -25,30 +22,14 @@ pub struct StoreOptions {
     /// The id index writes a run at the first checkpoint after this many records. Until then they
     /// take 13 bytes of memory each, and a restart reads them from the id log.
     pub id_memtable_record_count: u64,
-    /// Memory for the filters of the newest ids, at 2.7 bytes each. Older ids take about 1 byte each.
+    /// Memory for the id index's filters, at 2.7 bytes per id. Older filters are read from disk.
     pub id_filter_bytes: u64,
     /// A start verifies the newest index runs up to this size. Damage elsewhere is found on use.
     pub startup_verification_bytes: u64,
-    /// Follows a rebuild of the id index, and a restore.
-    pub progress: ProgressReporter,
     /// Where archived segments are.
     pub archive: Option<Arc<dyn Disk>>,
     /// The node that opens the directory. Without one, any node's directory opens.
     pub owner: Option<Owner>,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) enum SecretUse {
-    IdIndex = 1,
-    History = 2,
-}
-
-impl StoreOptions {
-    /// A backup holds the history's secret, so that must reveal neither the seed nor another secret.
-    pub(crate) fn derive_secret(&self, purpose: SecretUse) -> u128 {
-        let digest = hash_value("dimora/storage-secret/1", &(self.seed, purpose as u8));
-        u128::from_le_bytes(std::array::from_fn(|index| digest.0[index]))
-    }
 }
 
 impl Default for StoreOptions {
@@ -62,8 +43,7 @@ impl Default for StoreOptions {
             // With the checkpoint interval that crosses it, this fits a table of 2^21 slots.
             id_memtable_record_count: 1_100_000,
             id_filter_bytes: 96 << 20,
-            startup_verification_bytes: 64 << 20,
-            progress: ProgressReporter::default(),
+            startup_verification_bytes: 512 << 20,
             archive: None,
             owner: None,
         }

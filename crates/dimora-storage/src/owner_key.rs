@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dimora_ledger::Ledger;
-use dimora_types::{AdminAction, Block, ClusterFile, Directory, Height, NodeId, Operation};
+use dimora_types::{AdminAction, Block, ClusterFile, Directory, NodeId, Operation};
 
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
@@ -33,7 +33,7 @@ impl Owner {
         let ledger = match tolerate_damage(read_checkpoint(directory))? {
             None => return Ok(()),
             Some(None) => Ledger::new(cluster),
-            Some(Some(checkpoint)) => Ledger::decode_own_snapshot(cluster, &checkpoint.ledger)?,
+            Some(Some(checkpoint)) => Ledger::decode_snapshot(cluster, &checkpoint.ledger)?,
         };
         let result = self.check_key(cluster, ledger.directory());
         // From format 2 on, a node that executes the replacement of its key writes a checkpoint.
@@ -60,7 +60,7 @@ fn replay_key_changes(
 ) -> Result<Arc<Directory>, VerifyError> {
     let log = Arc::new(LogReader::open(directory.clone(), None)?);
     log.activate_last_segment()?;
-    for height in Height::iter_range(ledger.height() + 1..=log.get_last_height()).rev() {
+    for height in (ledger.height() + 1..=log.get_last_height()).rev() {
         if has_key_command(&log.read_block(height)?, node) {
             let state = StoredState::read(directory, cluster)?;
             let mut replay =

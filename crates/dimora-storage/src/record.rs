@@ -10,7 +10,6 @@
 //! and a bank cannot craft a payment reference that recovery mistakes for a record.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -41,8 +40,6 @@ pub(crate) enum RecordKind {
     IndexEntries = 8,
     IdPage = 9,
     Sender = 10,
-    /// Journal records that supersede all earlier ones.
-    JournalCompaction = 16,
 }
 
 /// A payload that is written without a length prefix.
@@ -179,10 +176,6 @@ impl RecordFile {
 
     pub fn release_cache(&self) {
         self.file.release_cache();
-    }
-
-    pub fn prefetch(&self, offsets: Range<u64>) {
-        self.file.prefetch(offsets);
     }
 
     pub fn disable_read_ahead(&self) {

@@ -45,7 +45,7 @@ pub(crate) fn recover(
     let height = executor.ledger().height();
     if height + 1 < log.get_first_height() {
         tracing::warn!(
-            %height,
+            height,
             "the checkpoint is lost and the log is pruned, so the node needs every later block from \
              a peer; if all peers prune, restore a snapshot with `dimora backup restore`"
         );
@@ -64,7 +64,7 @@ pub(crate) fn recover(
     };
     // The first start creates the journal before the log, and may have stopped between the two.
     let is_new = newest_height.is_none()
-        && height == Height(0)
+        && height == 0
         && match &content {
             Some(content) => content.sequences.journal == 0,
             None => !has_journal,

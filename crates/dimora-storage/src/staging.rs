@@ -12,10 +12,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::directory::DataDirectory;
 use crate::disk::{Disk, DiskFile};
 use crate::error::Result;
-use crate::format::is_managed_file;
 
 pub(crate) const STAGED_PREFIX: &str = "staged-";
-pub(crate) const COMMIT_NAME: &str = "staged.commit";
+const COMMIT_NAME: &str = "staged.commit";
 
 /// The old files that a commit takes away. A staged file replaces one of its name in any case.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -34,7 +33,7 @@ impl Staging {
     /// Completes or discards the work of an interrupted predecessor.
     pub fn finish_interrupted(target: &DataDirectory) -> Result<()> {
         finish_commit(target)?;
-        target.with_prefix(STAGED_PREFIX).remove_managed_files()
+        target.with_prefix(STAGED_PREFIX).remove_all_files()
     }
 
     pub fn begin(target: &DataDirectory) -> Result<Self> {
@@ -55,7 +54,7 @@ impl Drop for Staging {
     fn drop(&mut self) {
         // If the disk fails here too, the next `begin` removes the rest.
         if matches!(self.target.contains_file(COMMIT_NAME), Ok(false)) {
-            let _ = self.files.remove_managed_files();
+            let _ = self.files.remove_all_files();
             let _ = self.target.remove_file(&format!("{COMMIT_NAME}.tmp"));
         }
     }
@@ -77,7 +76,7 @@ fn finish_commit(target: &DataDirectory) -> Result<()> {
     // From here on those names may belong to new files.
     target.sync()?;
     target.write_value(COMMIT_NAME, &RetiredFiles::default())?;
-    for name in target.with_prefix(STAGED_PREFIX).list_managed_files()? {
+    for name in target.with_prefix(STAGED_PREFIX).list_files()? {
         target.rename_file(&format!("{STAGED_PREFIX}{name}"), &name)?;
     }
     target.remove_file(COMMIT_NAME)?;
@@ -100,12 +99,7 @@ pub(crate) fn open_committed(directory: &DataDirectory) -> Result<DataDirectory>
 
 /// Returns true for a file of a staging that has not been committed.
 pub(crate) fn is_uncommitted(name: &str) -> bool {
-    parse_staged_name(name).is_some() || (name.starts_with(COMMIT_NAME) && is_managed_file(name))
-}
-
-/// Returns the name that the staged file `name` has after the commit.
-fn parse_staged_name(name: &str) -> Option<&str> {
-    (name.strip_prefix(STAGED_PREFIX)).filter(|name| is_managed_file(name))
+    name.starts_with(STAGED_PREFIX) || name.starts_with(COMMIT_NAME)
 }
 
 struct CommittedView {
@@ -128,7 +122,7 @@ impl Disk for CommittedView {
         let mut names = self.disk.list_files()?;
         names.retain(|name| !self.hidden_names.contains(name) && !name.ends_with(".tmp"));
         for name in &mut names {
-            *name = parse_staged_name(name).unwrap_or(name).to_owned();
+            *name = name.trim_start_matches(STAGED_PREFIX).to_owned();
         }
         names.sort_unstable();
         names.dedup();

@@ -8,12 +8,10 @@ use dimora_types::{ClusterFile, RecoveredState};
 use crate::backup::restore_in_place;
 use crate::directory::DataDirectory;
 use crate::disk::{Disk, FileDisk};
-use crate::era::enter_era;
 use crate::error::{IoContext, Result, StorageError};
 use crate::executor::Executor;
 use crate::headers::HeaderStore;
 use crate::identity::{Origin, Purpose, inspect_archive, inspect_directory, write_identity};
-use crate::ids::IdPrefetcher;
 use crate::log::{ArchiveList, LogReader};
 use crate::maintenance::REBUILD_PREFIX;
 use crate::options::StoreOptions;
@@ -21,7 +19,6 @@ use crate::reader::{Reader, StoreSettings};
 use crate::recovery::recover;
 use crate::staging::{Staging, open_committed};
 use crate::state::StateSource;
-use crate::unconfirmed::UnconfirmedHeights;
 use crate::verify::VerifyError;
 use crate::writer::LogWriter;
 
@@ -39,9 +36,6 @@ impl Store {
     pub fn open(disk: Arc<dyn Disk>, cluster: &ClusterFile, options: StoreOptions) -> Result<Self> {
         let directory = DataDirectory::new(disk, *cluster.cluster_id(), options.seed);
         claim_directories(&directory, cluster, &options)?;
-        if options.owner.is_some() {
-            enter_era(&directory, cluster)?;
-        }
         let mut log = LogReader::open(directory.clone(), options.archive.clone())?;
         log.exclude_unchecked_segments()?;
         let log = Arc::new(log);
@@ -50,13 +44,9 @@ impl Store {
             // A process that crashed may have renamed a file without syncing the directory.
             directory.sync()?;
         }
-        directory
-            .with_prefix(REBUILD_PREFIX)
-            .remove_managed_files()?;
+        directory.with_prefix(REBUILD_PREFIX).remove_all_files()?;
         let headers = Arc::new(HeaderStore::new(directory.clone()));
         let source = StateSource::open(directory, cluster, &options)?;
-        let id_view = source.id_view.clone();
-        let prefetcher = (options.uses_threads).then(|| IdPrefetcher::start(id_view.clone()));
         let mut executor = Executor::open(log.clone(), source)?;
         executor.headers = Some(headers.clone());
         let (files, recovered) = recover(&log, &mut executor)?;
@@ -66,14 +56,10 @@ impl Store {
         }
         let ledger_cluster = cluster.with_newer_nodes(executor.ledger().directory().nodes());
         name_directories(log.list_directories(), &ledger_cluster, &options)?;
-        let unconfirmed = UnconfirmedHeights::open(log.directory.clone(), log.get_last_height())?;
         let reader = Reader {
             log: log.clone(),
-            id_view,
             state: executor.readable_state().clone(),
             headers,
-            unconfirmed: Arc::new(unconfirmed),
-            damaged_ranges: Arc::default(),
             last_backup_time: Arc::default(),
             settings: Arc::new(StoreSettings {
                 cluster: cluster.clone(),
@@ -81,7 +67,7 @@ impl Store {
             }),
         };
         Ok(Self {
-            writer: LogWriter::new(log, files, &options, prefetcher.transpose()?)?,
+            writer: LogWriter::new(log, files, &options)?,
             executor,
             reader,
             recovered,

@@ -7,18 +7,14 @@ use dimora_types::{BlockCertificate, GroupCommit};
 
 use crate::commit::Sequences;
 use crate::error::{Result, StorageError};
-use crate::ids::IdPrefetcher;
 use crate::journal::Journal;
 use crate::log::{LogAppender, LogReader};
 use crate::options::StoreOptions;
 use crate::recovery::{DAMAGE_MARKER_NAME, LOG_DAMAGE_MARKER_NAME, RecoveredFiles};
-use crate::worker::{DiskJob, JobHandle, Worker};
+use crate::worker::Worker;
 
 /// Certificates wait for the next write to the log. At this limit they cause one.
 const MAX_UNWRITTEN_CERTIFICATE_COUNT: usize = 256;
-
-/// A group commit syncs the log and the journal, and in a rotation its spare and the directory.
-const MAX_CONCURRENT_SYNC_COUNT: usize = 4;
 
 /// The only writer of the log and the journal.
 pub struct LogWriter {
@@ -31,8 +27,7 @@ pub struct LogWriter {
     has_damage_marker: bool,
     /// After a failed write or sync, the content of the files is unknown.
     has_failed: bool,
-    prefetcher: Option<IdPrefetcher>,
-    sync_workers: Vec<Worker>,
+    sync_worker: Worker,
 }
 
 impl LogWriter {
@@ -40,7 +35,6 @@ impl LogWriter {
         log: Arc<LogReader>,
         files: RecoveredFiles,
         options: &StoreOptions,
-        prefetcher: Option<IdPrefetcher>,
     ) -> Result<Self> {
         Ok(Self {
             log,
@@ -54,10 +48,7 @@ impl LogWriter {
             segment_bytes: options.segment_bytes,
             has_damage_marker: files.has_damage_marker,
             has_failed: false,
-            prefetcher,
-            sync_workers: (1..MAX_CONCURRENT_SYNC_COUNT)
-                .map(|_| Worker::start("storage-sync", options.uses_threads))
-                .collect::<Result<_>>()?,
+            sync_worker: Worker::start("storage-sync", options.uses_threads)?,
         })
     }
 
@@ -66,9 +57,6 @@ impl LogWriter {
     ///
     /// After one error, every later call fails.
     pub fn commit(&mut self, group: &GroupCommit) -> Result<()> {
-        if let Some(prefetcher) = &self.prefetcher {
-            prefetcher.announce_batches(&group.batches);
-        }
         self.write_guarded(group, false)
     }
 
@@ -95,41 +83,25 @@ impl LogWriter {
             .max(self.sequences.journal)
             .saturating_add(1);
         let writes_log = self.encode_log_records(group, is_final)?;
-        // Neither an old format nor the empty journal after a loss may outlive its compaction.
-        let replaces_file =
-            group.replaces_journal && (self.has_damage_marker || self.journal.has_old_version());
-        let appends_journal = !replaces_file
-            && (is_final || group.replaces_journal || !group.journal_records.is_empty());
-        let mut jobs: Vec<DiskJob> = Vec::new();
+        let appends_journal =
+            is_final || (!group.replaces_journal && !group.journal_records.is_empty());
         if writes_log || appends_journal {
             self.journal.cut_orphan()?;
         }
         if writes_log {
             self.sequences.log = sequence;
             self.appender.commits.write_commit(self.sequences)?;
-            let commits = &mut self.appender.commits;
-            if is_final {
-                commits.file.set_size(commits.written_bytes())?;
-            } else {
-                commits.preallocate(self.segment_bytes)?;
-            }
-            let file = commits.file.clone();
-            jobs.push(Box::new(move || file.sync()));
         }
         if appends_journal {
             self.sequences.journal = sequence;
-            jobs.extend(self.journal.append(
-                &self.log.directory,
-                &group.journal_records,
-                group.replaces_journal,
-                self.sequences,
-            )?);
+            self.journal
+                .append(&group.journal_records, self.sequences)?;
         }
-        self.run_concurrently(jobs)?;
+        self.sync_files(writes_log, appends_journal)?;
         if writes_log {
             self.log.add_offsets(self.appender.take_new_offsets());
         }
-        if replaces_file {
+        if group.replaces_journal {
             self.sequences.journal = sequence;
             self.replace_journal(&group.journal_records)?;
         }
@@ -168,16 +140,19 @@ impl LogWriter {
         Ok(writes_log)
     }
 
-    /// Makes a group commit wait for one sync, however many files it writes.
-    fn run_concurrently(&self, jobs: Vec<DiskJob>) -> Result<()> {
-        assert!(jobs.len() <= MAX_CONCURRENT_SYNC_COUNT);
-        let mut jobs = jobs.into_iter();
-        let first_job = jobs.next();
-        let handles: Vec<_> = (jobs.zip(&self.sync_workers))
-            .map(|(job, worker)| worker.submit(job))
-            .collect();
-        let result = first_job.map_or(Ok(()), |job| job());
-        result.and(handles.iter().try_for_each(JobHandle::wait_for_result))
+    /// Syncs two files at the same time, so that a group commit waits for one sync, not two.
+    fn sync_files(&self, syncs_log: bool, syncs_journal: bool) -> Result<()> {
+        let (log, journal) = (&self.appender.commits.file, &self.journal.commits.file);
+        match (syncs_log, syncs_journal) {
+            (true, true) => {
+                let journal = journal.clone();
+                let journal_sync = self.sync_worker.submit(move || journal.sync());
+                log.sync().and(journal_sync.wait_for_result())
+            }
+            (true, false) => log.sync(),
+            (false, true) => journal.sync(),
+            (false, false) => Ok(()),
+        }
     }
 
     fn replace_journal(&mut self, records: &[Vec<u8>]) -> Result<()> {

@@ -1,6 +1,6 @@
 //! The clock of a run: the host's monotonic clock, so that all its processes agree on the time.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::time::{ClockId, clock_gettime};
@@ -21,18 +21,6 @@ impl RunClock {
         Self {
             origin_us: read_monotonic_us() + delay.as_micros() as u64,
         }
-    }
-
-    /// Returns a clock that starts when the wall clock reads `time`, or `None` if that has passed.
-    pub fn start_at(time: SystemTime) -> Option<Self> {
-        Some(Self::start_after(
-            time.duration_since(SystemTime::now()).ok()?,
-        ))
-    }
-
-    /// Returns when the clock reads `time`, or the present if that has passed.
-    pub fn get_instant(self, time: Duration) -> Instant {
-        Instant::now() + self.get_remaining(time)
     }
 
     pub fn get_elapsed_us(self) -> u64 {

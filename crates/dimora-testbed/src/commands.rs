@@ -7,17 +7,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use dimora_types::Digest;
 use tempfile::TempDir;
 
 use crate::deployment::{BankOffset, Deployment};
-use crate::local::{Layout, LocalCluster};
-use crate::network::enter_namespace;
+use crate::local::LocalCluster;
 use crate::progress::{Progress, RunObserver};
 use crate::remote::RemoteCluster;
 use crate::report::{FiredEvent, render_html};
 use crate::runner::{ClusterUnderTest, run_scenario};
-use crate::scenario::{Scenario, Transport};
+use crate::scenario::Scenario;
 
 #[derive(Args)]
 pub struct RunArguments {
@@ -43,41 +41,15 @@ pub struct RunArguments {
     /// With --attach: the id of the scenario's first bank, so that several machines can play banks
     #[arg(long, value_name = "ID", requires = "attach")]
     first_bank: Option<NonZeroU32>,
-    /// Forwards real packets, as a scenario with loss always does. It needs user namespaces
-    #[arg(long, conflicts_with = "attach")]
-    packets: bool,
-    #[command(flatten)]
-    options: ScenarioOptions,
+    /// Multiplies every rate in the scenario, such as by 0.05 on a small machine
+    #[arg(long, default_value_t = 1.0)]
+    load_factor: f64,
     /// Prints the report as JSON instead of text
     #[arg(long)]
     json: bool,
     /// Prints no progress to standard error
     #[arg(long)]
     quiet: bool,
-}
-
-#[derive(Args)]
-pub struct ScenarioOptions {
-    /// Multiplies every rate in the scenario, such as by 0.05 on a small machine
-    #[arg(long, default_value_t = 1.0)]
-    load_factor: f64,
-    /// Replaces the scenario's cluster.peer_transport
-    #[arg(long, value_enum)]
-    peer_transport: Option<Transport>,
-}
-
-impl ScenarioOptions {
-    pub fn read_scenario(&self, path: &Path) -> Result<Scenario> {
-        let load_factor = self.load_factor;
-        ensure!(
-            load_factor > 0.0 && load_factor <= 1000.0,
-            "--load-factor is {load_factor}, expected in (0, 1000]"
-        );
-        let mut scenario = read_scenario(path)?;
-        scenario.load_factor = load_factor;
-        scenario.cluster.peer_transport = self.peer_transport.or(scenario.cluster.peer_transport);
-        Ok(scenario)
-    }
 }
 
 #[derive(Args)]
@@ -91,8 +63,8 @@ pub struct PrepareArguments {
     addresses: Vec<String>,
 }
 
-pub struct ProgressPrinter {
-    pub is_quiet: bool,
+struct ProgressPrinter {
+    is_quiet: bool,
 }
 
 impl RunObserver for ProgressPrinter {
@@ -121,11 +93,8 @@ fn read_scenario(path: &Path) -> Result<Scenario> {
     Scenario::parse(&text).with_context(|| format!("invalid scenario {}", path.display()))
 }
 
-/// Without `parent`, the directory is in `$TMPDIR`.
-pub fn create_temporary_directory(parent: Option<&Path>) -> Result<TempDir> {
-    let parent = parent.map_or_else(std::env::temp_dir, Path::to_owned);
-    TempDir::with_prefix_in("dimora-testbed-", parent)
-        .context("cannot create a temporary directory")
+pub fn create_temporary_directory() -> Result<TempDir> {
+    TempDir::with_prefix("dimora-testbed-").context("cannot create a temporary directory")
 }
 
 /// Output files are created before the run, so that a wrong path does not waste it.
@@ -148,22 +117,20 @@ fn write_output(
 
 /// Returns true if the run had no violation.
 pub fn run_file(arguments: &RunArguments) -> Result<bool> {
-    let scenario = arguments.options.read_scenario(&arguments.scenario)?;
-    let uses_packets = arguments.packets || scenario.needs_packets();
-    if uses_packets && arguments.attach.is_none() {
-        enter_namespace().context(
-            "loss, reordering and --packets need a network namespace, and this host gives none",
-        )?;
-    }
+    let load_factor = arguments.load_factor;
+    ensure!(
+        load_factor > 0.0 && load_factor <= 1000.0,
+        "--load-factor is {load_factor}, expected in (0, 1000]"
+    );
+    let scenario = Scenario {
+        load_factor,
+        ..read_scenario(&arguments.scenario)?
+    };
     let [report_file, history_file, html_file] =
         [&arguments.report, &arguments.history, &arguments.html].map(create_output);
     let (report_file, history_file, html_file) = (report_file?, history_file?, html_file?);
 
     let temporary_directory;
-    let start_cluster = |directory: &Path| {
-        let layout = Layout::place_on_this_host(&scenario, uses_packets)?;
-        LocalCluster::start(&scenario, directory, layout)
-    };
     let mut cluster: Box<dyn ClusterUnderTest> = match (&arguments.attach, &arguments.dir) {
         (Some(directory), _) => Box::new(RemoteCluster::attach(
             &scenario,
@@ -171,10 +138,10 @@ pub fn run_file(arguments: &RunArguments) -> Result<bool> {
             arguments.region,
             BankOffset(arguments.first_bank.map_or(0, |id| id.get() - 1)),
         )?),
-        (None, Some(directory)) => Box::new(start_cluster(directory)?),
+        (None, Some(directory)) => Box::new(LocalCluster::start(&scenario, directory)?),
         (None, None) => {
-            temporary_directory = create_temporary_directory(None)?;
-            Box::new(start_cluster(temporary_directory.path())?)
+            temporary_directory = create_temporary_directory()?;
+            Box::new(LocalCluster::start(&scenario, temporary_directory.path())?)
         }
     };
     let (report, history) = run_scenario(
@@ -209,14 +176,7 @@ pub fn run_file(arguments: &RunArguments) -> Result<bool> {
 
 pub fn prepare_cluster(arguments: &PrepareArguments) -> Result<()> {
     let scenario = read_scenario(&arguments.scenario)?;
-    let key_seed = Digest(rand::random());
-    Deployment::create(
-        &arguments.dir,
-        &scenario,
-        &arguments.addresses,
-        &key_seed,
-        |_, _| None,
-    )?;
+    Deployment::create(&arguments.dir, &scenario, &arguments.addresses, |_, _| None)?;
     let (directory, path) = (arguments.dir.display(), arguments.scenario.display());
     println!("Copy {directory}/node-N to the machine of node N, and run there:");
     println!("  dimora node run --config node-N/node.toml");

@@ -10,7 +10,7 @@ use dimora_watchdog::{explain_verdict, verify_evidence};
 
 use crate::audit::fetch_evidence;
 use crate::commands::create_temporary_directory;
-use crate::local::{Layout, LocalCluster};
+use crate::local::LocalCluster;
 use crate::progress::{Progress, RunObserver};
 use crate::report::FiredEvent;
 use crate::runner::{ClusterUnderTest, run_scenario};
@@ -106,9 +106,8 @@ pub fn run_demo() -> Result<bool> {
     println!(
         "{bank_count} banks send {transfers_per_s} signed transfers per second, to fit {core_count} cores.\n"
     );
-    let directory = create_temporary_directory(None)?;
-    let layout = Layout::place_on_this_host(&scenario, false)?;
-    let mut cluster = LocalCluster::start(&scenario, directory.path(), layout)?;
+    let directory = create_temporary_directory()?;
+    let mut cluster = LocalCluster::start(&scenario, directory.path())?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .enable_all()

@@ -11,11 +11,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_ledger::testing::IdPreload;
-use dimora_types::files::{read_cluster_file, read_key_file};
 use dimora_types::{
-    Amount, BankId, BankSpec, ClusterFile, ClusterSpec, Currency, Digest, Money, NodeSpec,
-    OperatorSet, SecretKey, hash_value,
+    Amount, BankId, BankSpec, ClusterFile, ClusterSpec, Currency, Money, NodeSpec, OperatorSet,
+    PublicKey, SecretKey,
 };
 
 use crate::scenario::Scenario;
@@ -42,8 +40,10 @@ pub struct Deployment {
     pub bank_offset: BankOffset,
     pub directory: PathBuf,
     pub cluster: ClusterFile,
-    /// The ids with which the nodes start.
-    pub preload: Option<IdPreload>,
+}
+
+fn read_text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Creates a file that only its owner can read, and the directories above it.
@@ -60,49 +60,14 @@ fn create_file(path: &Path, text: &str) -> Result<()> {
     create().with_context(|| format!("cannot create {}", path.display()))
 }
 
-/// `owner` is "node", "bank" or "operator".
-fn derive_key(seed: &Digest, owner: &str, number: usize) -> SecretKey {
-    SecretKey::from_seed(hash_value("dimora-testbed key", &(seed, owner, number)).0)
-}
-
-pub fn build_cluster_file(
-    scenario: &Scenario,
-    addresses: &[String],
-    key_seed: &Digest,
-) -> Result<ClusterFile> {
-    let (address_count, node_count) = (addresses.len(), scenario.node_count());
-    ensure!(
-        address_count == node_count,
-        "got {address_count} addresses for {node_count} nodes"
-    );
-    let build_node = |(index, region): (usize, usize)| NodeSpec {
-        public_key: derive_key(key_seed, "node", index).public_key(),
-        address: addresses[index].clone(),
-        region: Deployment::format_region(region),
-    };
-    let regions = scenario.get_network().get_node_regions();
-    let nodes = regions.into_iter().enumerate().map(build_node).collect();
-    let mut banks = Vec::new();
-    for rank in scenario.banks.all_ranks().to_range() {
-        let public_key = derive_key(key_seed, "bank", rank as usize).public_key();
-        let balances = vec![Money {
-            amount: Amount(scenario.banks.get_opening_balance(rank)),
-            currency: Currency::EUR,
-        }];
-        banks.push(BankSpec::new(
-            format!("bank-{rank}").parse()?,
-            public_key,
-            balances,
-        ));
-    }
-    let keys = vec![derive_key(key_seed, "operator", 0).public_key()];
-    let mut spec = ClusterSpec::new("testbed", nodes, banks, OperatorSet { threshold: 1, keys });
-    spec.id_window_s = (scenario.cluster.id_window_s).map_or(spec.id_window_s, Into::into);
-    Ok(ClusterFile::new(spec)?)
+fn create_key(path: &Path) -> Result<PublicKey> {
+    let key = SecretKey::generate();
+    create_file(path, &key.to_text())?;
+    Ok(key.public_key())
 }
 
 fn read_key(path: &Path) -> Result<SecretKey> {
-    Ok(read_key_file(path)?.key)
+    SecretKey::from_text(&read_text(path)?).with_context(|| format!("invalid {}", path.display()))
 }
 
 fn get_bank_key_path(directory: &Path, bank: BankId) -> PathBuf {
@@ -114,13 +79,12 @@ impl Deployment {
         format!("region-{region}")
     }
 
-    /// Writes the configuration, and the keys of `key_seed`. Banks reach node `i` at `addresses[i]`, and node `j`
+    /// Writes fresh keys and configuration. Banks reach node `i` at `addresses[i]`, and node `j`
     /// reaches it at `get_route(j, i)` if that is set.
     pub fn create(
         directory: &Path,
         scenario: &Scenario,
         addresses: &[String],
-        key_seed: &Digest,
         get_route: impl Fn(usize, usize) -> Option<String>,
     ) -> Result<Self> {
         ensure!(
@@ -128,29 +92,58 @@ impl Deployment {
             "directory {} is not empty",
             directory.display()
         );
+        let (address_count, node_count) = (addresses.len(), scenario.node_count());
+        ensure!(
+            address_count == node_count,
+            "got {address_count} addresses for {node_count} nodes"
+        );
+        let directory = std::path::absolute(directory)?;
+        let mut nodes = Vec::new();
+        for (index, region) in scenario
+            .get_network()
+            .get_node_regions()
+            .into_iter()
+            .enumerate()
+        {
+            let public_key = create_key(&directory.join(format!("node-{index}/node.key")))?;
+            let (address, region) = (addresses[index].clone(), Self::format_region(region));
+            nodes.push(NodeSpec {
+                public_key,
+                address,
+                region,
+            });
+        }
+        let mut banks = Vec::new();
+        for rank in scenario.banks.all_ranks().to_range() {
+            let public_key = create_key(&get_bank_key_path(&directory, BankId(rank)))?;
+            let amount = Amount(scenario.banks.get_opening_balance(rank));
+            let balances = vec![Money {
+                amount,
+                currency: Currency::EUR,
+            }];
+            banks.push(BankSpec::new(
+                format!("bank-{rank}").parse()?,
+                public_key,
+                balances,
+            ));
+        }
+        let keys = vec![create_key(&directory.join("operators/operator-0.key"))?];
+        let mut spec =
+            ClusterSpec::new("testbed", nodes, banks, OperatorSet { threshold: 1, keys });
+        spec.id_window_s = scenario
+            .cluster
+            .id_window_s
+            .map_or(spec.id_window_s, Into::into);
         let deployment = Self {
             bank_offset: BankOffset::default(),
-            directory: std::path::absolute(directory)?,
-            cluster: build_cluster_file(scenario, addresses, key_seed)?,
-            preload: None,
+            directory,
+            cluster: ClusterFile::new(spec)?,
         };
-        let write_key = |path: PathBuf, owner, number| {
-            create_file(&path, &derive_key(key_seed, owner, number).to_text())
-        };
-        write_key(directory.join("operators/operator-0.key"), "operator", 0)?;
-        for rank in scenario.banks.all_ranks().to_range() {
-            write_key(
-                get_bank_key_path(directory, BankId(rank)),
-                "bank",
-                rank as usize,
-            )?;
-        }
         create_file(
             &deployment.directory.join(CLUSTER_FILE_NAME),
             &deployment.cluster.to_toml(),
         )?;
-        for index in 0..scenario.node_count() {
-            write_key(deployment.get_node_path(index, "node.key"), "node", index)?;
+        for index in 0..node_count {
             deployment.write_node_files(scenario, index, |target| get_route(index, target))?;
         }
         Ok(deployment)
@@ -175,37 +168,24 @@ impl Deployment {
             key_file = "node.key"
             data_directory = "data"
         };
-        if let Some(transport) = scenario.cluster.peer_transport {
-            config.insert(
-                "peer_transport".to_owned(),
-                toml::Value::try_from(transport)?,
-            );
-        }
-        let mut storage = toml::Table::new();
         if let Some(mib) = scenario.cluster.pruned_log_mib {
-            storage.extend(toml::toml! {
+            config.extend(toml::toml! {
+                [storage]
                 prune = true
                 local_log_mib = mib
             });
         }
-        if let Some(interval_s) = scenario.cluster.scrub_interval_s {
-            storage.insert("scrub_interval_s".to_owned(), interval_s.get().into());
-        }
-        if !storage.is_empty() {
-            config.insert("storage".to_owned(), storage.into());
-        }
-        dimora_storage::prepare_new_ledger(&self.get_node_path(index, "data"))?;
         create_file(&self.get_node_path(index, "node.toml"), &config.to_string())
     }
 
     pub fn open(directory: &Path, bank_offset: BankOffset) -> Result<Self> {
         let path = directory.join(CLUSTER_FILE_NAME);
-        let cluster = read_cluster_file(&path)?;
+        let cluster = ClusterFile::from_toml(&read_text(&path)?);
+        let cluster = cluster.with_context(|| format!("invalid {}", path.display()))?;
         Ok(Self {
             bank_offset,
             directory: directory.to_owned(),
             cluster,
-            preload: None,
         })
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::history::History;
-use crate::scenario::Action;
+use crate::scenario::{Action, Interval};
 
 /// The end of a span that is still open.
 pub const OPEN_END_US: u64 = u64::MAX;
@@ -98,7 +98,12 @@ impl FaultSpan {
         let Fault::Hostile(Action::Censor { payers, payees, .. }) = &self.fault else {
             return Some(start_us);
         };
-        let held = (history.transfers.iter()).filter(|call| call.is_targeted(*payers, *payees));
+        let contains = |ranks: &Option<Interval>, rank| ranks.is_some_and(|it| it.contains(rank));
+        let held = history.transfers.iter().filter(|call| {
+            payers.or(*payees).is_none()
+                || contains(payers, call.payer.0)
+                || contains(payees, call.payee.0)
+        });
         let pending = held.filter(|call| call.exchange.ended_us > start_us);
         pending
             .map(|call| call.exchange.sent_us.max(start_us))

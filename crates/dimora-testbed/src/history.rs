@@ -11,9 +11,6 @@ use dimora_types::{
     AccountState, BankId, Currency, Digest, Height, Transfer, TransferId, TransferResult,
 };
 
-use crate::histogram::Histogram;
-use crate::scenario::Interval;
-
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct History {
     /// The transfers of one request are adjacent and in order.
@@ -23,10 +20,6 @@ pub struct History {
     pub blocks: BTreeSet<(Height, Digest)>,
     /// When a bank was told that the cluster has no quorum; at most one per generator report.
     pub no_quorum_times_us: Vec<u64>,
-    /// From each submission of a regular request with transfers to its receipt or error.
-    pub attempt_latency: Histogram,
-    /// From the scheduled time of each instant payment until its payer knows the outcome.
-    pub instant_latency: Histogram,
 }
 
 /// One signed request and its fate.
@@ -63,8 +56,6 @@ pub enum Purpose {
     /// A payment's id with a different amount.
     Conflict,
     BadSignature,
-    /// A transfer that is known to be settled: a preloaded one, or an earlier one of the run.
-    OldId,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -131,10 +122,6 @@ impl Purpose {
         matches!(self, Self::Payment | Self::Accept | Self::Reject)
     }
 
-    pub fn is_resolution(self) -> bool {
-        matches!(self, Self::Accept | Self::Reject)
-    }
-
     fn as_str(self) -> &'static str {
         match self {
             Self::Payment => "transfer",
@@ -143,7 +130,6 @@ impl Purpose {
             Self::Replay => "replay",
             Self::Conflict => "conflict",
             Self::BadSignature => "bad_signature",
-            Self::OldId => "old_id",
         }
     }
 }
@@ -165,18 +151,11 @@ impl TransferCall {
         }
     }
 
-    /// Returns true if a `censor` event with these parameters holds the call.
-    pub fn is_targeted(&self, payers: Option<Interval>, payees: Option<Interval>) -> bool {
-        payers.or(payees).is_none()
-            || payers.is_some_and(|it| it.contains(self.payer.0))
-            || payees.is_some_and(|it| it.contains(self.payee.0))
-    }
-
     /// The bank that signed the request.
     pub fn sender(&self) -> BankId {
-        match self.purpose.is_resolution() {
-            true => self.payee,
-            false => self.payer,
+        match self.purpose {
+            Purpose::Accept | Purpose::Reject => self.payee,
+            _ => self.payer,
         }
     }
 }
@@ -186,8 +165,6 @@ impl History {
         self.transfers.append(&mut other.transfers);
         self.reads.append(&mut other.reads);
         self.blocks.extend(other.blocks);
-        self.attempt_latency.merge(&other.attempt_latency);
-        self.instant_latency.merge(&other.instant_latency);
         self.no_quorum_times_us
             .append(&mut other.no_quorum_times_us);
     }

@@ -3,7 +3,6 @@
 //! A run is one process tree. The runner ([`runner`]) fires the events and shapes the links between
 //! nodes. Its children are the nodes ([`node`]) and the load generators ([`load`]). Afterwards
 //! [`audit`] reads the ledger, [`checker`] compares it with the [`history`], and [`report`] sums up.
-//! On separate [`machines`], each has such a tree with its share of the nodes or banks.
 
 mod audit;
 mod checker;
@@ -12,13 +11,10 @@ mod clock;
 mod commands;
 mod demo;
 mod deployment;
-mod duplicates;
 mod fault_log;
-mod histogram;
 mod history;
 mod load;
 mod local;
-mod machines;
 mod network;
 mod node;
 mod process_usage;
@@ -27,7 +23,6 @@ mod remote;
 mod report;
 mod runner;
 mod scenario;
-mod status_poller;
 mod terms;
 
 use std::process::ExitCode;
@@ -55,14 +50,6 @@ enum Command {
         after_help = "Example:\n  dimora-testbed run scenarios/slow-master.toml --report report.json"
     )]
     Run(commands::RunArguments),
-    /// Plays this machine's part in scenarios that run on separate machines
-    #[command(
-        after_help = "Example, on each of the five hosts with its own --index:\n  dimora-testbed machine small.toml --node-hosts a,b,c,d --bank-hosts e --index 0 --start-at 1800000000"
-    )]
-    Machine(machines::MachineArguments),
-    /// Combines the result files of `machine` into a report and a verdict for each scenario
-    #[command(after_help = "Example:\n  dimora-testbed merge results --output reports")]
-    Merge(machines::MergeArguments),
     /// Writes the keys and configuration of a scenario's cluster for separate machines
     #[command(
         after_help = "Example:\n  dimora-testbed prepare small.toml --dir cluster --addresses a:7400,b:7400,c:7400,d:7400"
@@ -79,8 +66,6 @@ fn run_command(command: Command) -> Result<bool> {
     match command {
         Command::Demo => return demo::run_demo(),
         Command::Run(arguments) => return commands::run_file(&arguments),
-        Command::Machine(arguments) => machines::run_machine(&arguments)?,
-        Command::Merge(arguments) => return machines::merge_results(&arguments),
         Command::Prepare(arguments) => commands::prepare_cluster(&arguments)?,
         Command::Node => {
             child::bind_to_parent()?;

@@ -30,7 +30,7 @@ impl fmt::Display for Progress<'_> {
         let requests = (self.calls.iter())
             .filter(|call| call.purpose == Purpose::Payment && call.is_first_in_request);
         let Latency { p50, p99, .. } =
-            Latency::from(&requests.map(|it| it.exchange.latency_us()).collect());
+            Latency::measure(requests.map(|it| it.exchange.latency_us()));
         let (second, count) = (self.second, saved.count());
         write!(
             formatter,

@@ -4,11 +4,13 @@
 //! verified statements, so it checks everything that a bank can see.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use dimora_types::{BankId, Height, ReplicaStatus};
+use dimora_client::{Client, ClientConfig, ClusterContext};
+use dimora_types::{Height, ReplicaStatus};
+use tokio::runtime::Runtime;
 
 use crate::audit::query_ledger;
 use crate::checker::Violations;
@@ -16,24 +18,26 @@ use crate::clock::RunClock;
 use crate::deployment::{BankOffset, Deployment};
 use crate::fault_log::FaultLog;
 use crate::history::AccountSnapshot;
-use crate::load::{BankPlacement, BankRoute};
-use crate::network::{NetworkState, Topology};
+use crate::load::BankPlacement;
+use crate::network::Reachability;
 use crate::report::{ClusterSample, Observations};
 use crate::runner::{Audit, ClusterUnderTest};
 use crate::scenario::{Action, Occurrence, Scenario};
-use crate::status_poller::StatusPoller;
 use crate::terms::ViewLog;
 
 const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct RemoteCluster {
     deployment: Deployment,
     region: Option<usize>,
     is_pruned: bool,
-    poller: StatusPoller,
+    statuses: Receiver<ReplicaStatus>,
     status: Option<(Instant, ReplicaStatus)>,
     clock: Option<RunClock>,
     views: ViewLog,
+    /// Polls the nodes' status.
+    _runtime: Runtime,
 }
 
 impl RemoteCluster {
@@ -54,10 +58,6 @@ impl RemoteCluster {
                 event.kind
             );
         }
-        ensure!(
-            scenario.cluster.preloaded_id_count == 0,
-            "cluster.preloaded_id_count needs nodes that the testbed starts, so not --attach"
-        );
         let deployment = Deployment::open(directory, bank_offset)?;
         let spec = deployment.cluster.spec();
         let last_bank = bank_offset.0 as usize + scenario.banks.count as usize;
@@ -68,16 +68,34 @@ impl RemoteCluster {
             spec.banks.len(),
             scenario.node_count()
         );
-        let poller =
-            StatusPoller::start(&deployment.cluster, deployment.cluster.committee().nodes())?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()?;
+        let context = ClusterContext::new(deployment.cluster.clone());
+        let observer =
+            runtime.block_on(async { Client::new_observer(context, ClientConfig::default()) });
+        let (sender, statuses) = mpsc::channel();
+        for node in deployment.cluster.committee().nodes() {
+            let (observer, sender) = (observer.clone(), sender.clone());
+            runtime.spawn(async move {
+                loop {
+                    if let Ok(status) = observer.get_status(node).await {
+                        let _ = sender.send(status);
+                    }
+                    tokio::time::sleep(STATUS_INTERVAL).await;
+                }
+            });
+        }
         Ok(Self {
             deployment,
             region,
             is_pruned: scenario.cluster.pruned_log_mib.is_some(),
-            poller,
+            statuses,
             status: None,
             clock: None,
             views: ViewLog::default(),
+            _runtime: runtime,
         })
     }
 }
@@ -88,9 +106,9 @@ impl ClusterUnderTest for RemoteCluster {
     }
 
     fn bank_placement(&self) -> BankPlacement {
-        BankPlacement::place_on_this_host(BankRoute::Direct {
+        BankPlacement::Direct {
             region: self.region,
-        })
+        }
     }
 
     fn set_clock(&mut self, clock: RunClock) {
@@ -98,7 +116,7 @@ impl ClusterUnderTest for RemoteCluster {
     }
 
     fn poll_nodes(&mut self) -> Result<()> {
-        while let Some((_, status)) = self.poller.poll_status() {
+        for status in self.statuses.try_iter() {
             self.views
                 .enter_view(status.view, self.clock.map_or(0, RunClock::get_elapsed_us));
             let current = self
@@ -121,12 +139,8 @@ impl ClusterUnderTest for RemoteCluster {
         Ok(())
     }
 
-    fn get_network_state(&self) -> NetworkState {
-        NetworkState::default()
-    }
-
-    fn get_topology(&self) -> Option<Arc<Topology>> {
-        None
+    fn get_reachability(&self) -> Reachability {
+        Reachability::default()
     }
 
     fn get_status(&self) -> Option<&ReplicaStatus> {
@@ -150,10 +164,8 @@ impl ClusterUnderTest for RemoteCluster {
         let mut views = self.views.clone();
         let ledger = query_ledger(
             &self.deployment,
-            &(1..=openings.len() as u32).map(BankId).collect::<Vec<_>>(),
             openings,
             self.is_pruned,
-            None,
             &mut views,
             violations,
         )?;

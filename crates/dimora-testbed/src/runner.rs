@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use dimora_types::{Committee, Height, ReplicaStatus};
+use dimora_types::{Height, ReplicaStatus};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::checker::{LedgerImage, ViolationKind, Violations, check_liveness, check_safety};
@@ -15,12 +15,10 @@ use crate::clock::RunClock;
 use crate::deployment::Deployment;
 use crate::history::{AccountSnapshot, History};
 use crate::load::{BankPlacement, GeneratorPool};
-use crate::network::{NetworkState, Topology};
+use crate::network::Reachability;
 use crate::process_usage::read_process_usage;
 use crate::progress::{Progress, RunObserver};
-use crate::report::{
-    ClusterSample, FiredEvent, LoadSummary, Observations, Report, check_expectations,
-};
+use crate::report::{ClusterSample, FiredEvent, Observations, Report, check_expectations};
 use crate::scenario::{Edge, Occurrence, Scenario};
 use crate::terms::{ViewLog, list_terms};
 
@@ -46,9 +44,7 @@ pub trait ClusterUnderTest {
 
     fn end_event(&mut self, id: usize) -> Result<()>;
 
-    fn get_network_state(&self) -> NetworkState;
-
-    fn get_topology(&self) -> Option<Arc<Topology>>;
+    fn get_reachability(&self) -> Reachability;
 
     /// The newest status of a correct node.
     fn get_status(&self) -> Option<&ReplicaStatus>;
@@ -71,42 +67,12 @@ pub struct Audit {
     pub observations: Observations,
 }
 
-/// Notes the signals that end a run, so that it can clean up first.
-#[derive(Clone)]
-pub struct Interruption(Arc<AtomicBool>);
-
-impl Interruption {
-    pub fn register() -> Result<Self> {
-        let is_interrupted = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM, SIGHUP] {
-            signal_hook::flag::register(signal, is_interrupted.clone())?;
-        }
-        Ok(Self(is_interrupted))
-    }
-
-    fn check_signals(&self) -> Result<()> {
-        ensure!(!self.0.load(Ordering::Relaxed), "interrupted by a signal");
-        Ok(())
-    }
-
-    pub fn sleep_until(&self, time: SystemTime) -> Result<()> {
-        loop {
-            self.check_signals()?;
-            if SystemTime::now() >= time {
-                return Ok(());
-            }
-            thread::sleep(POLL_INTERVAL);
-        }
-    }
-}
-
-pub struct Run<'a, Cluster: ?Sized> {
-    pub cluster: &'a mut Cluster,
-    pub generators: GeneratorPool,
-    interruption: Interruption,
+struct Run<'a> {
+    cluster: &'a mut dyn ClusterUnderTest,
+    generators: GeneratorPool,
+    is_interrupted: Arc<AtomicBool>,
     samples: Vec<ClusterSample>,
     events: Vec<FiredEvent>,
-    testbed_cpu_s: f64,
     /// The ends of events that are still due after the drain, earliest first.
     late_ends: VecDeque<(Instant, usize)>,
 }
@@ -116,91 +82,76 @@ pub fn run_scenario(
     cluster: &mut dyn ClusterUnderTest,
     observer: &mut dyn RunObserver,
 ) -> Result<(Report, History)> {
-    let mut run = Run::start(scenario, cluster, Interruption::register()?, None)?;
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register(signal, is_interrupted.clone())?;
+    }
+    let generators =
+        GeneratorPool::start(scenario, cluster.deployment(), cluster.bank_placement())?;
+    let mut run = Run {
+        cluster,
+        generators,
+        is_interrupted,
+        samples: Vec::new(),
+        events: Vec::new(),
+        late_ends: VecDeque::new(),
+    };
+    let is_ready =
+        |run: &Run| run.generators.is_ready() && run.cluster.list_lagging_nodes(0).is_empty();
     ensure!(
-        run.wait_until(START_TIMEOUT, Run::is_ready)?,
+        run.wait_until(START_TIMEOUT, is_ready)?,
         "the cluster is not ready after {START_TIMEOUT:?}"
     );
-    run.send_load(scenario, RunClock::start_after(START_DELAY), observer)?;
-    run.stop_load()?;
+    let initial_cpu_s = run.read_testbed_cpu_s();
+    run.send_load(scenario, observer)?;
+    let testbed_cpu_s = run.read_testbed_cpu_s() - initial_cpu_s;
+    run.generators.stop_load();
+    ensure!(
+        run.wait_until(START_TIMEOUT, |run| run.generators.is_stopped())?,
+        "a generator does not stop"
+    );
 
     let violations = Violations::default();
-    let (history, openings) = run.generators.take_results();
-    run.check_convergence(&history, CONVERGENCE_TIMEOUT, &violations)?;
-    let observed = run.into_observations();
-    let audit = cluster.audit_ledger(&openings, &violations)?;
+    let height = run
+        .generators
+        .history
+        .blocks
+        .last()
+        .map_or(0, |(height, _)| *height);
+    run.wait_until(CONVERGENCE_TIMEOUT, |run| {
+        run.cluster.list_lagging_nodes(height).is_empty()
+    })?;
+    for node in run.cluster.list_lagging_nodes(height) {
+        let description = format!(
+            "node {node} does not vote or lacks block {height} after {CONVERGENCE_TIMEOUT:?}"
+        );
+        violations.add(ViolationKind::NodeFailure, description);
+    }
+    let (history, openings) = run.generators.into_results();
+    let audit = run.cluster.audit_ledger(&openings, &violations)?;
+    let committee = run.cluster.deployment().cluster.committee();
+    let terms = list_terms(committee, &audit.views, &history);
     check_safety(&history, &audit.ledger, &violations);
+    check_liveness(&history, &terms, &audit.observations.faults, &violations);
     let observations = Observations {
-        samples: observed.samples,
-        events: observed.events,
-        testbed_cpu_s: observed.testbed_cpu_s,
+        samples: run.samples,
+        events: run.events,
+        testbed_cpu_s,
         ..audit.observations
     };
-    let report = evaluate_run(
-        scenario,
-        cluster.deployment().cluster.committee(),
-        &audit.views,
-        (&LoadSummary::new(scenario, &history), &history),
-        observations,
-        &violations,
-    );
+    let mut report = Report::build(scenario, &history, &terms, observations);
+    check_expectations(scenario, &report, &violations);
+    report.violations = violations.list_messages();
     Ok((report, history))
 }
 
-/// Checks P3 to P5 and the scenario's expectations, and returns the report with all `violations`.
-pub fn evaluate_run(
-    scenario: &Scenario,
-    committee: &Committee,
-    views: &ViewLog,
-    (summary, history): (&LoadSummary, &History),
-    observations: Observations,
-    violations: &Violations,
-) -> Report {
-    let terms = list_terms(committee, views, history);
-    check_liveness(history, &terms, &observations.faults, violations);
-    let mut report = Report::build(scenario, summary, history, &terms, observations);
-    check_expectations(scenario, &report, violations);
-    report.violations = violations.list_messages();
-    report
-}
-
-impl<'a, Cluster: ClusterUnderTest + ?Sized> Run<'a, Cluster> {
-    /// Starts to connect the banks. `clock` is set if the start of the load is already fixed.
-    pub fn start(
-        scenario: &Scenario,
-        cluster: &'a mut Cluster,
-        interruption: Interruption,
-        clock: Option<RunClock>,
-    ) -> Result<Self> {
-        let generators = GeneratorPool::start(
-            scenario,
-            cluster.deployment(),
-            cluster.bank_placement(),
-            cluster.get_topology(),
-            clock,
-        )?;
-        Ok(Self {
-            cluster,
-            generators,
-            interruption,
-            samples: Vec::new(),
-            events: Vec::new(),
-            testbed_cpu_s: 0.0,
-            late_ends: VecDeque::new(),
-        })
-    }
-
-    pub fn is_ready(&self) -> bool {
-        self.generators.is_ready()
-            && self
-                .cluster
-                .list_lagging_nodes(Height::default())
-                .is_empty()
-    }
-
+impl Run<'_> {
     fn poll_processes(&mut self) -> Result<()> {
         thread::sleep(POLL_INTERVAL);
-        self.interruption.check_signals()?;
+        ensure!(
+            !self.is_interrupted.load(Ordering::Relaxed),
+            "interrupted by a signal"
+        );
         while let Some((_, id)) = self.late_ends.pop_front_if(|(at, _)| *at <= Instant::now()) {
             self.cluster.end_event(id)?;
         }
@@ -209,56 +160,12 @@ impl<'a, Cluster: ClusterUnderTest + ?Sized> Run<'a, Cluster> {
     }
 
     /// Returns false if `timeout` passes first.
-    pub fn wait_until(
-        &mut self,
-        timeout: Duration,
-        is_done: impl Fn(&Self) -> bool,
-    ) -> Result<bool> {
+    fn wait_until(&mut self, timeout: Duration, is_done: impl Fn(&Self) -> bool) -> Result<bool> {
         let deadline = Instant::now() + timeout;
-        loop {
+        while !is_done(self) && Instant::now() < deadline {
             self.poll_processes()?;
-            if is_done(self) || Instant::now() >= deadline {
-                return Ok(is_done(self));
-            }
         }
-    }
-
-    pub fn stop_load(&mut self) -> Result<()> {
-        self.testbed_cpu_s += self.read_testbed_cpu_s();
-        self.generators.stop_load();
-        ensure!(
-            self.wait_until(START_TIMEOUT, |run| run.generators.is_stopped())?,
-            "a generator does not stop"
-        );
-        Ok(())
-    }
-
-    /// Waits until every healthy node votes and holds every block of `history`.
-    pub fn check_convergence(
-        &mut self,
-        history: &History,
-        timeout: Duration,
-        violations: &Violations,
-    ) -> Result<()> {
-        let height = (history.blocks.last()).map_or(Height::default(), |(height, _)| *height);
-        self.wait_until(timeout, |run| {
-            run.cluster.list_lagging_nodes(height).is_empty()
-        })?;
-        for node in self.cluster.list_lagging_nodes(height) {
-            let description =
-                format!("node {node} does not vote or lacks block {height} after {timeout:.0?}");
-            violations.add(ViolationKind::NodeFailure, description);
-        }
-        Ok(())
-    }
-
-    pub fn into_observations(self) -> Observations {
-        Observations {
-            samples: self.samples,
-            events: self.events,
-            testbed_cpu_s: self.testbed_cpu_s,
-            ..Observations::default()
-        }
+        Ok(is_done(self))
     }
 
     fn read_testbed_cpu_s(&self) -> f64 {
@@ -269,16 +176,10 @@ impl<'a, Cluster: ClusterUnderTest + ?Sized> Run<'a, Cluster> {
     }
 
     /// Returns once every event has started and every request has ended, or after the drain time.
-    pub fn send_load(
-        &mut self,
-        scenario: &Scenario,
-        clock: RunClock,
-        observer: &mut dyn RunObserver,
-    ) -> Result<()> {
-        self.generators.start_load(clock);
-        self.wait_until(clock.get_remaining(Duration::ZERO), |_| false)?;
+    fn send_load(&mut self, scenario: &Scenario, observer: &mut dyn RunObserver) -> Result<()> {
+        let clock = RunClock::start_after(START_DELAY);
         self.cluster.set_clock(clock);
-        self.testbed_cpu_s = -self.read_testbed_cpu_s();
+        self.generators.start_load(clock);
         let (occurrences, steps) = (scenario.list_occurrences(), scenario.list_steps());
         let last_start = occurrences
             .iter()
@@ -286,6 +187,7 @@ impl<'a, Cluster: ClusterUnderTest + ?Sized> Run<'a, Cluster> {
             .fold(scenario.load_duration(), Duration::max);
         let deadline = scenario.load_duration() + scenario.drain_s.as_seconds();
         let (mut steps, mut reported_count) = (steps.into_iter().peekable(), 0);
+        thread::sleep(clock.get_remaining(Duration::ZERO));
         loop {
             let now = Duration::from_micros(clock.get_elapsed_us());
             while let Some(step) = steps.next_if(|step| step.time <= now) {
@@ -302,7 +204,7 @@ impl<'a, Cluster: ClusterUnderTest + ?Sized> Run<'a, Cluster> {
                     self.cluster.end_event(id)?;
                 }
                 self.generators
-                    .set_network_state(self.cluster.get_network_state());
+                    .set_reachability(self.cluster.get_reachability());
             }
             while self.samples.len() < now.as_secs() as usize {
                 self.samples.push(self.cluster.take_sample());
@@ -317,8 +219,9 @@ impl<'a, Cluster: ClusterUnderTest + ?Sized> Run<'a, Cluster> {
             }
             if now >= deadline || now >= last_start && self.generators.is_drained() {
                 let ends = steps.filter(|step| step.edge == Edge::End);
+                let get_due_time = |time| Instant::now() + clock.get_remaining(time);
                 self.late_ends = ends
-                    .map(|it| (clock.get_instant(it.time), it.occurrence_index))
+                    .map(|it| (get_due_time(it.time), it.occurrence_index))
                     .collect();
                 return Ok(());
             }

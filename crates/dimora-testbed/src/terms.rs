@@ -2,14 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{BankId, Committee, Height, Rule, View, ViewEndKind};
 
 use crate::fault_log::FaultLog;
 use crate::history::History;
 
 /// What is known about the end of one view, from the nodes' events and from the ledger.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct ViewEnd {
     pub first_vote_us: Option<u64>,
     /// When the first correct node entered a later view.
@@ -17,12 +16,12 @@ pub struct ViewEnd {
     /// The first block that a later primary proposed.
     pub next_height: Option<Height>,
     pub rule: Option<Rule>,
-    /// The banks that the evidence names, the likeliest target first.
+    /// The banks that the evidence names, worst first.
     pub banks: Vec<BankId>,
 }
 
 /// The master's views as correct nodes have reported them.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct ViewLog {
     /// The view in which the run started.
     pub first: View,
@@ -39,34 +38,6 @@ impl ViewLog {
         while self.current < view {
             self.get_end(self.current).left_at_us = Some(now_us);
             self.current = self.current.next();
-        }
-    }
-
-    /// Notes that the primary of `view` proposed the block at `height`.
-    pub fn add_block(&mut self, height: Height, view: View) {
-        for earlier_view in (0..view.0).rev().map(View) {
-            let next_height = &mut self.get_end(earlier_view).next_height;
-            if next_height.is_some_and(|it| it <= height) {
-                break;
-            }
-            *next_height = Some(height);
-        }
-    }
-
-    /// Adds what another machine saw. Each time is that of the machine that saw it first.
-    pub fn merge(&mut self, other: Self) {
-        fn find_min<T: Ord>(first: Option<T>, second: Option<T>) -> Option<T> {
-            first.into_iter().chain(second).min()
-        }
-        self.current = self.current.max(other.current);
-        for (view, addition) in other.ends {
-            let end = self.get_end(view);
-            end.first_vote_us = find_min(end.first_vote_us, addition.first_vote_us);
-            end.left_at_us = find_min(end.left_at_us, addition.left_at_us);
-            end.next_height = find_min(end.next_height, addition.next_height);
-            if end.rule.is_none() {
-                (end.rule, end.banks) = (addition.rule, addition.banks);
-            }
         }
     }
 

@@ -2,38 +2,30 @@
 
 use std::any::Any;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use dimora_types::{Digest, PublicKey};
 use rustls::ServerConfig;
-use rustls::server::CertificateType;
 use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
 
-use crate::certificate::KeyForm;
 use crate::connector::BoxedStream;
 use crate::error::TransportError;
 use crate::frame::Connection;
 use crate::hello::{Channel, Hello, HelloResponse, Refusal, VersionRange};
-use crate::tcp_options::configure_socket;
-use crate::tls::{HandshakeSigner, PEER_PROTOCOL, build_certificate_config, build_server_config};
+use crate::tls::{HandshakeSigner, PEER_PROTOCOL, build_server_config, parse_key};
 
 #[derive(Clone)]
 pub struct Acceptor {
     cluster_id: Digest,
-    raw_key_tls: Arc<ServerConfig>,
-    certificate_tls: Arc<ServerConfig>,
+    tls: Arc<ServerConfig>,
 }
 
 impl Acceptor {
-    /// Panics if `signer` fails to sign its certificate.
     pub fn new(cluster_id: Digest, signer: Arc<dyn HandshakeSigner>) -> Self {
-        let certificate_tls = build_certificate_config(signer.clone());
         Self {
             cluster_id,
-            raw_key_tls: Arc::new(build_server_config(signer)),
-            certificate_tls: Arc::new(certificate_tls.expect("a node's key is in memory")),
+            tls: build_server_config(signer),
         }
     }
 
@@ -47,8 +39,7 @@ impl Acceptor {
         socket: TcpStream,
         client_turn: impl Future<Output = ()>,
     ) -> Result<Incoming, TransportError> {
-        configure_socket(&socket)?;
-        let local_address = socket.local_addr()?;
+        socket.set_nodelay(true)?;
         let start =
             LazyConfigAcceptor::new(Default::default(), Box::new(socket) as BoxedStream).await?;
         let claims_to_be_node = (start.client_hello().alpn().into_iter().flatten())
@@ -56,13 +47,7 @@ impl Acceptor {
         if !claims_to_be_node {
             client_turn.await;
         }
-        let offered_types = start.client_hello().server_cert_types().unwrap_or_default();
-        let (form, tls) = if offered_types.contains(&CertificateType::RawPublicKey) {
-            (KeyForm::Raw, &self.raw_key_tls)
-        } else {
-            (KeyForm::Certificate, &self.certificate_tls)
-        };
-        let stream = start.into_stream(tls.clone()).await?;
+        let stream = start.into_stream(self.tls.clone()).await?;
         let key_info = stream
             .get_ref()
             .1
@@ -70,7 +55,7 @@ impl Acceptor {
             .and_then(<[_]>::first);
         let key = key_info
             .ok_or(rustls::Error::NoCertificatesPresented)
-            .and_then(|key_info| form.parse_key(key_info))
+            .and_then(|key_info| parse_key(key_info))
             .map_err(io::Error::other)?;
         let mut connection = Connection::new(stream.into());
         let hello: Hello = connection.reader.read_message().await?;
@@ -78,7 +63,6 @@ impl Acceptor {
             Ok(version) => Ok(Incoming {
                 key,
                 channel: hello.channel,
-                local_address,
                 version,
                 connection,
             }),
@@ -101,8 +85,6 @@ pub struct Incoming {
     /// The key whose possession the dialer has proved.
     pub key: PublicKey,
     pub channel: Channel,
-    /// The address at which the dialer has reached this side.
-    pub local_address: SocketAddr,
     version: u16,
     connection: Connection,
 }

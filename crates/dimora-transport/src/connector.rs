@@ -7,7 +7,7 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use tokio::io::{AsyncRead, AsyncWrite, BufReader, DuplexStream, Empty};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -18,28 +18,9 @@ use crate::hello::Channel;
 /// Every address of a host name is dialled within this time, however many drop their packets.
 const DIAL_SPAN: Duration = Duration::from_millis(300);
 
-pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin + Any {
-    /// Returns the socket below the stream, whose options the transport sets and reads.
-    fn get_socket(&self) -> Option<&TcpStream> {
-        None
-    }
-}
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin + Any {}
 
-impl ByteStream for TcpStream {
-    fn get_socket(&self) -> Option<&TcpStream> {
-        Some(self)
-    }
-}
-
-impl ByteStream for BufReader<BoxedStream> {
-    fn get_socket(&self) -> Option<&TcpStream> {
-        self.get_ref().get_socket()
-    }
-}
-
-impl ByteStream for DuplexStream {}
-
-impl ByteStream for Empty {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> ByteStream for T {}
 
 pub type BoxedStream = Box<dyn ByteStream>;
 
@@ -50,7 +31,7 @@ pub trait Connector: Send + Sync + 'static {
     fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a>;
 }
 
-/// Plain TCP. The address is resolved on every attempt.
+/// Plain TCP with Nagle's algorithm disabled. The address is resolved on every attempt.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TcpConnector;
 
@@ -60,7 +41,9 @@ impl Connector for TcpConnector {
             let mut addresses: Vec<_> = lookup_host(&endpoint.address).await?.collect();
             // An address that accepts and then fails the handshake must not win every attempt.
             addresses.shuffle(&mut rand::rng());
-            Ok(Box::new(connect_any(&addresses).await?) as BoxedStream)
+            let stream = connect_any(&addresses).await?;
+            stream.set_nodelay(true)?;
+            Ok(Box::new(stream) as BoxedStream)
         })
     }
 }

@@ -11,7 +11,6 @@ use crate::connector::Connector;
 use crate::error::TransportError;
 use crate::frame::Connection;
 use crate::hello::{Channel, Hello, HelloResponse, VersionRange};
-use crate::tcp_options::{configure_socket, limit_unsent_bytes};
 use crate::tls::{HandshakeSigner, build_client_config};
 
 /// A node to connect to.
@@ -64,10 +63,6 @@ impl Dialer {
         max_frame_bytes: usize,
     ) -> Result<Connection, TransportError> {
         let socket = self.connector.connect(endpoint, channel).await?;
-        if let Some(socket) = socket.get_socket() {
-            configure_socket(socket)?;
-            limit_unsent_bytes(socket, channel)?;
-        }
         let tls = TlsConnector::from(build_client_config(
             self.signer.clone(),
             endpoint.key,

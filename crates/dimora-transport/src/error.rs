@@ -25,12 +25,6 @@ pub enum TransportError {
         frame_bytes: usize,
         max_frame_bytes: usize,
     },
-    #[error("the peer has left over {max_bytes} bytes of messages incomplete")]
-    IncompleteMessages { max_bytes: usize },
-    #[error("over {max_per_s} unauthenticated datagrams per second carry the other end's address")]
-    UnauthenticatedDatagrams { max_per_s: u32 },
-    #[error("the other end has left over {max_count} packets unacknowledged")]
-    UnacknowledgedPackets { max_count: u64 },
     #[error(transparent)]
     Malformed(#[from] DecodeError),
 }

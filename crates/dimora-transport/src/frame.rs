@@ -2,15 +2,10 @@
 //!
 //! The reader refuses a length above its limit, and allocates only for bytes that have arrived.
 
-use std::future::poll_fn;
 use std::io;
-use std::net::TcpStream;
-use std::os::fd::AsFd;
-use std::pin::Pin;
-use std::task::{Context, Poll, ready};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio::io::{AsyncReadExt, AsyncWrite, BufReader, ReadHalf, WriteHalf};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio_rustls::TlsStream;
 
 use crate::connector::BoxedStream;
@@ -85,18 +80,6 @@ impl Connection {
                 socket,
             )))
         })
-    }
-
-    /// Returns a second descriptor of the connection's socket, if it has one. The socket stays open
-    /// until that is dropped too.
-    pub fn clone_socket(self) -> Result<(Self, Option<TcpStream>), TransportError> {
-        let mut descriptor = None;
-        let connection = self.replace_socket(|stream| {
-            let socket = stream.get_socket();
-            descriptor = (socket.map(|it| it.as_fd().try_clone_to_owned())).transpose()?;
-            Ok(stream)
-        })?;
-        Ok((connection, descriptor.map(TcpStream::from)))
     }
 
     /// Replaces the byte stream below TLS.
@@ -242,25 +225,20 @@ impl FrameWriter {
 
     /// Sends every queued frame. After cancellation, the next call continues the same frames.
     pub async fn flush(&mut self) -> Result<(), TransportError> {
-        poll_fn(|context| self.poll_flush(context)).await
-    }
-
-    pub(crate) fn poll_flush(
-        &mut self,
-        context: &mut Context<'_>,
-    ) -> Poll<Result<(), TransportError>> {
-        let mut stream = Pin::new(&mut self.stream);
-        while self.written_bytes < self.buffer.len() {
-            let unwritten = &self.buffer[self.written_bytes..];
-            match ready!(stream.as_mut().poll_write(context, unwritten))? {
-                0 => return Poll::Ready(Err(io::Error::from(io::ErrorKind::WriteZero).into())),
+        while self.queued_bytes() > 0 {
+            match self
+                .stream
+                .write(&self.buffer[self.written_bytes..])
+                .await?
+            {
+                0 => return Err(io::Error::from(io::ErrorKind::WriteZero).into()),
                 accepted_bytes => self.written_bytes += accepted_bytes,
             }
         }
         self.buffer.clear();
         self.buffer.shrink_to(self.retained_bytes);
         self.written_bytes = 0;
-        stream.poll_flush(context).map_err(TransportError::from)
+        Ok(self.stream.flush().await?)
     }
 
     /// Queues `message` and flushes.

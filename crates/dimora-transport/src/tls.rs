@@ -1,8 +1,7 @@
-//! TLS 1.3 in which each side proves possession of an Ed25519 key.
+//! TLS 1.3 in which each side presents a raw Ed25519 public key (RFC 7250).
 //!
-//! The key that signs requests and votes also signs handshakes. They cannot be confused: a
-//! handshake signs at least 130 bytes that start with spaces, a certificate is a longer DER sequence,
-//! and every other signature covers a 32-byte digest.
+//! The key that signs requests and votes also signs handshakes. The two cannot be confused: a
+//! handshake signs at least 130 bytes, and every other signature covers a 32-byte digest.
 //! Session resumption is disabled, so every connection proves possession of the key.
 
 use std::sync::{Arc, LazyLock};
@@ -15,18 +14,18 @@ use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{default_provider, kx_group};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{
-    AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage, ResolvesServerCert,
-};
-use rustls::sign::{CertifiedKey, Signer, SigningKey, SingleCertAndKey};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::sign::{CertifiedKey, Signer, SigningKey};
 use rustls::version::TLS13;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, OtherError,
     PeerIncompatible, ServerConfig, SignatureAlgorithm, SignatureScheme,
 };
 
-use crate::certificate::{KeyForm, create_certificate, encode_key_info};
 use crate::hello::Channel;
+
+/// The DER prefix of an Ed25519 SubjectPublicKeyInfo (RFC 8410). The 32 key bytes follow it.
+const KEY_INFO_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
 /// The ALPN name that a node offers, so that the acceptor can serve it first. It is never selected.
 pub(crate) const PEER_PROTOCOL: &[u8] = b"dimora-peer";
@@ -83,47 +82,42 @@ pub(crate) fn build_client_config(
     Arc::new(config)
 }
 
-pub(crate) fn build_server_config(signer: Arc<dyn HandshakeSigner>) -> ServerConfig {
+pub(crate) fn build_server_config(signer: Arc<dyn HandshakeSigner>) -> Arc<ServerConfig> {
     let resolver = AlwaysResolvesServerRawPublicKeys::new(build_identity(signer));
-    build_server_config_with(KeyForm::Raw, Arc::new(resolver))
-}
-
-/// For clients that offer no raw keys.
-pub(crate) fn build_certificate_config(
-    signer: Arc<dyn HandshakeSigner>,
-) -> Result<ServerConfig, rcgen::Error> {
-    let certificate = create_certificate(&*signer)?;
-    let identity = CertifiedKey::new(vec![certificate], Arc::new(SignerAdapter(signer)));
-    let resolver = Arc::new(SingleCertAndKey::from(identity));
-    Ok(build_server_config_with(KeyForm::Certificate, resolver))
-}
-
-fn build_server_config_with(form: KeyForm, resolver: Arc<dyn ResolvesServerCert>) -> ServerConfig {
     let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
         .expect("the provider supports TLS 1.3")
-        .with_client_cert_verifier(Arc::new(AnyClientKey(form)))
-        .with_cert_resolver(resolver);
+        .with_client_cert_verifier(Arc::new(AnyClientKey))
+        .with_cert_resolver(Arc::new(resolver));
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
-    config
+    Arc::new(config)
 }
 
 fn build_identity(signer: Arc<dyn HandshakeSigner>) -> Arc<CertifiedKey> {
-    let key_info = encode_key_info(&signer.public_key());
+    let key_info = [KEY_INFO_PREFIX, &signer.public_key().0].concat();
     Arc::new(CertifiedKey::new(
         vec![key_info.into()],
         Arc::new(SignerAdapter(signer)),
     ))
 }
 
+pub(crate) fn parse_key(key_info: &[u8]) -> Result<PublicKey, Error> {
+    let key_bytes = key_info
+        .strip_prefix(KEY_INFO_PREFIX)
+        .and_then(|key| key.try_into().ok());
+    key_bytes
+        .map(PublicKey)
+        .ok_or(CertificateError::BadEncoding.into())
+}
+
 fn verify_handshake_signature(
     message: &[u8],
-    key: &PublicKey,
+    key_info: &[u8],
     signature: &DigitallySignedStruct,
 ) -> Result<HandshakeSignatureValid, Error> {
     let algorithms = &PROVIDER.signature_verification_algorithms;
-    let key_info = encode_key_info(key).into();
+    let key_info = key_info.into();
     rustls::crypto::verify_tls13_signature_with_raw_key(message, &key_info, signature, algorithms)
 }
 
@@ -198,7 +192,7 @@ macro_rules! implement_signature_checks {
             key_info: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            verify_handshake_signature(message, &self.get_form().parse_key(key_info)?, signature)
+            verify_handshake_signature(message, key_info, signature)
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -206,19 +200,13 @@ macro_rules! implement_signature_checks {
         }
 
         fn requires_raw_public_keys(&self) -> bool {
-            self.get_form() == KeyForm::Raw
+            true
         }
     };
 }
 
 #[derive(Debug)]
 struct PinnedServerKey(PublicKey);
-
-impl PinnedServerKey {
-    fn get_form(&self) -> KeyForm {
-        KeyForm::Raw
-    }
-}
 
 impl ServerCertVerifier for PinnedServerKey {
     fn verify_server_cert(
@@ -229,7 +217,7 @@ impl ServerCertVerifier for PinnedServerKey {
         _ocsp_response: &[u8],
         _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let (expected, actual) = (self.0, self.get_form().parse_key(key_info)?);
+        let (expected, actual) = (self.0, parse_key(key_info)?);
         if actual != expected {
             let mismatch = OtherError(Arc::new(KeyMismatch { expected, actual }));
             return Err(CertificateError::Other(mismatch).into());
@@ -243,13 +231,7 @@ impl ServerCertVerifier for PinnedServerKey {
 /// Accepts any key whose possession the client proves. The node authorizes the key afterwards,
 /// against the ledger's current state, and can then name the cause of a refusal.
 #[derive(Debug)]
-struct AnyClientKey(KeyForm);
-
-impl AnyClientKey {
-    fn get_form(&self) -> KeyForm {
-        self.0
-    }
-}
+struct AnyClientKey;
 
 impl ClientCertVerifier for AnyClientKey {
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
@@ -262,9 +244,7 @@ impl ClientCertVerifier for AnyClientKey {
         _intermediates: &[CertificateDer<'_>],
         _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.0
-            .parse_key(key_info)
-            .map(|_| ClientCertVerified::assertion())
+        parse_key(key_info).map(|_| ClientCertVerified::assertion())
     }
 
     implement_signature_checks!();

@@ -3,25 +3,13 @@
 //! An account's entries are numbered from 1 without a gap, and each carries the balance after it,
 //! so a reader detects an omitted or altered entry. A genesis balance has no entry.
 
-use std::io;
-use std::time::Duration;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::currency::Currency;
-use crate::customer_details::{DetailsPointer, TransferPosition};
-use crate::encoding::{decode_list, read_if_flagged, write_if_present};
-use crate::height::Height;
-use crate::ids::{BankId, Timestamp};
+use crate::ids::{BankId, Height, Timestamp};
 use crate::money::{Amount, Balance};
-use crate::outcome::MAX_CURRENCY_COUNT;
 use crate::reference::Reference;
-use crate::result_code::RejectReason;
-use crate::transfer::{Transfer, TransferId};
-use crate::transfer_return::Return;
-
-/// In the encoding of an entry's kind, says that [`EntryExtras`] follow the reference.
-const FLAG_EXTRAS: u8 = 128;
+use crate::transfer::TransferId;
 
 /// A bank's account in one currency.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -78,7 +66,7 @@ pub enum Direction {
     Credit,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AccountEntry {
     pub sequence: u64,
     pub height: Height,
@@ -94,79 +82,6 @@ pub struct AccountEntry {
     /// The balance after this entry.
     pub balance: Balance,
     pub reference: Reference,
-    pub extras: EntryExtras,
-}
-
-/// The fields that most entries lack.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct EntryExtras {
-    pub details: Option<DetailsPointer>,
-    pub return_of: Option<Return>,
-    /// In a reservation, the `expires_at` of its transfer.
-    pub expires_at: Option<Timestamp>,
-    /// In a release that rule version 2 has booked, why the transfer was rejected.
-    pub reject_reason: Option<RejectReason>,
-}
-
-impl EntryExtras {
-    /// `position` is that of `transfer`, and is needed only if it has details.
-    #[inline]
-    pub fn new(kind: EntryKind, transfer: &Transfer, position: Option<TransferPosition>) -> Self {
-        let details = transfer.details.as_ref().zip(position);
-        Self {
-            details: details.map(|(details, position)| DetailsPointer {
-                hash: details.hash,
-                position,
-            }),
-            return_of: transfer.return_of,
-            expires_at: transfer
-                .expires_at
-                .filter(|_| kind == EntryKind::Reservation),
-            reject_reason: None,
-        }
-    }
-
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.details.is_none()
-            && self.return_of.is_none()
-            && self.expires_at.is_none()
-            && self.reject_reason.is_none()
-    }
-}
-
-impl BorshSerialize for AccountEntry {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let extras = Some(&self.extras).filter(|extras| !extras.is_empty());
-        let kind = self.kind as u8 | extras.map_or(0, |_| FLAG_EXTRAS);
-        (self.sequence, self.height, self.time, kind).serialize(writer)?;
-        (self.direction, self.counterparty, self.id).serialize(writer)?;
-        (self.amount, self.currency, self.balance, &self.reference).serialize(writer)?;
-        write_if_present(extras, writer)
-    }
-}
-
-impl BorshDeserialize for AccountEntry {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (sequence, height, time, kind): (_, _, _, u8) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        let (direction, counterparty, id) = BorshDeserialize::deserialize_reader(reader)?;
-        let (amount, currency, balance, reference) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self {
-            sequence,
-            height,
-            time,
-            kind: EntryKind::try_from_slice(&[kind & !FLAG_EXTRAS])?,
-            direction,
-            counterparty,
-            id,
-            amount,
-            currency,
-            balance,
-            reference,
-            extras: read_if_flagged(kind & FLAG_EXTRAS, reader)?.unwrap_or_default(),
-        })
-    }
 }
 
 impl EntryKind {
@@ -194,20 +109,5 @@ impl AccountEntry {
             (true, Direction::Debit) => -i128::from(self.amount.0),
             (true, Direction::Credit) => i128::from(self.amount.0),
         }
-    }
-}
-
-/// The longest time for which a node holds a [`crate::NodeQuery::EntryCounts`].
-pub const MAX_ENTRY_WAIT: Duration = Duration::from_secs(2);
-
-/// The number of entries in each account of one bank, as one node claims it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct EntryCounts(
-    #[borsh(deserialize_with = "decode_list::<MAX_CURRENCY_COUNT, _>")] pub Vec<(Currency, u64)>,
-);
-
-impl EntryCounts {
-    pub fn get_total(&self) -> u64 {
-        (self.0.iter()).fold(0, |total, (_, count)| total.saturating_add(*count))
     }
 }

@@ -1,6 +1,6 @@
 //! Administration commands, which m of the k operators sign offline.
 //!
-//! A signature covers the era id, the sequence number and the action. The ledger executes each
+//! A signature covers the cluster id, the sequence number and the action. The ledger executes each
 //! sequence number once, in order.
 
 use std::collections::BTreeSet;
@@ -8,19 +8,14 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::admin_batch::{ActionBatch, MAX_BATCH_ACTION_COUNT, decode_batch_cause};
 use crate::bank::{Bank, Label};
-use crate::cut_off::CutOff;
 use crate::encoding::decode_list;
-use crate::era::EraRecord;
 use crate::hash::{Digest, hash_value};
-use crate::height::Height;
-use crate::ids::{BankId, NodeId, View};
+use crate::ids::{BankId, Height, NodeId, View};
 use crate::keys::{PublicKey, SecretKey, Signature, compute_signing_digest};
 use crate::money::Money;
 use crate::node_table::Revocation;
 use crate::outcome::MAX_CURRENCY_COUNT;
-use crate::reference::Reference;
 
 pub const MAX_OPERATOR_COUNT: usize = 32;
 
@@ -77,51 +72,6 @@ pub enum AdminAction {
         node: NodeId,
         address: Label,
     },
-    Batch(Box<ActionBatch>),
-    /// [`Self::Fund`] with a text for the bank's statement. The released encoding has no such field.
-    FundWithReference {
-        bank: BankId,
-        amount: Money,
-        reference: Reference,
-    },
-    WithdrawWithReference {
-        bank: BankId,
-        amount: Money,
-        reference: Reference,
-    },
-    /// A suspension under which the bank can still be paid.
-    SuspendDebits {
-        bank: BankId,
-    },
-    SetCutOff(CutOff),
-    /// Resumes the ledger after a disaster. It is installed on the nodes, and never submitted.
-    StartEra(Box<EraRecord>),
-    /// Bars a node from leading the master instance, or lifts its bar.
-    SetNodeBar {
-        node: NodeId,
-        is_barred: bool,
-    },
-    /// Gives the bank a second key, which is valid beside the first until [`Self::SetBankKey`].
-    AddBankKey {
-        bank: BankId,
-        public_key: PublicKey,
-    },
-}
-
-/// The operands of an action on an account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct AccountChange<'a> {
-    pub kind: AccountChangeKind,
-    pub bank: BankId,
-    pub money: Money,
-    pub reference: Option<&'a Reference>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum AccountChangeKind {
-    Funding,
-    Withdrawal,
-    CreditLimit,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -202,19 +152,6 @@ pub enum AdminError {
     },
     #[error("address {address} is that of node {node}")]
     AddressInUse { address: Label, node: NodeId },
-    #[error("a batch holds at most {MAX_BATCH_ACTION_COUNT} actions, each on a bank or an account")]
-    InvalidBatch,
-    /// `number` counts from 1, through the actions on members and then those on accounts.
-    #[error("action {number} of the batch failed, so none took effect: {cause}")]
-    BatchAction {
-        number: u32,
-        #[borsh(deserialize_with = "decode_batch_cause")]
-        cause: Box<AdminError>,
-    },
-    #[error("the cut-off must be after 00:00 and at most 24:00, with an offset below 24 hours")]
-    InvalidCutOff,
-    #[error("at most {max_count} nodes can be barred from leading; lift a bar first")]
-    TooManyBarredNodes { max_count: u8 },
 }
 
 impl AdminAction {
@@ -222,9 +159,9 @@ impl AdminAction {
     pub fn list_keys(&self) -> &[PublicKey] {
         match self {
             Self::RegisterBank(bank) => std::slice::from_ref(&bank.public_key),
-            Self::SetBankKey { public_key, .. }
-            | Self::AddBankKey { public_key, .. }
-            | Self::SetNodeKey { public_key, .. } => std::slice::from_ref(public_key),
+            Self::SetBankKey { public_key, .. } | Self::SetNodeKey { public_key, .. } => {
+                std::slice::from_ref(public_key)
+            }
             Self::SetOperators(operators) => &operators.keys,
             _ => &[],
         }
@@ -232,78 +169,10 @@ impl AdminAction {
 
     /// Returns true if the action changes who is a member, or under which key.
     pub fn changes_directory(&self) -> bool {
-        match self {
-            Self::Batch(batch) => !batch.members.is_empty(),
-            Self::SetCutOff(_) | Self::SetNodeBar { .. } => false,
-            _ => self.as_account_change().is_none(),
-        }
-    }
-
-    /// Returns the bank whose registration, key or suspension the action changes.
-    pub fn get_changed_bank(&self) -> Option<BankId> {
-        match self {
-            Self::RegisterBank(bank) => Some(bank.id),
-            Self::SuspendBank { bank }
-            | Self::SuspendDebits { bank }
-            | Self::ResumeBank { bank }
-            | Self::SetBankKey { bank, .. }
-            | Self::AddBankKey { bank, .. } => Some(*bank),
-            _ => None,
-        }
-    }
-
-    pub fn as_era_record(&self) -> Option<&EraRecord> {
-        match self {
-            Self::StartEra(record) => Some(record),
-            _ => None,
-        }
-    }
-
-    pub fn as_account_change(&self) -> Option<AccountChange<'_>> {
-        use AccountChangeKind::{CreditLimit, Funding, Withdrawal};
-        let (kind, &bank, &money, reference) = match self {
-            Self::Fund { bank, amount } => (Funding, bank, amount, None),
-            Self::Withdraw { bank, amount } => (Withdrawal, bank, amount, None),
-            Self::SetCreditLimit { bank, limit } => (CreditLimit, bank, limit, None),
-            Self::FundWithReference {
-                bank,
-                amount,
-                reference,
-            } => (Funding, bank, amount, Some(reference)),
-            Self::WithdrawWithReference {
-                bank,
-                amount,
-                reference,
-            } => (Withdrawal, bank, amount, Some(reference)),
-            _ => return None,
-        };
-        Some(AccountChange {
-            kind,
-            bank,
-            money,
-            reference,
-        })
-    }
-
-    /// Returns the actions of a batch in the order of execution, or else this action.
-    pub fn list_actions(&self) -> impl Iterator<Item = &Self> {
-        let (members, accounts): (&[Self], &[Self]) = match self {
-            Self::Batch(batch) => (&batch.members, batch.account_actions()),
-            _ => (std::slice::from_ref(self), &[]),
-        };
-        members.iter().chain(accounts)
-    }
-
-    pub fn is_redacted(&self) -> bool {
-        matches!(self, Self::Batch(batch) if batch.is_redacted())
-    }
-
-    /// Returns the form that the operators sign, and that the cluster file holds.
-    pub fn to_redacted(&self) -> Self {
-        match self {
-            Self::Batch(batch) => Self::Batch(batch.to_redacted().into()),
-            _ => self.clone(),
-        }
+        !matches!(
+            self,
+            Self::Fund { .. } | Self::Withdraw { .. } | Self::SetCreditLimit { .. }
+        )
     }
 }
 
@@ -318,20 +187,13 @@ impl SignedCommand {
 
     /// Identifies the command, whichever operators have signed it.
     pub fn compute_digest(&self) -> Digest {
-        hash_value(
-            "dimora/admin/1",
-            &(self.sequence, self.action.to_redacted()),
-        )
+        hash_value("dimora/admin/1", &(self.sequence, &self.action))
     }
 
     /// Adds the signature of `key`, and replaces an earlier one of the same key.
-    pub fn add_signature(&mut self, era_id: &Digest, key: &SecretKey) {
-        let signature = key.sign(&compute_signing_digest(era_id, &self.compute_digest()));
-        self.set_signature(key.public_key(), signature);
-    }
-
-    /// Like [`Self::add_signature`], for a signature that was made elsewhere.
-    pub fn set_signature(&mut self, public_key: PublicKey, signature: Signature) {
+    pub fn add_signature(&mut self, cluster_id: &Digest, key: &SecretKey) {
+        let public_key = key.public_key();
+        let signature = key.sign(&compute_signing_digest(cluster_id, &self.compute_digest()));
         self.signatures
             .retain(|existing| existing.public_key != public_key);
         self.signatures.push(OperatorSignature {
@@ -343,10 +205,10 @@ impl SignedCommand {
     /// Returns the valid signatures by members of `operators`. A member may have more than one.
     pub fn find_valid_signatures(
         &self,
-        era_id: &Digest,
+        cluster_id: &Digest,
         operators: &OperatorSet,
     ) -> impl Iterator<Item = &OperatorSignature> {
-        let message = compute_signing_digest(era_id, &self.compute_digest());
+        let message = compute_signing_digest(cluster_id, &self.compute_digest());
         self.signatures.iter().filter(move |entry| {
             operators.keys.contains(&entry.public_key)
                 && entry.public_key.verify(&message, &entry.signature)
@@ -354,8 +216,12 @@ impl SignedCommand {
     }
 
     /// Returns the members of `operators` that have a valid signature on the command.
-    pub fn find_signers(&self, era_id: &Digest, operators: &OperatorSet) -> BTreeSet<PublicKey> {
-        self.find_valid_signatures(era_id, operators)
+    pub fn find_signers(
+        &self,
+        cluster_id: &Digest,
+        operators: &OperatorSet,
+    ) -> BTreeSet<PublicKey> {
+        self.find_valid_signatures(cluster_id, operators)
             .map(|entry| entry.public_key)
             .collect()
     }
@@ -369,8 +235,8 @@ impl SignedCommand {
     }
 
     /// Checks that at least the threshold of `operators` have signed.
-    pub fn verify(&self, era_id: &Digest, operators: &OperatorSet) -> Result<(), AdminError> {
-        let valid = self.find_signers(era_id, operators).len() as u8;
+    pub fn verify(&self, cluster_id: &Digest, operators: &OperatorSet) -> Result<(), AdminError> {
+        let valid = self.find_signers(cluster_id, operators).len() as u8;
         if valid < operators.threshold {
             return Err(AdminError::TooFewSignatures {
                 valid,

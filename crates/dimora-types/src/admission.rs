@@ -57,13 +57,7 @@ pub fn admit_batch(
 /// Checks that `proposal` is the master's and carries its primary's signature. A revoked key passes,
 /// so this never shows that the proposal was committed.
 pub fn admit_proposal(committee: &Committee, proposal: &SignedProposal) -> Result<(), ChainError> {
-    let height = proposal.block_height();
-    let signers = committee.at_height(height);
-    let rollback = committee.find_rollback(signers.eras().len() - 1, height, &proposal.digest());
-    if proposal.instance.is_master()
-        && rollback.is_none()
-        && proposal.is_authentic(&signers.with_all_keys())
-    {
+    if proposal.instance.is_master() && proposal.is_authentic(&committee.with_all_keys()) {
         Ok(())
     } else {
         Err(ChainError::ForgedProposal)
@@ -77,8 +71,7 @@ pub fn admit_certificate(
     certificate: Arc<BlockCertificate>,
 ) -> Option<Arc<BlockCertificate>> {
     let header = &certificate.header;
-    let is_valid = (header.height, header.chain_hash)
-        == (proposal.block_height(), proposal.digest())
+    let is_valid = (header.height, header.chain_hash) == (proposal.height(), proposal.digest())
         && (certificate.verify(&committee.without_revoked_keys())).is_ok();
     is_valid.then_some(certificate)
 }

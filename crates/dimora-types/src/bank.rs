@@ -61,7 +61,7 @@ impl BorshDeserialize for Label {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Bank {
     /// Ids are consecutive from 1, in the order of registration.
@@ -72,73 +72,12 @@ pub struct Bank {
     /// The clearing system member id.
     pub member_id: Option<Label>,
     pub public_key: PublicKey,
-    /// A suspended bank can read, but cannot pay.
+    /// A suspended bank can read, but can neither pay nor be paid.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_suspended: bool,
-    /// True if the bank is suspended and can still be paid.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_debit_only: bool,
-}
-
-/// The payments that a bank is barred from. It is the last byte of an encoded [`Bank`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Suspension {
-    None,
-    All,
-    Debits,
-}
-
-impl Suspension {
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::None => "none",
-            Self::All => "all",
-            Self::Debits => "debits",
-        }
-    }
-}
-
-impl BorshSerialize for Bank {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let aliases = (&self.name, &self.bic, &self.member_id);
-        BorshSerialize::serialize(
-            &(self.id, aliases, self.public_key, self.suspension()),
-            writer,
-        )
-    }
-}
-
-impl BorshDeserialize for Bank {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (id, name, bic, member_id, public_key) = BorshDeserialize::deserialize_reader(reader)?;
-        let suspension = Suspension::deserialize_reader(reader)?;
-        Ok(Self {
-            id,
-            name,
-            bic,
-            member_id,
-            public_key,
-            is_suspended: suspension != Suspension::None,
-            is_debit_only: suspension == Suspension::Debits,
-        })
-    }
 }
 
 impl Bank {
-    #[inline]
-    pub fn suspension(&self) -> Suspension {
-        match (self.is_suspended, self.is_debit_only) {
-            (false, _) => Suspension::None,
-            (true, false) => Suspension::All,
-            (true, true) => Suspension::Debits,
-        }
-    }
-
-    pub(crate) fn set_suspension(&mut self, suspension: Suspension) {
-        self.is_suspended = suspension != Suspension::None;
-        self.is_debit_only = suspension == Suspension::Debits;
-    }
-
     /// The name, then the BIC and the member id if the bank has them.
     pub fn aliases(&self) -> impl Iterator<Item = &Label> {
         std::iter::once(&self.name)

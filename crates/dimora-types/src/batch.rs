@@ -7,9 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::batch_verifier::BatchVerifier;
 use crate::encoding::decode_list;
-use crate::hash::{Digest, Hasher, LaneTip, Link};
-use crate::height::LaneHeight;
-use crate::ids::{NodeId, Timestamp};
+use crate::hash::{Digest, Hasher, Link, Tip};
+use crate::ids::{Height, NodeId, Timestamp};
 use crate::request::SignedRequest;
 use crate::signed::{Signable, Signed};
 
@@ -25,7 +24,7 @@ pub type SignedBatch = Signed<Batch>;
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Batch {
     lane: NodeId,
-    parent: LaneTip,
+    parent: Tip,
     timestamp: Timestamp,
     requests: Vec<Arc<SignedRequest>>,
     /// The sums are kept because a pass over the requests costs a cache miss for each.
@@ -34,13 +33,13 @@ pub struct Batch {
     #[borsh(skip)]
     transfer_count: usize,
     #[borsh(skip)]
-    link: OnceLock<Link<LaneHeight>>,
+    link: OnceLock<Link>,
 }
 
 impl Batch {
     pub fn new(
         lane: NodeId,
-        parent: LaneTip,
+        parent: Tip,
         timestamp: Timestamp,
         requests: Vec<Arc<SignedRequest>>,
     ) -> Self {
@@ -59,11 +58,11 @@ impl Batch {
         self.lane
     }
 
-    pub fn parent(&self) -> LaneTip {
+    pub fn parent(&self) -> Tip {
         self.parent
     }
 
-    pub fn height(&self) -> LaneHeight {
+    pub fn height(&self) -> Height {
         self.parent.height.saturating_add(1)
     }
 
@@ -76,14 +75,6 @@ impl Batch {
         &self.requests
     }
 
-    /// Like [`Self::requests`], but loads the bodies first, so that the cache misses overlap.
-    pub fn prefetch_requests(&self) -> &[Arc<SignedRequest>] {
-        let bodies = self.requests.iter().map(|request| request.split_body());
-        let ends = bodies.flat_map(|(sender, operation)| [sender.first(), operation.last()]);
-        std::hint::black_box(ends.flatten().fold(0, |bits, byte| bits | byte));
-        &self.requests
-    }
-
     /// The encoded size of the requests.
     pub fn payload_bytes(&self) -> usize {
         self.payload_bytes
@@ -93,7 +84,7 @@ impl Batch {
         self.transfer_count
     }
 
-    pub fn link(&self) -> Link<LaneHeight> {
+    pub fn link(&self) -> Link {
         *self.link.get_or_init(|| {
             let mut hasher = Hasher::new(Self::DOMAIN);
             hasher.add(&self.lane).add(&self.timestamp);
@@ -113,17 +104,17 @@ impl Batch {
     }
 
     /// Adds the signature of every request to `verifier`.
-    pub fn add_signatures(&self, era_id: &Digest, verifier: &mut BatchVerifier) {
+    pub fn add_signatures(&self, cluster_id: &Digest, verifier: &mut BatchVerifier) {
         for request in &self.requests {
-            let message = request.signing_digest(era_id);
+            let message = request.signing_digest(cluster_id);
             verifier.add(&request.public_key(), &message, &request.signature());
         }
     }
 
     /// Returns true if every request is signed by the key that it carries.
-    pub fn verify_requests(&self, era_id: &Digest) -> bool {
+    pub fn verify_requests(&self, cluster_id: &Digest) -> bool {
         let mut verifier = BatchVerifier::default();
-        self.add_signatures(era_id, &mut verifier);
+        self.add_signatures(cluster_id, &mut verifier);
         verifier.verify()
     }
 }
@@ -137,8 +128,8 @@ impl Signable for Batch {
 }
 
 impl SignedBatch {
-    pub fn tip(&self) -> LaneTip {
-        LaneTip {
+    pub fn tip(&self) -> Tip {
+        Tip {
             height: self.height(),
             digest: self.digest(),
         }

@@ -9,8 +9,7 @@ use crate::batch::SignedBatch;
 use crate::committee::{Committee, MAX_NODE_COUNT};
 use crate::encoding::decode_list;
 use crate::hash::Digest;
-use crate::height::Height;
-use crate::ids::{NodeId, Timestamp};
+use crate::ids::{Height, NodeId, Timestamp};
 use crate::keys::{Signature, compute_signing_digest};
 use crate::proposal::SignedProposal;
 use crate::request::SignedRequest;
@@ -31,8 +30,7 @@ impl Block {
     /// rule favours no lane and leaves the primary no choice.
     pub fn assemble(proposal: Arc<SignedProposal>, mut lanes: Vec<Vec<Arc<SignedBatch>>>) -> Self {
         let first_lane = proposal
-            .block_height()
-            .0
+            .height()
             .checked_rem(lanes.len() as u64)
             .unwrap_or(0);
         lanes.rotate_left(first_lane as usize);
@@ -48,7 +46,7 @@ impl Block {
     }
 
     pub fn height(&self) -> Height {
-        self.proposal.block_height()
+        self.proposal.height()
     }
 
     pub fn rule_version(&self) -> RuleVersion {
@@ -59,9 +57,14 @@ impl Block {
         self.batches.iter().flat_map(|batch| batch.requests())
     }
 
-    /// Like [`Self::requests`], but with [`crate::Batch::prefetch_requests`].
+    /// Like [`Self::requests`], but loads each batch's bodies first, so that the cache misses overlap.
     pub fn prefetch_requests(&self) -> impl Iterator<Item = &Arc<SignedRequest>> {
-        (self.batches.iter()).flat_map(|batch| batch.prefetch_requests())
+        self.batches.iter().flat_map(|batch| {
+            let bodies = batch.requests().iter().map(|request| request.split_body());
+            let ends = bodies.flat_map(|(sender, operation)| [sender.first(), operation.last()]);
+            std::hint::black_box(ends.flatten().fold(0, |bits, byte| bits | byte));
+            batch.requests()
+        })
     }
 
     pub fn request_count(&self) -> usize {
@@ -101,8 +104,8 @@ pub struct BlockHeader {
 
 impl BlockHeader {
     /// Returns the 32 bytes that a node's reply signs.
-    pub fn compute_signing_digest(&self, era_id: &Digest) -> Digest {
-        compute_signing_digest(era_id, &self.compute_digest())
+    pub fn compute_signing_digest(&self, cluster_id: &Digest) -> Digest {
+        compute_signing_digest(cluster_id, &self.compute_digest())
     }
 }
 
@@ -153,15 +156,6 @@ pub enum BlockCertificateError {
         "the certificate of block {height} needs a key of node {node} from an update without a receipt"
     )]
     UnprovenKey { height: Height, node: NodeId },
-    /// The certificate is genuine, but its block is no longer in the ledger.
-    #[error(
-        "block {height} was rolled back: era {era} resumed the ledger after block {base_height}"
-    )]
-    RolledBack {
-        height: Height,
-        era: u32,
-        base_height: Height,
-    },
 }
 
 impl ReplySignature {
@@ -175,39 +169,12 @@ impl ReplySignature {
 impl BlockCertificate {
     /// Checks that f+1 nodes have signed under keys that are not revoked, whatever the height (T2).
     /// A further reply under a revoked or an unproven key is ignored.
-    /// Replies of an earlier era count only if the later eras have kept the block.
     pub fn verify(&self, committee: &Committee) -> Result<(), BlockCertificateError> {
-        let (height, digest) = (self.header.height, &self.header.chain_hash);
-        let is_signed_in = |index: &usize| {
-            let message = self
-                .header
-                .compute_signing_digest(&committee.eras()[*index].id);
-            (self.replies.first()).is_some_and(|it| it.verify(&message, &committee.with_all_keys()))
-        };
-        let result = self.verify_in_era(committee);
-        if let Err(BlockCertificateError::InvalidSignature { .. }) = result
-            && let Some(index) = (0..committee.eras().len() - 1).rfind(is_signed_in)
-        {
-            let earlier = committee.at_era(index);
-            let Some(era) = committee.find_rollback(index, height, digest) else {
-                return self.verify_in_era(&earlier);
-            };
-            self.verify_in_era(&earlier.with_all_keys())?;
-            return Err(BlockCertificateError::RolledBack {
-                height,
-                era: era.record.era,
-                base_height: era.record.base_height(),
-            });
-        }
-        result
-    }
-
-    fn verify_in_era(&self, committee: &Committee) -> Result<(), BlockCertificateError> {
         let (height, required) = (self.header.height, committee.weak_quorum());
         if !has_distinct_signers(self.replies.iter().map(|reply| reply.node), required) {
             return Err(BlockCertificateError::TooFewReplies { height, required });
         }
-        let message = self.header.compute_signing_digest(committee.era_id());
+        let message = self.header.compute_signing_digest(committee.cluster_id());
         let mut ignored = Vec::new();
         for reply in &self.replies {
             if reply.verify(&message, committee) {

@@ -7,18 +7,14 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::account::{AccountEntry, EntryCounts};
+use crate::account::AccountEntry;
 use crate::block::{BlockCertificate, Reply};
 use crate::cluster_update::ClusterUpdate;
-use crate::credit::{MAX_LOOKUP_TAG_COUNT, RequestStage, RequestTag};
 use crate::currency::Currency;
-use crate::customer_details::{DetailsRequest, MAX_PAGE_DETAILS_COUNT, SealedDetails};
 use crate::encoding::decode_list;
 use crate::evidence::Evidence;
 use crate::hash::Digest;
-use crate::height::Height;
-use crate::ids::{BankId, Timestamp, View};
-use crate::ledger_query::{LedgerAnswer, LedgerQuery};
+use crate::ids::{BankId, Height, Timestamp, View};
 use crate::receipt::OutcomeProof;
 use crate::request::SignedRequest;
 use crate::status::ReplicaStatus;
@@ -31,7 +27,7 @@ pub const MAX_PROOF_COUNT: usize = 1024;
 pub const MAX_PAGE_ENTRY_COUNT: usize = 1000;
 /// The limit on the items in one [`Answer::Evidence`].
 pub const MAX_PAGE_EVIDENCE_COUNT: usize = 2;
-/// The limit on the updates in one message.
+/// The limit on the updates in one message. The largest update has about 6 KiB.
 pub const MAX_PAGE_UPDATE_COUNT: usize = 256;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -48,20 +44,13 @@ pub enum ClientMessage {
     /// Asks for the cluster file's later updates, now and whenever there are more. The node sends
     /// those that it has before any other message.
     FollowUpdates { after_sequence: u64 },
-    /// Asks where late requests of the connection's member are. It orders nothing. The node answers
-    /// with [`NodeMessage::Stages`] once one is executed or known to be absent, or after 3 s.
-    Lookup {
-        id: u64,
-        #[borsh(deserialize_with = "decode_list::<MAX_LOOKUP_TAG_COUNT, _>")]
-        tags: Vec<RequestTag>,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum NodeQuery {
     /// Open to any key.
     Status,
-    /// Open only to the current key of the bank or of an operator.
+    /// Open only to a connection that is authenticated with the bank's current key.
     History(HistoryRange),
     /// Open to any key: the first [`MAX_PAGE_EVIDENCE_COUNT`] stored items from `first_view` on.
     Evidence { first_view: View },
@@ -75,48 +64,16 @@ pub enum NodeQuery {
     },
     /// Open to any key: the header of an executed block, signed with the node's current key.
     Reply { height: Height },
-    /// Open only to the bank: a time that the entry is not after, even if it is pruned.
+    /// Open like [`Self::History`]: a time that the entry is not after, even if it is pruned.
     EntryTime {
         bank: BankId,
         currency: Currency,
         sequence: u64,
     },
-    /// Open only to the bank. The node answers once the bank has more than `known_count`
-    /// entries in all, or after `max_wait_ms`, which it limits to [`crate::MAX_ENTRY_WAIT`].
-    EntryCounts {
-        bank: BankId,
-        known_count: u64,
-        max_wait_ms: u64,
-    },
-    /// Open only to the bank: the sealed details to which entries point.
-    Details(DetailsRequest),
-    /// Open only to an operator's current key.
-    Ledger(LedgerQuery),
-    /// Open only to the bank: how many of the first `entry_count` entries are at or below `height`.
-    KeptEntryCount {
-        bank: BankId,
-        currency: Currency,
-        entry_count: u64,
-        height: Height,
-    },
-    /// Like [`Self::EntryCounts`], and the answer also has the entries after `known_counts`, if
-    /// they are few.
-    NewEntries {
-        bank: BankId,
-        known_counts: EntryCounts,
-        max_wait_ms: u64,
-    },
 }
 
-impl NodeQuery {
-    /// Returns true if a correct node may hold the answer back.
-    pub fn is_long_poll(&self) -> bool {
-        matches!(self, Self::EntryCounts { .. } | Self::NewEntries { .. })
-    }
-}
-
-/// Consecutive entries of one account. They are immutable, so all correct nodes of one era answer
-/// alike. A node that does not have all of them yet refuses with [`Refusal::NotReady`].
+/// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
+/// node that does not have all of them yet refuses with [`Refusal::NotReady`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HistoryRange {
     pub bank: BankId,
@@ -151,17 +108,6 @@ pub enum NodeMessage {
     Updates(
         #[borsh(deserialize_with = "decode_list::<MAX_PAGE_UPDATE_COUNT, _>")] Vec<ClusterUpdate>,
     ),
-    /// The stage of each tag of the lookup `id`.
-    Stages {
-        id: u64,
-        result: Result<Vec<RequestStage>, Refusal>,
-    },
-    /// The client should submit only while the work of all its submissions on this connection is
-    /// below `limit`, or while it has none unanswered. A limit can be lower than the previous one.
-    Credit { limit: u64 },
-    /// The number of the node's era, unless it is 0. It is the first response to
-    /// [`ClientMessage::FollowUpdates`].
-    Era(u32),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -180,19 +126,6 @@ pub enum Answer {
     ),
     Reply(Box<Reply>),
     EntryTime(Timestamp),
-    EntryCounts(EntryCounts),
-    /// One item per position. It is `None` if the node does not have those details.
-    Details(
-        #[borsh(deserialize_with = "decode_list::<MAX_PAGE_DETAILS_COUNT, _>")]
-        Vec<Option<Arc<SealedDetails>>>,
-    ),
-    Ledger(LedgerAnswer),
-    KeptEntryCount(u64),
-    NewEntries {
-        counts: EntryCounts,
-        #[borsh(deserialize_with = "decode_list::<MAX_PAGE_ENTRY_COUNT, _>")]
-        entries: Vec<AccountEntry>,
-    },
 }
 
 /// Why one node does not serve a submission or a query. It is never an outcome of the ledger.
@@ -214,13 +147,10 @@ pub enum Refusal {
     Pruned,
     #[error("the request is malformed: {0}")]
     Malformed(String),
-    /// It concerns this request only: the node takes the bank's new transfers meanwhile.
-    #[error("the bank names old transfers faster than the nodes read them from disk; slow down")]
-    TooManyOldIds,
 }
 
 impl Refusal {
-    /// Returns true if the cause is the node's own state, which will pass.
+    /// Returns true if the same node may accept the same message later.
     pub fn is_transient(&self) -> bool {
         matches!(
             self,

@@ -10,17 +10,12 @@ use crate::admin::{AdminAction, AdminError, SignedCommand};
 use crate::cluster::ClusterFileError;
 use crate::cluster_update::{ClusterUpdate, UpdateError};
 use crate::directory::Directory;
-use crate::era::Era;
 use crate::hash::{Digest, hash_value};
 use crate::keys::PublicKey;
 
 #[derive(Clone, Debug)]
 pub struct UpdateChain {
-    pub(crate) eras: Vec<Arc<Era>>,
-    /// The current one of `eras`. It is the last, except while a record replaces another.
-    era_index: usize,
-    /// The state before the last update, if that has started an era.
-    before_era: Option<Box<Self>>,
+    cluster_id: Digest,
     directory: Arc<Directory>,
     last_sequence: u64,
     last_digest: Digest,
@@ -38,12 +33,9 @@ struct ReversibleSuffix {
 }
 
 impl UpdateChain {
-    pub(crate) fn new(first_era: Arc<Era>, genesis_directory: Arc<Directory>) -> Self {
-        let cluster_id = first_era.id;
+    pub(crate) fn new(cluster_id: Digest, genesis_directory: Arc<Directory>) -> Self {
         Self {
-            eras: vec![first_era],
-            era_index: 0,
-            before_era: None,
+            cluster_id,
             directory: genesis_directory,
             last_sequence: 0,
             last_digest: cluster_id,
@@ -67,7 +59,7 @@ impl UpdateChain {
 
     /// Covers the cluster id, the last update and all members, for people to compare.
     pub fn compute_digest(&self) -> Digest {
-        let content = (self.eras[0].id, self.last_digest, &self.directory);
+        let content = (self.cluster_id, self.last_digest, &self.directory);
         hash_value("dimora/members/1", &content)
     }
 
@@ -80,10 +72,9 @@ impl UpdateChain {
                 expected: self.last_sequence.saturating_add(1),
             });
         }
-        command.verify(&self.era().id, self.directory.operators())?;
+        command.verify(&self.cluster_id, self.directory.operators())?;
         let previous_directory = is_reversible(&command.action).then(|| self.directory.clone());
         Arc::make_mut(&mut self.directory).apply_action(&command.action)?;
-        self.before_era = None;
         let suffix = self.reversible_suffix.take();
         self.reversible_suffix = previous_directory.map(|directory| {
             let actions = Vec::new();
@@ -102,104 +93,16 @@ impl UpdateChain {
         ignored_keys: &[PublicKey],
     ) -> Result<(), ClusterFileError> {
         let receipt = update.receipt.as_ref();
-        if let Some(era) = Era::from_command(&update.command) {
-            let started = receipt
-                .ok_or(UpdateError::MissingReceipt)
-                .and_then(|receipt| {
-                    if *receipt != era.record.build_receipt(receipt.replies.clone()) {
-                        return Err(UpdateError::InvalidEra(
-                            "its receipt names another update or block",
-                        ));
-                    }
-                    let chain = self.enter_era(&update.command, &receipt.previous)?;
-                    era.verify_start(&receipt.replies).map(|()| chain)
-                });
-            *self = started.map_err(|cause| build_update_error(update, cause))?;
-            return Ok(());
-        }
         if let Some(mut branch) = receipt.and_then(|it| self.rewind_to(&it.previous)) {
             branch.apply_update(update, ignored_keys)?;
             *self = branch;
             return Ok(());
         }
-        let (era_id, previous) = (&self.era().id, &self.last_digest);
+        let (cluster_id, previous) = (&self.cluster_id, &self.last_digest);
         update
-            .verify_receipt(era_id, previous, &self.directory, ignored_keys)
+            .verify_receipt(cluster_id, previous, &self.directory, ignored_keys)
             .and_then(|()| Ok(self.apply_command(&update.command)?))
             .map_err(|cause| build_update_error(update, cause))
-    }
-
-    fn era(&self) -> &Era {
-        &self.eras[self.era_index]
-    }
-
-    /// Returns the state at the start of the era of `command`, whose operators' file ended with the
-    /// update `previous`. It checks the operators' signatures, but not those of the nodes.
-    pub fn enter_era(
-        &self,
-        command: &SignedCommand,
-        previous: &Digest,
-    ) -> Result<Self, UpdateError> {
-        // Hostile nodes can complete the start of a record that the operators have replaced.
-        let record = command.action.as_era_record();
-        let is_replacement = |before: &&Self| {
-            record
-                .is_some_and(|it| it.era > self.era().record.era && it.previous == before.era().id)
-        };
-        let before = self
-            .before_era
-            .as_deref()
-            .filter(is_replacement)
-            .unwrap_or(self);
-        let mut before = before.rewind_to(previous).unwrap_or_else(|| before.clone());
-        before.eras.clone_from(&self.eras);
-        let chain = before.preview_era(command, previous)?;
-        // The two differ if a replaced record has changed the operators (T2).
-        for directory in [&before.directory, &self.directory] {
-            command.verify(&chain.era().record.previous, directory.operators())?;
-        }
-        Ok(chain)
-    }
-
-    /// Like [`Self::enter_era`], without any signature.
-    pub fn preview_era(
-        &self,
-        command: &SignedCommand,
-        previous: &Digest,
-    ) -> Result<Self, UpdateError> {
-        let era = Era::from_command(command).ok_or(UpdateError::InvalidEra("it is missing"))?;
-        era.record
-            .check_structure(command.sequence, &self.eras[self.era_index])?;
-        let commands: Vec<_> = era.record.list_commands().collect();
-        let digests: Vec<_> = std::iter::once(*previous)
-            .chain(commands.iter().map(SignedCommand::compute_digest))
-            .collect();
-        let known_count = (digests
-            .iter()
-            .rposition(|digest| *digest == self.last_digest))
-        .filter(|_| command.sequence > self.last_sequence)
-        .ok_or(UpdateError::InvalidEra(
-            "it omits an update that this cluster file has, or follows one that it lacks",
-        ))?;
-        let mut directory = Directory::clone(&self.directory);
-        for command in commands[known_count..].iter().chain([command]) {
-            directory.apply_action(&command.action)?;
-        }
-        Ok(Self {
-            directory: directory.into(),
-            last_sequence: command.sequence,
-            last_digest: era.id,
-            reversible_suffix: None,
-            era_index: self.eras.len(),
-            eras: self.eras.iter().cloned().chain([era.into()]).collect(),
-            before_era: Some(
-                Self {
-                    before_era: None,
-                    ..self.clone()
-                }
-                .into(),
-            ),
-        })
     }
 
     /// Returns the state after the earlier update with `digest`, if all later ones are reversible.
@@ -221,7 +124,7 @@ impl UpdateChain {
             directory,
             last_digest: *digest,
             reversible_suffix: Some(suffix),
-            ..self.clone()
+            ..*self
         })
     }
 
@@ -230,12 +133,6 @@ impl UpdateChain {
         &mut self,
         update: &ClusterUpdate,
     ) -> Result<(), ClusterFileError> {
-        if update.command.action.as_era_record().is_some() {
-            return Err(build_update_error(
-                update,
-                UpdateError::InvalidEra("it or an earlier update has no receipt"),
-            ));
-        }
         self.apply_command(&update.command)
             .map_err(|cause| build_update_error(update, cause.into()))
     }
@@ -244,12 +141,14 @@ impl UpdateChain {
 /// A registration and a change of the node table leave a trace in the members for good. A change of
 /// the operators is final too, or else removed ones could sign a command that follows an earlier update.
 fn is_reversible(action: &AdminAction) -> bool {
-    action.list_actions().all(|action| {
-        action.get_changed_bank().is_some() && !matches!(action, AdminAction::RegisterBank(_))
-    })
+    use AdminAction::{ResumeBank, SetBankKey, SuspendBank};
+    matches!(
+        action,
+        SuspendBank { .. } | ResumeBank { .. } | SetBankKey { .. }
+    )
 }
 
-pub(crate) fn build_update_error(update: &ClusterUpdate, cause: UpdateError) -> ClusterFileError {
+fn build_update_error(update: &ClusterUpdate, cause: UpdateError) -> ClusterFileError {
     let sequence = update.command.sequence;
     ClusterFileError::Update { sequence, cause }
 }

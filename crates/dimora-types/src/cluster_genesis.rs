@@ -44,7 +44,6 @@ pub(crate) fn build_genesis_directory(spec: &ClusterSpec) -> Result<Directory, C
             member_id: bank.member_id.clone(),
             public_key: bank.public_key,
             is_suspended: false,
-            is_debit_only: false,
         };
         directory
             .register_bank(member)

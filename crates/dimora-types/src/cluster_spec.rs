@@ -16,8 +16,8 @@ use crate::money::Money;
 pub const CLUSTER_FORMAT_VERSION: u32 = 2;
 pub const DEFAULT_ID_WINDOW: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
-/// The encoding is the genesis content of version 1: everything but the nonce, the founding
-/// deadline, the addresses and the updates.
+/// The encoding is the genesis content of version 1: everything but the nonce, the addresses and the
+/// updates.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterSpec {
@@ -28,10 +28,6 @@ pub struct ClusterSpec {
     /// Version 1 has none.
     #[borsh(skip)]
     pub nonce: Option<Digest>,
-    /// The Unix time after which no node may be prepared for a new ledger. It guards against a
-    /// mistake, so the cluster id does not cover it.
-    #[borsh(skip)]
-    pub founding_deadline_s: Option<u64>,
     /// How long a transfer's id is remembered.
     pub id_window_s: u64,
     pub operators: OperatorSet,
@@ -84,7 +80,6 @@ impl ClusterSpec {
         Self {
             format_version: 1,
             nonce: None,
-            founding_deadline_s: None,
             name: name.to_owned(),
             id_window_s: DEFAULT_ID_WINDOW.as_secs(),
             operators,

@@ -13,8 +13,7 @@ use crate::committee::MAX_NODE_COUNT;
 use crate::directory::Directory;
 use crate::encoding::decode_list;
 use crate::hash::{Digest, hash_value};
-use crate::height::Height;
-use crate::ids::NodeId;
+use crate::ids::{Height, NodeId};
 use crate::keys::{PublicKey, compute_signing_digest};
 use crate::signed::has_distinct_signers;
 
@@ -62,12 +61,6 @@ pub enum UpdateError {
     TooFewReplies(usize),
     #[error("its receipt has an invalid signature of node {0}")]
     InvalidReply(NodeId),
-    #[error("its era record is invalid: {0}")]
-    InvalidEra(&'static str),
-    #[error(
-        "fewer than {0} nodes with unchanged keys have confirmed its era; get the new cluster file from the operators"
-    )]
-    TooFewKnownSigners(usize),
 }
 
 /// A command that the ledger has executed with success.
@@ -80,9 +73,9 @@ pub struct ExecutedCommand {
 
 impl UpdateReceipt {
     /// Returns the 32 bytes that each node signs.
-    pub fn compute_signing_digest(&self, era_id: &Digest, command: &SignedCommand) -> Digest {
+    pub fn compute_signing_digest(&self, cluster_id: &Digest, command: &SignedCommand) -> Digest {
         let content = (self.previous, command.compute_digest(), self.height);
-        compute_signing_digest(era_id, &hash_value("dimora/update/1", &content))
+        compute_signing_digest(cluster_id, &hash_value("dimora/update/1", &content))
     }
 }
 
@@ -91,7 +84,7 @@ impl ClusterUpdate {
     /// `previous`, which left the members of `directory`. Signatures under `ignored_keys` do not count.
     pub(crate) fn verify_receipt(
         &self,
-        era_id: &Digest,
+        cluster_id: &Digest,
         previous: &Digest,
         directory: &Directory,
         ignored_keys: &[PublicKey],
@@ -100,7 +93,7 @@ impl ClusterUpdate {
         if receipt.previous != *previous {
             return Err(UpdateError::Gap(receipt.previous));
         }
-        let message = receipt.compute_signing_digest(era_id, &self.command);
+        let message = receipt.compute_signing_digest(cluster_id, &self.command);
         let nodes = directory.nodes().entries();
         let mut signers = Vec::new();
         for ReplySignature { node, signature } in &receipt.replies {

@@ -2,12 +2,9 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use crate::era::Era;
 use crate::hash::Digest;
-use crate::height::Height;
-use crate::ids::{InstanceId, InstanceView, NodeId, View};
+use crate::ids::{Height, InstanceId, InstanceView, NodeId, View};
 use crate::keys::{KeyError, PublicKey};
 use crate::node_table::{FormerKey, NodeTable, Revocation};
 
@@ -26,8 +23,7 @@ pub enum CommitteeError {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committee {
-    /// From era 0, whose id is the cluster id, to the one in which signatures are checked.
-    pub(crate) eras: Vec<Arc<Era>>,
+    cluster_id: Digest,
     keys: Vec<PublicKey>,
     former_keys: Vec<FormerKey>,
     /// The keys that only updates without receipts name. They prove nothing.
@@ -62,10 +58,9 @@ impl Committee {
             regions.push(first_index.map_or(node, |index| NodeId(index as u8)));
         }
         ranks.sort();
-        let keys: Vec<_> = nodes.iter().map(|(key, _)| *key).collect();
         Ok(Self {
-            eras: vec![Era::create_first(cluster_id, keys.clone()).into()],
-            keys,
+            cluster_id,
+            keys: nodes.iter().map(|(key, _)| *key).collect(),
             former_keys: Vec::new(),
             unproven_keys: Vec::new(),
             succession: ranks.into_iter().map(|(_, node)| node).collect(),
@@ -73,9 +68,8 @@ impl Committee {
         })
     }
 
-    /// Names the ledger in every era. Signatures cover [`Self::era_id`].
     pub fn cluster_id(&self) -> &Digest {
-        &self.eras[0].id
+        &self.cluster_id
     }
 
     pub fn node_count(&self) -> usize {
@@ -138,14 +132,6 @@ impl Committee {
     pub fn is_revoked(&self, key: &PublicKey) -> bool {
         let mut former_keys = self.former_keys.iter();
         former_keys.any(|former| former.revocation.is_some() && former.key == *key)
-    }
-
-    /// Counts the proven replacements. A key that only an unproven update revokes is still listed as current.
-    pub fn count_replaced_keys(&self) -> u32 {
-        let former_keys = self.former_keys.iter();
-        former_keys
-            .filter(|it| !self.keys.contains(&it.key))
-            .count() as u32
     }
 
     pub fn has_retiring_key(&self, node: NodeId) -> bool {
@@ -220,20 +206,15 @@ impl Committee {
             .iter()
             .filter_map(|former| former.revocation);
         let heights = revocations.map(|revocation| revocation.last_height);
-        heights.max().unwrap_or(Height(0))
+        heights.max().unwrap_or(0)
     }
 
     /// Returns the committee for the evidence of `view`. After [`Self::without_revoked_keys`] it
     /// accepts no revoked key, not even one that is still listed as current.
     pub fn at_view(&self, view: View) -> Cow<'_, Self> {
-        let mut committee = self.accept_revoked_keys(|key, revocation| {
+        self.accept_revoked_keys(|key, revocation| {
             view <= revocation.last_view && !self.keys.contains(key)
-        });
-        let era_count = self.find_era_index(|record| record.first_view <= view) + 1;
-        if era_count < self.eras.len() {
-            committee.to_mut().eras.truncate(era_count);
-        }
-        committee
+        })
     }
 
     /// Returns the committee for a message whose digest is already known to be genuine.

@@ -1,23 +1,17 @@
 //! A complaint: one node's signed measurement that the master's primary falls short.
 
-use std::{fmt, io};
+use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::committee::MAX_INSTANCE_COUNT;
 use crate::encoding::decode_list;
-use crate::hash::Digest;
-use crate::height::LaneHeight;
-use crate::ids::{BankId, NodeId, Timestamp, View};
+use crate::ids::{BankId, Height, NodeId, Timestamp, View};
 use crate::signed::Signable;
 
 pub const MAX_HELD_BATCH_COUNT: usize = 32;
 pub const MAX_NAMED_BANK_COUNT: usize = 2048;
-pub const MAX_HELD_REQUEST_COUNT: usize = 1024;
-
-/// Set in the rule's tag of an encoded [`Finding`] that ends with [`FindingDetails`].
-const DETAILS_FLAG: u8 = 0x80;
 
 #[derive(
     Clone,
@@ -52,8 +46,6 @@ pub enum Rule {
     Mixed,
     /// Only in a verdict: no cause has f+1 endorsements.
     Unconfirmed,
-    /// In the cooldown, the integral of the lag over time reached its budget.
-    LagIntegral,
 }
 
 impl fmt::Display for Rule {
@@ -72,7 +64,6 @@ impl fmt::Display for Rule {
             Self::Resignation => "resignation",
             Self::Mixed => "mixed",
             Self::Unconfirmed => "unconfirmed",
-            Self::LagIntegral => "lag_integral",
         })
     }
 }
@@ -82,95 +73,25 @@ impl fmt::Display for Rule {
 #[serde(deny_unknown_fields)]
 pub struct HeldBatch {
     pub lane: NodeId,
-    pub height: LaneHeight,
+    pub height: Height,
     pub delay_ms: u64,
 }
 
-/// The first 8 bytes of a request's digest.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
-pub struct RequestHash(#[serde(with = "hex")] pub [u8; 8]);
-
-impl From<Digest> for RequestHash {
-    fn from(digest: Digest) -> Self {
-        Self(std::array::from_fn(|index| digest.0[index]))
-    }
-}
-
 /// What a node's watchdog has measured.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Finding {
     pub rule: Rule,
-    /// The quantity that `rule` compares with its limit. For `lag_integral` the unit is ms x s.
+    /// The quantity that `rule` compares with its limit.
     pub measured_ms: u64,
     /// Each instance's recent rate of commits, the master's first.
+    #[borsh(deserialize_with = "decode_list::<MAX_INSTANCE_COUNT, _>")]
     pub transfers_per_s: Vec<u64>,
+    #[borsh(deserialize_with = "decode_list::<MAX_HELD_BATCH_COUNT, _>")]
     pub held_batches: Vec<HeldBatch>,
-    /// The banks of `held_batches`, the likeliest target first.
-    pub banks: Vec<BankId>,
-    /// `None` in a finding of format 1, which is verified against that format's thresholds.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub details: Option<FindingDetails>,
-}
-
-#[derive(
-    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[serde(deny_unknown_fields)]
-pub struct FindingDetails {
-    /// Under `lag_integral`, the lag that did not count when the rule fired.
-    pub margin_ms: Option<u64>,
-    /// The greatest delay of each entry of [`Finding::banks`], which saturates.
+    /// The banks that were delayed, worst first.
     #[borsh(deserialize_with = "decode_list::<MAX_NAMED_BANK_COUNT, _>")]
-    pub bank_delays_ms: Vec<u16>,
-    /// The banks' requests in [`Finding::held_batches`].
-    #[borsh(deserialize_with = "decode_list::<MAX_HELD_REQUEST_COUNT, _>")]
-    pub held_requests: Vec<RequestHash>,
-    /// False if `held_requests` was truncated, or if the signer lacked a held batch.
-    pub has_all_requests: bool,
-}
-
-impl BorshSerialize for Finding {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let tag = self.rule as u8 | self.details.as_ref().map_or(0, |_| DETAILS_FLAG);
-        let fields = (
-            tag,
-            self.measured_ms,
-            &self.transfers_per_s,
-            &self.held_batches,
-            &self.banks,
-        );
-        BorshSerialize::serialize(&fields, writer)?;
-        (self.details.iter()).try_for_each(|details| BorshSerialize::serialize(details, writer))
-    }
-}
-
-impl BorshDeserialize for Finding {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let tag = u8::deserialize_reader(reader)?;
-        Ok(Self {
-            rule: Rule::try_from_slice(&[tag & !DETAILS_FLAG])?,
-            measured_ms: u64::deserialize_reader(reader)?,
-            transfers_per_s: decode_list::<MAX_INSTANCE_COUNT, _>(reader)?,
-            held_batches: decode_list::<MAX_HELD_BATCH_COUNT, _>(reader)?,
-            banks: decode_list::<MAX_NAMED_BANK_COUNT, _>(reader)?,
-            details: (tag & DETAILS_FLAG != 0)
-                .then(|| FindingDetails::deserialize_reader(reader))
-                .transpose()?,
-        })
-    }
+    pub banks: Vec<BankId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -10,11 +10,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::admin::{AdminAction, AdminError, MAX_OPERATOR_COUNT, OperatorSet};
 use crate::alias_index::AliasIndex;
-use crate::bank::{Bank, Suspension, is_bic, normalize_alias};
-use crate::era::EraRecord;
-use crate::ids::{BankId, NodeId, View};
+use crate::bank::{Bank, is_bic, normalize_alias};
+use crate::encoding::decode_list;
+use crate::ids::{BankId, NodeId};
 use crate::keys::PublicKey;
-use crate::node_table::{NodeTable, Revocation};
+use crate::node_table::NodeTable;
 use crate::operation::Submitter;
 use crate::result_code::RequestFailure;
 use crate::varint::build_decode_error;
@@ -24,16 +24,14 @@ pub const MAX_BANK_COUNT: usize = 100_000;
 /// The length of an ISO 20022 clearing system member id.
 const MAX_MEMBER_ID_CHARACTERS: usize = 35;
 
-/// In the encoded bank count: second keys follow the banks. Without any, the encoding is that of format 1.
-const SECOND_KEYS_FLAG: u32 = 1 << 31;
-
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Directory {
     nodes: NodeTable,
     operators: OperatorSet,
     banks: Vec<Bank>,
-    second_keys: BTreeMap<BankId, PublicKey>,
+    #[borsh(skip)]
     owners: BTreeMap<PublicKey, Submitter>,
+    #[borsh(skip)]
     aliases: BTreeMap<String, BankId>,
 }
 
@@ -47,7 +45,6 @@ impl Directory {
                 keys: Vec::new(),
             },
             banks: Vec::new(),
-            second_keys: BTreeMap::new(),
             owners: BTreeMap::new(),
             aliases: BTreeMap::new(),
         };
@@ -100,7 +97,7 @@ impl Directory {
         self.owners.get(key).copied()
     }
 
-    /// Checks that `key` is a current key of `submitter`.
+    /// Checks that `key` is the current key of `submitter`.
     pub fn authenticate(
         &self,
         submitter: Submitter,
@@ -117,9 +114,7 @@ impl Directory {
         };
         match current_key {
             None => Err(RequestFailure::UnknownSubmitter),
-            Some(current_key) if current_key != key && self.identify(key) != Some(submitter) => {
-                Err(RequestFailure::WrongKey)
-            }
+            Some(current_key) if current_key != key => Err(RequestFailure::WrongKey),
             Some(_) => Ok(()),
         }
     }
@@ -145,29 +140,10 @@ impl Directory {
     pub fn apply_action(&mut self, action: &AdminAction) -> Result<(), AdminError> {
         match action {
             AdminAction::RegisterBank(bank) => self.register_bank(Bank::clone(bank))?,
-            AdminAction::SuspendBank { bank } => {
-                self.get_bank_mut(*bank)?.set_suspension(Suspension::All)
-            }
-            AdminAction::SuspendDebits { bank } => {
-                self.get_bank_mut(*bank)?.set_suspension(Suspension::Debits)
-            }
-            AdminAction::ResumeBank { bank } => {
-                self.get_bank_mut(*bank)?.set_suspension(Suspension::None)
-            }
-            AdminAction::AddBankKey { bank, public_key } => {
-                self.check_new_key(public_key)?;
-                self.get_bank_mut(*bank)?;
-                self.remove_second_key(*bank);
-                self.second_keys.insert(*bank, *public_key);
-                self.owners.insert(*public_key, Submitter::Bank(*bank));
-            }
+            AdminAction::SuspendBank { bank } => self.get_bank_mut(*bank)?.is_suspended = true,
+            AdminAction::ResumeBank { bank } => self.get_bank_mut(*bank)?.is_suspended = false,
             AdminAction::SetBankKey { bank, public_key } => {
-                let is_one_of_two = self.second_keys.contains_key(bank)
-                    && self.identify(public_key) == Some(Submitter::Bank(*bank));
-                if !is_one_of_two {
-                    self.check_new_key(public_key)?;
-                }
-                self.remove_second_key(*bank);
+                self.check_new_key(public_key)?;
                 let key = &mut self.get_bank_mut(*bank)?.public_key;
                 let old_key = std::mem::replace(key, *public_key);
                 self.owners.remove(&old_key);
@@ -185,18 +161,7 @@ impl Directory {
             AdminAction::SetNodeAddress { node, address } => {
                 self.nodes.set_address(*node, address)?
             }
-            AdminAction::StartEra(record) => self.set_era_keys(record)?,
-            AdminAction::Batch(batch) => {
-                batch.check_structure()?;
-                let mut directory = self.clone();
-                (batch.members.iter()).try_for_each(|action| directory.apply_action(action))?;
-                *self = directory;
-            }
             AdminAction::Fund { .. }
-            | AdminAction::FundWithReference { .. }
-            | AdminAction::WithdrawWithReference { .. }
-            | AdminAction::SetCutOff(_)
-            | AdminAction::SetNodeBar { .. }
             | AdminAction::Withdraw { .. }
             | AdminAction::SetCreditLimit { .. } => {}
         }
@@ -240,26 +205,6 @@ impl Directory {
         Ok(())
     }
 
-    fn set_era_keys(&mut self, record: &EraRecord) -> Result<(), AdminError> {
-        let mut directory = self.clone();
-        let entries = (0..).map(NodeId).zip(self.nodes.entries());
-        for ((node, entry), key) in entries.zip(&record.node_keys) {
-            if entry.key != *key {
-                self.check_new_key(key)?;
-                directory.check_new_key(key)?;
-                directory.owners.remove(&entry.key);
-                directory.owners.insert(*key, Submitter::Node(node));
-            }
-        }
-        let revocation = Revocation {
-            last_height: record.base_height(),
-            last_view: View(record.first_view.0.saturating_sub(1)),
-        };
-        directory.nodes.start_era(&record.node_keys, revocation)?;
-        *self = directory;
-        Ok(())
-    }
-
     fn set_operators(&mut self, operators: &OperatorSet) -> Result<(), AdminError> {
         let OperatorSet { threshold, keys } = operators;
         if keys.len() > MAX_OPERATOR_COUNT || !(1..=keys.len()).contains(&usize::from(*threshold)) {
@@ -296,12 +241,6 @@ impl Directory {
         key.validate().map_err(|_| AdminError::InvalidKey(*key))
     }
 
-    fn remove_second_key(&mut self, bank: BankId) {
-        if let Some(key) = self.second_keys.remove(&bank) {
-            self.owners.remove(&key);
-        }
-    }
-
     fn get_bank_mut(&mut self, bank: BankId) -> Result<&mut Bank, AdminError> {
         let index = (bank.0 as usize).checked_sub(1);
         index
@@ -310,47 +249,13 @@ impl Directory {
     }
 }
 
-impl BorshSerialize for Directory {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let flag = if self.second_keys.is_empty() {
-            0
-        } else {
-            SECOND_KEYS_FLAG
-        };
-        (&self.nodes, &self.operators, self.banks.len() as u32 | flag).serialize(writer)?;
-        for bank in &self.banks {
-            bank.serialize(writer)?;
-        }
-        if flag != 0 {
-            self.second_keys.serialize(writer)?;
-        }
-        Ok(())
-    }
-}
-
 impl BorshDeserialize for Directory {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let nodes = NodeTable::deserialize_reader(reader)?;
         let operators = OperatorSet::deserialize_reader(reader)?;
         let mut directory = Self::new(nodes, &operators).map_err(build_decode_error)?;
-        let count = u32::deserialize_reader(reader)?;
-        for _ in 0..count & !SECOND_KEYS_FLAG {
-            let bank = Bank::deserialize_reader(reader)?;
+        for bank in decode_list::<MAX_BANK_COUNT, _>(reader)? {
             directory.register_bank(bank).map_err(build_decode_error)?;
-        }
-        if count & SECOND_KEYS_FLAG != 0 {
-            let keys: Vec<(BankId, PublicKey)> =
-                crate::encoding::decode_list::<MAX_BANK_COUNT, _>(reader)?;
-            if keys.is_empty() || !keys.is_sorted_by(|left, right| left.0 < right.0) {
-                return Err(build_decode_error(
-                    "the second keys are empty or not sorted by bank",
-                ));
-            }
-            for (bank, public_key) in keys {
-                directory
-                    .apply_action(&AdminAction::AddBankKey { bank, public_key })
-                    .map_err(build_decode_error)?;
-            }
         }
         Ok(directory)
     }

@@ -19,7 +19,7 @@ pub struct GroupCommit {
     pub certificates: Vec<Arc<BlockCertificate>>,
     /// Consensus records, opaque to storage. They are appended atomically.
     pub journal_records: Vec<Vec<u8>>,
-    /// If set, `journal_records` atomically replace the whole journal. This is the compaction.
+    /// If set, `journal_records` atomically replace the whole journal. This is the checkpoint.
     pub replaces_journal: bool,
 }
 

@@ -102,23 +102,3 @@ macro_rules! implement_hex_text {
     };
 }
 pub(crate) use implement_hex_text;
-
-/// Reads an optional field whose presence a bit of an earlier byte states.
-#[inline]
-pub fn read_if_flagged<T: BorshDeserialize>(
-    flag: u8,
-    reader: &mut impl io::Read,
-) -> io::Result<Option<T>> {
-    (flag != 0)
-        .then(|| T::deserialize_reader(reader))
-        .transpose()
-}
-
-/// The counterpart of [`read_if_flagged`].
-#[inline]
-pub fn write_if_present(
-    value: Option<&impl BorshSerialize>,
-    writer: &mut impl io::Write,
-) -> io::Result<()> {
-    value.map_or(Ok(()), |value| value.serialize(writer))
-}

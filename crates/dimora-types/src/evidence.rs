@@ -42,7 +42,7 @@ pub enum Proof {
     },
     /// The primary's own request to be replaced.
     Handover(Arc<Signed<Resignation>>),
-    /// The primary's claim that it cannot go on in its view.
+    /// The primary's statement that it cannot go on in its view.
     Resignation(Arc<Signed<ForcedResignation>>),
     /// Two different new-view messages of the master for one view.
     ConflictingNewViews {
@@ -97,7 +97,7 @@ pub enum Cause {
 impl Cause {
     /// Returns true if an endorsement of this cause counts for a proof of `proven`.
     ///
-    /// A primary can send each node another of its self-incriminating messages, so that none has f+1 endorsements.
+    /// A primary can send each node another of its statements, so that none has f+1 endorsements.
     /// So they count together, for the most severe one. Only the primary can sign its proof.
     pub fn supports(self, proven: Self) -> bool {
         self == proven || (self < proven && proven != Self::Complaints)

@@ -10,21 +10,13 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
 use crate::encoding::implement_hex_text;
-use crate::height::{ChainHeight, Height, LaneHeight, ProposalHeight};
+use crate::ids::Height;
 
 #[derive(
     Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct Digest(pub [u8; 32]);
 implement_hex_text!(Digest);
-
-impl Digest {
-    /// Replaces the first byte with zero, which leaves 248 bits of the hash.
-    pub const fn with_zero_prefix(mut self) -> Self {
-        self.0[0] = 0;
-        self
-    }
-}
 
 /// An incremental hash under one domain tag.
 #[derive(Clone, Debug)]
@@ -126,44 +118,34 @@ pub fn hash_value<T: BorshSerialize + ?Sized>(domain: &'static str, value: &T) -
     Deserialize,
 )]
 #[serde(deny_unknown_fields)]
-pub struct Tip<H> {
-    pub height: H,
+pub struct Tip {
+    pub height: Height,
     pub digest: Digest,
 }
 
-pub type LaneTip = Tip<LaneHeight>;
-pub type ProposalTip = Tip<ProposalHeight>;
-
-impl ProposalTip {
-    /// Returns the height of the block that this master proposal becomes.
-    pub fn block_height(self) -> Height {
-        self.height.block_height()
-    }
-}
-
-impl<H: ChainHeight> Tip<H> {
+impl Tip {
     /// The tip of an empty chain.
     pub const GENESIS: Self = Self {
-        height: H::ZERO,
+        height: 0,
         digest: Digest([0; 32]),
     };
 }
 
 /// The header of a chain element: enough to prove its parent without its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Link<H> {
-    pub parent: Tip<H>,
+pub struct Link {
+    pub parent: Tip,
     pub content: Digest,
 }
 
-impl<H: ChainHeight> Link<H> {
+impl Link {
     pub fn compute_digest(&self) -> Digest {
         hash_value("dimora/link/1", self)
     }
 
-    pub fn compute_tip(&self) -> Tip<H> {
+    pub fn compute_tip(&self) -> Tip {
         Tip {
-            height: self.parent.height.get_child_height(),
+            height: self.parent.height.saturating_add(1),
             digest: self.compute_digest(),
         }
     }

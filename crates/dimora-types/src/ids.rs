@@ -16,12 +16,11 @@ macro_rules! define_number {
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                fmt::Display::fmt(&self.0, formatter)
+                self.0.fmt(formatter)
             }
         }
     };
 }
-pub(crate) use define_number;
 
 define_number! {
     /// A node's index in the cluster file. It also names the lane that the node owns.
@@ -43,6 +42,10 @@ define_number! {
     /// Milliseconds since the Unix epoch, on a wall clock or in ledger time.
     Timestamp(u64)
 }
+
+/// The position of a batch in its lane, of a proposal in its instance, or of a block in the
+/// ledger. The first element has height 1.
+pub type Height = u64;
 
 impl NodeId {
     pub fn index(self) -> usize {

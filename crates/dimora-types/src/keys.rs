@@ -114,10 +114,10 @@ impl fmt::Debug for SecretKey {
     }
 }
 
-/// Returns the 32 bytes that are signed: they bind the cluster, its era and a domain-tagged content digest.
-pub fn compute_signing_digest(era_id: &Digest, content: &Digest) -> Digest {
+/// Returns the 32 bytes that are signed: they bind the cluster and a domain-tagged content digest.
+pub fn compute_signing_digest(cluster_id: &Digest, content: &Digest) -> Digest {
     Hasher::new("dimora/signature/1")
-        .add(era_id)
+        .add(cluster_id)
         .add(content)
         .finish()
 }

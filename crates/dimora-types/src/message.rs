@@ -3,6 +3,7 @@
 //! The transport authenticates the sender, and may drop, delay or reorder any message. Nodes
 //! announce their [`Progress`] periodically and fetch what they lack, so nothing is retransmitted.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,23 +15,24 @@ use crate::committee::{MAX_INSTANCE_COUNT, MAX_NODE_COUNT};
 use crate::complaint::Complaint;
 use crate::encoding::decode_list;
 use crate::evidence::Evidence;
-use crate::fetch::{Fetch, FetchResponse};
-use crate::hash::{Digest, Link};
-use crate::height::{Height, LaneHeight, ProposalHeight};
-use crate::ids::{InstanceView, NodeId, Timestamp};
+use crate::hash::{Digest, Tip};
+use crate::ids::{Height, InstanceId, InstanceView, NodeId, Timestamp};
 use crate::proposal::SignedProposal;
 use crate::service_status::ServiceStatus;
 use crate::signed::Signed;
+use crate::statement::SignedStatement;
 use crate::view_change::{NewView, ViewChange};
-use crate::vote_vector::SignedVoteVector;
 
 /// The limit on one encoded [`PeerMessage`].
 pub const MAX_PEER_MESSAGE_BYTES: usize = 4 << 20;
 
+/// The limit on one [`Fetch::Tips`]. It covers a round trip of proposals in f lanes.
+pub const MAX_FETCHED_TIP_COUNT: usize = 64;
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
     Batch(Arc<SignedBatch>),
-    VoteVector(Arc<SignedVoteVector>),
+    Statement(Arc<SignedStatement>),
     Proposal(Arc<SignedProposal>),
     Reply(Arc<Reply>),
     Progress(Arc<Progress>),
@@ -53,32 +55,30 @@ pub enum PeerMessage {
     },
     /// A proof of misbehaviour or a resignation.
     Evidence(Arc<Evidence>),
-    /// A committed master proposal. Without a certificate, only its child can authenticate it.
+    /// A committed master proposal. Without a certificate, only its child can vouch for it.
     Block {
         proposal: Arc<SignedProposal>,
         certificate: Option<Arc<BlockCertificate>>,
     },
     Fetch(Fetch),
     /// Asks, at start-up, for the newest messages that the sender has signed.
-    RecoveryRequest {
+    Probe {
         nonce: u128,
     },
-    RecoveryResponse(Arc<RecoveryResponse>),
-    FetchResponse(Arc<FetchResponse>),
+    ProbeResponse(Arc<ProbeResponse>),
+    /// Travels behind the answer to a bulk fetch, and so shows that the link has drained.
+    EndOfAnswer(FetchId),
     /// For operators only. The core neither sends nor reads it.
     Service(Arc<ServiceStatus>),
-    /// The header of the sender's new batch. It goes to the master's primary, ahead of queued batches.
-    BatchLink(Arc<Link<LaneHeight>>),
 }
 
 impl PeerMessage {
     /// Returns true for data that must not delay votes, and so needs a connection of its own.
     pub fn is_bulk(&self) -> bool {
-        match self {
-            Self::Batch(_) | Self::Block { .. } => true,
-            Self::FetchResponse(response) => response.is_bulk,
-            _ => false,
-        }
+        matches!(
+            self,
+            Self::Batch(_) | Self::Block { .. } | Self::EndOfAnswer(_)
+        )
     }
 }
 
@@ -93,7 +93,7 @@ pub struct Progress {
     #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
     pub heartbeat_lanes: Vec<NodeId>,
     #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
-    pub certified_heights: Vec<LaneHeight>,
+    pub certified_heights: Vec<Height>,
     #[borsh(deserialize_with = "decode_list::<MAX_INSTANCE_COUNT, _>")]
     pub instances: Vec<InstanceProgress>,
     /// The height of the last block on the sender's disk.
@@ -107,25 +107,6 @@ pub struct Progress {
     /// The nodes for which the sender hears two processes.
     #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
     pub duplicated_nodes: Vec<NodeId>,
-    /// The number of node key replacements that the sender knows.
-    pub replaced_key_count: u32,
-    /// A node ignores a peer that is in another era.
-    pub era: u32,
-    /// For each node, the [`Progress::compute_echo`] of its newest announcement.
-    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
-    pub echoes: Vec<u64>,
-    /// For each echo, the time since its announcement arrived. The receiver derives a ping from it.
-    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
-    pub echo_ages_ms: Vec<u16>,
-    /// The part of a recent group commit's time that does not depend on its size.
-    pub sync_time_ms: u16,
-}
-
-impl Progress {
-    /// Returns a value from which the sender can tell when, and in which process, it announced this.
-    pub fn compute_echo(&self) -> u64 {
-        self.process_id.wrapping_add(self.uptime_ms)
-    }
 }
 
 /// Whether a node takes part in agreement.
@@ -155,26 +136,85 @@ pub enum Role {
 pub struct InstanceProgress {
     pub view: InstanceView,
     /// The last proposal of the chain in `view`, or `None` while the new-view message is missing.
-    pub proposed_height: Option<ProposalHeight>,
+    pub proposed_height: Option<Height>,
     /// The digest of that proposal. Equal heights do not show that two chains are equal.
     pub proposed_digest: Digest,
     /// The digest of the new-view message from which the chain starts, if the sender has one.
     pub new_view_digest: Option<Digest>,
     /// The height up to which the sender has found the chain valid.
-    pub accepted_height: ProposalHeight,
+    pub accepted_height: Height,
     /// The height of the highest prepare certificate of `view`, or 0.
-    pub prepared_height: ProposalHeight,
+    pub prepared_height: Height,
     /// The height of the highest commit certificate, or 0.
-    pub committed_height: ProposalHeight,
+    pub committed_height: Height,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct RecoveryResponse {
+pub enum Fetch {
+    /// The batch at `tip` and its ancestors above `above_height`, from memory.
+    Batches {
+        id: FetchId,
+        lane: NodeId,
+        tip: Tip,
+        above_height: Height,
+    },
+    /// Certificates for the lanes that are certified above `above_heights`.
+    Certified {
+        #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
+        above_heights: Vec<Height>,
+    },
+    /// Whatever the receiver holds of `instance` beyond `progress`.
+    Instance {
+        instance: InstanceId,
+        progress: InstanceProgress,
+    },
+    /// The master proposal at `tip` and its ancestors above `above_height`, from memory.
+    Ancestors {
+        id: FetchId,
+        tip: Tip,
+        above_height: Height,
+    },
+    /// Blocks with their batches, from disk.
+    Blocks {
+        id: FetchId,
+        first_height: Height,
+        count: u16,
+        filter: BatchFilter,
+    },
+    /// Certificates for these heights of these lanes, which proposals name.
+    Tips(
+        #[borsh(deserialize_with = "decode_list::<MAX_FETCHED_TIP_COUNT, _>")]
+        Vec<(NodeId, Height)>,
+    ),
+}
+
+/// Numbers the bulk fetches to one peer from 1. The default is for a fetch whose end is not awaited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FetchId(pub u64);
+
+/// The heights of the batches that a node needs, by lane. A lane without an entry is needed whole.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct BatchFilter(
+    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")] pub Vec<Range<Height>>,
+);
+
+impl BatchFilter {
+    pub fn selects_no_batch(&self, lane_count: usize) -> bool {
+        self.0.len() >= lane_count && self.0.iter().all(Range::is_empty)
+    }
+
+    pub fn contains(&self, batch: &SignedBatch) -> bool {
+        (self.0.get(batch.lane().index())).is_none_or(|heights| heights.contains(&batch.height()))
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ProbeResponse {
     pub nonce: u128,
-    /// The newest vote vector of the asking node that the responder holds, alone or in a certificate.
-    pub newest_vote_vector: Option<Arc<SignedVoteVector>>,
-    /// The responder's own newest vote vector, unless it is recovering too.
-    pub own_vote_vector: Option<Arc<SignedVoteVector>>,
+    /// The newest statement of the asking node that the responder holds, alone or in a certificate.
+    pub newest_statement: Option<Arc<SignedStatement>>,
+    /// The responder's own newest statement, unless it is recovering too.
+    pub own_statement: Option<Arc<SignedStatement>>,
     /// The responder's highest prepare certificate of each instance that has one.
     #[borsh(deserialize_with = "decode_list::<MAX_INSTANCE_COUNT, _>")]
     pub locks: Vec<Arc<ProposalCertificate>>,

@@ -15,8 +15,7 @@ use crate::admin::AdminError;
 use crate::bank::Label;
 use crate::committee::MAX_NODE_COUNT;
 use crate::encoding::decode_list;
-use crate::height::Height;
-use crate::ids::{NodeId, View};
+use crate::ids::{Height, NodeId, View};
 use crate::keys::PublicKey;
 
 pub const MAX_FORMER_KEY_COUNT: usize = 1024;
@@ -118,37 +117,6 @@ impl NodeTable {
         let mut retiring = self.former_keys.iter_mut().filter(is_retiring).peekable();
         retiring.peek().ok_or(AdminError::NoRetiringKey(node))?;
         retiring.for_each(|former| former.revocation = Some(revocation));
-        self.revision += 1;
-        Ok(())
-    }
-
-    /// Gives the nodes `keys`, and revokes every other key at once. No revocation reaches beyond
-    /// `revocation`, because the new era uses the later heights and views again.
-    pub(crate) fn start_era(
-        &mut self,
-        keys: &[PublicKey],
-        revocation: Revocation,
-    ) -> Result<(), AdminError> {
-        let pairs = self.entries.iter().zip(keys);
-        let change_count = pairs.filter(|(entry, key)| entry.key != **key).count();
-        if self.former_keys.len() + change_count > MAX_FORMER_KEY_COUNT {
-            return Err(AdminError::TooManyKeyChanges);
-        }
-        for ((node, entry), new_key) in (0..).map(NodeId).zip(&mut self.entries).zip(keys) {
-            let key = std::mem::replace(&mut entry.key, *new_key);
-            if key != *new_key {
-                self.former_keys.push(FormerKey {
-                    node,
-                    key,
-                    revocation: None,
-                });
-            }
-        }
-        for former in &mut self.former_keys {
-            let bounds = former.revocation.get_or_insert(revocation);
-            bounds.last_height = bounds.last_height.min(revocation.last_height);
-            bounds.last_view = bounds.last_view.min(revocation.last_view);
-        }
         self.revision += 1;
         Ok(())
     }

@@ -7,8 +7,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::admin::SignedCommand;
 use crate::bank::Label;
-use crate::customer_details::{DetailsKey, MAX_DETAILS_KEY_COUNT};
-use crate::encoding::decode_list;
 use crate::evidence::Evidence;
 use crate::ids::{BankId, NodeId};
 use crate::transfer::{Resolution, Transfer, TransferKey};
@@ -24,7 +22,6 @@ const TAG_ADMIN: u8 = 3;
 const TAG_RECORD_EVIDENCE: u8 = 4;
 /// Precedes the nonce of a request, which precedes its operation.
 pub(crate) const TAG_NONCE: u8 = 5;
-const TAG_SET_DETAILS_KEY: u8 = 6;
 
 /// The identity that a request claims. Execution checks it against the request's key.
 ///
@@ -49,8 +46,6 @@ pub enum Operation {
     Admin(SignedCommand),
     /// Submitted by a node.
     RecordEvidence(Evidence),
-    /// Submitted by a bank. It takes effect if the key has the bank's next number.
-    SetDetailsKey(DetailsKey),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -66,10 +61,6 @@ pub enum Query {
     AdminSequence,
     /// The blocks in which ledger time fell.
     TimeFalls,
-    /// The current details key of each bank.
-    DetailsKeys(#[borsh(deserialize_with = "decode_list::<MAX_DETAILS_KEY_COUNT, _>")] Vec<BankId>),
-    /// The currencies in use.
-    Currencies,
 }
 
 impl Submitter {
@@ -123,7 +114,6 @@ impl BorshSerialize for Operation {
             Self::Query { nonce, query } => (TAG_QUERY, nonce, query).serialize(writer),
             Self::Admin(command) => (TAG_ADMIN, command).serialize(writer),
             Self::RecordEvidence(evidence) => (TAG_RECORD_EVIDENCE, evidence).serialize(writer),
-            Self::SetDetailsKey(key) => (TAG_SET_DETAILS_KEY, key).serialize(writer),
         }
     }
 }
@@ -138,9 +128,6 @@ impl BorshDeserialize for Operation {
             TAG_ADMIN => BorshDeserialize::deserialize_reader(reader).map(Self::Admin),
             TAG_RECORD_EVIDENCE => {
                 BorshDeserialize::deserialize_reader(reader).map(Self::RecordEvidence)
-            }
-            TAG_SET_DETAILS_KEY => {
-                BorshDeserialize::deserialize_reader(reader).map(Self::SetDetailsKey)
             }
             tag => Err(build_decode_error(format!("operation {tag} is unknown"))),
         }

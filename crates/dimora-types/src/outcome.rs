@@ -7,10 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::account::AccountState;
 use crate::admin::AdminError;
 use crate::bank::Bank;
-use crate::currency::Currency;
-use crate::customer_details::{DetailsKey, MAX_DETAILS_KEY_COUNT};
 use crate::encoding::decode_list;
-use crate::height::Height;
+use crate::ids::Height;
 use crate::operation::MAX_REQUEST_TRANSFER_COUNT;
 use crate::record::TransferRecord;
 use crate::result_code::{RejectReason, RequestFailure, UnknownReason};
@@ -42,13 +40,6 @@ pub enum Outcome {
     Failed(RequestFailure),
     /// Answers `Query::TimeFalls`.
     TimeFalls(TimeFalls),
-    /// Answers `Query::DetailsKeys`, and `Operation::SetDetailsKey` with the bank's key after it.
-    DetailsKeys(
-        #[borsh(deserialize_with = "decode_list::<MAX_DETAILS_KEY_COUNT, _>")]
-        Vec<Option<DetailsKey>>,
-    ),
-    /// Answers `Query::Currencies`, by ascending code.
-    Currencies(#[borsh(deserialize_with = "decode_list::<MAX_CURRENCY_COUNT, _>")] Vec<Currency>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

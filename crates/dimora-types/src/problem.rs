@@ -5,8 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::height::Height;
-use crate::ids::{BankId, NodeId};
+use crate::ids::{Height, NodeId};
 
 /// The limit on the problems in one status.
 pub const MAX_PROBLEM_COUNT: usize = 256;
@@ -55,47 +54,23 @@ pub enum Problem {
          block and free space, and otherwise banks read them from other nodes"
     )]
     IncompleteHistory,
-    #[error(
-        "this node has lost its votes, and regains them only while 2f+1 other nodes order blocks, \
-         which they do not; start the nodes that are down, or start this node on the data \
-         directory on which it last voted. If over f disks are lost, the operators must run \
-         `dimora resume`; a ledger that has never run needs `dimora node init --new-ledger`"
-    )]
-    RecoveryStalled,
-    #[error(
-        "blocks between {first_height} and {last_height} are missing or damaged in this node's log, \
-         until a peer supplies them; if none has them, restore this node from a backup"
-    )]
-    LogGap {
-        first_height: Height,
-        last_height: Height,
-    },
-    #[error(
-        "node {node}, as master primary, stalls when bank {bank} has a request, more often than \
-         chance explains; the operators can bar it from leading with the action `bar-node`"
-    )]
-    TargetedStalls { node: NodeId, bank: BankId },
 }
 
 impl Problem {
     /// The kinds whose series the `problems` metric has from the start.
-    pub const KINDS: [&str; 9] = [
+    pub const KINDS: [&str; 6] = [
         "wrong_clock",
         "duplicate_process",
         "block_unavailable",
         "unfinished_key_change",
         "awaiting_repair",
         "incomplete_history",
-        "recovery_stalled",
-        "log_gap",
-        "targeted_stalls",
     ];
 
     /// Returns `None` for a problem of the node that reports it.
     pub fn named_node(&self) -> Option<NodeId> {
         match self {
             Self::WrongClock { node, .. }
-            | Self::TargetedStalls { node, .. }
             | Self::DuplicateProcess { node }
             | Self::UnfinishedKeyChange { node } => Some(*node),
             _ => None,
@@ -111,9 +86,6 @@ impl Problem {
             Self::UnfinishedKeyChange { .. } => "unfinished_key_change",
             Self::AwaitingRepair { .. } => "awaiting_repair",
             Self::IncompleteHistory => "incomplete_history",
-            Self::RecoveryStalled => "recovery_stalled",
-            Self::LogGap { .. } => "log_gap",
-            Self::TargetedStalls { .. } => "targeted_stalls",
         }
     }
 }

@@ -10,9 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::committee::{Committee, MAX_NODE_COUNT};
 use crate::encoding::decode_list;
-use crate::hash::{Digest, LaneTip, Link, ProposalTip, Tip, hash_value};
-use crate::height::{Height, LaneHeight, ProposalHeight};
-use crate::ids::{InstanceId, InstanceView, Timestamp};
+use crate::hash::{Digest, Link, Tip, hash_value};
+use crate::ids::{Height, InstanceId, InstanceView, Timestamp};
 use crate::rule_version::RuleVersion;
 use crate::signed::{Signable, Signed};
 
@@ -21,14 +20,14 @@ const VERSION_MARKER: u8 = 0x80;
 /// One tip per lane, in lane order.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Cut(#[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")] pub Vec<LaneTip>);
+pub struct Cut(#[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")] pub Vec<Tip>);
 
 impl Cut {
     pub fn genesis(lane_count: usize) -> Self {
         Self(vec![Tip::GENESIS; lane_count])
     }
 
-    pub fn heights(&self) -> Vec<LaneHeight> {
+    pub fn heights(&self) -> Vec<Height> {
         self.0.iter().map(|tip| tip.height).collect()
     }
 
@@ -43,7 +42,7 @@ impl Cut {
     }
 
     /// Returns true if no lane is lower than in `heights`.
-    pub fn covers(&self, heights: &[LaneHeight]) -> bool {
+    pub fn covers(&self, heights: &[Height]) -> bool {
         self.0
             .iter()
             .zip(heights)
@@ -60,7 +59,7 @@ pub type SignedProposal = Signed<Proposal>;
 pub struct Proposal {
     pub instance: InstanceId,
     pub view: InstanceView,
-    pub parent: ProposalTip,
+    pub parent: Tip,
     pub cut: Cut,
     /// The primary's clock. A version 1 proposal has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -75,16 +74,11 @@ impl Proposal {
         }
     }
 
-    pub fn height(&self) -> ProposalHeight {
+    pub fn height(&self) -> Height {
         self.parent.height.saturating_add(1)
     }
 
-    /// Returns the height of the block that this proposal becomes if the master commits it.
-    pub fn block_height(&self) -> Height {
-        self.height().block_height()
-    }
-
-    pub fn compute_link(&self) -> Link<ProposalHeight> {
+    pub fn compute_link(&self) -> Link {
         Link {
             parent: self.parent,
             content: hash_value(Self::DOMAIN, self),
@@ -139,8 +133,8 @@ impl Signable for Proposal {
 }
 
 impl SignedProposal {
-    pub fn tip(&self) -> ProposalTip {
-        ProposalTip {
+    pub fn tip(&self) -> Tip {
+        Tip {
             height: self.height(),
             digest: self.digest(),
         }

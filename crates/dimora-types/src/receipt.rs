@@ -11,8 +11,7 @@ use crate::block::{BlockCertificate, BlockCertificateError, BlockHeader};
 use crate::committee::Committee;
 use crate::encoding::encode;
 use crate::hash::{Digest, Hasher};
-use crate::height::Height;
-use crate::ids::{NodeId, Timestamp};
+use crate::ids::{Height, NodeId, Timestamp};
 use crate::merkle::MerklePath;
 use crate::outcome::Outcome;
 

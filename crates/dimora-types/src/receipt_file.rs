@@ -12,8 +12,7 @@ use crate::cluster::ClusterFile;
 use crate::currency::Currency;
 use crate::encoding::{DecodeError, decode, encode};
 use crate::hash::Digest;
-use crate::height::Height;
-use crate::ids::{BankId, NodeId};
+use crate::ids::{BankId, Height, NodeId};
 use crate::merkle::MerklePath;
 use crate::outcome::Outcome;
 use crate::receipt::{OutcomeProof, Receipt, ReceiptError};
@@ -96,7 +95,7 @@ impl ReceiptFile {
         if actual != expected {
             return Err(ReceiptFileError::WrongCluster { actual, expected });
         }
-        if !(cluster.committee().eras().iter()).any(|era| self.request.verify_signature(&era.id)) {
+        if !self.request.verify_signature(&expected) {
             return Err(ReceiptFileError::InvalidRequestSignature);
         }
         let proof = OutcomeProof {
@@ -120,15 +119,6 @@ impl ReceiptFile {
 }
 
 impl ReceiptFileError {
-    /// Returns true if the receipt is genuine, and a resumption has removed its block.
-    pub fn is_rolled_back(&self) -> bool {
-        use BlockCertificateError::RolledBack;
-        matches!(
-            self,
-            Self::Receipt(ReceiptError::Certificate(RolledBack { .. }))
-        )
-    }
-
     /// Returns true if the only fault is a signature under a key that has been revoked.
     pub fn is_revoked_key(&self) -> bool {
         use BlockCertificateError::RevokedKey;

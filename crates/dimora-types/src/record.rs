@@ -1,27 +1,23 @@
 //! The id index's record of one transfer, kept for the id window.
 //!
-//! Encoding: the byte 129 and the returned amount (varint) unless that is zero, the byte 128 if the
-//! fingerprint is long, status (1 or 2 bytes), payee (varint), amount (varint),
-//! currency (3), fingerprint (8 or 20), height (varint), `retain_until` (varint).
+//! Encoding: the byte 128 if the fingerprint is long, status (1 or 2 bytes), payee (varint), amount
+//! (varint), currency (3), fingerprint (8 or 20), height (varint), `retain_until` (varint).
 
 use std::io::{self, Read as _};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::currency::Currency;
-use crate::encoding::encode;
 use crate::hash::hash_short_input;
-use crate::height::Height;
-use crate::ids::{BankId, Timestamp};
+use crate::ids::{BankId, Height, Timestamp};
 use crate::money::Amount;
-use crate::outcome::{TransferResult, TransferStatus};
+use crate::outcome::TransferStatus;
 use crate::rule_version::RuleVersion;
 use crate::transfer::Transfer;
 use crate::varint::{read_varint, write_varint};
 
-/// No status starts with one of these bytes.
+/// No status starts with this byte.
 const LONG_FINGERPRINT_MARKER: u8 = 128;
-const RETURNED_MARKER: u8 = 129;
 
 /// A truncated hash of the payment details that a record does not keep in full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,28 +30,17 @@ pub enum Fingerprint {
 
 impl Fingerprint {
     /// The input is one byte of flags, the reference's length and the reference. Flag 1 marks a
-    /// two-phase transfer. With flag 2, the hash of the details and the return follow. Version 1
-    /// ignores those, so a transfer that it recorded is not in conflict with a resend that has details.
+    /// two-phase transfer. Flag 2 is reserved for a hash of customer details after the reference,
+    /// so that adding one changes no fingerprint of a transfer without it.
     #[inline]
     pub fn compute(transfer: &Transfer, version: RuleVersion) -> Self {
-        let (flags, reference) = (
-            u8::from(transfer.is_two_phase),
-            transfer.reference.as_bytes(),
-        );
+        let (flags, reference) = (transfer.is_two_phase.into(), transfer.reference.as_bytes());
         let [length_low, length_high] = (reference.len() as u16).to_le_bytes();
         match version {
             RuleVersion::V1 => {
                 let parts: [&[u8]; 2] = [&[flags, length_low], reference];
                 let digest = hash_short_input("dimora/details/1", &parts);
                 Self::Short(std::array::from_fn(|index| digest.0[index]))
-            }
-            RuleVersion::V2 if transfer.details.is_some() || transfer.return_of.is_some() => {
-                let details_hash = transfer.details.as_ref().map(|details| details.hash);
-                let extension = encode(&(details_hash, transfer.return_of));
-                let parts: [&[u8]; 3] =
-                    [&[flags | 2, length_low, length_high], reference, &extension];
-                let digest = hash_short_input("dimora/details/2", &parts);
-                Self::Long(std::array::from_fn(|index| digest.0[index]))
             }
             RuleVersion::V2 => {
                 let parts: [&[u8]; 2] = [&[flags, length_low, length_high], reference];
@@ -126,26 +111,10 @@ pub struct TransferRecord {
     pub height: Height,
     /// The last ledger time at which the record counts. It never decreases.
     pub retain_until: Timestamp,
-    /// The sum of the transfer's settled returns.
-    pub returned: Amount,
-}
-
-impl TransferRecord {
-    pub fn to_result(&self, is_duplicate: bool) -> TransferResult {
-        TransferResult {
-            status: self.status,
-            height: self.height,
-            is_duplicate,
-        }
-    }
 }
 
 impl BorshSerialize for TransferRecord {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        if self.returned != Amount::ZERO {
-            RETURNED_MARKER.serialize(writer)?;
-            write_varint(&self.returned.0, writer)?;
-        }
         if self.details.fingerprint.is_long() {
             LONG_FINGERPRINT_MARKER.serialize(writer)?;
         }
@@ -154,19 +123,14 @@ impl BorshSerialize for TransferRecord {
         write_varint(&self.details.amount.0, writer)?;
         self.details.currency.serialize(writer)?;
         writer.write_all(self.details.fingerprint.as_bytes())?;
-        write_varint(&self.height.0, writer)?;
+        write_varint(&self.height, writer)?;
         write_varint(&self.retain_until.0, writer)
     }
 }
 
 impl BorshDeserialize for TransferRecord {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut first_byte = u8::deserialize_reader(reader)?;
-        let mut returned = Amount::ZERO;
-        if first_byte == RETURNED_MARKER {
-            returned = Amount(read_varint(reader)?);
-            first_byte = u8::deserialize_reader(reader)?;
-        }
+        let first_byte = u8::deserialize_reader(reader)?;
         let is_long = first_byte == LONG_FINGERPRINT_MARKER;
         let status_prefix: &[u8] = if is_long { &[] } else { &[first_byte] };
         Ok(Self {
@@ -177,9 +141,8 @@ impl BorshDeserialize for TransferRecord {
                 currency: Currency::deserialize_reader(reader)?,
                 fingerprint: Fingerprint::read(reader, is_long)?,
             },
-            height: Height(read_varint(reader)?),
+            height: read_varint(reader)?,
             retain_until: Timestamp(read_varint(reader)?),
-            returned,
         })
     }
 }

@@ -18,15 +18,13 @@ use crate::hash::{Digest, Hasher};
 use crate::ids::BankId;
 use crate::keys::{PublicKey, SecretKey, Signature, compute_signing_digest};
 use crate::operation::{
-    MAX_REQUEST_TRANSFER_COUNT, Operation, Query, Submitter, TAG_NONCE, TAG_TRANSFERS,
-    read_item_count,
+    MAX_REQUEST_TRANSFER_COUNT, Operation, Submitter, TAG_NONCE, TAG_TRANSFERS, read_item_count,
 };
-use crate::transfer::{Transfer, TransferId, TransferKey};
+use crate::transfer::{Transfer, TransferId};
 use crate::transfer_view::{TransferView, create_blank_transfer};
 use crate::varint::{build_decode_error, get_varint_len, read_varint, write_varint};
 
-/// The limit on an encoded request. The most transfers fit if no reference exceeds 140 bytes
-/// and none has customer details.
+/// The limit on an encoded request. The most transfers fit if no reference exceeds 140 bytes.
 pub const MAX_REQUEST_BYTES: usize = 1_640_000;
 
 const SIGNATURE_BYTES: usize = 64;
@@ -90,21 +88,14 @@ impl UnsignedRequest {
         Ok(Self::parse(body)?)
     }
 
-    fn sign(self, era_id: &Digest, key: &SecretKey) -> SignedRequest {
-        let signature = key.sign(&self.signing_digest(era_id));
+    fn sign(self, cluster_id: &Digest, key: &SecretKey) -> SignedRequest {
+        let signature = key.sign(&self.signing_digest(cluster_id));
         self.with_signature(signature)
     }
 
-    /// Returns the 32 bytes to sign with Ed25519. With a nonce they start with a zero byte, which
-    /// lets nodes use a faster verifier.
-    pub fn signing_digest(&self, era_id: &Digest) -> Digest {
-        let digest = compute_signing_digest(era_id, &self.digest);
-        let has_nonce = self.operation_offset != self.sender_length;
-        if has_nonce {
-            digest.with_zero_prefix()
-        } else {
-            digest
-        }
+    /// Returns the 32 bytes to sign with Ed25519.
+    pub fn signing_digest(&self, cluster_id: &Digest) -> Digest {
+        compute_signing_digest(cluster_id, &self.digest)
     }
 
     pub fn with_signature(self, signature: Signature) -> SignedRequest {
@@ -165,12 +156,6 @@ fn validate_transfers(mut reader: &[u8]) -> io::Result<u16> {
     for _ in 0..count {
         let mut start = reader;
         is_chain_open = match TransferView::parse(&mut reader).filter(TransferView::is_valid) {
-            Some(view)
-                if view.is_return()
-                    && (is_chain_open || view.is_linked() || view.is_two_phase()) =>
-            {
-                return Err(build_decode_error("a return is two-phase or in a chain"));
-            }
             Some(view) => view.is_linked(),
             None => {
                 // The full decoder names the cause.
@@ -195,23 +180,23 @@ fn validate_transfers(mut reader: &[u8]) -> io::Result<u16> {
 
 impl SignedRequest {
     pub fn sign(
-        era_id: &Digest,
+        cluster_id: &Digest,
         submitter: Submitter,
         key: &SecretKey,
         operation: &Operation,
     ) -> Result<Self, RequestError> {
-        Ok(UnsignedRequest::new(submitter, key.public_key(), operation)?.sign(era_id, key))
+        Ok(UnsignedRequest::new(submitter, key.public_key(), operation)?.sign(cluster_id, key))
     }
 
     pub fn sign_with_nonce(
-        era_id: &Digest,
+        cluster_id: &Digest,
         submitter: Submitter,
         key: &SecretKey,
         nonce: RequestNonce,
         operation: &Operation,
     ) -> Result<Self, RequestError> {
         let request = UnsignedRequest::with_nonce(submitter, key.public_key(), nonce, operation)?;
-        Ok(request.sign(era_id, key))
+        Ok(request.sign(cluster_id, key))
     }
 
     /// Validates `body`, which is the concatenation of what [`Self::split_body`] returns.
@@ -223,12 +208,6 @@ impl SignedRequest {
     pub fn split_body(&self) -> (&[u8], &[u8]) {
         let content = &self.content;
         content.body.split_at(content.sender_length.into())
-    }
-
-    pub fn nonce(&self) -> Option<RequestNonce> {
-        let content = &self.content;
-        let prefix = &content.body[content.sender_length.into()..content.operation_offset.into()];
-        prefix.last_chunk().copied()
     }
 
     /// Identifies the request. It covers the whole body, but not the signature.
@@ -248,14 +227,14 @@ impl SignedRequest {
         self.signature
     }
 
-    pub fn signing_digest(&self, era_id: &Digest) -> Digest {
-        self.content.signing_digest(era_id)
+    pub fn signing_digest(&self, cluster_id: &Digest) -> Digest {
+        self.content.signing_digest(cluster_id)
     }
 
     /// Returns true if the key that the request carries has signed it for this cluster.
-    pub fn verify_signature(&self, era_id: &Digest) -> bool {
+    pub fn verify_signature(&self, cluster_id: &Digest) -> bool {
         self.public_key()
-            .verify(&self.signing_digest(era_id), &self.signature)
+            .verify(&self.signing_digest(cluster_id), &self.signature)
     }
 
     pub fn encoded_len(&self) -> usize {
@@ -294,23 +273,6 @@ impl SignedRequest {
     #[inline]
     pub fn transfer_ids(&self) -> impl Iterator<Item = TransferId> {
         self.list_views().map(|view| view.id)
-    }
-
-    /// Returns the earlier transfers that the request returns, resolves or asks about.
-    pub fn list_referenced_keys(&self) -> Vec<TransferKey> {
-        if self.transfer_count() > 0 {
-            let returns = self.list_views().filter(TransferView::is_return);
-            let transfers = returns.map(|view| view.to_transfer().expect(VALIDATED));
-            return transfers.filter_map(|it| it.get_original_key()).collect();
-        }
-        match self.decode_operation() {
-            Operation::Resolve(resolutions) => resolutions.iter().map(|it| it.key).collect(),
-            Operation::Query {
-                query: Query::Transfer(key),
-                ..
-            } => vec![key],
-            _ => Vec::new(),
-        }
     }
 
     #[inline]

@@ -87,85 +87,6 @@ define_result_codes! {
             "another transfer in the same chain failed";
         TooManyExpired = 16, "too_many_expired", "AM18",
             "too many of the payer's two-phase transfers to this payee have expired in this minute";
-        OriginalNotFound = 17, "original_not_found", "NOOR",
-            "the id window holds no such settled transfer from the return's payee, in this currency";
-        ReturnTooLarge = 18, "return_too_large", "AM09",
-            "the returns of the original transfer would exceed its amount";
-        PayeeTimeout = 32, "rejected_by_payee", "AB05",
-            "the payee rejected it: the creditor's bank timed out";
-        PayeeOffline = 33, "rejected_by_payee", "AB08",
-            "the payee rejected it: the creditor's bank is offline";
-        PayeeAgentError = 34, "rejected_by_payee", "AB09",
-            "the payee rejected it: an error occurred at the creditor's bank";
-        PayeeIncorrectAccount = 35, "rejected_by_payee", "AC01",
-            "the payee rejected it: the account number is incorrect";
-        PayeeInvalidCreditorAccount = 36, "rejected_by_payee", "AC03",
-            "the payee rejected it: the creditor's account number is invalid or missing";
-        PayeeClosedAccount = 37, "rejected_by_payee", "AC04",
-            "the payee rejected it: the account is closed";
-        PayeeBlockedAccount = 38, "rejected_by_payee", "AC06",
-            "the payee rejected it: the account is blocked";
-        PayeeForbidden = 39, "rejected_by_payee", "AG01",
-            "the payee rejected it: the transaction is forbidden on this account";
-        PayeeInvalidOperationCode = 40, "rejected_by_payee", "AG02",
-            "the payee rejected it: the bank operation code is invalid";
-        PayeeAmountNotAllowed = 41, "rejected_by_payee", "AM02",
-            "the payee rejected it: the amount is above the allowed maximum";
-        PayeeCurrencyNotAllowed = 42, "rejected_by_payee", "AM03",
-            "the payee rejected it: the currency is not allowed";
-        PayeeDuplicate = 43, "rejected_by_payee", "AM05",
-            "the payee rejected it: it is a duplicate";
-        PayeeInconsistentCustomer = 44, "rejected_by_payee", "BE01",
-            "the payee rejected it: the creditor's name does not match the account";
-        PayeeMissingCreditorAddress = 45, "rejected_by_payee", "BE04",
-            "the payee rejected it: the creditor's address is missing or incorrect";
-        PayeeInvalidFormat = 46, "rejected_by_payee", "FF01",
-            "the payee rejected it: the format of the details is invalid";
-        PayeeFraud = 47, "rejected_by_payee", "FRAD",
-            "the payee rejected it: its origin is fraudulent";
-        PayeeDeceased = 48, "rejected_by_payee", "MD07",
-            "the payee rejected it: the customer is deceased";
-        PayeeCustomerRequest = 49, "rejected_by_payee", "MS02",
-            "the payee rejected it: the customer gave no reason";
-        PayeeIncorrectBank = 50, "rejected_by_payee", "RC01",
-            "the payee rejected it: a bank identifier is incorrect";
-        PayeeMissingDebtorAccount = 51, "rejected_by_payee", "RR01",
-            "the payee rejected it: the debtor's account or identification is missing";
-        PayeeMissingDebtorName = 52, "rejected_by_payee", "RR02",
-            "the payee rejected it: the debtor's name or address is missing";
-        PayeeMissingCreditorName = 53, "rejected_by_payee", "RR03",
-            "the payee rejected it: the creditor's name or address is missing";
-        PayeeRegulation = 54, "rejected_by_payee", "RR04",
-            "the payee rejected it: for a regulatory reason";
-        PayeeCutOffTime = 55, "rejected_by_payee", "TM01",
-            "the payee rejected it: it arrived after the cut-off time";
-    }
-}
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0:?} is not a reason that a payee can give; expected one of {codes}", codes = list_payee_codes())]
-pub struct UnknownPayeeCode(String);
-
-fn list_payee_codes() -> String {
-    let reasons = RejectReason::ALL.iter().filter(|it| it.is_from_payee());
-    reasons
-        .map(|it| it.iso_code())
-        .collect::<Vec<_>>()
-        .join(", ")
-}
-
-impl RejectReason {
-    /// Returns the `rejected_by_payee` reason that has this ISO 20022 code.
-    pub fn from_payee_code(code: &str) -> Result<Self, UnknownPayeeCode> {
-        let mut reasons = Self::ALL.iter().filter(|it| it.is_from_payee());
-        let reason = reasons.find(|it| it.iso_code().eq_ignore_ascii_case(code));
-        reason
-            .copied()
-            .ok_or_else(|| UnknownPayeeCode(code.to_owned()))
-    }
-
-    pub fn is_from_payee(self) -> bool {
-        self.as_str() == Self::RejectedByPayee.as_str()
     }
 }
 
@@ -183,8 +104,6 @@ define_result_codes! {
             "the resolution was created before the transfer was reserved";
         RecordLimit = 68, "record_limit", "AM18",
             "the payer had used up its records for transfers that are suspended or dated far ahead";
-        StaleDetailsKey = 69, "stale_details_key", "NARR",
-            "the details of this transfer or of its chain are sealed to a key that is not current";
     }
 }
 

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::bank::Label;
-use crate::height::Height;
+use crate::ids::Height;
 
 /// An idle cluster orders a block each second, so a longer gap than this is a stall.
 pub const MAX_BLOCK_GAP_MS: u64 = 3000;

@@ -3,11 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::committee::MAX_NODE_COUNT;
 use crate::encoding::decode_list;
-use crate::height::{Height, ProposalHeight};
-use crate::ids::{BankId, InstanceView, NodeId, Timestamp, View};
-use crate::link_status::LinkStatus;
+use crate::ids::{BankId, Height, InstanceView, NodeId, Timestamp, View};
 use crate::message::Role;
 use crate::problem::{MAX_PROBLEM_COUNT, Problem};
 use crate::service_status::ServiceStatus;
@@ -29,9 +26,9 @@ pub struct ReplicaStatus {
     /// The lanes that this node does not ack yet after a loss of data. For those it still counts
     /// as one of the f faults.
     pub recovering_lanes: Vec<NodeId>,
-    /// The time to a certificate of this node's lane without a queue, from the pings and the syncs.
+    /// The shortest recent time in which a batch of this node's lane was certified.
     pub certification_baseline_ms: u64,
-    /// For how long the lane's oldest uncertified batch has been queued, or 0.
+    /// By how much the lane's oldest uncertified batch is older than that, or 0.
     pub certification_delay_ms: u64,
     pub instances: Vec<InstanceStatus>,
     /// Every node, this one included.
@@ -41,9 +38,6 @@ pub struct ReplicaStatus {
     pub is_measuring: bool,
     #[borsh(deserialize_with = "decode_list::<MAX_PROBLEM_COUNT, _>")]
     pub problems: Vec<Problem>,
-    /// The node's outgoing links. The core leaves them to its driver.
-    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
-    pub links: Vec<LinkStatus>,
 }
 
 impl ReplicaStatus {
@@ -63,7 +57,7 @@ impl ReplicaStatus {
 pub struct InstanceStatus {
     pub view: InstanceView,
     pub primary: NodeId,
-    pub committed_height: ProposalHeight,
+    pub committed_height: Height,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -6,8 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::decode_list;
-use crate::height::Height;
-use crate::ids::Timestamp;
+use crate::ids::{Height, Timestamp};
 
 /// At the limit the oldest fall is forgotten.
 const MAX_FALL_COUNT: usize = 1024;

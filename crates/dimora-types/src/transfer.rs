@@ -1,39 +1,27 @@
 //! A transfer as its payer signs it, and the payee's decision on a two-phase transfer.
 //!
 //! Encoding of a transfer: id (16 bytes), flags (1), payee (varint), amount (varint), currency (3),
-//! `created_at` (varint), `expires_at` (varint, if flagged), reference, and if flagged the
-//! sealed details and the return.
+//! `created_at` (varint), `expires_at` (varint, if flagged), reference.
 
 use std::fmt;
 use std::io;
 use std::str::FromStr;
-use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use uuid::Uuid;
 
 use crate::currency::Currency;
-use crate::customer_details::SealedDetails;
-use crate::encoding::{read_if_flagged, write_if_present};
 use crate::ids::{BankId, Timestamp};
 use crate::money::Amount;
 use crate::reference::Reference;
-use crate::result_code::RejectReason;
 use crate::text::implement_text_serde;
-use crate::transfer_return::Return;
 use crate::varint::{build_decode_error, read_varint, write_varint};
 
 pub(crate) const FLAG_EXPIRES: u8 = 1;
 pub(crate) const FLAG_TWO_PHASE: u8 = 2;
 pub(crate) const FLAG_LINKED: u8 = 4;
-pub(crate) const FLAG_DETAILS: u8 = 8;
-pub(crate) const FLAG_RETURN: u8 = 16;
-pub(crate) const KNOWN_FLAGS: u8 =
-    FLAG_EXPIRES | FLAG_TWO_PHASE | FLAG_LINKED | FLAG_DETAILS | FLAG_RETURN;
-
-/// How long a two-phase transfer without an expiry stays pending.
-pub const DEFAULT_PENDING_TIMEOUT: Duration = Duration::from_secs(60 * 60);
+// Flag 8 is reserved for the hash of customer details.
+pub(crate) const KNOWN_FLAGS: u8 = FLAG_EXPIRES | FLAG_TWO_PHASE | FLAG_LINKED;
 
 /// The payer's identifier for a transfer. Its text is a UUID, so a UETR fits.
 #[derive(
@@ -94,8 +82,8 @@ pub struct TransferKey {
 
 /// A payment order. The payer is the bank that signs the request.
 ///
-/// The payment details are `payee`, `amount`, `currency`, `reference`, `is_two_phase`, `return_of`
-/// and the hash in `details`. The other fields may differ when the transfer is sent again.
+/// The payment details are `payee`, `amount`, `currency`, `reference` and `is_two_phase`. The other
+/// fields may differ when the transfer is sent again.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transfer {
     pub id: TransferId,
@@ -110,22 +98,9 @@ pub struct Transfer {
     pub is_two_phase: bool,
     /// Chains the transfer to the next one in the request: all of a chain succeed, or none.
     pub is_linked: bool,
-    /// The customer details, which only the payer and the payee can read.
-    pub details: Option<Arc<SealedDetails>>,
-    /// A return is neither two-phase nor in a chain.
-    pub return_of: Option<Return>,
 }
 
 impl Transfer {
-    /// Returns the key of the transfer that this one returns.
-    #[inline]
-    pub fn get_original_key(&self) -> Option<TransferKey> {
-        self.return_of.map(|it| TransferKey {
-            payer: self.payee,
-            id: it.original_id,
-        })
-    }
-
     /// Returns an immediate transfer without expiry or reference.
     pub fn new(
         id: TransferId,
@@ -144,8 +119,6 @@ impl Transfer {
             reference: Reference::EMPTY,
             is_two_phase: false,
             is_linked: false,
-            details: None,
-            return_of: None,
         }
     }
 }
@@ -154,9 +127,7 @@ impl BorshSerialize for Transfer {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let flags = (FLAG_EXPIRES * u8::from(self.expires_at.is_some()))
             | (FLAG_TWO_PHASE * u8::from(self.is_two_phase))
-            | (FLAG_LINKED * u8::from(self.is_linked))
-            | (FLAG_DETAILS * u8::from(self.details.is_some()))
-            | (FLAG_RETURN * u8::from(self.return_of.is_some()));
+            | (FLAG_LINKED * u8::from(self.is_linked));
         (self.id, flags).serialize(writer)?;
         write_varint(&self.payee.0.into(), writer)?;
         write_varint(&self.amount.0, writer)?;
@@ -165,9 +136,7 @@ impl BorshSerialize for Transfer {
         if let Some(expires_at) = self.expires_at {
             write_varint(&expires_at.0, writer)?;
         }
-        self.reference.serialize(writer)?;
-        write_if_present(self.details.as_ref(), writer)?;
-        write_if_present(self.return_of.as_ref(), writer)
+        self.reference.serialize(writer)
     }
 }
 
@@ -192,8 +161,6 @@ impl BorshDeserialize for Transfer {
             reference: Reference::deserialize_reader(reader)?,
             is_two_phase: flags & FLAG_TWO_PHASE != 0,
             is_linked: flags & FLAG_LINKED != 0,
-            details: read_if_flagged(flags & FLAG_DETAILS, reader)?,
-            return_of: read_if_flagged(flags & FLAG_RETURN, reader)?,
         })
     }
 }
@@ -202,8 +169,6 @@ impl BorshDeserialize for Transfer {
 pub enum Decision {
     Accept,
     Reject,
-    /// Rejects with a reason from [`RejectReason::from_payee_code`]. Any other counts as `Reject`.
-    RejectFor(RejectReason),
 }
 
 /// The second phase of a two-phase transfer, signed by its payee.

@@ -1,19 +1,13 @@
 //! Reads an encoded transfer in place. Every node does this four times per transfer, and it costs
 //! a third of decoding through `io::Read`. It accepts exactly what [`Transfer`]'s decoder accepts.
 
-use borsh::BorshDeserialize as _;
-
 use crate::currency::Currency;
-use crate::customer_details::SealedDetails;
-use crate::encoding::read_if_flagged;
 use crate::ids::{BankId, Timestamp};
 use crate::money::Amount;
 use crate::reference::{Reference, read_reference_length};
 use crate::transfer::{
-    FLAG_DETAILS, FLAG_EXPIRES, FLAG_LINKED, FLAG_RETURN, FLAG_TWO_PHASE, KNOWN_FLAGS, Transfer,
-    TransferId,
+    FLAG_EXPIRES, FLAG_LINKED, FLAG_TWO_PHASE, KNOWN_FLAGS, Transfer, TransferId,
 };
-use crate::transfer_return::Return;
 use crate::varint::take_varint;
 
 pub(crate) struct TransferView<'a> {
@@ -25,8 +19,6 @@ pub(crate) struct TransferView<'a> {
     created_at: u64,
     expires_at: Option<u64>,
     reference: &'a [u8],
-    /// The sealed details and the return.
-    extension: &'a [u8],
 }
 
 impl<'a> TransferView<'a> {
@@ -46,10 +38,6 @@ impl<'a> TransferView<'a> {
         let length = read_reference_length(&mut rest).ok()?;
         let reference;
         (reference, *reader) = rest.split_at_checked(length)?;
-        let extension = match flags & (FLAG_DETAILS | FLAG_RETURN) {
-            0 => &[],
-            _ => take_extension(flags, reader)?,
-        };
         Some(Self {
             id: TransferId(*id),
             flags,
@@ -59,7 +47,6 @@ impl<'a> TransferView<'a> {
             created_at,
             expires_at,
             reference,
-            extension,
         })
     }
 
@@ -74,14 +61,6 @@ impl<'a> TransferView<'a> {
         self.flags & FLAG_LINKED != 0
     }
 
-    pub fn is_return(&self) -> bool {
-        self.flags & FLAG_RETURN != 0
-    }
-
-    pub fn is_two_phase(&self) -> bool {
-        self.flags & FLAG_TWO_PHASE != 0
-    }
-
     /// Overwrites `transfer`, which is large to move. The view must be valid.
     #[inline(always)]
     pub fn copy_to(&self, transfer: &mut Transfer) -> Option<()> {
@@ -92,20 +71,8 @@ impl<'a> TransferView<'a> {
         transfer.created_at = Timestamp(self.created_at);
         transfer.expires_at = self.expires_at.map(Timestamp);
         transfer.reference.assign_validated_bytes(self.reference);
-        transfer.is_two_phase = self.is_two_phase();
+        transfer.is_two_phase = self.flags & FLAG_TWO_PHASE != 0;
         transfer.is_linked = self.is_linked();
-        if self.extension.is_empty() {
-            (transfer.details, transfer.return_of) = (None, None);
-            return Some(());
-        }
-        self.copy_extension_to(transfer)
-    }
-
-    #[inline(never)]
-    fn copy_extension_to(&self, transfer: &mut Transfer) -> Option<()> {
-        let mut reader = self.extension;
-        transfer.details = read_if_flagged(self.flags & FLAG_DETAILS, &mut reader).ok()?;
-        transfer.return_of = read_if_flagged(self.flags & FLAG_RETURN, &mut reader).ok()?;
         Some(())
     }
 
@@ -113,18 +80,6 @@ impl<'a> TransferView<'a> {
         let mut transfer = create_blank_transfer();
         self.copy_to(&mut transfer).map(|()| transfer)
     }
-}
-
-#[inline(never)]
-fn take_extension<'a>(flags: u8, reader: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let start = *reader;
-    if flags & FLAG_DETAILS != 0 {
-        SealedDetails::skip_encoding(reader)?;
-    }
-    if flags & FLAG_RETURN != 0 {
-        Return::deserialize(reader).ok()?;
-    }
-    Some(&start[..start.len() - reader.len()])
 }
 
 pub(crate) fn create_blank_transfer() -> Transfer {
@@ -139,6 +94,8 @@ pub(crate) fn create_blank_transfer() -> Transfer {
 
 #[cfg(test)]
 mod tests {
+    use borsh::BorshDeserialize;
+
     use super::*;
     use crate::encoding::encode;
 
@@ -162,12 +119,6 @@ mod tests {
             let mut bytes = encode(&Transfer {
                 expires_at: (number > 1).then_some(time),
                 reference: text.parse().unwrap(),
-                details: (text.len() == 7)
-                    .then(|| SealedDetails::from_random_bytes(0, |bytes| bytes.fill(3)).into()),
-                return_of: (number > 1).then_some(Return {
-                    original_id: 8.into(),
-                    reason: crate::ReturnReason::UNSPECIFIED,
-                }),
                 ..Transfer::new(7.into(), payee, Amount(number), Currency::EUR, time)
             });
             bytes.extend([b'x'; 16]);

@@ -7,13 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::certificate::ProposalCertificate;
 use crate::committee::{Committee, MAX_NODE_COUNT};
 use crate::encoding::decode_list;
-use crate::hash::{ProposalTip, Tip};
-use crate::height::{LaneHeight, ProposalHeight};
-use crate::ids::{InstanceId, InstanceView};
+use crate::hash::Tip;
+use crate::ids::{Height, InstanceId, InstanceView};
 use crate::signed::{Signable, Signed, has_distinct_signers};
 
 /// Orders prepared proposals: a later view wins, and within a view a greater height wins.
-pub type Rank = (InstanceView, ProposalHeight);
+pub type Rank = (InstanceView, Height);
 
 /// The signer's promise to vote in no view below `view`, with its state when it made the promise.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,7 +23,7 @@ pub struct ViewChange {
     pub lock_rank: Rank,
     /// The height in each lane that the signer can prove certified.
     #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
-    pub certified_heights: Vec<LaneHeight>,
+    pub certified_heights: Vec<Height>,
 }
 
 impl Signable for ViewChange {
@@ -54,7 +53,7 @@ pub fn get_rank(lock: Option<&Arc<ProposalCertificate>>) -> Rank {
 }
 
 impl NewView {
-    pub fn base_tip(&self) -> ProposalTip {
+    pub fn base_tip(&self) -> Tip {
         self.base
             .as_ref()
             .map_or(Tip::GENESIS, |base| base.proposal.tip())

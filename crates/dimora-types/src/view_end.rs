@@ -37,7 +37,6 @@ impl From<Rule> for ViewEndKind {
             | Rule::RequestAge
             | Rule::Unreachable
             | Rule::NoProgress
-            | Rule::LagIntegral
             | Rule::Deadline
             | Rule::Mixed
             | Rule::Unconfirmed

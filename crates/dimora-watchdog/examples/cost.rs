@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use dimora_types::{BankId, Committee, Digest, InstanceId, LaneHeight, SecretKey};
+use dimora_types::{BankId, Committee, Digest, InstanceId, SecretKey};
 use dimora_watchdog::{Conditions, Watchdog, WatchdogConfig};
 use peak_alloc::PeakAlloc;
 use rand::SeedableRng;
@@ -24,8 +24,6 @@ const CONDITIONS: Conditions = Conditions {
     is_quorum_responsive: true,
     is_master_stalled: false,
     is_awaiting_view_changes: false,
-    sync_time: Duration::ZERO,
-    ping: Duration::ZERO,
 };
 /// Each case's name and the instance that stops for good.
 const CASES: [(&str, Option<InstanceId>); 3] = [
@@ -54,7 +52,7 @@ fn measure_cost(stopped_instance: Option<InstanceId>, duration: Duration) -> (f6
     let mut watchdog = Watchdog::new(
         WatchdogConfig::default(),
         &committee,
-        &[0; LANE_COUNT].map(LaneHeight),
+        &[0; LANE_COUNT],
         Duration::ZERO,
     );
     for step in 1..=duration.div_duration_f64(STEP) as u32 {
@@ -63,23 +61,22 @@ fn measure_cost(stopped_instance: Option<InstanceId>, duration: Duration) -> (f6
         for (lane, batch) in committee.nodes().zip(&mut batches) {
             watchdog.record_batch(
                 lane,
-                LaneHeight(height),
+                height,
                 TRANSFERS_PER_BATCH as u64,
                 batch.iter().copied(),
             );
         }
-        watchdog.record_certified(&get_heights(15).map(LaneHeight), now);
+        watchdog.record_certified(&get_heights(15), now);
         let instances = committee
             .instances()
             .filter(|instance| Some(*instance) != stopped_instance);
         for instance in instances.filter(|_| step % 2 == 0) {
             if instance.is_master() {
-                watchdog.record_proposal(&get_heights(22).map(LaneHeight), now);
+                watchdog.record_proposal(&get_heights(22), now);
             }
-            watchdog.record_commit(instance, &get_heights(40).map(LaneHeight), now);
+            watchdog.record_commit(instance, &get_heights(40), now);
         }
         if step % 6 == 0 {
-            watchdog.record_acks(&get_heights(8).map(LaneHeight), now);
             std::hint::black_box(watchdog.poll_finding(CONDITIONS, now));
         }
     }

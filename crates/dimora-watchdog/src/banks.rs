@@ -1,7 +1,7 @@
 //! Statistics of every bank, and the `bank_latency` rule.
 //!
 //! A bank's requests are grouped into episodes that start at least `EPISODE_LENGTH` apart, so that
-//! one incident counts once however much the bank sends, and a quiet bank is evaluated on its own
+//! one incident counts once however much the bank sends, and a quiet bank is judged on its own
 //! requests however far apart they are.
 
 use std::cmp::Reverse;
@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use dimora_types::{BankDelay, BankId, convert_to_ms};
 
-use crate::limits::{EPISODE_COUNT, EPISODE_LENGTH, LAG, LATE_EPISODE_COUNT};
-use crate::stall_pattern::{REPORT_SCORE, StallPattern};
+use crate::limits::{EPISODE_COUNT, EPISODE_LENGTH, LATE_EPISODE_COUNT};
 
 /// Frequencies are halved after this many batches, so that they follow the traffic.
 const FREQUENCY_HALF_LIFE: u32 = 1 << 16;
@@ -25,8 +24,6 @@ struct BankStatistics {
     episode_end_ms: u64,
     delay_ms: u64,
     delay_expiry_ms: u64,
-    /// See [`crate::stall_pattern`].
-    stall_score: f64,
 }
 
 impl BankStatistics {
@@ -43,9 +40,6 @@ pub struct BankTable {
     banks: Vec<BankStatistics>,
     max_bank_id: u32,
     batch_count: u32,
-    stall_pattern: StallPattern,
-    /// The bank that had the highest `stall_score` when a score last rose.
-    stall_suspect: Option<BankId>,
 }
 
 impl BankTable {
@@ -54,32 +48,16 @@ impl BankTable {
             banks: Vec::new(),
             max_bank_id,
             batch_count: 0,
-            stall_pattern: StallPattern::default(),
-            stall_suspect: None,
         }
     }
 
     /// Records that the master proposed a batch `delay` after its clock started.
     pub fn record_proposed(&mut self, banks: &[BankId], delay: Duration, time: Duration) {
         self.batch_count += u32::from(!banks.is_empty());
-        let is_late = delay > LAG.margin;
-        let score_change = self.stall_pattern.compute_score_change(is_late);
         self.update_banks(banks, delay, time, |statistics| {
-            // The batches of one stall are proposed together, and count once.
-            if !is_late || convert_to_ms(time) >= statistics.episode_end_ms {
-                statistics.stall_score =
-                    (statistics.stall_score + score_change).clamp(0.0, 2.0 * REPORT_SCORE);
-            }
             statistics.advance_episode(time);
             statistics.batch_count += 1;
         });
-        if is_late {
-            self.stall_suspect =
-                (banks.iter().copied().chain(self.stall_suspect)).max_by(|left, right| {
-                    self.get_stall_score(*left)
-                        .total_cmp(&self.get_stall_score(*right))
-                });
-        }
         if self.batch_count >= 2 * FREQUENCY_HALF_LIFE {
             self.batch_count /= 2;
             self.banks
@@ -105,36 +83,20 @@ impl BankTable {
         self.update_banks(banks, delay, time, |_| {});
     }
 
-    /// Records that the master's lag has been `lag` for `elapsed`.
-    pub fn record_lag(&mut self, lag: Duration, elapsed: Duration) {
-        self.stall_pattern.record_sample(lag > LAG.margin, elapsed);
-    }
-
-    pub fn find_stall_target(&self) -> Option<BankId> {
-        self.stall_suspect
-            .filter(|bank| self.get_stall_score(*bank) >= REPORT_SCORE)
-    }
-
-    fn get_stall_score(&self, bank: BankId) -> f64 {
-        self.banks
-            .get(bank.0 as usize)
-            .map_or(0.0, |it| it.stall_score)
-    }
-
-    /// Forgets the episodes and the stalls, which describe the previous primary.
+    /// Forgets the episodes, which describe the previous primary.
     pub fn reset_view(&mut self) {
-        self.stall_pattern = StallPattern::default();
-        for statistics in &mut self.banks {
-            statistics.late_episodes = 0;
-            statistics.stall_score = 0.0;
-        }
+        self.banks
+            .iter_mut()
+            .for_each(|statistics| statistics.late_episodes = 0);
     }
 
-    /// Returns the number of recent batches that contain `bank`.
-    pub fn get_batch_count(&self, bank: BankId) -> u32 {
-        self.banks
+    /// Returns the estimated share of batches that contain `bank`, above 0 and below 1.
+    pub fn get_frequency(&self, bank: BankId) -> f64 {
+        let count = self
+            .banks
             .get(bank.0 as usize)
-            .map_or(0, |it| it.batch_count)
+            .map_or(0, |statistics| statistics.batch_count);
+        f64::from(count + 1) / f64::from(self.batch_count + 2)
     }
 
     /// Returns up to `count` banks with the greatest recent delays, worst first. Of the banks of

@@ -3,12 +3,14 @@
 use dimora_types::{BankId, ResignationReason, Rule, ViewEndKind};
 
 use crate::limits::{
-    BANK_OVERTAKE, DEADLINE, EPISODE_COUNT, LAG, LAG_INTEGRAL_BUDGET, LATE_EPISODE_COUNT,
-    REQUEST_AGE, THROUGHPUT_PERCENT, THROUGHPUT_WINDOW,
+    BANK_OVERTAKE, DEADLINE, EPISODE_COUNT, LAG, LATE_EPISODE_COUNT, OVERTAKE, REQUEST_AGE,
+    THROUGHPUT_PERCENT, THROUGHPUT_WINDOW,
 };
 use crate::verdict::Verdict;
 
-/// Returns lines that say who was replaced, under which rule, who measured what and which
+const LISTED_BANK_COUNT: usize = 5;
+
+/// Returns a few lines that say who was replaced, under which rule, who measured what and which
 /// banks were held.
 pub fn explain_verdict(verdict: &Verdict, get_bank_name: impl Fn(BankId) -> String) -> String {
     let Verdict {
@@ -31,9 +33,9 @@ pub fn explain_verdict(verdict: &Verdict, get_bank_name: impl Fn(BankId) -> Stri
         format!("View {view}: node {old_primary} {event} node {new_primary}."),
         format!("Rule {rule}: {}.", describe_rule(*rule)),
     ];
-    lines.extend(verdict.primary_confession.map(|rule| {
-        let confession = describe_rule(rule);
-        format!("The primary's own signatures state, under rule {rule}: {confession}.")
+    lines.extend(verdict.primary_statement.map(|rule| {
+        let statement = describe_rule(rule);
+        format!("The primary's own signatures state, under rule {rule}: {statement}.")
     }));
     lines.extend(
         verdict
@@ -58,6 +60,22 @@ pub fn explain_verdict(verdict: &Verdict, get_bank_name: impl Fn(BankId) -> Stri
             witnesses.len()
         ));
     }
+    if !banks.is_empty() {
+        let names: Vec<_> = banks
+            .iter()
+            .take(LISTED_BANK_COUNT)
+            .copied()
+            .map(get_bank_name)
+            .collect();
+        let others = match banks.len() - names.len() {
+            0 => String::new(),
+            count => format!(" and {count} more"),
+        };
+        lines.push(format!(
+            "Banks held, worst first: {}{others}.",
+            names.join(", ")
+        ));
+    }
     if !lanes.is_empty() {
         let lanes: Vec<_> = lanes.iter().map(ToString::to_string).collect();
         lines.push(format!("Lanes held: {}.", lanes.join(", ")));
@@ -65,29 +83,17 @@ pub fn explain_verdict(verdict: &Verdict, get_bank_name: impl Fn(BankId) -> Stri
     if !witnesses.is_empty() {
         lines.push("  node  rule          measured  batch delay  master/s  best backup/s".into());
         lines.extend(witnesses.iter().map(|witness| {
-            let margin = witness.margin_ms.map(|ms| format!("  (margin {ms} ms)"));
             format!(
-                "  {:>4}  {:<12}  {:>5} ms  {:>8} ms  {:>8}  {:>13}{}",
+                "  {:>4}  {:<12}  {:>5} ms  {:>8} ms  {:>8}  {:>13}",
                 witness.node,
                 witness.rule,
                 witness.measured_ms,
                 witness.max_batch_delay_ms,
                 witness.master_transfers_per_s,
                 witness.best_backup_transfers_per_s,
-                margin.unwrap_or_default(),
             )
         }));
         lines.push("These signed measurements show a shortfall. They do not show intent.".into());
-    }
-    if !banks.is_empty() {
-        lines.push("Banks held, likeliest target first:".into());
-    }
-    for (index, bank) in banks.iter().enumerate() {
-        let name = get_bank_name(*bank);
-        lines.push(match verdict.bank_delays_ms.get(index) {
-            Some(Some(delay_ms)) => format!("  {name}: delayed by {delay_ms} ms or more"),
-            _ => format!("  {name}: delay not recorded"),
-        });
     }
     lines.join("\n")
 }
@@ -102,10 +108,9 @@ fn describe_rule(rule: Rule) -> String {
             "it let newer batches overtake one bank by {BANK_OVERTAKE:?} in {LATE_EPISODE_COUNT} \
              of that bank's last {EPISODE_COUNT} episodes"
         ),
-        Rule::Overtake => "it kept omitting a batch while it proposed newer ones".into(),
-        Rule::LagIntegral => format!(
-            "in the cooldown, its lag above the margin added up to that of {LAG_INTEGRAL_BUDGET:?} for 1s"
-        ),
+        Rule::Overtake => {
+            format!("it omitted a batch while it proposed batches {OVERTAKE:?} newer")
+        }
         Rule::Throughput => format!(
             "it committed under {THROUGHPUT_PERCENT}% of the backups' mean for {THROUGHPUT_WINDOW:?}"
         ),
@@ -117,7 +122,7 @@ fn describe_rule(rule: Rule) -> String {
             "it made no progress before the timeout while a quorum was responsive".into()
         }
         Rule::Misbehavior => "it signed two contradictory messages, which are the proof".into(),
-        Rule::Handover => "it handed over, at its owner's request or because it was barred or cut off from its peers".into(),
+        Rule::Handover => "its owner signed a request to hand over".into(),
         Rule::Deadline => format!("it left a certified batch uncommitted for {DEADLINE:?} or more"),
         Rule::Resignation => "it could not go on in its view, and resigned".into(),
         Rule::Mixed => "a quorum complained, but no f+1 nodes under the same rule".into(),

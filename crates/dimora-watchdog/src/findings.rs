@@ -13,14 +13,13 @@ use crate::limits::COOLDOWN;
 
 /// The rules whose findings outlast their cause, with their lifetimes. The first live one is
 /// reported.
-const LIFETIMES: [(Rule, Duration); 7] = [
+const LIFETIMES: [(Rule, Duration); 6] = [
     (Rule::Overtake, Duration::from_secs(5)),
     (Rule::RequestAge, Duration::from_secs(30)),
     (Rule::Throughput, Duration::from_secs(30)),
     (Rule::Deadline, Duration::from_secs(30)),
     (Rule::BankLatency, Duration::from_secs(5)),
     (Rule::Lag, Duration::from_secs(2)),
-    (Rule::LagIntegral, Duration::from_secs(2)),
 ];
 
 #[derive(Clone, Copy, Debug)]
@@ -66,7 +65,7 @@ impl Findings {
         let violation = current.or_else(|| live.next().map(|entry| entry.0))?;
         self.is_report_fallible = matches!(
             violation.rule,
-            Rule::Lag | Rule::LagIntegral | Rule::BankLatency | Rule::Deadline
+            Rule::Lag | Rule::BankLatency | Rule::Deadline
         );
         Some(violation)
     }

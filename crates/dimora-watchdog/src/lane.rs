@@ -9,38 +9,39 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
 
-use dimora_types::{BankId, LaneHeight, get_epoch_origin};
+use dimora_types::{BankId, Height, get_epoch_origin};
 
 use crate::config::WatchdogConfig;
-use crate::limits::{CERTIFICATE_ALLOWANCE, CERTIFICATION_DELAY, FORWARDING_DELAY};
+use crate::limits::{CERTIFICATE_ALLOWANCE, FORWARDING_DELAY};
 use crate::timeline::Timeline;
 
 pub struct Lane {
     /// The height that the master has proposed in this view.
-    pub proposed_height: LaneHeight,
+    pub proposed_height: Height,
     /// The height through which batches have been charged to their banks as overtaken.
-    pub overtaken_height: LaneHeight,
+    pub overtaken_height: Height,
+    /// The first batch that the master omits, and when a proposal first overtook it.
+    pub first_overtake: Option<(Height, Duration)>,
     /// The last time from a certificate to its commit by a backup, while the master is behind that.
     pub ordering_latency: Option<Duration>,
-    acked: Timeline,
     certified: Timeline,
     ordered_by_backup: Timeline,
     named_by_peers: Timeline,
     earliest_clock_start: Duration,
-    transfer_counts: BTreeMap<LaneHeight, u64>,
+    transfer_counts: BTreeMap<Height, u64>,
     max_batch_count: usize,
-    banks: BTreeMap<LaneHeight, Box<[BankId]>>,
+    banks: BTreeMap<Height, Box<[BankId]>>,
     bank_reference_count: usize,
     max_bank_reference_count: usize,
 }
 
 impl Lane {
-    pub fn new(config: &WatchdogConfig, lane_count: usize, height: LaneHeight) -> Self {
+    pub fn new(config: &WatchdogConfig, lane_count: usize, height: Height) -> Self {
         Self {
             proposed_height: height,
             overtaken_height: height,
+            first_overtake: None,
             ordering_latency: None,
-            acked: Timeline::new(height, config.max_timestamp_count),
             certified: Timeline::new(height, config.max_timestamp_count),
             ordered_by_backup: Timeline::new(height, config.max_timestamp_count),
             named_by_peers: Timeline::new(height, config.max_timestamp_count),
@@ -54,7 +55,7 @@ impl Lane {
     }
 
     /// `banks` must be sorted and free of duplicates.
-    pub fn record_batch(&mut self, height: LaneHeight, transfer_count: u64, banks: &[BankId]) {
+    pub fn record_batch(&mut self, height: Height, transfer_count: u64, banks: &[BankId]) {
         self.transfer_counts.insert(height, transfer_count);
         if self.transfer_counts.len() > self.max_batch_count {
             self.transfer_counts.pop_first();
@@ -71,38 +72,33 @@ impl Lane {
         }
     }
 
-    pub fn record_acks(&mut self, height: LaneHeight, time: Duration) {
-        self.acked.record_height(height, time);
-    }
-
-    pub fn record_certificate(&mut self, height: LaneHeight, time: Duration) {
+    pub fn record_certificate(&mut self, height: Height, time: Duration) {
         self.certified.record_height(height, time);
     }
 
-    pub fn record_backup_commit(&mut self, height: LaneHeight, time: Duration) {
+    pub fn record_backup_commit(&mut self, height: Height, time: Duration) {
         self.ordered_by_backup.record_height(height, time);
     }
 
     /// Complaints repeat, so a batch whose certificate is still missing is recorded later.
-    pub fn record_named_batch(&mut self, height: LaneHeight, time: Duration) {
+    pub fn record_named_batch(&mut self, height: Height, time: Duration) {
         self.named_by_peers
             .record_height(height.min(self.certified_height()), time);
     }
 
-    pub fn certified_height(&self) -> LaneHeight {
+    pub fn certified_height(&self) -> Height {
         self.certified.height()
     }
 
-    pub fn backup_height(&self) -> LaneHeight {
+    pub fn backup_height(&self) -> Height {
         self.ordered_by_backup.height()
     }
 
-    /// Forgets the old primary's uncommitted proposals and omissions, and the acks, which can all be false
-    /// under a correct primary.
-    pub fn reset_view(&mut self, committed_height: LaneHeight) {
+    /// Forgets the old primary's uncommitted proposals and omissions.
+    pub fn reset_view(&mut self, committed_height: Height) {
         self.proposed_height = committed_height;
         self.overtaken_height = committed_height;
-        self.acked.reset_to(committed_height);
+        self.first_overtake = None;
     }
 
     pub fn restart_clocks(&mut self, time: Duration) {
@@ -111,11 +107,10 @@ impl Lane {
 
     /// Releases what the master's commit at `master_height` makes unnecessary. Transfer counts
     /// stay until the slowest instance, which is at `lowest_height`, has counted them.
-    pub fn prune_batches(&mut self, master_height: LaneHeight, lowest_height: LaneHeight) {
+    pub fn prune_batches(&mut self, master_height: Height, lowest_height: Height) {
         if master_height >= self.backup_height() {
             self.ordering_latency = None;
         }
-        self.acked.prune_through(master_height);
         self.certified.prune_through(master_height);
         self.ordered_by_backup.prune_through(master_height);
         self.named_by_peers.prune_through(master_height);
@@ -133,24 +128,12 @@ impl Lane {
         }
     }
 
-    pub fn get_certification_time(&self, height: LaneHeight) -> Option<Duration> {
+    pub fn get_certification_time(&self, height: Height) -> Option<Duration> {
         self.certified.get_time(height)
     }
 
-    /// Returns the time from which the batch at `height` counts as certified when it overtakes another.
-    ///
-    /// f nodes can hide a batch and its certificate until the proposal arrives, but not the acks of f
-    /// correct nodes besides the primary. A hostile primary has only f-1 others that can ack early.
-    /// The origin of an epoch has no batch, and overtakes nothing.
-    pub fn get_overtaking_time(&self, height: LaneHeight) -> Option<Duration> {
-        let certified_at = (self.certified.get_time(height))
-            .filter(|_| height != get_epoch_origin(height).height)?;
-        let acked_at = self.acked.get_time(height).unwrap_or(certified_at);
-        Some(certified_at.min(acked_at + CERTIFICATION_DELAY))
-    }
-
     /// Returns the time from the start of the clock of the batch at `height` until `time`.
-    pub fn get_age(&self, height: LaneHeight, time: Duration) -> Duration {
+    pub fn get_age(&self, height: Height, time: Duration) -> Duration {
         let Some(certified_at) = self.certified.get_time(height) else {
             return Duration::ZERO;
         };
@@ -164,25 +147,25 @@ impl Lane {
     }
 
     /// Like [`Self::get_age`], but the clock starts with the certificate, as in W6.
-    pub fn get_age_since_certificate(&self, height: LaneHeight, time: Duration) -> Duration {
+    pub fn get_age_since_certificate(&self, height: Height, time: Duration) -> Duration {
         self.get_time_since(self.certified.get_time(height), time)
     }
 
     /// Like [`Self::get_age`], but only a backup's commit starts the clock, as in P3.
-    pub fn get_age_since_backup(&self, height: LaneHeight, time: Duration) -> Duration {
+    pub fn get_age_since_backup(&self, height: Height, time: Duration) -> Duration {
         self.get_time_since(self.ordered_by_backup.get_time(height), time)
     }
 
-    pub fn get_banks(&self, height: LaneHeight) -> Option<&[BankId]> {
+    pub fn get_banks(&self, height: Height) -> Option<&[BankId]> {
         self.banks.get(&height).map(AsRef::as_ref)
     }
 
     /// Returns the known batches above height `after` and up to height `through`.
     pub fn list_batches(
         &self,
-        after: LaneHeight,
-        through: LaneHeight,
-    ) -> impl Iterator<Item = (LaneHeight, &[BankId])> {
+        after: Height,
+        through: Height,
+    ) -> impl Iterator<Item = (Height, &[BankId])> {
         let batches = self
             .banks
             .range((Excluded(after), Included(through.max(after))));
@@ -191,10 +174,10 @@ impl Lane {
 
     /// Counts the transfers above height `after` and up to height `through`. A batch whose payload
     /// is missing counts like the lane's newest, so that lagging in data silences no rule (W5).
-    pub fn count_transfers(&self, after: LaneHeight, through: LaneHeight) -> u64 {
+    pub fn count_transfers(&self, after: Height, through: Height) -> u64 {
         // The heights between two epochs name no batch, and neither need those of an abandoned one.
         let origin_height = get_epoch_origin(self.certified_height()).height;
-        let mut missing_count = through.count_above(after.max(origin_height));
+        let mut missing_count = through.saturating_sub(after.max(origin_height));
         let mut total: u64 = 0;
         for (height, count) in self
             .transfer_counts

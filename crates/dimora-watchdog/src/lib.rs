@@ -6,14 +6,12 @@
 mod banks;
 mod clock;
 mod config;
-mod details;
 mod evidence_file;
 mod explain;
 mod findings;
 mod lane;
 pub mod limits;
 mod rules;
-mod stall_pattern;
 mod suspects;
 mod timeline;
 mod verdict;

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use dimora_types::{Finding, Rule};
+use dimora_types::Rule;
 
 /// Limits of the `lag` rule: time spent with a lag above `margin` accumulates up to `budget`, and
 /// leaks at 1/`leak_divisor` of the time spent below it.
@@ -28,14 +28,6 @@ pub const LAG_IN_COOLDOWN: LagLimits = LagLimits {
     leak_divisor: 10,
 };
 
-/// `lag_integral`: the limit on the integral of the lag above the margin, as a lag that lasts 1 s.
-/// A pause of 3 s uses 1.6 s of it.
-pub const LAG_INTEGRAL_BUDGET: Duration = Duration::from_millis(4300);
-/// The integral falls by this much per second, which clears a pause of 3 s within 30 s.
-pub const LAG_INTEGRAL_LEAK: Duration = Duration::from_millis(120);
-/// No more of the lag above the margin counts, since `lag` limits the time at a greater one.
-pub const LAG_INTEGRAL_MAX_EXCESS: Duration = LAG_IN_COOLDOWN.margin.saturating_sub(LAG.margin);
-
 /// The time between two replacements that may be mistaken (P4).
 pub const COOLDOWN: Duration = Duration::from_secs(600);
 
@@ -52,18 +44,12 @@ pub const EPISODE_LENGTH: Duration = Duration::from_secs(1);
 pub const EPISODE_COUNT: u32 = 5;
 pub const LATE_EPISODE_COUNT: u32 = 3;
 
-/// An overtaking batch counts as certified no later than this after f nodes besides the primary acked it.
-pub const CERTIFICATION_DELAY: Duration = Duration::from_millis(100);
-
 /// `overtake`: any batch is overtaken by this much.
-pub const OVERTAKE: Duration = Duration::from_millis(200);
-/// `overtake` also requires a proposal to omit the batch this long after it was overtaken.
-pub const OVERTAKE_PERSISTENCE: Duration = Duration::from_millis(200);
-/// A correct primary that resumes from a pause reads its peers' backlogs at different speeds, so its
-/// first proposals can be fresh on one lane and stale on another. The persistence therefore grows by
-/// the gap before the overtaking proposal, divided by this, up to `MAX_OVERTAKE_PERSISTENCE`.
-pub const PAUSE_DIVISOR: u32 = 3;
-pub const MAX_OVERTAKE_PERSISTENCE: Duration = Duration::from_millis(500);
+pub const OVERTAKE: Duration = Duration::from_secs(1);
+/// `overtake` also requires the primary to go on omitting the batch for this long. A correct
+/// primary that resumes from a pause reads its peers' backlogs at different speeds, so its first
+/// proposals can be fresh on one lane and stale on another.
+pub const OVERTAKE_PERSISTENCE: Duration = Duration::from_millis(500);
 
 /// `throughput` (P3): in this window the master commits less than this share of the backups' mean.
 pub const THROUGHPUT_WINDOW: Duration = Duration::from_secs(10);
@@ -89,22 +75,14 @@ pub const RECONNECTION_GRACE: Duration = Duration::from_secs(2);
 /// `no_progress`: the master commits nothing for this long although it has work.
 pub const NO_PROGRESS: Duration = Duration::from_secs(5);
 /// `no_progress`: a new primary has not proposed the backlog after this long (R3).
-pub const NEW_VIEW_TIMEOUT: Duration = Duration::from_millis(350);
+pub const NEW_VIEW_TIMEOUT: Duration = Duration::from_millis(500);
 /// The part of `NEW_VIEW_TIMEOUT` that may pass before 2f+1 view changes have arrived.
 pub const VIEW_CHANGE_EXCHANGE: Duration = Duration::from_millis(100);
 
-/// The thresholds of format 1 that have changed since.
-const FORMAT_1_OVERTAKE: Duration = Duration::from_secs(1);
-const FORMAT_1_NEW_VIEW_TIMEOUT: Duration = Duration::from_millis(600);
-
-/// Returns the least `measured_ms` with which a correct node signs a finding of this rule and
-/// format, or `None` if it signs none.
-pub fn get_threshold(finding: &Finding) -> Option<Duration> {
-    let is_format_1 = finding.details.is_none();
-    match finding.rule {
-        Rule::Overtake if is_format_1 => Some(FORMAT_1_OVERTAKE),
-        Rule::NoProgress if is_format_1 => Some(FORMAT_1_NEW_VIEW_TIMEOUT),
-        Rule::LagIntegral => (!is_format_1).then_some(LAG_INTEGRAL_BUDGET),
+/// Returns the least `measured_ms` with which a correct node complains under `rule`, or `None` if
+/// `rule` rests on a proof and not on complaints.
+pub fn get_threshold(rule: Rule) -> Option<Duration> {
+    match rule {
         Rule::Lag => Some(LAG.budget),
         Rule::BankLatency => Some(BANK_OVERTAKE),
         Rule::Overtake => Some(OVERTAKE),

@@ -4,26 +4,26 @@
 //! target is in the first omitted batch of every held lane. The other banks of such a batch are
 //! there by chance, and they drop out of the intersection as more batches are held.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use dimora_types::{
-    BankId, FindingDetails, HeldBatch, LaneHeight, MAX_HELD_BATCH_COUNT, MAX_HELD_REQUEST_COUNT,
-    MAX_NAMED_BANK_COUNT, NodeId, RequestHash, Rule, convert_to_ms,
+    BankId, Height, HeldBatch, MAX_HELD_BATCH_COUNT, MAX_NAMED_BANK_COUNT, NodeId, convert_to_ms,
 };
 
 use crate::banks::BankTable;
 
 /// A batch that was late but never overtaken is forgotten after this long.
 const RETENTION: Duration = Duration::from_secs(10);
-/// The bank ids, and the requests, kept per held batch.
+/// A bank's presence in the held batches is significant if chance explains it less often than this.
+const SIGNIFICANCE_LEVEL: f64 = 0.01;
+/// The bank ids kept per held batch.
 const MAX_BATCH_BANK_COUNT: usize = 16_384;
 
 /// One observation of the first batch that the master omits on a lane.
 pub struct Hold<'a> {
     pub lane: NodeId,
-    pub height: LaneHeight,
+    pub height: Height,
     pub delay: Duration,
     pub is_overtaken: bool,
     /// `None` until the payload arrives.
@@ -35,25 +35,6 @@ struct Suspect {
     is_overtaken: bool,
     observed_at: Duration,
     banks: Vec<BankId>,
-    /// Each request's submitter and hash.
-    requests: Option<Vec<(BankId, RequestHash)>>,
-}
-
-/// The fields in their order of precedence. The greatest score is the likeliest target.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Score {
-    hold_count: usize,
-    delay_ms: u64,
-    /// A submitter waits for its receipt, and a payee does not.
-    is_submitter: bool,
-    /// The rarest bank is the least likely to be in a held batch by chance.
-    batch_count: Reverse<u32>,
-}
-
-pub struct Ranking {
-    pub held_batches: Vec<HeldBatch>,
-    pub banks: Vec<BankId>,
-    pub details: FindingDetails,
 }
 
 #[derive(Default)]
@@ -81,7 +62,6 @@ impl Suspects {
             is_overtaken: false,
             observed_at: time,
             banks: Vec::new(),
-            requests: None,
         });
         suspect.batch.delay_ms = suspect.batch.delay_ms.max(convert_to_ms(hold.delay));
         suspect.is_overtaken |= hold.is_overtaken;
@@ -97,75 +77,51 @@ impl Suspects {
         self.batches.push_back(suspect);
     }
 
-    pub fn record_requests<I: Iterator<Item = (BankId, RequestHash)>>(
-        &mut self,
-        list_requests: impl Fn(NodeId, LaneHeight) -> Option<I>,
-    ) {
-        for suspect in self.batches.iter_mut().filter(|it| it.requests.is_none()) {
-            suspect.requests = list_requests(suspect.batch.lane, suspect.batch.height)
-                .map(|requests| requests.take(MAX_BATCH_BANK_COUNT).collect());
-        }
-    }
-
-    /// Returns the batches that a finding under `rule` is about.
-    fn select_batches(&self, rule: Rule) -> Vec<&Suspect> {
-        let newest_time = self
-            .batches
-            .back()
-            .map_or(Duration::ZERO, |it| it.observed_at);
-        // Only `bank_latency` counts episodes that may be far apart.
-        let mut suspects: Vec<_> = (self.batches.iter())
-            .filter(|it| rule == Rule::BankLatency || newest_time < it.observed_at + RETENTION)
-            .collect();
+    /// Returns the held batches, and their banks with the likeliest target first.
+    pub fn rank_banks(&self, table: &BankTable) -> (Vec<HeldBatch>, Vec<BankId>) {
         // An earlier pause of the primary held batches at random. It is disregarded if there is
         // evidence of selective holding.
-        if suspects.iter().any(|it| it.is_overtaken) {
-            suspects.retain(|it| it.is_overtaken || it.observed_at == newest_time);
+        let first_overtaken = self.batches.iter().position(|suspect| suspect.is_overtaken);
+        let newest_time = self.batches.back().map(|suspect| suspect.observed_at);
+        let suspects = self.batches.iter().filter(|suspect| {
+            first_overtaken.is_none()
+                || suspect.is_overtaken
+                || Some(suspect.observed_at) == newest_time
+        });
+        let mut hold_counts: BTreeMap<BankId, i32> = BTreeMap::new();
+        for bank in suspects.clone().flat_map(|suspect| &suspect.banks) {
+            *hold_counts.entry(*bank).or_default() += 1;
         }
-        suspects
-    }
-
-    /// Returns the held batches, and their banks and requests with the likeliest target first.
-    pub fn rank_banks(&self, rule: Rule, table: &BankTable) -> Ranking {
-        let suspects = self.select_batches(rule);
-        let mut scores: BTreeMap<BankId, Score> = BTreeMap::new();
-        for suspect in &suspects {
-            for bank in &suspect.banks {
-                let score = scores.entry(*bank).or_default();
-                score.hold_count += 1;
-                score.delay_ms = score.delay_ms.max(suspect.batch.delay_ms);
-                score.batch_count = Reverse(table.get_batch_count(*bank));
-            }
-        }
-        let mut requests: Vec<_> = suspects
-            .iter()
-            .flat_map(|it| &it.requests)
-            .flatten()
+        let mut scores: Vec<_> = hold_counts
+            .into_iter()
+            .map(|(bank, count)| {
+                (
+                    count,
+                    compute_tie_break(table.get_frequency(bank), count),
+                    bank,
+                )
+            })
             .collect();
-        for (bank, _) in &requests {
-            scores
-                .entry(*bank)
-                .and_modify(|score| score.is_submitter = true);
-        }
-        let has_all_requests = requests.len() <= MAX_HELD_REQUEST_COUNT
-            && suspects.iter().all(|it| it.requests.is_some());
-        // A busy bank's requests must not displace a quiet bank's only one.
-        requests.sort_by_key(|(bank, _)| table.get_batch_count(*bank));
-        requests.truncate(MAX_HELD_REQUEST_COUNT);
-        let mut scores = Vec::from_iter(scores);
-        scores.sort_by_key(|(_, score)| Reverse(*score));
-        let (banks, bank_delays_ms) = (scores.into_iter().take(MAX_NAMED_BANK_COUNT))
-            .map(|(bank, score)| (bank, u16::try_from(score.delay_ms).unwrap_or(u16::MAX)))
-            .unzip();
-        Ranking {
-            held_batches: suspects.iter().map(|it| it.batch.clone()).collect(),
+        scores.sort_by(|left, right| right.0.cmp(&left.0).then(right.1.total_cmp(&left.1)));
+        let banks = scores
+            .into_iter()
+            .take(MAX_NAMED_BANK_COUNT)
+            .map(|score| score.2)
+            .collect();
+        (
+            suspects.map(|suspect| suspect.batch.clone()).collect(),
             banks,
-            details: FindingDetails {
-                margin_ms: None,
-                bank_delays_ms,
-                held_requests: requests.into_iter().map(|(_, hash)| *hash).collect(),
-                has_all_requests,
-            },
-        }
+        )
+    }
+}
+
+/// Orders banks that are in equally many held batches. Those that chance does not explain come
+/// first, rarest first. The others follow, busiest first, because they lose the most.
+fn compute_tie_break(frequency: f64, hold_count: i32) -> f64 {
+    let chance: f64 = (0..hold_count).map(|_| frequency).product();
+    if chance < SIGNIFICANCE_LEVEL {
+        2.0 - frequency
+    } else {
+        frequency
     }
 }

@@ -6,17 +6,17 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use dimora_types::LaneHeight;
+use dimora_types::Height;
 
 pub struct Timeline {
     /// Increasing in both height and time.
-    marks: VecDeque<(LaneHeight, Duration)>,
+    marks: VecDeque<(Height, Duration)>,
     max_mark_count: usize,
-    height: LaneHeight,
+    height: Height,
 }
 
 impl Timeline {
-    pub fn new(height: LaneHeight, max_mark_count: usize) -> Self {
+    pub fn new(height: Height, max_mark_count: usize) -> Self {
         Self {
             marks: VecDeque::new(),
             max_mark_count: max_mark_count.max(2),
@@ -24,11 +24,11 @@ impl Timeline {
         }
     }
 
-    pub fn height(&self) -> LaneHeight {
+    pub fn height(&self) -> Height {
         self.height
     }
 
-    pub fn record_height(&mut self, height: LaneHeight, time: Duration) {
+    pub fn record_height(&mut self, height: Height, time: Duration) {
         if height <= self.height {
             return;
         }
@@ -40,18 +40,12 @@ impl Timeline {
     }
 
     /// Returns when `height`, which must not have been pruned, was reached.
-    pub fn get_time(&self, height: LaneHeight) -> Option<Duration> {
+    pub fn get_time(&self, height: Height) -> Option<Duration> {
         let index = self.marks.partition_point(|mark| mark.0 < height);
         self.marks.get(index).map(|mark| mark.1)
     }
 
-    /// Forgets every mark, and continues from `height`.
-    pub fn reset_to(&mut self, height: LaneHeight) {
-        self.marks.clear();
-        self.height = height;
-    }
-
-    pub fn prune_through(&mut self, height: LaneHeight) {
+    pub fn prune_through(&mut self, height: Height) {
         while self.marks.pop_front_if(|mark| mark.0 <= height).is_some() {}
     }
 }

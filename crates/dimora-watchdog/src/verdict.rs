@@ -1,6 +1,6 @@
 //! Verifies evidence and recomputes the verdict from the signed measurements alone (R5).
 //!
-//! Up to f complaints are false. So a complaint counts only if its measurement reaches its rule's
+//! Up to f complaints are lies. So a complaint counts only if its measurement reaches its rule's
 //! threshold, and the rule and every figure and bank in the verdict is backed by f+1 complaints, of which at
 //! least one is correct. The verdict shows a shortfall, not intent.
 //!
@@ -13,12 +13,10 @@ use std::sync::Arc;
 
 use dimora_types::{
     BankId, Committee, Complaint, Digest, Endorsement, Evidence, Finding, InstanceId, NodeId,
-    Proof, RequestHash, ResignationReason, Rule, Signed, Timestamp, View, are_contradictory,
-    convert_to_ms,
+    Proof, ResignationReason, Rule, Signed, Timestamp, View, are_contradictory, convert_to_ms,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::details::add_details;
 use crate::limits::get_threshold;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,26 +67,17 @@ pub struct Verdict {
     pub witnesses: Vec<Witness>,
     /// The lanes on which f+1 nodes saw a batch held.
     pub lanes: Vec<NodeId>,
-    /// The banks that f+1 nodes name, the likeliest target first.
+    /// The banks that f+1 nodes name, worst first.
     pub banks: Vec<BankId>,
-    /// For each of `banks`, the delay that f+1 nodes measured at least. Empty in format 1.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub bank_delays_ms: Vec<Option<u16>>,
-    /// The requests that f+1 nodes saw in a held batch, sorted.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub held_requests: Vec<RequestHash>,
-    /// Set if `held_requests` contains every request of the batches that f+1 nodes name.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_all_requests: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resignation_reason: Option<ResignationReason>,
-    /// The nodes that left the view for this cause, or for a less severe confession of the primary.
+    /// The nodes that left the view for this cause, or for a less severe statement of the primary.
     /// Without them the evidence shows only that the view could have been ended for it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub endorsers: Vec<NodeId>,
-    /// Under [`Rule::Unconfirmed`], the most severe confession that the primary signed for the view.
+    /// Under [`Rule::Unconfirmed`], the most severe statement that the primary signed for the view.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub primary_confession: Option<Rule>,
+    pub primary_statement: Option<Rule>,
 }
 
 /// The summary of one complaint.
@@ -98,8 +87,6 @@ pub struct Witness {
     pub node: NodeId,
     pub rule: Rule,
     pub measured_ms: u64,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub margin_ms: Option<u64>,
     pub max_batch_delay_ms: u64,
     pub master_transfers_per_s: u64,
     pub best_backup_transfers_per_s: u64,
@@ -121,12 +108,9 @@ pub fn verify_evidence(
         witnesses: Vec::new(),
         lanes: Vec::new(),
         banks: Vec::new(),
-        bank_delays_ms: Vec::new(),
-        held_requests: Vec::new(),
-        has_all_requests: false,
         resignation_reason: None,
         endorsers: Vec::new(),
-        primary_confession: None,
+        primary_statement: None,
     };
     let check_primary = |signer| {
         (signer == primary)
@@ -145,7 +129,7 @@ pub fn verify_evidence(
                 return Err(EvidenceError::TooFewEndorsements { found, required });
             }
         }
-        Proof::Complaints(complaints) => check_complaints(complaints, committee, &mut verdict)?,
+        Proof::Complaints(complaints) => judge_complaints(complaints, committee, &mut verdict)?,
         Proof::Misbehavior { first, second } => {
             for proposal in [first, second] {
                 check_message(proposal, proposal.view.master, view, committee)?;
@@ -191,8 +175,8 @@ pub fn verify_evidence(
         }
     }
     if is_unconfirmed {
-        let is_confession = !matches!(proof, Proof::Complaints(_));
-        verdict.primary_confession = is_confession.then_some(verdict.rule);
+        let is_statement = !matches!(proof, Proof::Complaints(_));
+        verdict.primary_statement = is_statement.then_some(verdict.rule);
         verdict.rule = Rule::Unconfirmed;
     }
     Ok(verdict)
@@ -244,7 +228,7 @@ fn check_message<T>(
         })
 }
 
-fn check_complaints(
+fn judge_complaints(
     complaints: &[Arc<Signed<Complaint>>],
     committee: &Committee,
     verdict: &mut Verdict,
@@ -279,7 +263,7 @@ fn check_complaints(
 
 /// Returns true if the measurement of `finding` reaches the threshold of its rule.
 pub fn is_violation(finding: &Finding) -> bool {
-    get_threshold(finding).is_some_and(|limit| finding.measured_ms >= convert_to_ms(limit))
+    get_threshold(finding.rule).is_some_and(|limit| finding.measured_ms >= convert_to_ms(limit))
 }
 
 /// Sets the witnesses, banks and lanes of `verdict`, if f+1 findings reach their rule's threshold.
@@ -298,7 +282,6 @@ fn add_findings(
     let lanes = (by_signer.values()).map(|finding| finding.held_batches.iter().map(|it| it.lane));
     verdict.lanes = merge_rankings(lanes, required);
     verdict.lanes.sort();
-    add_details(by_signer.values().copied(), required, verdict);
     verdict.witnesses = by_signer
         .iter()
         .map(|(node, finding)| summarize_finding(*node, finding))
@@ -336,7 +319,6 @@ fn summarize_finding(node: NodeId, finding: &Finding) -> Witness {
         node,
         rule: finding.rule,
         measured_ms: finding.measured_ms,
-        margin_ms: finding.details.as_ref().and_then(|it| it.margin_ms),
         max_batch_delay_ms: finding
             .held_batches
             .iter()

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use dimora_types::{
-    BankId, Committee, Finding, FindingDetails, InstanceId, InstanceMeasurement, LaneHeight,
-    NodeId, RequestHash, Rule, View, WatchdogStatus, convert_to_ms,
+    BankId, Committee, Finding, Height, InstanceId, InstanceMeasurement, NodeId, Rule, View,
+    WatchdogStatus, convert_to_ms,
 };
 
 use crate::banks::BankTable;
@@ -19,9 +19,8 @@ use crate::limits::{
     DEADLINE, DEADLINE_IN_COOLDOWN, LAG, LAG_IN_COOLDOWN, REQUEST_AGE, THROUGHPUT_WINDOW,
 };
 use crate::rules::lag::LagRule;
-use crate::rules::lag_integral::{LagIntegralRule, compute_margin};
 use crate::rules::liveness::LivenessRules;
-use crate::rules::overtake::{ProposalHistory, find_overtakes};
+use crate::rules::overtake::judge_proposal;
 use crate::rules::throughput::ThroughputRule;
 use crate::suspects::{Hold, Suspects};
 
@@ -40,10 +39,6 @@ pub struct Conditions {
     pub is_master_stalled: bool,
     /// This node has neither the new-view message nor 2f+1 proven view changes for its view.
     pub is_awaiting_view_changes: bool,
-    /// How long most peers' syncs take. f nodes cannot move it beyond a correct peer's.
-    pub sync_time: Duration,
-    /// The round trip to the distant peers. f nodes cannot move it beyond a correct peer's.
-    pub ping: Duration,
 }
 
 pub struct Watchdog {
@@ -51,14 +46,10 @@ pub struct Watchdog {
     polled_at: Duration,
     lanes: Vec<Lane>,
     /// Indexed by instance, then by lane.
-    committed_heights: Vec<Vec<LaneHeight>>,
+    committed_heights: Vec<Vec<Height>>,
     banks: BankTable,
     suspects: Suspects,
     lag_rule: LagRule,
-    lag_integral_rule: LagIntegralRule,
-    /// The margin with which `lag_integral` last fired.
-    violated_margin: Duration,
-    proposal_history: ProposalHistory,
     throughput_rule: ThroughputRule,
     liveness_rules: LivenessRules,
     findings: Findings,
@@ -70,11 +61,11 @@ impl Watchdog {
     pub fn new(
         config: WatchdogConfig,
         committee: &Committee,
-        master_heights: &[LaneHeight],
+        master_heights: &[Height],
         now: Duration,
     ) -> Self {
         let mut heights = master_heights.to_vec();
-        heights.resize(committee.node_count(), LaneHeight(0));
+        heights.resize(committee.node_count(), 0);
         Self {
             clock: ObservationClock::new(now),
             polled_at: Duration::ZERO,
@@ -86,9 +77,6 @@ impl Watchdog {
             banks: BankTable::new(config.max_bank_id),
             suspects: Suspects::default(),
             lag_rule: LagRule::default(),
-            lag_integral_rule: LagIntegralRule::default(),
-            violated_margin: Duration::ZERO,
-            proposal_history: ProposalHistory::default(),
             throughput_rule: ThroughputRule::new(committee.instance_count(), heights),
             liveness_rules: LivenessRules::new(committee.weak_quorum()),
             findings: Findings::default(),
@@ -100,7 +88,7 @@ impl Watchdog {
     pub fn record_batch(
         &mut self,
         lane: NodeId,
-        height: LaneHeight,
+        height: Height,
         transfer_count: u64,
         banks: impl Iterator<Item = BankId>,
     ) {
@@ -112,16 +100,8 @@ impl Watchdog {
         }
     }
 
-    /// Records the heights that f nodes other than the master's primary have acked.
-    pub fn record_acks(&mut self, heights: &[LaneHeight], now: Duration) {
-        let time = self.clock.advance_to(now);
-        for (lane, height) in self.lanes.iter_mut().zip(heights) {
-            lane.record_acks(*height, time);
-        }
-    }
-
     /// Records the certified heights. The caller forwards the certificates to the master's primary.
-    pub fn record_certified(&mut self, heights: &[LaneHeight], now: Duration) {
+    pub fn record_certified(&mut self, heights: &[Height], now: Duration) {
         let time = self.clock.advance_to(now);
         for (lane, height) in self.lanes.iter_mut().zip(heights) {
             lane.record_certificate(*height, time);
@@ -129,7 +109,7 @@ impl Watchdog {
     }
 
     /// Records a master proposal once this node can vote for it and for every earlier one (W1).
-    pub fn record_proposal(&mut self, heights: &[LaneHeight], now: Duration) {
+    pub fn record_proposal(&mut self, heights: &[Height], now: Duration) {
         self.record_certified(heights, now);
         let time = self.clock.get_time(now);
         if self.liveness_rules.is_takeover_pending() {
@@ -138,10 +118,9 @@ impl Watchdog {
                 .for_each(|lane| lane.restart_clocks(time));
             self.liveness_rules.record_proposal(heights);
         }
-        let overtakes = find_overtakes(
+        let overtakes = judge_proposal(
             &mut self.lanes,
             heights,
-            &mut self.proposal_history,
             &mut self.banks,
             &mut self.suspects,
             time,
@@ -156,29 +135,7 @@ impl Watchdog {
         }
     }
 
-    pub fn record_commit(&mut self, instance: InstanceId, heights: &[LaneHeight], now: Duration) {
-        self.record_committed_heights(instance, heights, now);
-        if instance.is_master() {
-            // A node that catches up learns of commits whose proposals it never saw.
-            if self.liveness_rules.is_takeover_pending() {
-                self.record_proposal(heights, now);
-            }
-            self.record_master_commit(now);
-        }
-    }
-
-    /// Records a master commit of a view that has ended. It is not the new primary's takeover (R3).
-    pub fn record_old_view_commit(&mut self, heights: &[LaneHeight], now: Duration) {
-        self.record_committed_heights(InstanceId::MASTER, heights, now);
-        self.record_master_commit(now);
-    }
-
-    fn record_committed_heights(
-        &mut self,
-        instance: InstanceId,
-        heights: &[LaneHeight],
-        now: Duration,
-    ) {
+    pub fn record_commit(&mut self, instance: InstanceId, heights: &[Height], now: Duration) {
         self.record_certified(heights, now);
         let time = self.clock.get_time(now);
         if !instance.is_master() {
@@ -202,6 +159,9 @@ impl Watchdog {
         }
         self.throughput_rule
             .record_commit(instance, heights, transfer_count);
+        if instance.is_master() {
+            self.record_master_commit(heights, now);
+        }
     }
 
     /// Records that this node has entered a master view, whose primary has yet to take over.
@@ -218,41 +178,16 @@ impl Watchdog {
             self.liveness_rules.limit_ordering_latency(latency);
         }
         self.lag_rule.reset();
-        self.lag_integral_rule = LagIntegralRule::default();
         self.banks.reset_view();
         self.suspects = Suspects::default();
     }
 
-    /// Returns true until the primary of the current view has proposed the backlog.
-    pub fn is_takeover_pending(&self) -> bool {
-        self.liveness_rules.is_takeover_pending()
-    }
-
-    /// Adds the `heights` that the new-view message proves certified to a pending takeover's backlog.
-    pub fn extend_backlog(&mut self, heights: &[LaneHeight]) {
-        self.liveness_rules.extend_backlog(heights);
-    }
-
     /// Records that f+1 live complaints name the batch at `height` or a later one as held (W5).
-    pub fn record_named_batch(&mut self, lane: NodeId, height: LaneHeight, now: Duration) {
+    pub fn record_named_batch(&mut self, lane: NodeId, height: Height, now: Duration) {
         let time = self.clock.advance_to(now);
         if let Some(lane) = self.lanes.get_mut(lane.index()) {
             lane.record_named_batch(height, time);
         }
-    }
-
-    /// Records the requests of each held batch whose requests are unknown. `list_requests` returns
-    /// their submitters and hashes, or `None` if this node lacks the batch.
-    pub fn record_held_requests<I: Iterator<Item = (BankId, RequestHash)>>(
-        &mut self,
-        list_requests: impl Fn(NodeId, LaneHeight) -> Option<I>,
-    ) {
-        self.suspects.record_requests(list_requests);
-    }
-
-    /// Returns the bank whose requests coincide with this primary's stalls beyond chance, if any.
-    pub fn find_stall_target(&self) -> Option<BankId> {
-        self.banks.find_stall_target()
     }
 
     /// Evaluates the rules. Call it every 25 ms. It returns a finding for as long as this node's
@@ -264,8 +199,8 @@ impl Watchdog {
         if self.liveness_rules.is_takeover_pending() {
             self.throughput_rule.record_sample(Duration::ZERO, time);
         } else {
-            self.evaluate_lag(elapsed, time, now);
-            self.evaluate_deadline(time, now);
+            self.judge_lag(elapsed, time, now);
+            self.judge_deadline(time, now);
         }
         let mut lanes = self.lanes.iter().zip(&self.committed_heights[0]);
         let has_work = lanes.any(|(lane, committed)| lane.certified_height() > *committed);
@@ -320,7 +255,7 @@ impl Watchdog {
     }
 
     /// Times the newest batches that a backup is the first instance to commit.
-    fn measure_ordering_latency(&mut self, heights: &[LaneHeight], time: Duration) {
+    fn measure_ordering_latency(&mut self, heights: &[Height], time: Duration) {
         let lanes = self.lanes.iter_mut().zip(heights);
         let latencies = (lanes.zip(&self.committed_heights[0]))
             .filter(|((lane, height), master_height)| {
@@ -335,7 +270,11 @@ impl Watchdog {
         }
     }
 
-    fn record_master_commit(&mut self, now: Duration) {
+    fn record_master_commit(&mut self, heights: &[Height], now: Duration) {
+        // A node that catches up learns of commits whose proposals it never saw.
+        if self.liveness_rules.is_takeover_pending() {
+            self.record_proposal(heights, now);
+        }
         self.liveness_rules
             .record_master_commit(self.clock.get_time(now));
         for (index, lane) in self.lanes.iter_mut().enumerate() {
@@ -352,7 +291,7 @@ impl Watchdog {
     }
 
     /// Evaluates `lag` on proposals (W1), and `throughput` and `request_age` on commits (W2).
-    fn evaluate_lag(&mut self, elapsed: Duration, time: Duration, now: Duration) {
+    fn judge_lag(&mut self, elapsed: Duration, time: Duration, now: Duration) {
         let (mut proposal_lag, mut commit_lag) = (Duration::ZERO, Duration::ZERO);
         for ((index, lane), committed) in (0..).zip(&self.lanes).zip(&self.committed_heights[0]) {
             let unproposed = lane.proposed_height.saturating_add(1);
@@ -396,8 +335,6 @@ impl Watchdog {
         if let Some(late_time) = self.lag_rule.record_sample(limits, proposal_lag, elapsed) {
             self.findings.record_violation(Rule::Lag, late_time, now);
         }
-        self.banks.record_lag(proposal_lag, elapsed);
-        self.evaluate_lag_integral(elapsed, time, now);
         if self.throughput_rule.record_sample(commit_lag, time) {
             self.findings
                 .record_violation(Rule::Throughput, commit_lag, now);
@@ -408,28 +345,8 @@ impl Watchdog {
         }
     }
 
-    fn evaluate_lag_integral(&mut self, elapsed: Duration, time: Duration, now: Duration) {
-        if !self.was_in_cooldown {
-            return;
-        }
-        // A hostile lane can supply most samples of the average, so each lane's own latency limits it.
-        let average_latency = self.liveness_rules.ordering_latency();
-        let excesses = self.lanes.iter().map(|lane| {
-            let latency = lane.ordering_latency.unwrap_or(average_latency);
-            let margin = compute_margin(latency.min(average_latency));
-            let lag = lane.get_age(lane.proposed_height.saturating_add(1), time);
-            (lag.saturating_sub(margin), margin)
-        });
-        let (excess, margin) = excesses.max().unwrap_or_default();
-        if let Some(integral) = self.lag_integral_rule.record_sample(excess, elapsed) {
-            self.violated_margin = margin;
-            self.findings
-                .record_violation(Rule::LagIntegral, integral, now);
-        }
-    }
-
     /// W6: only the master's commit of a batch's height ends its time, whatever is proposed.
-    fn evaluate_deadline(&mut self, time: Duration, now: Duration) {
+    fn judge_deadline(&mut self, time: Duration, now: Duration) {
         let lanes = self.lanes.iter().zip(&self.committed_heights[0]);
         let age = lanes
             .map(|(lane, height)| lane.get_age_since_certificate(height.saturating_add(1), time))
@@ -446,7 +363,7 @@ impl Watchdog {
     }
 
     fn build_finding(&self, Violation { rule, measured }: Violation) -> Finding {
-        let ranking = self.suspects.rank_banks(rule, &self.banks);
+        let (held_batches, banks) = self.suspects.rank_banks(&self.banks);
         let window = if rule == Rule::Throughput {
             THROUGHPUT_WINDOW
         } else {
@@ -457,12 +374,8 @@ impl Watchdog {
             rule,
             measured_ms: convert_to_ms(measured),
             transfers_per_s,
-            held_batches: ranking.held_batches,
-            banks: ranking.banks,
-            details: Some(FindingDetails {
-                margin_ms: (rule == Rule::LagIntegral).then(|| convert_to_ms(self.violated_margin)),
-                ..ranking.details
-            }),
+            held_batches,
+            banks,
         }
     }
 }

@@ -3,17 +3,14 @@
 use std::time::Duration;
 
 use clap::{Args, Subcommand};
-use dimora_client::{Cursor, DetailsError};
-use dimora_gateway::account::{Account, AccountList};
-use dimora_gateway::entry::Entry;
-use dimora_gateway::feed::EntryFeed;
+use dimora_client::Cursor;
+use dimora_gateway::account::{Account, AccountList, Entry};
+use dimora_gateway::banks::BankResolver;
 use serde::Serialize;
 
-use crate::details_key;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::ClientOptions;
 use crate::output::{Output, print_diagnostic};
-use crate::session::SecretOptions;
 use crate::statement::{self, format_entry};
 
 pub const BALANCE_EXAMPLE: &str =
@@ -31,7 +28,6 @@ pub enum Command {
     #[command(after_help = "Example:
   dimora account watch --cluster demo/cluster.toml --key demo/banks/bank-2.key --cursor EUR:12")]
     Watch(WatchOptions),
-    DetailsKey(details_key::Command),
 }
 
 #[derive(Args)]
@@ -45,11 +41,6 @@ pub struct WatchOptions {
     /// Exit after this many credits
     #[arg(long, value_name = "COUNT")]
     count: Option<u64>,
-    /// Also print the entries in which this bank is the payer
-    #[arg(long)]
-    debits: bool,
-    #[command(flatten)]
-    secret: SecretOptions,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -60,7 +51,6 @@ impl Command {
             Self::Balance(options) => print_balances(&options, output).await?,
             Self::Statement(command) => command.run(output).await?,
             Self::Watch(options) => watch_credits(options, output).await?,
-            Self::DetailsKey(command) => command.run(output).await?,
         }
         Ok(ExitStatus::Success)
     }
@@ -94,7 +84,8 @@ async fn print_balances(options: &ClientOptions, output: Output) -> anyhow::Resu
         format_row([currency, balance, reserved, credit_limit, available])
     }));
     if is_suspended {
-        lines.push("The operators have suspended this bank: it cannot pay.".into());
+        lines
+            .push("The operators have suspended this bank: it can neither pay nor be paid.".into());
     }
     output.print(&accounts, lines.join("\n"))
 }
@@ -106,19 +97,20 @@ async fn watch_credits(options: WatchOptions, output: Output) -> anyhow::Result<
     } else {
         options.cursor
     };
-    let session = options.secret.create_session(client, &options.client.key)?;
-    let mut feed = EntryFeed::new(&session, cursor, options.debits);
+    let banks = BankResolver::new(client.clone());
+    let mut feed = client.watch_credits(cursor);
     for _ in 0..options.count.unwrap_or(u64::MAX) {
-        let (entry, cursor) = loop {
-            match feed.read_entry().await {
-                Err(DetailsError::Client(error)) if error.is_retryable() => {
+        let credit = loop {
+            match feed.read_credit().await {
+                Err(error) if error.is_retryable() => {
                     print_diagnostic(format_args!("warning: {error}; retrying"));
                     tokio::time::sleep(WATCH_RETRY_DELAY).await;
                 }
                 result => break result?,
             }
         };
-        let (entry, cursor) = (Entry::from(entry), cursor.to_string());
+        let entry = Entry::build(&credit.entry, &banks).await?;
+        let cursor = credit.cursor.to_string();
         let text = format!("{} cursor {cursor}", format_entry(&entry));
         output.print(&CreditReport { entry, cursor }, text)?;
     }

@@ -6,23 +6,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
 use dimora_client::{Client, ClientConfig, read_wall_clock};
 use dimora_storage::{
-    BackupOptions, BackupScope, Disk, FileDisk, RestoreReport, StoreOptions, create_backup,
-    record_backup_time, restore_backup,
+    BackupOptions, BackupScope, Disk, FileDisk, RestoreReport, create_backup, record_backup_time,
+    restore_backup,
 };
-use dimora_types::Height;
 use tokio::runtime::Handle;
 
 use crate::exit::{CommandResult, ExitStatus};
-use crate::files::check_outside_data_directory;
 use crate::options::{ClusterOptions, UNPROVEN_ADVICE};
 use crate::output::{Output, print_diagnostic};
 use crate::signals::wait_for_termination;
 use crate::verify_ledger::{
-    create_progress_reporter, describe_completeness, open_source, report_failure,
+    create_progress_bar, describe_completeness, open_source, report_failure,
 };
 
 pub const CREATE_EXAMPLE: &str = "\
@@ -84,12 +82,28 @@ impl Command {
 }
 
 impl CreateOptions {
+    /// A backup inside the data directory would be deleted with it after a restore.
+    fn check_target(&self) -> Result<()> {
+        let source = self.data_dir.canonicalize()?;
+        let target = std::path::absolute(&self.backup_dir)?;
+        let parent = target
+            .ancestors()
+            .skip(1)
+            .find_map(|it| it.canonicalize().ok());
+        ensure!(
+            !parent.is_some_and(|parent| parent.starts_with(&source)),
+            "{} is inside the data directory {}: choose another disk",
+            self.backup_dir.display(),
+            self.data_dir.display()
+        );
+        Ok(())
+    }
+
     async fn run(self, output: Output) -> CommandResult {
         let (cluster, source) = (self.cluster.load()?, open_source(&self.data_dir)?);
-        check_outside_data_directory(&self.backup_dir, &self.data_dir)?;
+        self.check_target()?;
         let mut options = BackupOptions {
             archive: self.archive.as_deref().map(open_source).transpose()?,
-            progress: create_progress_reporter()?,
             ..BackupOptions::default()
         };
         if self.snapshot {
@@ -103,7 +117,7 @@ impl CreateOptions {
         let (data_dir, backup_dir) = (self.data_dir.display(), self.backup_dir.display());
         let report = (write_directory(&self.backup_dir, job).await?)
             .with_context(|| format!("cannot copy {data_dir} to {backup_dir}"))?;
-        if !self.snapshot && report.first_height > Height(1) {
+        if !self.snapshot && report.first_height > 1 {
             print_diagnostic(format_args!(
                 "warning: the backup lacks blocks 1 to {}; if the node has an archive directory, \
                  pass --archive",
@@ -119,7 +133,7 @@ impl CreateOptions {
                 "warning: the node cannot report the age of this backup: {error}"
             ));
         }
-        let text = format!(
+        let mut text = format!(
             "Copied {} bytes to {backup_dir}, and kept {} from the earlier backup: blocks {} to {} \
              in {} log segments, and the checkpoint at block {}",
             report.copied_bytes,
@@ -129,6 +143,11 @@ impl CreateOptions {
             report.segment_count,
             report.checkpoint_height,
         );
+        if report.reused_bytes > 0 {
+            text.push_str(
+                "\nThe kept files were not checked again; `dimora verify ledger` finds damage in them.",
+            );
+        }
         output.print(&report, text)?;
         Ok(ExitStatus::Success)
     }
@@ -157,7 +176,7 @@ impl RestoreOptions {
             ));
         }
         let (source, cluster) = (open_source(&self.backup_dir)?, client.cluster());
-        let (runtime, progress) = (Handle::current(), create_progress_reporter()?);
+        let (runtime, progress) = (Handle::current(), create_progress_bar("blocks restored")?);
         let job = move |target, is_cancelled| {
             let fetch_certificate = |height| {
                 let result = runtime.block_on(client.fetch_certificate(height));
@@ -167,16 +186,15 @@ impl RestoreOptions {
                 result.inspect_err(warn).ok()
             };
             let options = dimora_storage::RestoreOptions {
-                defers_history: false,
                 checks_every_block: !self.skip_verification,
                 fetch_certificate: &fetch_certificate,
-                store: StoreOptions {
-                    progress,
-                    ..StoreOptions::default()
-                },
+                report_height: &|height| progress.set_position(height),
                 is_cancelled,
+                ..Default::default()
             };
-            restore_backup(source, target, &cluster, &options)
+            let result = restore_backup(source, target, &cluster, &options);
+            progress.finish_and_clear();
+            result
         };
         let report = match write_directory(&self.data_dir, job).await? {
             Ok(report) => report,
@@ -216,7 +234,7 @@ fn format_restore(report: &RestoreReport, target: &Path) -> Result<String> {
         ..
     } = report;
     let mut text = match (last_height, report.is_certificate_from_peers) {
-        (Height(0), _) => "Restored no block".to_owned(),
+        (0, _) => "Restored no block".to_owned(),
         (_, true) => {
             format!("Restored blocks {first_height} to {last_height}, certified by the nodes,")
         }
@@ -228,11 +246,11 @@ fn format_restore(report: &RestoreReport, target: &Path) -> Result<String> {
             text,
             "\nCut blocks {} to {}, which no certificate under the cluster file's unrevoked keys \
              covers. They stay in the backup, and the node fetches the genuine ones from its peers.",
-            *last_height + 1,
-            *last_height + report.cut_block_count
+            last_height + 1,
+            last_height + report.cut_block_count
         )?;
     }
-    if report.checkpoint_height > Height(0) {
+    if report.checkpoint_height > 0 {
         write!(
             text,
             "\nEvidence up to block {}, and history that no running hash proves, were not taken. \

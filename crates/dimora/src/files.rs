@@ -6,32 +6,56 @@ use std::os::unix::fs::{DirBuilderExt as _, MetadataExt as _, PermissionsExt as 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
-use dimora_types::{ClusterFile, SecretKey, files};
+use dimora_types::{ClusterFile, SecretKey};
 use tempfile::NamedTempFile;
 
 use crate::output::print_diagnostic;
 
+/// Far above a cluster file with the most banks, and low enough to refuse a wrong file quickly.
+const MAX_TEXT_FILE_BYTES: u64 = 128 << 20;
 /// Holds a receipt for one transfer, or the first transfer of a report.
 const OUTPUT_PREFIX_BYTES: u64 = 64 << 10;
 
-/// Reads a UTF-8 file. `kind` names it in errors, such as "receipt file".
+/// Reads a UTF-8 file. `kind` names it in errors, such as "cluster file".
 pub fn read_text_file(path: &Path, kind: &str) -> Result<String> {
-    Ok(files::read_text_file(path, kind)?)
+    let context = || format!("cannot read {kind} {}", path.display());
+    let mut text = String::new();
+    let file = File::open(path).with_context(context)?;
+    file.take(MAX_TEXT_FILE_BYTES + 1)
+        .read_to_string(&mut text)
+        .with_context(context)?;
+    let is_within_limit = text.len() as u64 <= MAX_TEXT_FILE_BYTES;
+    ensure!(
+        is_within_limit,
+        "{}: it has over {MAX_TEXT_FILE_BYTES} bytes",
+        context()
+    );
+    Ok(text)
 }
 
 pub fn read_cluster_file(path: &Path) -> Result<ClusterFile> {
-    Ok(files::read_cluster_file(path)?)
+    let text = read_text_file(path, "cluster file")?;
+    // A syntax error quotes the offending line, which here would print the secret.
+    let is_key_file = SecretKey::from_text(&text).is_ok();
+    ensure!(
+        !is_key_file,
+        "{} is a secret key, not a cluster file",
+        path.display()
+    );
+    ClusterFile::from_toml(&text)
+        .with_context(|| format!("invalid cluster file {}", path.display()))
 }
 
 pub fn read_key_file(path: &Path) -> Result<SecretKey> {
-    let file = files::read_key_file(path)?;
-    if file.exposed_mode.is_some() {
+    let key = SecretKey::from_text(&read_text_file(path, "key file")?)
+        .with_context(|| format!("invalid key file {}", path.display()))?;
+    if fs::metadata(path).is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
         let path = path.display();
         print_diagnostic(format_args!(
             "warning: other users can access {path}; run chmod 600"
         ));
     }
-    Ok(file.key)
+    Ok(key)
 }
 
 /// Writes a key file that only its owner can read. It never replaces a file.
@@ -191,26 +215,4 @@ pub fn create_private_directory(path: &Path) -> Result<()> {
         .mode(0o700)
         .create(path);
     result.with_context(|| format!("cannot create directory {}", path.display()))
-}
-
-/// Refuses a backup or an archive at `path` that a restore would delete with `data_directory`.
-pub fn check_outside_data_directory(path: &Path, data_directory: &Path) -> Result<()> {
-    ensure!(
-        !resolve_path(path)?.starts_with(resolve_path(data_directory)?),
-        "{} is inside the data directory {}: choose another disk",
-        path.display(),
-        data_directory.display()
-    );
-    Ok(())
-}
-
-/// Canonicalizes the part of `path` that exists, and appends the rest.
-fn resolve_path(path: &Path) -> Result<PathBuf> {
-    let path = std::path::absolute(path)?;
-    let resolve_ancestor = |ancestor: &Path| {
-        let suffix = path.strip_prefix(ancestor).ok()?;
-        Some(ancestor.canonicalize().ok()?.join(suffix))
-    };
-    let resolved_path = path.ancestors().find_map(resolve_ancestor);
-    Ok(resolved_path.unwrap_or(path))
 }

@@ -6,16 +6,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
 use clap::Args;
-use dimora_gateway::http::{
-    AccessLog, ServerOptions, Token, Tokens, bind_listener, load_tls_acceptor, serve,
-};
+use dimora_gateway::http::{Token, bind_listener, serve};
 use dimora_node::{LogFormat, raise_open_file_limit, start_logging};
 use serde_json::json;
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::ClientOptions;
 use crate::output::{Output, print_diagnostic};
-use crate::session::PaymentOptions;
 use crate::signals::wait_for_termination;
 
 /// A block answers hundreds of requests at once, and the threads share that burst of responses.
@@ -31,29 +28,15 @@ pub struct Command {
     /// The address to listen on; port 0 selects a free port
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8420")]
     listen: SocketAddr,
-    /// Allow an address other than loopback without TLS
+    /// Allow an address other than loopback, although the gateway does not encrypt
     #[arg(long)]
     allow_remote: bool,
     /// The bearer token, created if missing [default: the key file with the extension .token]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// A second bearer token, created if missing, which can only read
-    #[arg(long, value_name = "FILE")]
-    read_token_file: Option<PathBuf>,
-    /// Serve HTTPS with this PEM certificate chain
-    #[arg(long, value_name = "FILE", requires = "tls_key")]
-    tls_cert: Option<PathBuf>,
-    /// The PEM private key of --tls-cert
-    #[arg(long, value_name = "FILE", requires = "tls_cert")]
-    tls_key: Option<PathBuf>,
-    /// Append one JSON line per request, without payment data
-    #[arg(long, value_name = "FILE")]
-    access_log: Option<PathBuf>,
     /// The number of worker threads [default: one per core, up to 8]
     #[arg(long, value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
-    #[command(flatten)]
-    payments: PaymentOptions,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -61,9 +44,9 @@ pub struct Command {
 impl Command {
     pub async fn run(self, output: Output) -> CommandResult {
         ensure!(
-            self.listen.ip().is_loopback() || self.allow_remote || self.tls_cert.is_some(),
+            self.listen.ip().is_loopback() || self.allow_remote,
             "{} is not a loopback address, so the token would cross the network unencrypted; \
-             pass --tls-cert and --tls-key, or --allow-remote",
+             put a TLS proxy in front of the gateway, or pass --allow-remote",
             self.listen
         );
         let _log_guard = start_logging(LogFormat::Text);
@@ -81,42 +64,14 @@ impl Command {
     }
 
     async fn run_server(self, output: Output) -> CommandResult {
-        let tls_paths = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
-        let tls = tls_paths
-            .map(|(chain, key)| load_tls_acceptor(chain, key))
-            .transpose()?;
-        let open_log = |path| {
-            AccessLog::open(path)
-                .with_context(|| format!("cannot open the access log {}", path.display()))
-        };
-        let (access_log, _access_log_guard) = self
-            .access_log
-            .as_deref()
-            .map(open_log)
-            .transpose()?
-            .unzip();
         let (client, _) = self.client.create_bank_client().await?;
-        let session = self.payments.create_session(client, &self.client.key)?;
         let token_file = self
             .token_file
             .unwrap_or(self.client.key.with_extension("token"));
-        let tokens = Tokens {
-            full: Token::load_or_create(&token_file)?,
-            read_only: self
-                .read_token_file
-                .as_deref()
-                .map(Token::load_or_create)
-                .transpose()?,
-        };
-        ensure!(
-            tokens.read_only.as_ref() != Some(&tokens.full),
-            "--read-token-file has the same token as {}",
-            token_file.display()
-        );
+        let token = Token::load_or_create(&token_file)?;
         let listener = bind_listener(self.listen)
             .with_context(|| format!("cannot listen on {}", self.listen))?;
-        let scheme = if tls.is_some() { "https" } else { "http" };
-        let url = format!("{scheme}://{}", listener.local_addr()?);
+        let url = format!("http://{}", listener.local_addr()?);
         let token_file = token_file.display().to_string();
         output.print(
             &json!({ "url": url, "token_file": token_file }),
@@ -127,12 +82,7 @@ impl Command {
                 print_diagnostic(format_args!("error: cannot handle signals: {error}"));
             }
         };
-        let options = ServerOptions {
-            tokens,
-            tls,
-            access_log,
-        };
-        serve(listener, session, options, shutdown).await;
+        serve(listener, client, token, shutdown).await;
         Ok(ExitStatus::Success)
     }
 }

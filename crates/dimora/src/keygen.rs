@@ -10,7 +10,6 @@ use serde_json::json;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::{OutputFile, read_key_file, write_key_file};
 use crate::output::Output;
-use crate::pkcs11::{generate_token_key, is_token_key};
 
 /// Create the key of a node, a bank or an operator
 ///
@@ -20,7 +19,7 @@ use crate::pkcs11::{generate_token_key, is_token_key};
 #[derive(Args)]
 #[command(after_help = "Example:\n  dimora keygen --output node.key")]
 pub struct Command {
-    /// The secret key file to create, or a .pkcs11 file that names a token
+    /// The secret key file to create
     #[arg(long, short, visible_alias = "out", value_name = "FILE")]
     output: PathBuf,
 }
@@ -28,11 +27,6 @@ pub struct Command {
 impl Command {
     pub fn run(self, output: Output) -> CommandResult {
         let (key_path, public_path) = (&self.output, self.output.with_added_extension("pub"));
-        ensure!(
-            key_path.extension().is_none_or(|it| it != "pub"),
-            "--output names the secret key file, so {} must not end in .pub",
-            key_path.display()
-        );
         // An earlier run can have been killed between the two files.
         if !public_path.exists()
             && let Ok(key) = read_key_file(key_path)
@@ -41,19 +35,15 @@ impl Command {
         }
         for path in [key_path, &public_path] {
             ensure!(
-                !path.exists() || is_token_key(path),
+                !path.exists(),
                 "{} exists, and a key is never replaced",
                 path.display()
             );
         }
         let public_file = OutputFile::create(&public_path)?;
-        let public_key = if is_token_key(key_path) {
-            generate_token_key(key_path)?
-        } else {
-            let key = SecretKey::generate();
-            write_key_file(key_path, &key)?;
-            key.public_key()
-        };
+        let key = SecretKey::generate();
+        let public_key = key.public_key();
+        write_key_file(key_path, &key)?;
         write_public_key(public_file, &public_key)?;
 
         let (key_path, public_path) = (key_path.display(), public_path.display());

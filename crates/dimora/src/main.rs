@@ -4,20 +4,15 @@ mod account;
 mod admin;
 mod backup;
 mod cluster;
-mod details_key;
 mod exit;
 mod files;
 mod gateway;
 mod keygen;
-mod ledger;
 mod local;
 mod node;
 mod options;
 mod output;
-mod pkcs11;
 mod receipt;
-mod resume;
-mod session;
 mod signals;
 mod statement;
 mod status;
@@ -32,13 +27,6 @@ use clap::{Parser, Subcommand};
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::output::Output;
-
-// Overflow checks cannot be detected at compile time, but they come with the same profile.
-#[cfg(all(panic = "unwind", not(debug_assertions), not(test)))]
-compile_error!(
-    "this build lacks Dimora's release profile, with its overflow checks and abort on panic: \
-     install with `cargo install --path`, or pass the package's `.cargo/config.toml` to `--config`"
-);
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -91,9 +79,6 @@ enum Command {
     /// Register, fund and re-key banks, under the signatures of m of the k operators
     #[command(subcommand, after_help = admin::EXAMPLE)]
     Admin(admin::Command),
-    /// Read all banks' positions and transfers, and the administration log
-    #[command(subcommand, after_help = ledger::EXAMPLE)]
-    Ledger(ledger::Command),
     Keygen(keygen::Command),
     /// Assemble and inspect a cluster file
     #[command(subcommand, after_help = cluster::INIT_EXAMPLE)]
@@ -104,9 +89,6 @@ enum Command {
     /// Back up and restore a node's ledger
     #[command(subcommand, after_help = backup::CREATE_EXAMPLE)]
     Backup(backup::Command),
-    /// Resume the ledger after more than f nodes have lost their disks
-    #[command(subcommand, after_help = resume::PLAN_EXAMPLE)]
-    Resume(resume::Command),
 }
 
 impl Command {
@@ -122,8 +104,6 @@ impl Command {
             Self::Backup(command) => command.run(output).await,
             Self::Receipt(command) => command.run(output).await,
             Self::Admin(command) => command.run(output).await,
-            Self::Ledger(command) => command.run(output).await,
-            Self::Resume(command) => command.run(output),
             Self::Keygen(command) => command.run(output),
             Self::Cluster(command) => command.run(output).await,
             Self::Node(command) => command.run(output).await,

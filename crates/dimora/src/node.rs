@@ -4,25 +4,20 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
 
-use dimora_client::{Client, ClientConfig, ClusterContext, read_wall_clock};
+use dimora_client::{Client, ClientConfig, ClusterContext};
 use dimora_node::{NodeConfig, NodeError, NodeFile};
-use dimora_storage::NEW_LEDGER_MARKER_NAME;
 use dimora_types::{ClusterFile, NodeId, SecretKey};
 use serde_json::json;
 
 use crate::cluster::warn_about_regions;
 use crate::exit::{CommandResult, ExitStatus};
-use crate::files::{
-    OutputFile, check_outside_data_directory, create_private_directory, read_key_file,
-};
+use crate::files::{OutputFile, create_private_directory, read_key_file};
 use crate::options::{ClusterOptions, parse_duration};
 use crate::output::{Output, print_diagnostic};
 use crate::status::fetch_status;
-
-const NODE_FILE_NAME: &str = "node.toml";
 
 pub const RUN_EXAMPLE: &str = "Example:\n  dimora node run --config /var/lib/dimora/node.toml";
 
@@ -33,7 +28,7 @@ const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub enum Command {
     /// Write a node's configuration
     #[command(after_help = "Example:
-  dimora node init --cluster cluster.toml --key node.key --dir /var/lib/dimora --new-ledger")]
+  dimora node init --cluster cluster.toml --key node.key --dir /var/lib/dimora")]
     Init(InitOptions),
     /// Run a node until SIGTERM or SIGINT, logging to standard error
     #[command(after_help = RUN_EXAMPLE)]
@@ -63,9 +58,6 @@ pub struct InitOptions {
     /// The address of the metrics and the status page [default: 127.0.0.1, port 9640 + node]
     #[arg(long, value_name = "IP:PORT")]
     http: Option<SocketAddr>,
-    /// Prepare data/ for a ledger that has never run. Never use it after the loss of a disk
-    #[arg(long)]
-    new_ledger: bool,
 }
 
 #[derive(Args)]
@@ -109,10 +101,6 @@ fn initialize_node(options: &InitOptions, output: Output) -> Result<()> {
         http_address: options.http,
         ..NodeFile::default()
     };
-    // `node.toml` is written last, so that its existence shows that the command has finished.
-    if options.new_ledger {
-        prepare_founding(options, &cluster, &options.dir.join(&file.data_directory))?;
-    }
     let path = write_node_file(&file, &options.dir)?.display().to_string();
     let (id, address) = (cluster.cluster_id(), &cluster.nodes()[node.index()].address);
     output.print(
@@ -123,52 +111,10 @@ fn initialize_node(options: &InitOptions, output: Output) -> Result<()> {
     )
 }
 
-/// Marks `data_directory` for a new ledger, unless `cluster` or `node.toml` shows an earlier use.
-/// After the loss of a disk, the age of `cluster` can be the only indication of one.
-fn prepare_founding(
-    options: &InitOptions,
-    cluster: &ClusterFile,
-    data_directory: &Path,
-) -> Result<()> {
-    ensure!(
-        cluster.spec().updates.is_empty(),
-        "{} has an update, so its ledger has already run; omit --new-ledger, which could start a \
-         second ledger",
-        options.cluster.cluster.display()
-    );
-    let config_path = options.dir.join(NODE_FILE_NAME);
-    if !config_path.exists() {
-        let deadline_s = cluster.spec().founding_deadline_s;
-        ensure!(
-            deadline_s.is_none_or(|deadline_s| read_wall_clock().0 / 1000 < deadline_s),
-            "founding_deadline_s of {} has passed, so --new-ledger could start a second ledger. If \
-             the ledger has run, omit the option. If it has never run, the coordinator creates a new \
-             file with `cluster init`",
-            options.cluster.cluster.display()
-        );
-        return prepare_data_directory(data_directory);
-    }
-    // A configured node may have lost its data, so a repeated command never adds the marker.
-    ensure!(
-        data_directory.join(NEW_LEDGER_MARKER_NAME).exists(),
-        "--new-ledger was not applied, because {} already configures this node. If the ledger has \
-         run, start the node as it is. Only if it has never run, remove that file and {}, and repeat \
-         the command",
-        config_path.display(),
-        data_directory.display()
-    );
-    Ok(())
-}
-
-pub fn prepare_data_directory(path: &Path) -> Result<()> {
-    dimora_storage::prepare_new_ledger(path)
-        .with_context(|| format!("cannot prepare {} for a new ledger", path.display()))
-}
-
 /// Creates the data directory and `node.toml` in `directory`, and returns the latter's path.
 pub fn write_node_file(file: &NodeFile, directory: &Path) -> Result<PathBuf> {
     create_private_directory(&directory.join(&file.data_directory))?;
-    let path = directory.join(NODE_FILE_NAME);
+    let path = directory.join("node.toml");
     OutputFile::create(&path)?.commit_new(file.to_toml()?.as_bytes())?;
     Ok(path)
 }
@@ -191,8 +137,6 @@ async fn run_node(config_path: &Path) -> Result<()> {
     let config = NodeConfig::load(config_path)?;
     warn_about_regions(&config.cluster);
     if let Some(path) = &config.archive_directory {
-        check_outside_data_directory(path, &config.data_directory)
-            .context("invalid archive_directory")?;
         warn_if_archive_is_read_only(path);
     }
     let result = tokio::task::spawn_blocking(|| dimora_node::run(config)).await?;
@@ -259,7 +203,6 @@ async fn hand_over(options: &HandoverOptions, output: Output) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use dimora_consensus::HaltReason;
-    use dimora_types::Height;
 
     use super::*;
 
@@ -271,7 +214,7 @@ mod tests {
             !unit.contains(&format!("\nRestartPreventExitStatus={code}\n"))
         };
         assert!(!is_restarted(NodeError::Halted(HaltReason::Forked {
-            height: Height(7)
+            height: 7
         })));
         assert!(is_restarted(NodeError::Listen {
             address: "node.invalid:7400".to_owned(),

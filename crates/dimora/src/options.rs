@@ -10,9 +10,8 @@ use dimora_client::{Client, ClientConfig, ClusterContext};
 use dimora_types::{Bank, BankId, ClusterFile, Digest, Submitter};
 
 use crate::cluster::follow_cluster_file;
-use crate::files::read_cluster_file;
+use crate::files::{read_cluster_file, read_key_file};
 use crate::output::print_diagnostic;
-use crate::pkcs11::read_signer;
 
 const MAX_DURATION: Duration = Duration::from_secs(366 * 24 * 60 * 60);
 
@@ -111,7 +110,7 @@ impl ClientOptions {
     }
 
     fn create_client_in(&self, context: Arc<ClusterContext>) -> Result<Client> {
-        let (cluster, key) = (context.cluster(), read_signer(&self.key)?);
+        let (cluster, key) = (context.cluster(), read_key_file(&self.key)?);
         if let Some(region) = &self.region {
             let is_known = cluster.nodes().iter().any(|node| node.region == *region);
             ensure!(

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::{self, Write as _};
 
 pub use dimora_gateway::time::format_time;
-use dimora_types::{BankId, ClusterFile, Currency, Directory};
+use dimora_types::{BankId, ClusterFile};
 use serde::Serialize;
 
 /// The exit code of a process that SIGPIPE ends.
@@ -47,24 +47,9 @@ pub fn print_diagnostic(text: impl Display) {
 
 /// Returns the bank's name in the cluster file, or else `#` and its id.
 pub fn format_bank(cluster: &ClusterFile, bank: BankId) -> String {
-    get_bank_name(cluster.directory(), bank)
-}
-
-/// A rejected transfer can name a bank that does not exist.
-pub fn get_bank_name(directory: &Directory, bank: BankId) -> String {
-    (directory.get_bank(bank)).map_or_else(|| format!("#{bank}"), |bank| bank.name.to_string())
-}
-
-/// Returns major units. Unlike an amount, a sum can have a sign and more than 18 digits.
-pub fn format_minor_units(sum: i128, currency: Currency) -> String {
-    let width = currency.decimal_count() as usize;
-    let mut digits = format!("{:01$}", sum.unsigned_abs(), width + 1);
-    if width > 0 {
-        digits.insert(digits.len() - width, '.');
-    }
-    if sum < 0 {
-        format!("-{digits}")
-    } else {
-        digits
-    }
+    let name = cluster
+        .directory()
+        .get_bank(bank)
+        .map(|bank| bank.name.to_string());
+    name.unwrap_or_else(|| format!("#{bank}"))
 }

@@ -1,22 +1,18 @@
 //! `dimora account statement`: one page as text or JSON, or a whole range as a file.
 
-use std::num::NonZeroU32;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
-use dimora_gateway::account::StatementPage;
-use dimora_gateway::entry::Entry;
-use dimora_gateway::export::{
-    DEFAULT_PAGE_SIZE, EntrySelection, PageRequest, StatementExport, StatementFormat,
-};
+use dimora_gateway::account::{Entry, StatementPage};
+use dimora_gateway::banks::BankResolver;
+use dimora_gateway::export::{EntrySelection, StatementExport, StatementFormat};
 use dimora_gateway::time::parse_time;
 use dimora_types::{Currency, Timestamp};
 
 use crate::files::OutputFile;
 use crate::options::ClientOptions;
-use crate::output::{Output, print_diagnostic, print_line, print_text};
-use crate::session::SecretOptions;
+use crate::output::{Output, print_line, print_text};
 
 /// Print or export one account's entries, oldest first
 #[derive(Args)]
@@ -52,11 +48,6 @@ pub struct Command {
     /// Write the export to this new file instead of standard output
     #[arg(long, value_name = "FILE", requires = "format")]
     output: Option<PathBuf>,
-    /// The most entries in one camt.053 file; page 2 of --output NAME.xml is NAME.2.xml
-    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_PAGE_SIZE, requires = "format")]
-    page_size: NonZeroU32,
-    #[command(flatten)]
-    secret: SecretOptions,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -74,8 +65,7 @@ impl Command {
             !output.is_json || self.format.is_none(),
             "--json and --format exclude each other"
         );
-        let (client, _) = self.client.create_bank_client().await?;
-        let session = self.secret.create_session(client, &self.client.key)?;
+        let banks = BankResolver::new(self.client.create_bank_client().await?.0);
         let selection = EntrySelection {
             after: self.after,
             from: self.from,
@@ -86,56 +76,24 @@ impl Command {
             Some(Format::Camt053) => StatementFormat::Camt053,
             None => {
                 let page =
-                    StatementPage::read(&session, self.currency, selection, self.limit as usize);
+                    StatementPage::read(&banks, self.currency, selection, self.limit as usize);
                 return print_page(&page.await?, output);
             }
         };
-        let mut page = PageRequest {
-            size: self.page_size,
-            cursor: None,
-        };
-        // No page appears unless all have been read.
-        let mut files = Vec::new();
-        loop {
-            let path = self.output.as_deref().map(|path| get_page_path(path, page));
-            let mut file = path
-                .as_deref()
-                .map(OutputFile::create_private)
-                .transpose()?;
-            let mut export =
-                StatementExport::open(&session, self.currency, selection, format, page).await?;
-            ensure!(
-                file.is_some() || export.next_page.is_none(),
-                "the statement has over {} entries; pass --output for one file per page, or a greater --page-size",
-                page.size
-            );
-            while let Some(text) = export.read_text().await? {
-                match &mut file {
-                    Some(file) => file.append(text.as_bytes())?,
-                    None => print_text(text)?,
-                }
-            }
-            files.extend(file);
-            page.cursor = export.next_page;
-            if page.cursor.is_none() {
-                break;
+        let mut file = self
+            .output
+            .as_deref()
+            .map(OutputFile::create_private)
+            .transpose()?;
+        let mut export = StatementExport::open(&banks, self.currency, selection, format).await?;
+        while let Some(text) = export.read_text().await? {
+            match &mut file {
+                Some(file) => file.append(text.as_bytes())?,
+                None => print_text(text)?,
             }
         }
-        let page_count = files.len();
-        files.into_iter().try_for_each(|file| file.commit(&[]))?;
-        if page_count > 1 {
-            print_diagnostic(format_args!("Wrote {page_count} files, one per page."));
-        }
-        Ok(())
+        file.map_or(Ok(()), |file| file.commit(&[]))
     }
-}
-
-fn get_page_path(path: &Path, page: PageRequest) -> PathBuf {
-    let Some(cursor) = page.cursor else {
-        return path.to_owned();
-    };
-    (path.with_extension(cursor.number.to_string()))
-        .with_added_extension(path.extension().unwrap_or_default())
 }
 
 fn print_page(page: &StatementPage, output: Output) -> Result<()> {
@@ -172,31 +130,13 @@ pub fn format_entry(entry: &Entry) -> String {
         ..
     } = entry;
     let counterparty = entry.counterparty.as_deref().unwrap_or("operators");
-    let mut line = format!(
+    let line = format!(
         "{sequence:>6} {time} {kind:<11} {direction:<6} {amount:>14} {currency} \
          {counterparty:<12} balance {balance} {id}"
     );
-    if let Some(expires_at) = &entry.expires_at {
-        line += &format!(" until {expires_at}");
+    match entry.reference.as_str() {
+        "" => line,
+        // Another bank wrote this text, so it is quoted and escaped.
+        reference => format!("{line} {reference:?}"),
     }
-    if let Some((reason, code)) = entry.reason.zip(entry.iso_reason) {
-        line += &format!(" {reason} ({code})");
-    }
-    if let Some(original) = &entry.return_of {
-        line += &format!(" returns {} ({})", original.id, original.reason);
-    }
-    // Another bank wrote these texts, so they are quoted and escaped.
-    if !entry.reference.is_empty() {
-        line += &format!(" {:?}", entry.reference);
-    }
-    if let Some(details) = &entry.details {
-        let json = String::from_utf8_lossy(&details.to_bytes()).into_owned();
-        let parts: Vec<_> = json
-            .split('"')
-            .map(|part| part.escape_debug().to_string())
-            .collect();
-        line += &format!(" {}", parts.join("\""));
-    }
-    line.extend(entry.details_error.map(|error| format!(" {error}")));
-    line
 }

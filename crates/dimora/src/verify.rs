@@ -7,7 +7,7 @@ use anyhow::Context as _;
 use clap::{Args, Subcommand};
 use dimora_client::ClusterContext;
 use dimora_types::{
-    BlockCertificateError, ClusterFile, Digest, ReceiptError, ReceiptFile, ReceiptFileError,
+    BlockCertificateError, ClusterFile, ReceiptError, ReceiptFile, ReceiptFileError,
 };
 use dimora_watchdog::EvidenceFile;
 use serde::de::DeserializeOwned;
@@ -15,7 +15,6 @@ use serde_json::json;
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::read_text_file;
-use crate::ledger::{PositionsReport, format_positions};
 use crate::options::ClusterOptions;
 use crate::output::{Output, format_time};
 use crate::receipt::describe_receipt;
@@ -43,11 +42,6 @@ pub enum Command {
         after_help = "Example:\n  dimora verify evidence evidence.json --cluster demo/cluster.toml"
     )]
     Evidence(EvidenceOptions),
-    /// Check positions against their certificate, and print them
-    #[command(
-        after_help = "Example:\n  dimora verify positions close.json --cluster demo/cluster.toml"
-    )]
-    Positions(PositionsOptions),
     Ledger(crate::verify_ledger::Command),
 }
 
@@ -63,17 +57,6 @@ pub struct ReceiptOptions {
 pub struct EvidenceOptions {
     /// A file from `watchdog export`
     file: PathBuf,
-    /// Also say whether the request of this receipt was in a held batch; may be repeated
-    #[arg(long = "receipt", value_name = "FILE")]
-    receipts: Vec<PathBuf>,
-    #[command(flatten)]
-    cluster: ClusterOptions,
-}
-
-#[derive(Args)]
-pub struct PositionsOptions {
-    /// A file from `ledger positions --json`
-    file: PathBuf,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -83,7 +66,6 @@ impl Command {
         match self {
             Self::Receipt(options) => verify_receipt(&options, output).await,
             Self::Evidence(options) => verify_evidence(&options, output).await,
-            Self::Positions(options) => verify_positions(&options, output).await,
             Self::Ledger(command) => command.run(output),
         }
     }
@@ -129,10 +111,6 @@ async fn verify_file<File: DeserializeOwned, Proven>(
 /// Returns the `reason` of a failed verification, and the end of its message.
 fn classify_error(error: &anyhow::Error) -> (&'static str, &'static str) {
     match error.downcast_ref::<ReceiptFileError>() {
-        Some(error) if error.is_rolled_back() => (
-            "rolled_back",
-            " (rolled_back); send the transfer again under the same id",
-        ),
         Some(error) if error.is_revoked_key() => (
             "revoked_key",
             " (revoked_key); it proves nothing until `dimora receipt renew` has renewed it",
@@ -175,40 +153,9 @@ async fn verify_evidence(options: &EvidenceOptions, output: Output) -> CommandRe
         Ok(verdict)
     };
     let (verdict, _) = verify_file(&options.file, kind, output, verify).await?;
-    let mut text = format!("Valid evidence.\n{}", format_verdict(&verdict, &cluster));
-    let mut report = json!({ "is_valid": true, "verdict": verdict });
-    let mut requests = Vec::new();
-    for path in &options.receipts {
-        let digest = read_request_digest(path, &cluster)?;
-        let is_held = verdict.is_request_held(digest);
-        let result = match is_held {
-            Some(true) => "was in a held batch",
-            Some(false) => "was in none of the held batches that the evidence lists",
-            None => "is not listed, but the evidence does not list every held request",
-        };
-        text += &format!("\nThe request of {} {result}.", path.display());
-        requests.push(json!({ "request_digest": digest, "is_held": is_held }));
-    }
-    if !requests.is_empty() {
-        report["requests"] = requests.into();
-    }
-    output.print(&report, text)?;
+    let text = format!("Valid evidence.\n{}", format_verdict(&verdict, &cluster));
+    output.print(&json!({ "is_valid": true, "verdict": verdict }), text)?;
     Ok(ExitStatus::Success)
-}
-
-/// The digest is computed from the signed request, so the receipt's certificate does not matter.
-fn read_request_digest(receipt_path: &Path, cluster: &ClusterFile) -> anyhow::Result<Digest> {
-    let (text, path) = (
-        read_text_file(receipt_path, "receipt")?,
-        receipt_path.display(),
-    );
-    let file: ReceiptFile =
-        serde_json::from_str(&text).with_context(|| format!("{path} is not a receipt"))?;
-    anyhow::ensure!(
-        file.cluster_id == *cluster.committee().cluster_id(),
-        "the receipt {path} belongs to another cluster"
-    );
-    Ok(file.request.digest())
 }
 
 /// Succeeds if f+1 nodes, under their current keys, have the same evidence in their ledgers.
@@ -221,28 +168,6 @@ async fn confirm_evidence(file: &EvidenceFile, cluster: &ClusterFile) -> anyhow:
         "it needs a revoked node key, and is not what the nodes hold for view {view}"
     );
     Ok(())
-}
-
-async fn verify_positions(options: &PositionsOptions, output: Output) -> CommandResult {
-    let cluster = options.cluster.load()?;
-    let kind = FileKind {
-        name: "file of positions",
-        fields: ["positions", "proof"],
-    };
-    let verify = async |file: &PositionsReport| file.verify(&cluster);
-    let ((), file) = verify_file(&options.file, kind, output, verify).await?;
-    let report = json!({
-        "is_valid": true,
-        "height": file.height,
-        "day": file.day,
-        "is_closed": file.is_closed,
-        "totals": file.totals,
-    });
-    output.print(
-        &report,
-        format!("Valid positions.\n{}", format_positions(&file)),
-    )?;
-    Ok(ExitStatus::Success)
 }
 
 async fn verify_receipt(options: &ReceiptOptions, output: Output) -> CommandResult {

@@ -7,11 +7,10 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result};
 use clap::Args;
 use dimora_storage::{
-    Completeness, Disk, FileDisk, LedgerReport, ProgressReporter, StorageError, VerifyError,
-    VerifyOptions, verify_ledger,
+    Completeness, Disk, FileDisk, LedgerReport, StorageError, VerifyError, VerifyOptions,
+    verify_ledger,
 };
-use dimora_types::Height;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::ProgressBar;
 use serde_json::{Value, json};
 
 use crate::exit::{CommandResult, ExitStatus};
@@ -42,11 +41,13 @@ impl Command {
         let options = VerifyOptions {
             archive: self.archive.as_deref().map(open_source).transpose()?,
             scratch_directory: self.scratch_dir,
-            progress: create_progress_reporter()?,
             ..VerifyOptions::default()
         };
         let (cluster, source) = (self.cluster.load()?, open_source(&self.data_dir)?);
-        let report = match verify_ledger(source, &cluster, options, |_, _| {}) {
+        let progress = create_progress_bar("blocks verified")?;
+        let result = verify_ledger(source, &cluster, options, |_, _| progress.inc(1));
+        progress.finish_and_clear();
+        let report = match result {
             Ok(report) => report,
             Err(error) => return report_failure("verify", &self.data_dir, error, output),
         };
@@ -62,36 +63,20 @@ pub fn open_source(path: &Path) -> Result<Arc<dyn Disk>> {
     })?))
 }
 
-/// A counter for work whose total is unknown.
 pub fn create_progress_bar(message: &'static str) -> Result<ProgressBar> {
-    let style = ProgressStyle::with_template("{human_pos} {msg} ({elapsed})")?;
+    let style = indicatif::ProgressStyle::with_template("{human_pos} {msg} ({elapsed})")?;
     Ok(ProgressBar::no_length()
         .with_message(message)
         .with_style(style))
 }
 
-/// Shows each task as a bar on a terminal, until the reporter is dropped.
-pub fn create_progress_reporter() -> Result<ProgressReporter> {
-    let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}% ({eta} left)")?;
-    let bar = ProgressBar::new(100)
-        .with_style(style)
-        .with_finish(ProgressFinish::AndClear);
-    Ok(ProgressReporter(Arc::new(move |task, percent| {
-        if percent == 0 {
-            bar.reset();
-            bar.set_message(task);
-        }
-        bar.set_position(percent);
-    })))
-}
-
 /// Returns an error, with [`ExitStatus::Rejected`] if the ledger in `path` is at fault.
-pub fn report_failure<T>(
+pub fn report_failure(
     action: &str,
     path: &Path,
     error: VerifyError,
     output: Output,
-) -> Result<T> {
+) -> CommandResult {
     let status = match &error {
         VerifyError::NoLog
         | VerifyError::Storage(
@@ -137,7 +122,7 @@ pub fn describe_completeness(completeness: Completeness) -> &'static str {
 fn build_json(report: &LedgerReport) -> Value {
     let header = report.certified_header;
     json!({
-        "is_valid": header.is_some() || report.last_height == Height(0),
+        "is_valid": header.is_some() || report.last_height == 0,
         "first_height": report.first_height,
         "last_height": report.certified_height,
         "certified_height": report.certified_height,
@@ -177,7 +162,7 @@ fn format_report(report: &LedgerReport) -> Result<String> {
             report.transfer_count - report.certified_transfer_count
         )?;
     }
-    if report.first_height > Height(1) {
+    if report.first_height > 1 {
         text.push_str(
             "\nNot replayed, because the log does not start at block 1: outcomes, unique ids, \
              evidence and history without a running hash were not checked. If the node has an \

@@ -1,8 +1,5 @@
-//! The client against mock nodes that misbehave.
+//! The client against mock nodes that lie.
 
-mod coalescing;
-mod details;
-mod eras;
 mod mock;
 mod receipts;
 mod statements;

@@ -1,4 +1,4 @@
-//! Four nodes over real TLS on loopback that share one in-memory ledger, and misbehave on request.
+//! Four nodes over real TLS on loopback that share one in-memory ledger, and lie on request.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -11,10 +11,10 @@ use dimora_types::*;
 use tokio::net::{TcpListener, TcpStream};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Misbehavior {
+pub enum Lie {
     /// A rejection, under the certificate of the true outcome.
     AlteredOutcome,
-    /// A rejection, under a certificate with f+1 signatures of the hostile node alone.
+    /// A rejection, under a certificate with f+1 signatures of the liar alone.
     SelfCertified,
     /// The true outcome, under a certificate with invalid signatures.
     BrokenSignatures,
@@ -22,27 +22,16 @@ pub enum Misbehavior {
     StaleReceipt,
     /// The true receipt, twice in one message.
     RepeatedReceipt,
-    /// History with another reference, which no balance reveals, invented entry counts, and details
-    /// with an altered seal.
+    /// History with another reference, which no balance reveals.
     AlteredHistory,
-    /// In the answer to every poll, a copy of the bank's last EUR entry as its next one.
-    InventedEntry,
-    /// In the answer to `NewEntries`, the last EUR entry under every sequence number of two pages.
-    RenumberedEntry,
-    /// A refusal of every history query, and a claim that there are no entries.
+    /// A refusal of every history query.
     ConcealedHistory,
-    /// No answer to a history query, and no entries in the answer to a poll.
+    /// No answer to a history query.
     IgnoredHistory,
-    /// `Refusal::NotReady` for every history query, from a correct node that lags.
-    LaggingHistory,
-    /// An update of the cluster file that only the hostile node has signed.
+    /// An update of the cluster file that only the liar has signed.
     ForgedUpdate,
-    /// No updates, and a rejection that the hostile node has signed with its own key and node 1's first key.
+    /// No updates, and a rejection that the liar has signed with its own key and node 1's first key.
     RevokedSigner,
-    /// The history and the counts of era 0, from a correct node that has missed the resumption.
-    EarlierEra,
-    /// The same answers, from a node that claims to be in the new era.
-    RolledBackHistory,
 }
 
 struct State {
@@ -50,27 +39,10 @@ struct State {
     store: MemoryStore,
     last_block: Option<Block>,
     receipts: Vec<Receipt>,
-    /// One per block.
-    requests: Vec<Arc<SignedRequest>>,
-    misbehaviors: [Option<Misbehavior>; 4],
+    lies: [Option<Lie>; 4],
     updates: Vec<ClusterUpdate>,
     ignored_query_count: usize,
     clock_lead: Duration,
-    era: Era,
-    first_height: Height,
-    /// The store at the end of era 0.
-    rolled_back_store: MemoryStore,
-}
-
-impl State {
-    fn get_store(&self, node: NodeId) -> &MemoryStore {
-        match self.misbehaviors[node.index()] {
-            Some(Misbehavior::EarlierEra | Misbehavior::RolledBackHistory) => {
-                &self.rolled_back_store
-            }
-            _ => &self.store,
-        }
-    }
 }
 
 pub struct MockCluster {
@@ -93,14 +65,10 @@ impl MockCluster {
             store: MemoryStore::default(),
             last_block: None,
             receipts: Vec::new(),
-            requests: Vec::new(),
-            misbehaviors: [None; 4],
+            lies: [None; 4],
             updates: Vec::new(),
             ignored_query_count: 0,
             clock_lead: Duration::ZERO,
-            first_height: Height(1),
-            era: Era::clone(cluster.file.committee().era()),
-            rolled_back_store: MemoryStore::default(),
         });
         let mock = Arc::new(Self { cluster, state });
         for (listener, node) in listeners.into_iter().zip((0..).map(NodeId)) {
@@ -115,82 +83,8 @@ impl MockCluster {
         mock
     }
 
-    pub fn set_misbehavior(&self, node_index: usize, misbehavior: Misbehavior) {
-        self.state.lock().unwrap().misbehaviors[node_index] = Some(misbehavior);
-    }
-
-    pub fn clear_misbehavior(&self, node_index: usize) {
-        self.state.lock().unwrap().misbehaviors[node_index] = None;
-    }
-
-    /// Starts era 1, which keeps no block, and ends every misbehavior. Open connections close.
-    pub fn resume_at_genesis(&self) {
-        self.add_record(Height(0));
-        self.roll_back_ledger();
-    }
-
-    /// Starts era 1, whose base is an uncertified block 1 with bank 1's `transfer`.
-    pub fn resume_at_lock(&self, transfer: Transfer, is_complete: bool) {
-        self.add_record_with(|record| {
-            record.digests.push(Digest([1; 32]));
-            record.is_complete = is_complete;
-        });
-        self.roll_back_ledger();
-        let operation = Operation::Transfers(vec![transfer]);
-        let request = (self.cluster).sign_request(Submitter::Bank(BankId(1)), &operation);
-        self.execute_request(&mut self.state.lock().unwrap(), NodeId(0), request);
-    }
-
-    fn roll_back_ledger(&self) {
-        let state = &mut *self.state.lock().unwrap();
-        state.rolled_back_store = std::mem::take(&mut state.store);
-        (state.ledger, state.last_block) = (Ledger::new(&self.cluster.file), None);
-        (state.receipts, state.requests, state.misbehaviors) = Default::default();
-    }
-
-    /// Ends era 0 with a record, which replaces any earlier one. The ledger stays as it is.
-    pub fn add_record(&self, base_height: Height) {
-        self.add_record_with(|record| record.certified_height = base_height);
-    }
-
-    fn add_record_with(&self, set_base: impl FnOnce(&mut EraRecord)) {
-        let (file, state) = (&self.cluster.file, &mut *self.state.lock().unwrap());
-        let era = state.era.record.era + 1;
-        let mut record = EraRecord {
-            era,
-            previous: *file.cluster_id(),
-            previous_update: *file.cluster_id(),
-            first_view: View(1),
-            ..state.era.record.clone()
-        };
-        set_base(&mut record);
-        let base_height = record.base_height();
-        let request = (self.cluster).sign_command(era.into(), AdminAction::StartEra(record.into()));
-        let Operation::Admin(command) = request.decode_operation() else {
-            unreachable!("the request holds a command");
-        };
-        state.era = Era::from_command(&command).unwrap();
-        let sign_start =
-            |node| (state.era).sign_start(node, &derive_test_key(Submitter::Node(node)));
-        let receipt = Some(UpdateReceipt {
-            previous: *file.cluster_id(),
-            height: base_height + 1,
-            replies: file.committee().nodes().map(sign_start).collect(),
-        });
-        state.updates.push(ClusterUpdate { command, receipt });
-    }
-
-    /// Makes all nodes refuse the entries of the blocks below `first_height`.
-    pub fn prune_history(&self, first_height: Height) {
-        self.state.lock().unwrap().first_height = first_height;
-    }
-
-    fn get_era(&self, node: NodeId) -> u32 {
-        let state = self.state.lock().unwrap();
-        match state.misbehaviors[node.index()] {
-            Some(Misbehavior::EarlierEra) => 0,
-            _ => state.era.record.era,
-        }
+    pub fn set_lie(&self, node_index: usize, lie: Lie) {
+        self.state.lock().unwrap().lies[node_index] = Some(lie);
     }
 
     /// Sets how far the clocks of all nodes are ahead.
@@ -226,7 +120,7 @@ impl MockCluster {
         };
         let mut receipt = UpdateReceipt {
             previous: previous.map_or(*cluster_id, SignedCommand::compute_digest),
-            height: Height(1),
+            height: 1,
             replies: Vec::new(),
         };
         let message = receipt.compute_signing_digest(cluster_id, &command);
@@ -240,13 +134,11 @@ impl MockCluster {
 
     fn list_updates(&self, node: NodeId, after_sequence: u64) -> Vec<ClusterUpdate> {
         let state = self.state.lock().unwrap();
-        if state.misbehaviors[node.index()] == Some(Misbehavior::ForgedUpdate) {
+        if state.lies[node.index()] == Some(Lie::ForgedUpdate) {
             let action = AdminAction::SuspendBank { bank: BankId(2) };
             return vec![self.build_update(None, action, [node, node])];
         }
-        if let Some(Misbehavior::RevokedSigner | Misbehavior::EarlierEra) =
-            state.misbehaviors[node.index()]
-        {
+        if state.lies[node.index()] == Some(Lie::RevokedSigner) {
             return Vec::new();
         }
         state.updates[after_sequence as usize..].to_vec()
@@ -254,7 +146,7 @@ impl MockCluster {
 
     fn ignore_query(&self, node: NodeId) -> bool {
         let mut state = self.state.lock().unwrap();
-        let is_ignored = state.misbehaviors[node.index()] == Some(Misbehavior::IgnoredHistory);
+        let is_ignored = state.lies[node.index()] == Some(Lie::IgnoredHistory);
         state.ignored_query_count += usize::from(is_ignored);
         is_ignored
     }
@@ -278,13 +170,8 @@ impl MockCluster {
         let acceptor = Acceptor::new(*self.cluster.file.cluster_id(), key);
         let incoming = acceptor.accept(socket, async {}).await?;
         let mut connection = incoming.admit(MAX_CLIENT_MESSAGE_BYTES).await?;
-        let era = self.get_era(node);
         loop {
-            let message = connection.reader.read_message().await?;
-            if self.get_era(node) != era {
-                return Ok(());
-            }
-            let response = match message {
+            let response = match connection.reader.read_message().await? {
                 ClientMessage::Submit { request, .. } => self.answer_request(node, request),
                 ClientMessage::Query {
                     id,
@@ -293,11 +180,7 @@ impl MockCluster {
                     id,
                     result: Ok(Answer::Status(Box::new(build_status(node)))),
                 },
-                ClientMessage::Query { query, .. }
-                    if !query.is_long_poll() && self.ignore_query(node) =>
-                {
-                    continue;
-                }
+                ClientMessage::Query { .. } if self.ignore_query(node) => continue,
                 ClientMessage::Query {
                     id,
                     query: NodeQuery::History(range),
@@ -305,158 +188,16 @@ impl MockCluster {
                     id,
                     result: self.read_history(node, range),
                 },
-                ClientMessage::Query {
-                    id,
-                    query: NodeQuery::EntryCounts { bank, .. } | NodeQuery::NewEntries { bank, .. },
-                } if self.has_misbehavior(node, Misbehavior::InventedEntry) => {
-                    NodeMessage::Answer {
-                        id,
-                        result: Ok(self.invent_entry(bank)),
-                    }
-                }
-                ClientMessage::Query {
-                    id,
-                    query: NodeQuery::EntryCounts { bank, .. },
-                } => NodeMessage::Answer {
-                    id,
-                    result: Ok(Answer::EntryCounts(self.read_entry_counts(node, bank))),
-                },
-                ClientMessage::Query {
-                    id,
-                    query:
-                        NodeQuery::NewEntries {
-                            bank, known_counts, ..
-                        },
-                } => NodeMessage::Answer {
-                    id,
-                    result: Ok(self.read_new_entries(node, bank, &known_counts)),
-                },
-                ClientMessage::Query {
-                    id,
-                    query: NodeQuery::Details(request),
-                } => NodeMessage::Answer {
-                    id,
-                    result: Ok(self.read_details(node, &request)),
-                },
-                ClientMessage::Query {
-                    id,
-                    query:
-                        NodeQuery::KeptEntryCount {
-                            bank,
-                            currency,
-                            entry_count,
-                            height,
-                        },
-                } => {
-                    let state = self.state.lock().unwrap();
-                    let entries = state.get_store(node).entries.get(&(bank, currency));
-                    let count =
-                        entries.map_or(0, |all| all.partition_point(|it| it.height <= height));
-                    let result = Ok(Answer::KeptEntryCount(entry_count.min(count as u64)));
-                    NodeMessage::Answer { id, result }
-                }
                 ClientMessage::FollowUpdates { after_sequence } => {
-                    if era > 0 {
-                        (connection.writer.write_message(&NodeMessage::Era(era))).await?;
-                    }
                     match self.list_updates(node, after_sequence) {
                         updates if updates.is_empty() => continue,
                         updates => NodeMessage::Updates(updates),
                     }
                 }
-                ClientMessage::Lookup { id, tags } => NodeMessage::Stages {
-                    id,
-                    result: Ok(vec![dimora_types::RequestStage::Absent; tags.len()]),
-                },
                 _ => NodeMessage::Pong { refusal: None },
             };
             connection.writer.write_message(&response).await?;
         }
-    }
-
-    pub fn list_requests(&self) -> Vec<Arc<SignedRequest>> {
-        self.state.lock().unwrap().requests.clone()
-    }
-
-    fn has_misbehavior(&self, node: NodeId, misbehavior: Misbehavior) -> bool {
-        self.state.lock().unwrap().misbehaviors[node.index()] == Some(misbehavior)
-    }
-
-    fn invent_entry(&self, bank: BankId) -> Answer {
-        let state = self.state.lock().unwrap();
-        let entries = &state.store.entries[&(bank, Currency::EUR)];
-        let mut entry = entries.last().unwrap().clone();
-        entry.sequence += 1;
-        Answer::NewEntries {
-            counts: EntryCounts(vec![(entry.currency, entry.sequence)]),
-            entries: vec![entry],
-        }
-    }
-
-    fn read_new_entries(&self, node: NodeId, bank: BankId, known_counts: &EntryCounts) -> Answer {
-        let (counts, mut entries) = (self.read_entry_counts(node, bank), Vec::new());
-        let misbehavior = self.state.lock().unwrap().misbehaviors[node.index()];
-        if misbehavior == Some(Misbehavior::IgnoredHistory) {
-            return Answer::NewEntries { counts, entries };
-        }
-        if misbehavior == Some(Misbehavior::RenumberedEntry) {
-            let state = self.state.lock().unwrap();
-            let last_entry = state.store.entries[&(bank, Currency::EUR)].last().unwrap();
-            let entry_count = 2 * MAX_PAGE_ENTRY_COUNT as u64;
-            entries.extend((1..=entry_count).map(|sequence| AccountEntry {
-                sequence,
-                ..last_entry.clone()
-            }));
-            let counts = EntryCounts(vec![(Currency::EUR, entry_count)]);
-            return Answer::NewEntries { counts, entries };
-        }
-        for &(currency, _) in &counts.0 {
-            let known = known_counts.0.iter().find(|(other, _)| *other == currency);
-            // After an invented count of `u64::MAX`, the node sends all its altered entries.
-            for first_sequence in known.map_or(1, |(_, count)| count.wrapping_add(1).max(1))..1000 {
-                let range = HistoryRange {
-                    bank,
-                    currency,
-                    first_sequence,
-                    entry_count: 1,
-                };
-                match self.read_history(node, range) {
-                    Ok(Answer::History(page)) => entries.extend(page),
-                    _ => break,
-                }
-            }
-        }
-        Answer::NewEntries { counts, entries }
-    }
-
-    fn read_entry_counts(&self, node: NodeId, bank: BankId) -> EntryCounts {
-        let state = self.state.lock().unwrap();
-        let get_count = |entry_count: usize| match state.misbehaviors[node.index()] {
-            Some(Misbehavior::ConcealedHistory) => 0,
-            Some(Misbehavior::AlteredHistory) => u64::MAX,
-            _ => entry_count as u64,
-        };
-        let entries = &state.get_store(node).entries;
-        let counts = state.ledger.get_accounts(bank).iter().map(|account| {
-            let entry_count = entries.get(&(bank, account.currency)).map_or(0, Vec::len);
-            (account.currency, get_count(entry_count))
-        });
-        EntryCounts(counts.collect())
-    }
-
-    fn read_details(&self, node: NodeId, request: &DetailsRequest) -> Answer {
-        let state = self.state.lock().unwrap();
-        let read = |position: &TransferPosition| {
-            let mut transfers = state.requests[position.height.0 as usize - 1].transfers();
-            let mut details = transfers.nth(position.transfer_index.into())?.details?;
-            match state.misbehaviors[node.index()] {
-                Some(Misbehavior::ConcealedHistory) => return None,
-                Some(Misbehavior::AlteredHistory) => Arc::make_mut(&mut details).ciphertext[0] ^= 1,
-                _ => {}
-            }
-            Some(details)
-        };
-        Answer::Details(request.positions.iter().map(read).collect())
     }
 
     fn answer_request(&self, node: NodeId, request: Arc<SignedRequest>) -> NodeMessage {
@@ -474,38 +215,29 @@ impl MockCluster {
         let status = TransferStatus::Rejected(RejectReason::InsufficientFunds);
         let rejection = TransferResult {
             status,
-            height: Height(1),
+            height: 1,
             is_duplicate: false,
         };
-        match state.misbehaviors[node.index()] {
-            Some(Misbehavior::AlteredOutcome) => {
-                proof.outcome = Outcome::Transfers(vec![rejection])
-            }
-            Some(Misbehavior::SelfCertified) => {
+        match state.lies[node.index()] {
+            Some(Lie::AlteredOutcome) => proof.outcome = Outcome::Transfers(vec![rejection]),
+            Some(Lie::SelfCertified) => {
                 proof.outcome = Outcome::Transfers(vec![rejection]);
-                certificate = certify(&state.era, certificate.header.height, &proof, [node, node]);
+                certificate = self.certify(certificate.header.height, &proof, [node, node]);
             }
-            Some(Misbehavior::RevokedSigner) => {
+            Some(Lie::RevokedSigner) => {
                 proof.outcome = Outcome::Transfers(vec![rejection]);
-                certificate = certify(
-                    &state.era,
-                    certificate.header.height,
-                    &proof,
-                    [node, NodeId(1)],
-                );
+                certificate = self.certify(certificate.header.height, &proof, [node, NodeId(1)]);
             }
-            Some(Misbehavior::BrokenSignatures) => {
+            Some(Lie::BrokenSignatures) => {
                 Arc::make_mut(&mut certificate).replies[0].signature.0[0] ^= 1;
             }
-            Some(Misbehavior::RepeatedReceipt) => {
+            Some(Lie::RepeatedReceipt) => {
                 return NodeMessage::Receipts {
                     certificate,
                     proofs: vec![proof; 2],
                 };
             }
-            Some(Misbehavior::StaleReceipt) => {
-                Receipt { certificate, proof } = state.receipts[0].clone()
-            }
+            Some(Lie::StaleReceipt) => Receipt { certificate, proof } = state.receipts[0].clone(),
             _ => {}
         }
         NodeMessage::Receipts {
@@ -521,7 +253,6 @@ impl MockCluster {
         request: Arc<SignedRequest>,
     ) -> Receipt {
         let request_digest = request.digest();
-        state.requests.push(request.clone());
         let block = self.cluster.build_block(
             state.last_block.as_ref(),
             read_wall_clock().saturating_add(state.clock_lead),
@@ -542,61 +273,57 @@ impl MockCluster {
             outcome,
             path,
         };
-        let certificate = certify(&state.era, block.height(), &proof, [NodeId(2), NodeId(3)]);
+        let certificate = self.certify(block.height(), &proof, [NodeId(2), NodeId(3)]);
         let receipt = Receipt { certificate, proof };
         state.last_block = Some(block);
         state.receipts.push(receipt.clone());
         receipt
     }
 
+    fn certify(
+        &self,
+        height: Height,
+        proof: &OutcomeProof,
+        signers: [NodeId; 2],
+    ) -> Arc<BlockCertificate> {
+        let header = BlockHeader {
+            height,
+            time: read_wall_clock(),
+            chain_hash: Digest([1; 32]),
+            state_hash: Digest([2; 32]),
+            outcome_root: hash_outcome(&proof.request_digest, proof.lane, &proof.outcome),
+        };
+        let replies = signers.map(|node| {
+            let key = derive_test_key(Submitter::Node(node));
+            let reply = Signed::sign(header, node, &key, self.cluster.file.cluster_id());
+            ReplySignature {
+                node,
+                signature: *reply.signature(),
+            }
+        });
+        Arc::new(BlockCertificate {
+            header,
+            replies: replies.into(),
+        })
+    }
+
     fn read_history(&self, node: NodeId, range: HistoryRange) -> Result<Answer, Refusal> {
         let state = self.state.lock().unwrap();
         let all_entries = state
-            .get_store(node)
+            .store
             .entries
             .get(&(range.bank, range.currency))
             .ok_or(Refusal::NotReady)?;
         let start = range.first_sequence as usize - 1;
         let entries = all_entries.get(start..start + range.entry_count as usize);
         let mut entries = entries.ok_or(Refusal::NotReady)?.to_vec();
-        if entries[0].height < state.first_height {
-            return Err(Refusal::Pruned);
-        }
-        match state.misbehaviors[node.index()] {
-            Some(Misbehavior::AlteredHistory) => entries[0].reference = "forged".parse().unwrap(),
-            Some(Misbehavior::ConcealedHistory) => return Err(Refusal::NotAuthorized),
-            Some(Misbehavior::LaggingHistory) => return Err(Refusal::NotReady),
+        match state.lies[node.index()] {
+            Some(Lie::AlteredHistory) => entries[0].reference = "forged".parse().unwrap(),
+            Some(Lie::ConcealedHistory) => return Err(Refusal::NotAuthorized),
             _ => {}
         }
         Ok(Answer::History(entries))
     }
-}
-
-fn certify(
-    era: &Era,
-    height: Height,
-    proof: &OutcomeProof,
-    signers: [NodeId; 2],
-) -> Arc<BlockCertificate> {
-    let header = BlockHeader {
-        height,
-        time: read_wall_clock(),
-        chain_hash: Digest([1; 32]),
-        state_hash: Digest([2; 32]),
-        outcome_root: hash_outcome(&proof.request_digest, proof.lane, &proof.outcome),
-    };
-    let replies = signers.map(|node| {
-        let key = derive_test_key(Submitter::Node(node));
-        let reply = Signed::sign(header, node, &key, &era.id);
-        ReplySignature {
-            node,
-            signature: *reply.signature(),
-        }
-    });
-    Arc::new(BlockCertificate {
-        header,
-        replies: replies.into(),
-    })
 }
 
 fn build_status(node: NodeId) -> ReplicaStatus {
@@ -605,8 +332,8 @@ fn build_status(node: NodeId) -> ReplicaStatus {
         role: Role::Voting,
         view: View(0),
         master_primary: NodeId(0),
-        block_height: Height(0),
-        agreed_height: Height(0),
+        block_height: 0,
+        agreed_height: 0,
         ledger_time: read_wall_clock(),
         voting_node_count: 4,
         quorum: 3,
@@ -618,7 +345,6 @@ fn build_status(node: NodeId) -> ReplicaStatus {
         watchdog: WatchdogStatus::default(),
         is_measuring: true,
         problems: Vec::new(),
-        links: Vec::new(),
     }
 }
 

@@ -3,28 +3,24 @@ use dimora_ledger::testing::{TEST_BALANCE, TestCluster, derive_test_key};
 use dimora_types::*;
 use serde_json::Value;
 
-use crate::mock::{Misbehavior, MockCluster, create_transfer};
+use crate::mock::{Lie, MockCluster, create_transfer};
 
 #[tokio::test]
 async fn forged_receipt_is_never_reported_and_its_sender_is_left() {
-    for misbehavior in [
-        Misbehavior::AlteredOutcome,
-        Misbehavior::SelfCertified,
-        Misbehavior::BrokenSignatures,
-        Misbehavior::RepeatedReceipt,
+    for lie in [
+        Lie::AlteredOutcome,
+        Lie::SelfCertified,
+        Lie::BrokenSignatures,
+        Lie::RepeatedReceipt,
     ] {
         let mock = MockCluster::start().await;
-        mock.set_misbehavior(0, misbehavior);
+        mock.set_lie(0, lie);
         let client = mock.create_client(1);
         let result = client
             .send_transfer(create_transfer(1, 2, 100))
             .await
             .unwrap();
-        assert_eq!(
-            result.value.status,
-            TransferStatus::Settled,
-            "{misbehavior:?}"
-        );
+        assert_eq!(result.value.status, TransferStatus::Settled, "{lie:?}");
         result
             .receipt
             .verify(mock.cluster.file.committee())
@@ -32,7 +28,7 @@ async fn forged_receipt_is_never_reported_and_its_sender_is_left() {
         assert_eq!(
             client.get_statistics().slow_nodes[0].node,
             NodeId(0),
-            "{misbehavior:?}"
+            "{lie:?}"
         );
     }
 }
@@ -46,7 +42,7 @@ async fn cached_certificate_replaces_unchecked_signatures() {
         .await
         .unwrap()
         .request;
-    mock.set_misbehavior(0, Misbehavior::BrokenSignatures);
+    mock.set_lie(0, Lie::BrokenSignatures);
     client
         .submit(request)
         .await
@@ -64,7 +60,7 @@ async fn old_receipt_does_not_answer_a_new_read() {
         .send_transfer(create_transfer(1, 2, 100))
         .await
         .unwrap();
-    mock.set_misbehavior(0, Misbehavior::StaleReceipt);
+    mock.set_lie(0, Lie::StaleReceipt);
     let accounts = client.get_accounts().await.unwrap().value;
     assert_eq!(
         accounts[0].balance.magnitude().0,
@@ -77,7 +73,7 @@ async fn old_receipt_does_not_answer_a_repeated_call() {
     let mock = MockCluster::start().await;
     let (client, transfer) = (mock.create_client(1), create_transfer(1, 2, 100));
     let first = client.send_transfer(transfer.clone()).await.unwrap();
-    mock.set_misbehavior(0, Misbehavior::StaleReceipt);
+    mock.set_lie(0, Lie::StaleReceipt);
     let second = client.send_transfer(transfer).await.unwrap();
     assert!(second.height() > first.height() && second.value.is_duplicate);
 }
@@ -194,7 +190,7 @@ async fn old_receipt_does_not_answer_a_repeated_transfer() {
     };
     let operation = Operation::Resolve(vec![acceptance]);
     payee.submit(payee.sign(&operation).unwrap()).await.unwrap();
-    mock.set_misbehavior(0, Misbehavior::StaleReceipt);
+    mock.set_lie(0, Lie::StaleReceipt);
     let repeated = payer.send_transfer(transfer).await.unwrap().value;
     assert_eq!(
         (repeated.status, repeated.is_duplicate),

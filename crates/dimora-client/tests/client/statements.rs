@@ -3,14 +3,13 @@ use std::time::Duration;
 use dimora_client::{ClientError, Cursor};
 use dimora_types::*;
 
-use crate::eras::{assert_idle, pay_bank_2, read_id};
-use crate::mock::{Misbehavior, MockCluster, create_transfer};
+use crate::mock::{Lie, MockCluster, create_transfer};
 
 #[tokio::test]
-async fn statement_is_complete_and_pinned_while_a_node_misbehaves() {
-    for misbehavior in [Misbehavior::AlteredHistory, Misbehavior::ConcealedHistory] {
+async fn statement_is_complete_and_pinned_while_a_node_lies() {
+    for lie in [Lie::AlteredHistory, Lie::ConcealedHistory] {
         let mock = MockCluster::start().await;
-        mock.set_misbehavior(0, misbehavior);
+        mock.set_lie(0, lie);
         let client = mock.create_client(1);
         client
             .send_transfers((1..=1500).map(|id| create_transfer(id, 2, 1)).collect())
@@ -36,7 +35,7 @@ async fn statement_is_complete_and_pinned_while_a_node_misbehaves() {
         );
         assert!(
             entries.iter().all(|entry| entry.reference.is_empty()),
-            "{misbehavior:?}"
+            "{lie:?}"
         );
 
         let time = entries[0].time;
@@ -54,7 +53,7 @@ async fn statement_is_complete_and_pinned_while_a_node_misbehaves() {
 #[tokio::test]
 async fn node_that_ignores_history_queries_is_not_asked_for_later_pages() {
     let mock = MockCluster::start().await;
-    mock.set_misbehavior(0, Misbehavior::IgnoredHistory);
+    mock.set_lie(0, Lie::IgnoredHistory);
     let client = mock.create_client(1);
     let transfers = (1..=10).map(|id| create_transfer(id, 2, 1));
     client.send_transfers(transfers.collect()).await.unwrap();
@@ -69,7 +68,7 @@ async fn node_that_ignores_history_queries_is_not_asked_for_later_pages() {
 #[tokio::test]
 async fn history_that_the_nodes_refuse_is_an_error() {
     let mock = MockCluster::start().await;
-    (0..3).for_each(|index| mock.set_misbehavior(index, Misbehavior::ConcealedHistory));
+    (0..3).for_each(|index| mock.set_lie(index, Lie::ConcealedHistory));
     let client = mock.create_client(1);
     client
         .send_transfer(create_transfer(1, 2, 1))
@@ -90,7 +89,7 @@ async fn history_that_the_nodes_refuse_is_an_error() {
 #[tokio::test]
 async fn feed_resumes_from_each_cursor_without_gap_or_repeat() {
     let mock = MockCluster::start().await;
-    mock.set_misbehavior(0, Misbehavior::AlteredHistory);
+    mock.set_lie(0, Lie::AlteredHistory);
     let (payer, payee) = (mock.create_client(1), mock.create_client(2));
     for id in 1..=5 {
         payer
@@ -121,7 +120,7 @@ async fn feed_resumes_from_each_cursor_without_gap_or_repeat() {
 #[tokio::test]
 async fn entry_node_cannot_conceal_a_credit_from_a_waiting_feed() {
     let mock = MockCluster::start().await;
-    mock.set_misbehavior(0, Misbehavior::ConcealedHistory);
+    mock.set_lie(0, Lie::ConcealedHistory);
     let payee = mock.create_client(2);
     let mut feed = payee.watch_credits(payee.get_latest_cursor().await.unwrap());
     let wait = tokio::time::timeout(std::time::Duration::from_millis(300), feed.read_credit());
@@ -131,43 +130,6 @@ async fn entry_node_cannot_conceal_a_credit_from_a_waiting_feed() {
         .await
         .unwrap();
     assert_eq!(feed.read_credit().await.unwrap().entry.id, 7.into());
-}
-
-#[tokio::test]
-async fn waiting_feed_ignores_an_altered_entry() {
-    let mock = MockCluster::start().await;
-    let (payer, payee) = (mock.create_client(1), mock.create_client(2));
-    let mut feed = payee.watch_credits(Cursor::default());
-    mock.set_misbehavior(0, Misbehavior::AlteredHistory);
-    for id in 1..=10 {
-        payer
-            .send_transfer(create_transfer(id, 2, 10))
-            .await
-            .unwrap();
-        let entry = feed.read_credit().await.unwrap().entry;
-        assert_eq!((entry.id, entry.reference), (id.into(), Reference::EMPTY));
-    }
-}
-
-#[tokio::test]
-async fn renumbered_entries_neither_skip_nor_block_a_credit() {
-    for is_hostile in [false, true] {
-        let mock = MockCluster::start().await;
-        let payer = mock.create_client(1);
-        pay_bank_2(&payer, 1).await;
-        let mut feed = mock.create_client(2).watch_credits(Cursor::default());
-        assert_eq!(read_id(&mut feed).await.unwrap(), 1.into());
-        pay_bank_2(&payer, 2).await;
-        pay_bank_2(&payer, 3).await;
-        if is_hostile {
-            mock.set_misbehavior(0, Misbehavior::RenumberedEntry);
-        }
-        assert_eq!(read_id(&mut feed).await.unwrap(), 2.into());
-        assert_eq!(read_id(&mut feed).await.unwrap(), 3.into());
-        assert_idle(&mut feed).await;
-        pay_bank_2(&payer, 4).await;
-        assert_eq!(read_id(&mut feed).await.unwrap(), 4.into());
-    }
 }
 
 #[tokio::test]
@@ -206,24 +168,4 @@ async fn search_by_time_ignores_a_clock_error_that_was_undone() {
     let statement = client.open_statement(Currency::EUR).await.unwrap();
     let time = statement.time().saturating_add(HOUR);
     assert_eq!(statement.count_entries_before(time).await.unwrap(), 5);
-}
-
-#[tokio::test]
-async fn waiting_feed_orders_nothing_whatever_one_node_claims() {
-    for misbehavior in [Misbehavior::AlteredHistory, Misbehavior::ConcealedHistory] {
-        let mock = MockCluster::start().await;
-        mock.set_misbehavior(0, misbehavior);
-        let (payer, payee) = (mock.create_client(1), mock.create_client(2));
-        let mut feed = payee.watch_credits(Cursor::default());
-        for id in 1..=3 {
-            payer
-                .send_transfer(create_transfer(id, 2, 10))
-                .await
-                .unwrap();
-            assert_eq!(feed.read_credit().await.unwrap().entry.id, id.into());
-        }
-        let mut requests = mock.list_requests();
-        requests.retain(|request| request.transfer_count() == 0);
-        assert_eq!(requests.len(), 1, "only the start is an ordered read");
-    }
 }

@@ -10,21 +10,43 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Cut, LaneTip, NodeId, ProposalHeight, SignedProposal, Timestamp, TokenBucket};
+use dimora_types::{Cut, Height, NodeId, SignedProposal, Timestamp, Tip};
 
 use super::Instance;
-
+use crate::budget::Budget;
 use crate::config::Config;
 use crate::lane::Lane;
 
-/// Returns a bucket with one token per height.
-pub(super) fn create_rate_limit(config: &Config) -> TokenBucket<Duration> {
-    let heights_per_s = 1.5 / config.proposal_interval.as_secs_f64();
-    TokenBucket::new(
-        heights_per_s,
-        config.proposal_window.div_ceil(2) as f64,
-        Duration::ZERO,
-    )
+/// A token bucket with one token per height.
+#[derive(Debug)]
+pub struct RateLimit {
+    budget: Budget,
+    cost: Duration,
+    burst: Duration,
+}
+
+impl RateLimit {
+    pub fn new(config: &Config) -> Self {
+        let cost = config.proposal_interval * 2 / 3;
+        Self {
+            budget: Budget::default(),
+            cost,
+            burst: cost * config.proposal_window.div_ceil(2) as u32,
+        }
+    }
+
+    fn try_take_token(&mut self, uptime: Duration) -> bool {
+        self.budget.try_charge_cost(self.cost, self.burst, uptime)
+    }
+
+    /// Takes up to `count` tokens, and incurs no debt for the rest.
+    pub(super) fn drain_tokens(&mut self, count: Height, uptime: Duration) {
+        for _ in 0..count {
+            if !self.try_take_token(uptime) {
+                break;
+            }
+        }
+    }
 }
 
 const MAX_UNCOMMITTED_WINDOW_COUNT: usize = 4;
@@ -39,22 +61,21 @@ impl Instance {
 
     /// Returns the greatest height that this node accepts or proposes. A view's base can be a window
     /// above the last commit, and is committed only through a descendant in the new view.
-    pub(super) fn get_depth_limit(&self) -> ProposalHeight {
-        let base_height = self.get_base_height().unwrap_or_default();
+    pub(super) fn get_depth_limit(&self) -> Height {
+        let base_height = (self.new_view.as_ref()).map_or(0, |new_view| new_view.base_tip().height);
         let has_commit = (self.committed()).is_some_and(|it| it.proposal.view == self.view());
         if !has_commit && self.has_proposal_backlog {
-            return (self.chain.as_ref())
-                .map_or(ProposalHeight(0), |chain| chain.root().height + 1);
+            return (self.chain.as_ref()).map_or(0, |chain| chain.root().height + 1);
         }
         (self.committed_height() + self.window).max(base_height + 1)
     }
 
     /// Returns the height that f+1 nodes have prepared. One of them is correct, and has validated it.
-    pub fn find_attested_height(&self) -> ProposalHeight {
+    pub fn find_vouched_height(&self) -> Height {
         let voter_count = self.committee.weak_quorum();
         (self.chain.as_ref())
             .and_then(|chain| (self.prepares).find_height(chain, voter_count, |it| it.tip.height))
-            .unwrap_or(ProposalHeight(0))
+            .unwrap_or(0)
     }
 
     /// Extends the accepted part of the chain over the proposals that are valid and within the limits.
@@ -65,17 +86,17 @@ impl Instance {
         uptime: Duration,
     ) {
         // A certificate or this node's own earlier vote has passed these heights without a token.
-        let passed_count = self.accepted_height.count_above(self.charged_height);
-        self.rate_limit.drain(passed_count as f64, uptime);
+        let passed_count = self.accepted_height.saturating_sub(self.charged_height);
+        self.rate_limit.drain_tokens(passed_count, uptime);
         if let Some(chain) = &self.chain
             && self.accepted_height < chain.tip().height
         {
-            let attested_height = self.find_attested_height();
+            let vouched_height = self.find_vouched_height();
             let last_height = chain.tip().height.min(self.get_depth_limit());
             while self.accepted_height < last_height
-                && (self.accepted_height < attested_height
+                && (self.accepted_height < vouched_height
                     || self.is_next_proposal_valid(lanes, &admits_time))
-                && self.rate_limit.try_take(1.0, uptime)
+                && self.rate_limit.try_take_token(uptime)
             {
                 self.accepted_height += 1;
             }
@@ -99,9 +120,7 @@ impl Instance {
         let adds_attested_tip =
             tips.any(|((tip, old), lane)| tip != old && !lane.is_above_blocks(*tip));
         proposal.cut.extends(parent)
-            && !self.is_backlog_unknown()
-            && (self.is_view_base(height)
-                || (self.get_required_heights(height)).is_none_or(|low| proposal.cut.covers(&low)))
+            && (self.get_required_heights(height)).is_none_or(|low| proposal.cut.covers(&low))
             && list_unproven_tips(parent, &proposal.cut, lanes)
                 .next()
                 .is_none()
@@ -109,7 +128,7 @@ impl Instance {
                 || (!adds_attested_tip && proposal.time.is_some_and(admits_time)))
     }
 
-    pub fn accepted_height(&self) -> ProposalHeight {
+    pub fn accepted_height(&self) -> Height {
         self.accepted_height
     }
 
@@ -118,23 +137,10 @@ impl Instance {
         self.get_proposal(self.accepted_height)
     }
 
-    /// Returns the accepted proposals of this view, up to the first that covers the backlog.
-    pub fn list_backlog_proposals(&self) -> impl Iterator<Item = &Arc<SignedProposal>> {
-        let proposals = self
-            .get_base_height()
-            .map(|it| self.get_proposals_above(it));
-        proposals.into_iter().flatten().take_while(|proposal| {
-            proposal.height() <= self.accepted_height
-                && self.get_required_heights(proposal.parent.height).is_some()
-        })
-    }
-
-    /// Returns true if the next proposal is the first of a master view, and voters also accept a
-    /// second one before it commits.
-    pub fn may_split_backlog(&self, parent_height: ProposalHeight) -> bool {
-        self.id.is_master()
-            && self.is_view_base(parent_height)
-            && parent_height + 2 <= self.get_depth_limit()
+    /// Returns the proposal above the base of the view, once it is accepted.
+    pub fn get_accepted_first(&self) -> Option<&Arc<SignedProposal>> {
+        let height = self.new_view.as_ref()?.base_tip().height + 1;
+        (self.get_proposal(height)).filter(|_| height <= self.accepted_height)
     }
 
     pub fn has_unaccepted_proposal(&self) -> bool {
@@ -145,10 +151,10 @@ impl Instance {
     /// cannot prove, in the order of their proposals.
     pub fn list_unproven_tips(
         &self,
-        height: ProposalHeight,
-        last_height: ProposalHeight,
+        height: Height,
+        last_height: Height,
         lanes: &[Lane],
-    ) -> impl Iterator<Item = (NodeId, LaneTip)> {
+    ) -> impl Iterator<Item = (NodeId, Tip)> {
         let proposals = self.get_proposals_above(height);
         (proposals.take_while(move |it| it.height() <= last_height)).flat_map(|proposal| {
             let parent = self.proposals.get_cut(proposal.parent).into_iter();
@@ -161,7 +167,7 @@ fn list_unproven_tips(
     parent: &Cut,
     cut: &Cut,
     lanes: &[Lane],
-) -> impl Iterator<Item = (NodeId, LaneTip)> {
+) -> impl Iterator<Item = (NodeId, Tip)> {
     let tips = (0..).map(NodeId).zip(cut.0.iter().copied());
     tips.filter(|(lane, tip)| {
         *tip != parent.0[lane.index()] && !lanes[lane.index()].can_prove(*tip)

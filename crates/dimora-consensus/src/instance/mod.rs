@@ -16,19 +16,18 @@ mod voting;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use dimora_types::{
-    Committee, Cut, InstanceId, InstanceProgress, InstanceView, NewView, NodeId, Phase,
-    ProposalCertificate, ProposalHeight, ProposalTip, Rank, Signed, SignedProposal,
-    SignedVoteVector, TokenBucket, ViewCertificate, ViewChange, Votes, get_rank,
+    Committee, Cut, Height, InstanceId, InstanceProgress, InstanceView, NewView, NodeId, Phase,
+    ProposalCertificate, Rank, Signed, SignedProposal, SignedStatement, Tip, ViewCertificate,
+    ViewChange, Votes, get_rank,
 };
 
 use crate::chain::Chain;
 use crate::config::Config;
 use crate::journal::JournalRecord;
 use crate::tally::Tally;
-use acceptance::create_rate_limit;
+use acceptance::RateLimit;
 pub use proposals::ProposalStore;
 use revoked_locks::Ancestry;
 
@@ -36,22 +35,22 @@ use revoked_locks::Ancestry;
 pub struct Instance {
     id: InstanceId,
     committee: Arc<Committee>,
-    /// The view, and this node's votes as its next vote vector will carry them.
+    /// The view, and this node's votes as its next statement will carry them.
     votes: Votes,
     /// The chain of the view, rooted at a certified proposal. `None` until a new-view message or a
     /// certificate of the view supplies the root.
-    chain: Option<Chain<ProposalHeight>>,
+    chain: Option<Chain>,
     /// The height up to which the chain is valid, so that this node can vote for it.
-    accepted_height: ProposalHeight,
+    accepted_height: Height,
     /// The height up to which accepted proposals are charged to `rate_limit`.
-    charged_height: ProposalHeight,
-    rate_limit: TokenBucket<Duration>,
-    window: u64,
+    charged_height: Height,
+    rate_limit: RateLimit,
+    window: Height,
     /// Set if earlier views had left too many uncommitted proposals when this one began.
     has_proposal_backlog: bool,
     pub proposals: ProposalStore,
-    prepares: Tally<ProposalHeight>,
-    commits: Tally<ProposalHeight>,
+    prepares: Tally,
+    commits: Tally,
     /// The prepare certificate of the highest rank.
     lock: Option<Arc<ProposalCertificate>>,
     /// The highest commit certificate.
@@ -61,14 +60,11 @@ pub struct Instance {
     base_ancestry: Option<Ancestry>,
     view_certificate: Option<Arc<ViewCertificate>>,
     new_view: Option<Arc<Signed<NewView>>>,
-    /// The master proposal whose certificate started the chain instead of a new-view message. It may be a
-    /// partial first cut, and this node lacks the backlog. So only f+1 prepares validate its child (W7).
-    joined_rank: Option<Rank>,
     /// The newest view change of each node, for views that this node leads.
     view_changes: BTreeMap<NodeId, Arc<Signed<ViewChange>>>,
     /// After a loss of data, a rank that no forgotten vote of this node exceeds.
     pub vote_floor: Option<Rank>,
-    /// Records that must be durable before the next vote vector is sent.
+    /// Records that must be durable before the next statement is sent.
     pub journal: Vec<JournalRecord>,
 }
 
@@ -77,28 +73,20 @@ impl Instance {
         self.view_changes.len()
     }
 
-    /// `votes` are those of this node's last durable vote vector.
+    /// `votes` are those of this node's last durable statement.
     pub fn new(id: InstanceId, committee: Arc<Committee>, votes: Votes, config: &Config) -> Self {
-        let (node_count, era) = (committee.node_count(), committee.era().clone());
-        let first_view = InstanceView::from(era.record.first_view);
-        let votes = Votes {
-            view: votes.view.max(first_view),
-            voted_view: votes.voted_view.max(first_view),
-            ..votes
-        };
-        let root = (votes.view == first_view).then(|| era.record.base_tip());
-        let root_height = root.map_or(ProposalHeight(0), |tip| tip.height);
+        let node_count = committee.node_count();
         Self {
             id,
             committee,
             votes,
-            chain: root.map(Chain::new),
-            accepted_height: root_height,
-            charged_height: root_height,
-            rate_limit: create_rate_limit(config),
+            chain: (votes.view == InstanceView::default()).then(|| Chain::new(Tip::GENESIS)),
+            accepted_height: 0,
+            charged_height: 0,
+            rate_limit: RateLimit::new(config),
             window: config.proposal_window,
             has_proposal_backlog: false,
-            proposals: ProposalStore::new(era),
+            proposals: ProposalStore::new(node_count),
             prepares: Tally::new(node_count),
             commits: Tally::new(node_count),
             lock: None,
@@ -107,7 +95,6 @@ impl Instance {
             base_ancestry: None,
             view_certificate: None,
             new_view: None,
-            joined_rank: None,
             view_changes: BTreeMap::new(),
             vote_floor: None,
             journal: Vec::new(),
@@ -138,22 +125,10 @@ impl Instance {
         self.committed.as_ref()
     }
 
-    /// The tip that every chain of this era extends. In era 0 it is genesis.
-    fn get_era_base(&self) -> ProposalTip {
-        self.committee.era().record.base_tip()
-    }
-
-    /// Returns the height that the first proposal of this view follows, if a new-view message names it.
-    fn get_base_height(&self) -> Option<ProposalHeight> {
-        Some((self.new_view.as_ref()?.base_tip().height).max(self.get_era_base().height))
-    }
-
-    pub fn committed_height(&self) -> ProposalHeight {
+    pub fn committed_height(&self) -> Height {
         self.committed
             .as_ref()
-            .map_or(self.get_era_base().height, |certificate| {
-                certificate.proposal.height()
-            })
+            .map_or(0, |certificate| certificate.proposal.height())
     }
 
     /// Returns true unless this node may have forgotten a vote that still matters.
@@ -180,24 +155,24 @@ impl Instance {
             prepared_height: if lock_view == self.view() {
                 lock_height
             } else {
-                ProposalHeight(0)
+                0
             },
             committed_height: self.committed_height(),
         }
     }
 
     /// Returns the cut of the chain's proposal at `height`.
-    fn get_cut(&self, height: ProposalHeight) -> Option<&Cut> {
+    fn get_cut(&self, height: Height) -> Option<&Cut> {
         self.proposals
             .get_cut(self.chain.as_ref()?.get_tip(height)?)
     }
 
-    fn get_proposal(&self, height: ProposalHeight) -> Option<&Arc<SignedProposal>> {
+    fn get_proposal(&self, height: Height) -> Option<&Arc<SignedProposal>> {
         self.proposals.find(self.chain.as_ref()?.get_tip(height)?)
     }
 
     /// Returns the chain's proposal at the height of `tip`, if it is of this view and differs.
-    pub fn find_conflicting_proposal(&self, tip: ProposalTip) -> Option<&Arc<SignedProposal>> {
+    pub fn find_rival(&self, tip: Tip) -> Option<&Arc<SignedProposal>> {
         self.get_proposal(tip.height)
             .filter(|proposal| proposal.view == self.view() && proposal.tip() != tip)
     }
@@ -205,38 +180,42 @@ impl Instance {
     /// Returns the proposals of the chain above `height`, in ascending order.
     pub fn get_proposals_above(
         &self,
-        height: ProposalHeight,
+        height: Height,
     ) -> impl Iterator<Item = &Arc<SignedProposal>> {
         self.chain.iter().flat_map(move |chain| {
-            let heights = height
-                .max(chain.root().height)
-                .iter_through(chain.tip().height);
+            let heights = height.max(chain.root().height).saturating_add(1)..=chain.tip().height;
             heights.filter_map(|height| self.proposals.find(chain.get_tip(height)?))
         })
     }
 
-    pub fn record_votes(&mut self, vote_vector: &Arc<SignedVoteVector>) {
-        let votes = &vote_vector.votes[self.id.index()];
+    pub fn record_votes(&mut self, statement: &Arc<SignedStatement>) {
+        let votes = &statement.votes[self.id.index()];
         if let Some(chain) = self
             .chain
             .as_ref()
             .filter(|_| votes.view == self.votes.view)
         {
             self.prepares
-                .record(votes.get_tip(Phase::Prepare), vote_vector, chain);
+                .record(votes.get_tip(Phase::Prepare), statement, chain);
             self.commits
-                .record(votes.get_tip(Phase::Commit), vote_vector, chain);
+                .record(votes.get_tip(Phase::Commit), statement, chain);
         }
     }
 
     /// Returns the records from which a restart rebuilds this instance, apart from its votes.
-    pub fn build_live_records(&self) -> impl Iterator<Item = JournalRecord> {
-        let (certificate, proposals) = (self.view_certificate(), self.proposals.get_journaled());
-        let records = [
-            certificate.cloned().map(JournalRecord::ViewCertificate),
-            self.new_view.clone().map(JournalRecord::NewView),
-            self.lock.clone().map(JournalRecord::Lock),
-        ];
-        (records.into_iter().flatten()).chain(proposals.cloned().map(JournalRecord::Proposal))
+    pub fn build_checkpoint(&self) -> impl Iterator<Item = JournalRecord> {
+        let proposals = self
+            .proposals
+            .get_journaled()
+            .cloned()
+            .map(JournalRecord::Proposal);
+        (self
+            .view_certificate
+            .clone()
+            .map(JournalRecord::ViewCertificate)
+            .into_iter())
+        .chain(self.new_view.clone().map(JournalRecord::NewView))
+        .chain(self.lock.clone().map(JournalRecord::Lock))
+        .chain(proposals)
     }
 }

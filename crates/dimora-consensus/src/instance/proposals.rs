@@ -6,9 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dimora_types::{Cut, Digest, Era, InstanceView, ProposalHeight, ProposalTip, SignedProposal};
-
-use crate::journal::JournalRecord;
+use dimora_types::{Cut, Digest, Height, InstanceView, SignedProposal, Tip};
 
 #[derive(Debug)]
 struct StoredProposal {
@@ -18,22 +16,23 @@ struct StoredProposal {
 
 #[derive(Debug)]
 pub struct ProposalStore {
-    by_tip: BTreeMap<(ProposalHeight, Digest), StoredProposal>,
+    by_tip: BTreeMap<(Height, Digest), StoredProposal>,
     /// The candidate at each height for the chain of the current view.
-    candidates: BTreeMap<ProposalHeight, Arc<SignedProposal>>,
-    era: Arc<Era>,
+    candidates: BTreeMap<Height, Arc<SignedProposal>>,
+    genesis_cut: Cut,
 }
 
 impl ProposalStore {
-    pub fn new(era: Arc<Era>) -> Self {
+    pub fn new(lane_count: usize) -> Self {
+        let genesis_cut = Cut::genesis(lane_count);
         Self {
             by_tip: BTreeMap::new(),
             candidates: BTreeMap::new(),
-            era,
+            genesis_cut,
         }
     }
 
-    pub fn find(&self, tip: ProposalTip) -> Option<&Arc<SignedProposal>> {
+    pub fn find(&self, tip: Tip) -> Option<&Arc<SignedProposal>> {
         self.by_tip
             .get(&(tip.height, tip.digest))
             .map(|stored| &stored.proposal)
@@ -44,10 +43,9 @@ impl ProposalStore {
         self.by_tip.len() + self.candidates.len()
     }
 
-    pub(super) fn get_cut(&self, tip: ProposalTip) -> Option<&Cut> {
-        let record = &self.era.record;
-        let base_cut = (tip == record.base_tip()).then_some(&record.base_cut);
-        base_cut.or_else(|| self.find(tip).map(|proposal| &proposal.cut))
+    pub(super) fn get_cut(&self, tip: Tip) -> Option<&Cut> {
+        let genesis_cut = (tip == Tip::GENESIS).then_some(&self.genesis_cut);
+        genesis_cut.or_else(|| self.find(tip).map(|proposal| &proposal.cut))
     }
 
     pub(super) fn insert(&mut self, proposal: &Arc<SignedProposal>) {
@@ -58,11 +56,10 @@ impl ProposalStore {
         });
     }
 
-    /// Marks a stored proposal as journaled, and returns its record if it was not before.
-    pub(super) fn mark_journaled(&mut self, tip: ProposalTip) -> Option<JournalRecord> {
+    /// Marks a stored proposal as journaled, and returns it if it was not before.
+    pub(super) fn mark_journaled(&mut self, tip: Tip) -> Option<Arc<SignedProposal>> {
         let stored = self.by_tip.get_mut(&(tip.height, tip.digest))?;
-        let is_new = !std::mem::replace(&mut stored.is_journaled, true);
-        is_new.then(|| JournalRecord::Proposal(stored.proposal.clone()))
+        (!std::mem::replace(&mut stored.is_journaled, true)).then(|| stored.proposal.clone())
     }
 
     pub(super) fn get_journaled(&self) -> impl Iterator<Item = &Arc<SignedProposal>> {
@@ -72,7 +69,7 @@ impl ProposalStore {
             .map(|stored| &stored.proposal)
     }
 
-    pub(super) fn get_candidate(&self, height: ProposalHeight) -> Option<&Arc<SignedProposal>> {
+    pub(super) fn get_candidate(&self, height: Height) -> Option<&Arc<SignedProposal>> {
         self.candidates.get(&height)
     }
 
@@ -91,13 +88,13 @@ impl ProposalStore {
     }
 
     /// Drops the proposals above `height` that are of a view before `view`.
-    pub(super) fn drop_abandoned(&mut self, view: InstanceView, height: ProposalHeight) {
+    pub(super) fn drop_abandoned(&mut self, view: InstanceView, height: Height) {
         self.by_tip
             .retain(|_, stored| stored.proposal.view >= view || stored.proposal.height() <= height);
     }
 
     /// Drops the proposals below `height`, except the journaled ones from `logged_height` on.
-    pub(super) fn prune(&mut self, height: ProposalHeight, logged_height: ProposalHeight) {
+    pub(super) fn prune(&mut self, height: Height, logged_height: Height) {
         self.by_tip
             .extract_if(..(height, Digest::default()), |(height, _), stored| {
                 !stored.is_journaled || *height < logged_height

@@ -1,13 +1,13 @@
-//! The limits of one instance. No test checks a signature, so certificates hold no vote vectors.
+//! The limits of one instance. No test checks a signature, so certificates hold no statements.
 
-use dimora_types::{
-    Ack, Digest, Proposal, ProposalHeight, ProposalTip, SecretKey, Signable, Timestamp, Tip, View,
-};
+use std::time::Duration;
+
+use dimora_types::{Ack, Digest, Proposal, SecretKey, Signable, Timestamp, View};
 
 use super::*;
 use crate::lane::Lane;
 
-const WINDOW: u64 = 512;
+const WINDOW: Height = 512;
 
 fn sign<T: Signable>(content: T) -> Arc<Signed<T>> {
     let key = SecretKey::from_seed([0; 32]);
@@ -26,7 +26,7 @@ fn create_master() -> Instance {
 }
 
 /// Returns `count` empty proposals above `parent`, in ascending order.
-fn build_chain(view: u64, mut parent: ProposalTip, count: u64) -> Vec<Arc<SignedProposal>> {
+fn build_chain(view: u64, mut parent: Tip, count: Height) -> Vec<Arc<SignedProposal>> {
     let proposals = (0..count).map(|_| {
         let proposal = sign(Proposal {
             instance: InstanceId::MASTER,
@@ -44,7 +44,7 @@ fn build_chain(view: u64, mut parent: ProposalTip, count: u64) -> Vec<Arc<Signed
 fn build_certificate(proposal: &Arc<SignedProposal>) -> Arc<ProposalCertificate> {
     Arc::new(ProposalCertificate {
         proposal: proposal.clone(),
-        vote_vectors: Vec::new(),
+        statements: Vec::new(),
         links: Vec::new(),
     })
 }
@@ -54,7 +54,7 @@ fn offer_proposals(
     master: &mut Instance,
     proposals: &[Arc<SignedProposal>],
     span_ms: std::ops::RangeInclusive<u64>,
-) -> u64 {
+) -> Height {
     for proposal in proposals {
         master.insert_proposal(proposal.clone());
     }
@@ -64,7 +64,7 @@ fn offer_proposals(
         master.accept_proposals(&lanes, |_| true, Duration::from_millis(uptime_ms));
     }
     master.cast_votes();
-    master.accepted_height().0
+    master.accepted_height()
 }
 
 fn start_view(
@@ -128,11 +128,11 @@ fn proposal_that_the_node_has_voted_for_stays_until_it_is_logged() {
     offer_proposals(&mut master, &chain[..10], 9000..=9000);
     master.insert_proposal(chain[10].clone());
     master.adopt_certificate(Phase::Commit, build_certificate(chain.last().unwrap()));
-    master.prune_proposals(ProposalHeight(8 * WINDOW), ProposalHeight(6));
+    master.prune_proposals(8 * WINDOW, 6);
     let kept = chain[..20]
         .iter()
         .filter_map(|it| master.proposals.find(it.tip()));
-    let heights: Vec<_> = kept.map(|proposal| proposal.height().0).collect();
+    let heights: Vec<_> = kept.map(|proposal| proposal.height()).collect();
     assert_eq!(heights, [6, 7, 8, 9, 10]);
 }
 
@@ -143,7 +143,7 @@ fn views_without_a_commit_add_one_proposal_each_once_four_windows_are_stored() {
         start_view(&mut master, view, None, view * 10_000);
         let chain = build_chain(view, Tip::GENESIS, WINDOW);
         offer_proposals(&mut master, &chain, view * 10_000..=view * 10_000 + 5000);
-        (master.proposals.get_journaled().count() as u64, chain)
+        (master.proposals.get_journaled().count() as Height, chain)
     };
     let counts: Vec<_> = (1..=6).map(|view| run_view(view).0).collect();
     assert_eq!(counts, [512, 1024, 1536, 2048, 2049, 2050]);
@@ -152,43 +152,4 @@ fn views_without_a_commit_add_one_proposal_each_once_four_windows_are_stored() {
     assert_eq!(offer_proposals(&mut master, &[], 75_000..=79_000), WINDOW);
     // Of the earlier views only the proposals at the committed height stay, until that is logged.
     assert_eq!(master.proposals.get_journaled().count(), 512 + 6);
-}
-
-#[test]
-fn lock_is_journaled_with_its_commit_vote() {
-    let (mut master, chain) = (create_master(), build_chain(0, Tip::GENESIS, 1));
-    master.adopt_certificate(Phase::Prepare, build_certificate(&chain[0]));
-    assert!(master.cast_votes());
-    let locks = master.journal.iter().filter_map(|record| match record {
-        JournalRecord::Lock(lock) => Some(lock.proposal.tip()),
-        _ => None,
-    });
-    assert_eq!(locks.collect::<Vec<_>>(), [master.votes().commit]);
-}
-
-#[test]
-fn node_that_has_prepared_another_branch_votes_only_above_a_certificate() {
-    let (mut master, chain) = (create_master(), build_chain(0, Tip::GENESIS, 3));
-    let other_tip = Tip {
-        height: ProposalHeight(1),
-        digest: Digest([1; 32]),
-    };
-    master.votes.prepare = other_tip;
-    assert_eq!(offer_proposals(&mut master, &chain, 9000..=9000), 3);
-    assert_eq!(master.votes().prepare, other_tip);
-    master.adopt_certificate(Phase::Commit, build_certificate(&chain[0]));
-    master.cast_votes();
-    assert_eq!(master.votes().prepare, chain[2].tip());
-}
-
-#[test]
-fn node_votes_only_once_its_lock_is_above_its_floor() {
-    let (mut master, chain) = (create_master(), build_chain(0, Tip::GENESIS, 4));
-    master.vote_floor = Some((master.view(), chain[1].height()));
-    master.adopt_certificate(Phase::Prepare, build_certificate(&chain[1]));
-    assert_eq!(offer_proposals(&mut master, &chain, 9000..=9100), 4);
-    assert_eq!(master.votes(), Votes::default());
-    master.adopt_certificate(Phase::Prepare, build_certificate(&chain[2]));
-    master.cast_votes();
-    assert_eq!(master.votes().prepare, chain[3].tip());
 }

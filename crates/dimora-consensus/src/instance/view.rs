@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    InstanceView, LaneHeight, NewView, ProposalCertificate, ProposalHeight, Rank, Signed,
-    ViewCertificate, ViewChange, Votes, get_rank,
+    Height, InstanceView, NewView, ProposalCertificate, Rank, Signed, ViewCertificate, ViewChange,
+    Votes, get_rank,
 };
 
 use super::Instance;
@@ -25,11 +25,6 @@ impl Instance {
         self.chain.is_none()
     }
 
-    /// Returns true once this node has voted to end the master's view.
-    pub fn is_leaving_view(&self) -> bool {
-        self.votes.voted_view.master > self.votes.view.master
-    }
-
     /// Votes to enter `view`, and returns whether the vote is new. The node keeps working in its
     /// current view until 2f+1 nodes have voted (R2). The master has no rotations, so a vote for
     /// one goes to the first view above it.
@@ -44,10 +39,6 @@ impl Instance {
 
     /// Leaves the current view for a later one. The lock stays.
     pub fn enter_view(&mut self, view: InstanceView, uptime: Duration) {
-        assert!(
-            view > self.view(),
-            "view {view:?} is not above the current one"
-        );
         let voted_view = self.votes.voted_view.max(view);
         self.votes = Votes {
             view,
@@ -55,9 +46,9 @@ impl Instance {
             ..Votes::default()
         };
         self.chain = None;
-        self.accepted_height = ProposalHeight(0);
+        self.accepted_height = 0;
         // Otherwise each primary in a row would get a burst of its own.
-        self.rate_limit.drain(f64::INFINITY, uptime);
+        self.rate_limit.drain_tokens(Height::MAX, uptime);
         self.prepares = Tally::new(self.committee.node_count());
         self.commits = Tally::new(self.committee.node_count());
         self.view_certificate = None;
@@ -78,7 +69,7 @@ impl Instance {
         }
     }
 
-    pub fn build_view_change(&self, certified_heights: Vec<LaneHeight>) -> ViewChange {
+    pub fn build_view_change(&self, certified_heights: Vec<Height>) -> ViewChange {
         let lock_rank = get_rank(self.lock());
         ViewChange {
             instance: self.id,
@@ -93,7 +84,7 @@ impl Instance {
     pub fn record_view_change(
         &mut self,
         view_change: Arc<Signed<ViewChange>>,
-        certified_heights: &[LaneHeight],
+        certified_heights: &[Height],
     ) {
         let base_rank = get_rank(self.lock()).max(get_rank(self.offered_base.as_ref()));
         let get_priority = |view_change: &ViewChange| {
@@ -111,7 +102,7 @@ impl Instance {
         &self,
         view_change: &ViewChange,
         base_rank: Rank,
-        certified_heights: &[LaneHeight],
+        certified_heights: &[Height],
     ) -> bool {
         let mut heights = view_change.certified_heights.iter().zip(certified_heights);
         view_change.view == self.view()
@@ -121,7 +112,7 @@ impl Instance {
 
     /// Returns the new-view message, once 2f+1 view changes claim no more than this node has seen
     /// proven. A false claim thus excludes only the node that makes it.
-    pub fn build_new_view(&self, certified_heights: &[LaneHeight]) -> Option<NewView> {
+    pub fn build_new_view(&self, certified_heights: &[Height]) -> Option<NewView> {
         let offered = self.offered_base.as_ref();
         (self.build_new_view_on(self.lock(), certified_heights))
             .or_else(|| self.build_new_view_on(Some(offered?), certified_heights))
@@ -130,7 +121,7 @@ impl Instance {
     fn build_new_view_on(
         &self,
         base: Option<&Arc<ProposalCertificate>>,
-        certified_heights: &[LaneHeight],
+        certified_heights: &[Height],
     ) -> Option<NewView> {
         let view_changes: Vec<_> = self
             .view_changes
@@ -156,34 +147,14 @@ impl Instance {
         }
     }
 
-    /// Returns true if the proposal after `parent_height` is the first of its view.
-    pub fn is_view_base(&self, parent_height: ProposalHeight) -> bool {
-        self.get_base_height() == Some(parent_height)
-    }
-
-    /// I3: the first two cuts of a view must cover the backlog, so that a hostile successor cannot go on
-    /// holding the same batch. Returns its heights if the proposal after `parent_height` is the first, or
-    /// the second after a first that left a part.
-    pub fn get_required_heights(&self, parent_height: ProposalHeight) -> Option<Vec<LaneHeight>> {
-        if self.is_view_base(parent_height) {
-            return self.compute_backlog_heights();
-        }
-        if self.get_base_height()? + 1 != parent_height {
-            return None;
-        }
-        let first_cut = self.get_cut(parent_height)?;
-        (self.compute_backlog_heights()).filter(|heights| !first_cut.covers(heights))
-    }
-
-    /// Returns true while the accepted chain ends at the certificate by which this node joined the view.
-    pub fn is_backlog_unknown(&self) -> bool {
-        self.joined_rank == Some((self.view(), self.accepted_height))
-    }
-
-    /// Returns the heights that the view changes in the new-view message prove certified.
-    pub fn compute_backlog_heights(&self) -> Option<Vec<LaneHeight>> {
-        let new_view = self.new_view.as_ref()?;
-        let mut heights = vec![LaneHeight(0); self.committee.node_count()];
+    /// If the proposal after `parent_height` is the first of its view, returns the heights that it
+    /// must cover, so that a hostile successor cannot go on holding the same batch (I3).
+    pub fn get_required_heights(&self, parent_height: Height) -> Option<Vec<Height>> {
+        let new_view = self
+            .new_view
+            .as_ref()
+            .filter(|n| n.base_tip().height == parent_height)?;
+        let mut heights = vec![0; self.committee.node_count()];
         for view_change in &new_view.view_changes {
             for (height, claimed) in heights.iter_mut().zip(&view_change.certified_heights) {
                 *height = (*height).max(*claimed);

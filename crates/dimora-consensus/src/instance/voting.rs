@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    Cut, Phase, ProposalCertificate, ProposalHeight, ProposalTip, SignedProposal,
-    are_contradictory, get_rank,
+    Cut, Height, Phase, ProposalCertificate, SignedProposal, Tip, are_contradictory, get_rank,
 };
 
 use super::Instance;
@@ -14,8 +13,8 @@ use crate::journal::JournalRecord;
 impl Instance {
     /// Returns a proposal of the current view that `proposal` contradicts.
     pub fn find_contradicted(&self, proposal: &SignedProposal) -> Option<&Arc<SignedProposal>> {
-        let conflicting = self.proposals.get_candidate(proposal.height());
-        (conflicting
+        let rival = self.proposals.get_candidate(proposal.height());
+        (rival
             .into_iter()
             .chain(self.proposals.find(proposal.parent)))
         .find(|earlier| are_contradictory(earlier, proposal))
@@ -39,7 +38,11 @@ impl Instance {
     pub fn insert_own_proposal(&mut self, proposal: Arc<SignedProposal>) {
         let tip = proposal.tip();
         self.insert_proposal(proposal);
-        self.journal.extend(self.proposals.mark_journaled(tip));
+        self.journal.extend(
+            self.proposals
+                .mark_journaled(tip)
+                .map(JournalRecord::Proposal),
+        );
     }
 
     /// Takes a proposal from the journal, after the view and the root have been restored.
@@ -71,9 +74,9 @@ impl Instance {
         self.commits.resolve_pending(chain);
     }
 
-    /// Roots the chain at a certified proposal, or at the era's base.
+    /// Roots the chain at a certified proposal, or at genesis.
     pub(super) fn set_root(&mut self, root: Option<&Arc<SignedProposal>>) {
-        let tip = root.map_or(self.get_era_base(), |proposal| proposal.tip());
+        let tip = root.map_or(Tip::GENESIS, |proposal| proposal.tip());
         // T4: a branch that is left behind must not wait for a commit, which its primary can prevent.
         // A backup never needs the ancestors of its root, since they become no blocks.
         if !(self.chain.as_ref()).is_some_and(|chain| chain.contains(tip)) {
@@ -89,7 +92,7 @@ impl Instance {
         let kept_height = if chain.contains(tip) {
             self.accepted_height
         } else {
-            ProposalHeight(0)
+            0
         };
         self.accepted_height = kept_height.max(tip.height);
         chain.advance_root(tip);
@@ -98,7 +101,7 @@ impl Instance {
 
     /// Returns the tip that the primary's next proposal extends, with its cut, unless the window is
     /// full or the chain lacks a proposal that this node has voted for.
-    pub fn get_proposal_parent(&self) -> Option<(ProposalTip, &Cut)> {
+    pub fn get_proposal_parent(&self) -> Option<(Tip, &Cut)> {
         let chain = self.chain.as_ref()?;
         let is_ready = chain.tip().height < self.get_depth_limit()
             && chain.permits_vote_after(self.votes.prepare)
@@ -117,11 +120,12 @@ impl Instance {
         let previous = self.votes;
         if chain.permits_vote_after(previous.prepare) {
             let voted_height = previous.prepare.height.max(chain.root().height);
-            for tip in voted_height
-                .iter_through(self.accepted_height)
-                .filter_map(|h| chain.get_tip(h))
-            {
-                self.journal.extend(self.proposals.mark_journaled(tip));
+            for tip in (voted_height + 1..=self.accepted_height).filter_map(|h| chain.get_tip(h)) {
+                self.journal.extend(
+                    self.proposals
+                        .mark_journaled(tip)
+                        .map(JournalRecord::Proposal),
+                );
                 self.votes.prepare = tip;
             }
         }
@@ -149,10 +153,10 @@ impl Instance {
         if proposal.view != self.view() || !self.is_new_certificate(phase, proposal) {
             return None;
         }
-        let (vote_vectors, links) = tally.collect_support(chain, height, quorum, |_| true);
+        let (statements, links) = tally.collect_support(chain, height, quorum, |_| true);
         Some(Arc::new(ProposalCertificate {
             proposal: proposal.clone(),
-            vote_vectors,
+            statements,
             links,
         }))
     }
@@ -167,15 +171,7 @@ impl Instance {
     /// Adopts a valid and new certificate whose view is no later than the current one.
     pub fn adopt_certificate(&mut self, phase: Phase, certificate: Arc<ProposalCertificate>) {
         let proposal = &certificate.proposal;
-        assert!(
-            self.is_new_certificate(phase, proposal),
-            "the {phase:?} certificate at height {} would lower a lock or a commit",
-            proposal.height()
-        );
         if proposal.view == self.view() {
-            if self.is_awaiting_new_view() && self.id.is_master() {
-                self.joined_rank = Some((proposal.view, proposal.height()));
-            }
             let moves_root = self.chain.as_ref().is_none_or(|chain| {
                 proposal.height() > chain.root().height
                     && (phase == Phase::Commit || !chain.contains(proposal.tip()))
@@ -206,7 +202,7 @@ impl Instance {
 
     /// Drops the proposals below `height` that the chain does not need. Those that this node has
     /// voted for stay from `logged_height` on.
-    pub fn prune_proposals(&mut self, height: ProposalHeight, logged_height: ProposalHeight) {
+    pub fn prune_proposals(&mut self, height: Height, logged_height: Height) {
         let root_height = self
             .chain
             .as_ref()

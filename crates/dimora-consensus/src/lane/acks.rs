@@ -2,32 +2,29 @@
 
 use std::sync::Arc;
 
-use dimora_types::{Committee, LaneHeight, LaneTip, SignedBatch};
+use dimora_types::{Height, SignedBatch, Tip};
 
 use super::store::compute_batch_size;
 use super::{Lane, Verification};
 use crate::config::Config;
 
-/// A lane starts no further check while this many of its signatures are with the driver.
-const MAX_VERIFYING_COUNT: usize = 1024;
-
 /// Returns how far above its height in the last committed cut a lane is extended and acked. Recovery
 /// relies on this bound. It also keeps an epoch empty until its origin is committed.
-pub fn get_uncommitted_limit(config: &Config) -> u64 {
+pub fn get_uncommitted_limit(config: &Config) -> Height {
     4 * config.lane_window
 }
 
 impl Lane {
     /// Returns the parent of the owner's next batch, unless the lane has no room or the chain may
     /// lack a batch that the owner has signed.
-    pub fn get_batch_parent(&self, config: &Config) -> Option<LaneTip> {
+    pub fn get_batch_parent(&self, config: &Config) -> Option<Tip> {
         let limit = self.certified().height + config.lane_window / 2;
         let has_room = self.tip().height < limit.min(self.get_height_limit(config))
             && self.count_free_bytes(config) > 0;
         (has_room && self.may_ack_chain()).then(|| self.tip())
     }
 
-    fn get_height_limit(&self, config: &Config) -> LaneHeight {
+    fn get_height_limit(&self, config: &Config) -> Height {
         self.committed_height + get_uncommitted_limit(config)
     }
 
@@ -47,24 +44,22 @@ impl Lane {
         self.persist_restored_batches(writes);
         let (root, previous) = (self.certified(), self.own_ack);
         let last_height = self.tip().height.min(self.get_height_limit(config));
-        for height in root
-            .height
-            .max(previous.stored.height)
-            .iter_through(last_height)
-        {
-            let stored = self.store.get_chain_batch_mut(height);
+        for height in root.height.max(previous.stored.height) + 1..=last_height {
+            let stored = self
+                .store
+                .get_pending_mut(height)
+                .expect("the chain is in the store");
             if !self.pacing.try_charge_batch(&stored.batch) {
                 break;
             }
             stored.persist(writes);
             self.own_ack.stored = stored.batch.tip();
         }
-        for height in root
-            .height
-            .max(previous.verified_height)
-            .iter_through(self.own_ack.stored.height)
-        {
-            let stored = self.store.get_chain_batch_mut(height);
+        for height in root.height.max(previous.verified_height) + 1..=self.own_ack.stored.height {
+            let stored = self
+                .store
+                .get_pending_mut(height)
+                .expect("the chain is in the store");
             if stored.verification != Verification::Valid {
                 break;
             }
@@ -76,39 +71,29 @@ impl Lane {
     /// Returns the uncertified batches of the chain whose verification has not been started.
     ///
     /// A batch stays in the driver's queue even if it is certified or abandoned meanwhile, so the
-    /// lane's window does not bound that queue. The byte budget does. A backlog waits here instead,
-    /// where a certificate removes it.
+    /// lane's window does not bound that queue. The byte budget does.
     pub fn start_verification(&mut self, config: &Config) -> Vec<Arc<SignedBatch>> {
-        let verified_height = self.certified().height.max(self.own_ack.verified_height);
+        let first_height = self.certified().height.max(self.own_ack.verified_height) + 1;
         let mut batches = Vec::new();
-        for height in verified_height.iter_through(self.tip().height) {
-            if self.verifying_bytes >= config.lane_budget_bytes
-                || self.verifying_count >= MAX_VERIFYING_COUNT
-            {
+        for height in first_height..=self.tip().height {
+            if self.verifying_bytes >= config.lane_budget_bytes {
                 break;
             }
-            let stored = self.store.get_chain_batch_mut(height);
+            let stored = self
+                .store
+                .get_pending_mut(height)
+                .expect("the chain is in the store");
             if stored.verification == Verification::NotStarted {
                 stored.verification = Verification::Started;
                 self.verifying_bytes += stored.size_bytes();
-                self.verifying_count += stored.batch.requests().len();
                 batches.push(stored.batch.clone());
             }
         }
         batches
     }
 
-    /// Returns true if f+1 nodes have verified an uncertified batch whose check this node has not started.
-    pub fn is_behind_verifiers(&self, committee: &Committee) -> bool {
-        let height = self.find_verified_height(committee).min(self.tip().height);
-        height > self.certified().height.max(self.own_ack.verified_height)
-            && (self.store.get_pending(height))
-                .is_some_and(|it| it.verification == Verification::NotStarted)
-    }
-
     pub fn record_verification(&mut self, batch: &SignedBatch, is_valid: bool) {
         self.verifying_bytes = (self.verifying_bytes).saturating_sub(compute_batch_size(batch));
-        self.verifying_count = (self.verifying_count).saturating_sub(batch.requests().len());
         if is_valid
             && let Some(stored) = self.store.get_pending_mut(batch.height())
             && stored.batch.tip() == batch.tip()

@@ -7,7 +7,6 @@
 mod acks;
 mod attested;
 mod epoch;
-mod linked_chain;
 mod pacing;
 mod proof;
 mod restored_ack;
@@ -18,15 +17,12 @@ mod tests;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dimora_types::{
-    Ack, Committee, LaneHeight, LaneTip, Link, NodeId, SignedVoteVector, Tip, get_epoch_origin,
-};
+use dimora_types::{Ack, Committee, Height, NodeId, SignedStatement, Tip, get_epoch_origin};
 
 use crate::chain::Chain;
 use crate::config::Config;
 use crate::tally::{Tally, Vote};
 pub use acks::get_uncommitted_limit;
-use linked_chain::LinkedChain;
 pub use pacing::Load;
 use pacing::Pacing;
 use proof::Proof;
@@ -39,31 +35,27 @@ pub struct Lane {
     id: NodeId,
     pub store: BatchStore,
     /// Rooted at the highest tip known to be certified.
-    chain: Chain<LaneHeight>,
-    linked: LinkedChain,
-    /// On the chain of `linked`.
-    acks: Tally<LaneHeight>,
+    chain: Chain,
+    acks: Tally,
     /// By height, every certificate above `committed_height`, and always the highest one. That is
     /// below the root if a committed cut moved the root.
-    proofs: BTreeMap<LaneHeight, Proof>,
+    proofs: BTreeMap<Height, Proof>,
     /// The highest tip that this node has taken from its log or from f+1 replies.
-    attested_height: LaneHeight,
+    attested_height: Height,
     /// Unset while only the log or replies show that the root is certified.
     is_root_proven: bool,
     own_ack: Ack,
     /// Set from a start until the log is known to hold the acked batches.
     restored_ack: Option<RestoredAck>,
     /// After a loss of data, a height that no forgotten ack or batch of this node exceeds.
-    pub ack_floor: LaneHeight,
+    pub ack_floor: Height,
     /// The lane's height in the highest cut that the master is known to have committed.
-    committed_height: LaneHeight,
+    committed_height: Height,
     /// The lane's height in the next block, whose batches are exempt from the byte budget.
-    next_block_height: LaneHeight,
+    next_block_height: Height,
     pub pacing: Pacing,
     /// The size of the batches whose signatures the driver has yet to answer for.
     verifying_bytes: usize,
-    /// The number of those signatures.
-    verifying_count: usize,
 }
 
 impl Lane {
@@ -75,38 +67,31 @@ impl Lane {
         )
     }
 
-    pub fn new(id: NodeId, node_count: usize, delivered: LaneTip, own_ack: Ack) -> Self {
+    pub fn new(id: NodeId, node_count: usize, delivered: Tip, own_ack: Ack) -> Self {
         Self {
             id,
             store: BatchStore::new(delivered),
             chain: Chain::new(delivered),
-            linked: LinkedChain::new(delivered),
             acks: Tally::new(node_count),
             proofs: BTreeMap::new(),
             own_ack,
             restored_ack: None,
             attested_height: delivered.height,
             is_root_proven: delivered == Tip::GENESIS,
-            ack_floor: LaneHeight(0),
+            ack_floor: 0,
             committed_height: delivered.height,
-            next_block_height: LaneHeight(0),
+            next_block_height: 0,
             pacing: Pacing::default(),
             verifying_bytes: 0,
-            verifying_count: 0,
         }
     }
 
-    pub fn certified(&self) -> LaneTip {
+    pub fn certified(&self) -> Tip {
         self.chain.root()
     }
 
-    pub fn tip(&self) -> LaneTip {
+    pub fn tip(&self) -> Tip {
         self.chain.tip()
-    }
-
-    /// Returns true if `tip` is the highest certified one, or a known descendant.
-    pub fn contains_tip(&self, tip: LaneTip) -> bool {
-        self.chain.contains(tip)
     }
 
     pub fn own_ack(&self) -> Ack {
@@ -114,7 +99,7 @@ impl Lane {
     }
 
     /// Returns the certified batch at `height`, if its digest is known.
-    pub fn find_certified_tip(&self, height: LaneHeight) -> Option<LaneTip> {
+    pub fn find_certified_tip(&self, height: Height) -> Option<Tip> {
         let delivered = self
             .store
             .get(height)
@@ -125,7 +110,7 @@ impl Lane {
     }
 
     /// Returns true if a cut may name `tip`. A delivered height no longer affects any block.
-    pub fn is_certified(&self, tip: LaneTip) -> bool {
+    pub fn is_certified(&self, tip: Tip) -> bool {
         tip.height <= self.store.delivered().height
             || self.store.get_certified_tip(tip.height) == Some(tip)
     }
@@ -150,7 +135,7 @@ impl Lane {
     }
 
     /// Ignores the batches above `height`. They may have arrived first, and wait for the one there.
-    fn is_below_budget(&self, height: LaneHeight, config: &Config) -> bool {
+    fn is_below_budget(&self, height: Height, config: &Config) -> bool {
         let load: Load = self.store.list_pending(height).collect();
         load.bytes < 2 * config.lane_budget_bytes
     }
@@ -174,17 +159,10 @@ impl Lane {
         while let Some(batch) = self.store.get(self.tip().height + 1)
             && self.chain.append(batch.link(), batch.digest())
         {}
-        self.linked.extend_chain(&self.chain);
-        self.acks.resolve_pending(self.linked.chain());
+        self.acks.resolve_pending(&self.chain);
     }
 
-    /// Takes the owner's link of a batch that may still be on its way.
-    pub fn insert_link(&mut self, link: Link<LaneHeight>, config: &Config) {
-        self.linked.insert_link(link, config.lane_window);
-        self.extend_chain();
-    }
-
-    pub fn mark_certified(&mut self, tip: LaneTip) {
+    pub fn mark_certified(&mut self, tip: Tip) {
         self.confirm_root(tip);
         if tip.height > self.certified().height {
             self.abandon_fork(tip);
@@ -192,7 +170,7 @@ impl Lane {
         self.record_tip(tip);
     }
 
-    fn record_tip(&mut self, tip: LaneTip) {
+    fn record_tip(&mut self, tip: Tip) {
         self.store.mark_certified(tip, None);
         if tip.height > self.certified().height {
             self.chain.advance_root(tip);
@@ -203,7 +181,7 @@ impl Lane {
     }
 
     /// Notes that a committed master proposal names `tip`.
-    pub fn mark_committed(&mut self, tip: LaneTip) {
+    pub fn mark_committed(&mut self, tip: Tip) {
         self.committed_height = self.committed_height.max(tip.height);
         self.prune_proofs();
         self.mark_certified(tip);
@@ -212,13 +190,13 @@ impl Lane {
     /// If this node has acked a branch that conflicts with `certified`, that branch can never be
     /// certified, so the node is free to ack the other one at once. Otherwise it would be
     /// missing from the lane's quorums until the certified branch had overtaken its ack.
-    fn abandon_fork(&mut self, certified: LaneTip) {
+    fn abandon_fork(&mut self, certified: Tip) {
         let acked = self.own_ack.stored;
         if acked.height > certified.height
             && self.chain.contains(acked)
             && !self.chain.contains(certified)
         {
-            for height in certified.height.iter_through(self.tip().height) {
+            for height in certified.height + 1..=self.tip().height {
                 self.store.remove(height);
             }
             self.own_ack = Ack {
@@ -230,7 +208,7 @@ impl Lane {
 
     /// Notes that the next block ends at `tip`, and returns the first ancestor of `tip` that is
     /// delivered or missing. The origin of a new epoch follows any delivered tip.
-    pub fn prepare_delivery(&mut self, tip: LaneTip) -> LaneTip {
+    pub fn prepare_delivery(&mut self, tip: Tip) -> Tip {
         self.next_block_height = tip.height;
         if tip.is_epoch_origin() && tip.height > self.store.delivered().height {
             return self.store.delivered();
@@ -240,36 +218,19 @@ impl Lane {
         end
     }
 
-    pub fn record_ack(&mut self, vote_vector: &Arc<SignedVoteVector>) {
+    pub fn record_ack(&mut self, statement: &Arc<SignedStatement>) {
         self.acks.record(
-            vote_vector.acks[self.id.index()].stored,
-            vote_vector,
-            self.linked.chain(),
+            statement.acks[self.id.index()].stored,
+            statement,
+            &self.chain,
         );
     }
 
     /// The greatest height that 2f+1 nodes have stored, verified or not.
-    pub fn find_stored_height(&self, committee: &Committee) -> LaneHeight {
+    pub fn find_stored_height(&self, committee: &Committee) -> Height {
         self.acks
-            .find_height(self.linked.chain(), committee.quorum(), |vote| {
-                vote.tip.height
-            })
-            .unwrap_or(LaneHeight(0))
-    }
-
-    /// The greatest height that f+1 nodes have stored and verified.
-    pub fn find_verified_height(&self, committee: &Committee) -> LaneHeight {
-        self.acks
-            .find_height(self.linked.chain(), committee.weak_quorum(), |vote| {
-                self.get_verified_height(vote)
-            })
-            .unwrap_or(LaneHeight(0))
-    }
-
-    fn get_verified_height(&self, vote: &Vote<LaneHeight>) -> LaneHeight {
-        vote.vote_vector.acks[self.id.index()]
-            .verified_height
-            .min(vote.tip.height)
+            .find_height(&self.chain, committee.quorum(), |vote| vote.tip.height)
+            .unwrap_or(0)
     }
 
     /// Certifies as far as the recorded acks allow, and returns whether the certified tip moved.
@@ -281,22 +242,29 @@ impl Lane {
         if stored_height <= self.certified().height {
             return false;
         }
-        let height = stored_height.min(self.find_verified_height(committee));
+        let get_verified_height = |vote: &Vote| {
+            vote.statement.acks[self.id.index()]
+                .verified_height
+                .min(vote.tip.height)
+        };
+        let verified_height =
+            self.acks
+                .find_height(&self.chain, committee.weak_quorum(), get_verified_height);
+        let height = stored_height.min(verified_height.unwrap_or(0));
         let Some(tip) = self
-            .linked
-            .chain()
+            .chain
             .get_tip(height)
             .filter(|tip| *tip != self.certified())
         else {
             return false;
         };
-        let is_verifier = |vote: &Vote<LaneHeight>| self.get_verified_height(vote) >= height;
-        let (vote_vectors, links) =
+        let is_verifier = |vote: &Vote| get_verified_height(vote) >= height;
+        let (statements, links) =
             self.acks
-                .collect_support(self.linked.chain(), height, committee.quorum(), is_verifier);
+                .collect_support(&self.chain, height, committee.quorum(), is_verifier);
         self.record_proof(Proof {
             tip,
-            vote_vectors,
+            statements,
             links,
         });
         self.mark_certified(tip);
@@ -306,10 +274,7 @@ impl Lane {
     /// Returns the height up to which this node holds every batch, and the highest certified batch
     /// that it lacks in the first epoch with a gap, if any. `committed_tips` ascend. Only they
     /// identify the batches that blocks take from an epoch that has ended.
-    pub fn find_gap(
-        &self,
-        committed_tips: impl Iterator<Item = LaneTip>,
-    ) -> (LaneHeight, Option<LaneTip>) {
+    pub fn find_gap(&self, committed_tips: impl Iterator<Item = Tip>) -> (Height, Option<Tip>) {
         let mut tips = committed_tips.chain([self.certified()]).peekable();
         while let Some(tip) = tips.next() {
             let origin = get_epoch_origin(tip.height);

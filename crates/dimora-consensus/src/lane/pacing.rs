@@ -5,13 +5,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{LaneHeight, SignedBatch};
+use dimora_types::{Height, SignedBatch};
 
 use super::Lane;
 use super::store::compute_batch_size;
-use crate::execution_share::CompletionCounter;
 use crate::lane_rate::RateAccount;
-use crate::timers::CONTROL_PERIOD;
+
+/// A certified batch counts as held by the master between one and two of these later.
+const HOLD_INTERVAL: Duration = Duration::from_millis(500);
 
 /// For the rate limit, a batch has at least one operation per this many bytes.
 const MAX_OPERATION_BYTES: usize = 256;
@@ -49,32 +50,26 @@ pub struct Pacing {
     /// The load as last measured, and that of the batches acked since.
     outstanding: Load,
     pub limit: Load,
-    pub completions: CompletionCounter,
     pub rate_account: RateAccount,
     /// The certified heights at the last two samples, oldest first.
-    sampled_heights: [LaneHeight; 2],
+    sampled_heights: [Height; 2],
     sampled_at: Duration,
 }
 
 impl Pacing {
     /// A batch passes if the lane is below all limits, so that no size of batch is blocked for good.
     pub(super) fn try_charge_batch(&mut self, batch: &Arc<SignedBatch>) -> bool {
-        let load: Load = [batch].into_iter().collect();
-        let operation_count =
-            (batch.payload_bytes() / MAX_OPERATION_BYTES).max(load.operation_count);
         let has_room = self.outstanding.bytes < self.limit.bytes
             && self.outstanding.operation_count < self.limit.operation_count
-            && self.rate_account.try_charge_operations(operation_count);
+            && self.rate_account.has_credit();
         if has_room {
+            let load: Load = [batch].into_iter().collect();
             self.outstanding = self.outstanding.add_load(load);
+            let operation_count =
+                (batch.payload_bytes() / MAX_OPERATION_BYTES).max(load.operation_count);
+            self.rate_account.charge_operations(operation_count);
         }
         has_room
-    }
-
-    /// Notes that the oldest delivered block has been executed.
-    pub fn record_execution(&mut self) {
-        let load = (self.unexecuted.pop_front()).expect("only a delivered block is executed");
-        self.completions.record_execution(load.operation_count);
     }
 
     pub fn count_unexecuted_bytes(&self) -> usize {
@@ -83,11 +78,11 @@ impl Pacing {
 }
 
 impl Lane {
-    /// Counts the operations that have waited for the master's commit for one to two periods. If they used
+    /// Counts the operations that have waited for the master's commit for `HOLD_INTERVAL`. If they used
     /// up the share, later requests would get no certificate, and would wait for the next primary too.
     pub fn measure_held_operations(&mut self, uptime: Duration) -> usize {
         let (certified_height, pacing) = (self.certified().height, &mut self.pacing);
-        if uptime >= pacing.sampled_at + CONTROL_PERIOD {
+        if uptime >= pacing.sampled_at + HOLD_INTERVAL {
             pacing.sampled_heights = [pacing.sampled_heights[1], certified_height];
             pacing.sampled_at = uptime;
         }

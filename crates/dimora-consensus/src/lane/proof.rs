@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    Committee, CutCertificate, LaneHeight, LaneProof, LaneTip, Link, MAX_LINK_COUNT,
-    MAX_PEER_MESSAGE_BYTES, NodeId, SignedVoteVector,
+    Committee, CutCertificate, Height, LaneProof, Link, MAX_LINK_COUNT, MAX_PEER_MESSAGE_BYTES,
+    NodeId, SignedStatement, Tip,
 };
 
 use super::Lane;
@@ -22,30 +22,30 @@ const TARGET_CERTIFICATE_BYTES: usize = MAX_PEER_MESSAGE_BYTES / 2;
 
 #[derive(Debug)]
 pub struct Proof {
-    pub tip: LaneTip,
-    pub vote_vectors: Vec<Arc<SignedVoteVector>>,
+    pub tip: Tip,
+    pub statements: Vec<Arc<SignedStatement>>,
     /// The links above `tip`.
-    pub links: Vec<Link<LaneHeight>>,
+    pub links: Vec<Link>,
 }
 
 impl Lane {
     /// Returns the height of the highest certificate, or 0 if it needs a key that has been revoked.
-    pub fn get_proven_height(&self, committee: &Committee) -> LaneHeight {
-        let is_valid = |proof: &&Proof| proof.vote_vectors.iter().all(|it| it.verify(committee));
-        self.get_highest_proof(LaneHeight(0))
+    pub fn get_proven_height(&self, committee: &Committee) -> Height {
+        let is_valid = |proof: &&Proof| proof.statements.iter().all(|it| it.verify(committee));
+        self.get_highest_proof(0)
             .filter(is_valid)
-            .map_or(LaneHeight(0), |proof| proof.tip.height)
+            .map_or(0, |proof| proof.tip.height)
     }
 
     /// Returns true if `tip` is certified, and the committed cut or this node can show that to a peer.
-    pub fn can_prove(&self, tip: LaneTip) -> bool {
+    pub fn can_prove(&self, tip: Tip) -> bool {
         self.is_certified(tip)
             && (tip.height <= self.committed_height || self.find_proof(tip.height).is_some())
     }
 
     /// Returns the lowest certificate that one message can link to `height`.
-    fn find_proof(&self, height: LaneHeight) -> Option<&Proof> {
-        let last_height = height.saturating_add(MAX_ANCESTOR_COUNT as u64);
+    fn find_proof(&self, height: Height) -> Option<&Proof> {
+        let last_height = height.saturating_add(MAX_ANCESTOR_COUNT as Height);
         let (_, proof) = self.proofs.range(height..=last_height).next()?;
         Some(proof)
     }
@@ -75,29 +75,12 @@ impl Lane {
     }
 
     /// Returns the highest certificate if it is above `height`.
-    fn get_highest_proof(&self, height: LaneHeight) -> Option<&Proof> {
+    fn get_highest_proof(&self, height: Height) -> Option<&Proof> {
         (self.proofs.values().next_back()).filter(|proof| proof.tip.height > height)
     }
 
-    /// Proves the ancestors of `tip` above `height` to a peer that can prove `tip`, and so needs no acks.
-    pub fn build_ancestor_certificate(
-        &self,
-        tip: LaneTip,
-        height: LaneHeight,
-    ) -> Arc<CutCertificate> {
-        Arc::new(CutCertificate {
-            vote_vectors: Vec::new(),
-            lanes: vec![LaneProof {
-                lane: self.id,
-                tip,
-                vote_vector_indices: Vec::new(),
-                links: self.collect_ancestor_links(tip, height),
-            }],
-        })
-    }
-
     /// Returns the links that identify the ancestors of `tip` above `height`, in ascending order.
-    fn collect_ancestor_links(&self, tip: LaneTip, height: LaneHeight) -> Vec<Link<LaneHeight>> {
+    fn collect_ancestor_links(&self, tip: Tip, height: Height) -> Vec<Link> {
         let ancestors = std::iter::successors(self.store.find_link(tip), |link| {
             self.store.find_link(link.parent)
         });
@@ -111,7 +94,7 @@ impl Lane {
 }
 
 /// Proves each lane whose certificate is above its entry in `above_heights`.
-pub fn build_cut_certificate(lanes: &[Lane], above_heights: &[LaneHeight]) -> Arc<CutCertificate> {
+pub fn build_cut_certificate(lanes: &[Lane], above_heights: &[Height]) -> Arc<CutCertificate> {
     let pairs = lanes.iter().zip(above_heights);
     combine_proofs(
         pairs.filter_map(|(lane, &height)| Some((lane, height, lane.get_highest_proof(height)?))),
@@ -122,16 +105,16 @@ pub fn build_cut_certificate(lanes: &[Lane], above_heights: &[LaneHeight]) -> Ar
 /// them all. They come last, because the peer's budget may admit only the first messages.
 pub fn build_tip_certificates(
     lanes: &[Lane],
-    tips: &[(NodeId, LaneHeight)],
+    tips: &[(NodeId, Height)],
 ) -> Vec<Arc<CutCertificate>> {
-    let mut above_heights = vec![LaneHeight::MAX; lanes.len()];
+    let mut above_heights = vec![Height::MAX; lanes.len()];
     let tips = tips.iter().filter(|(lane, _)| lane.index() < lanes.len());
     for (lane, height) in tips.clone() {
         let above_height = &mut above_heights[lane.index()];
         *above_height = height.saturating_sub(1).min(*above_height);
     }
     let highest = build_cut_certificate(lanes, &above_heights);
-    let is_linked = |lane: NodeId, height: LaneHeight| {
+    let is_linked = |lane: NodeId, height: Height| {
         let mut proofs = highest.lanes.iter().filter(|proof| proof.lane == lane);
         proofs.any(|proof| {
             let lowest = proof.links.first().map_or(proof.tip, |link| link.parent);
@@ -152,7 +135,7 @@ pub fn build_tip_certificates(
 
 /// Each proof comes with its lane, and with the height above which its ancestors are named.
 fn combine_proofs<'a>(
-    proofs: impl IntoIterator<Item = (&'a Lane, LaneHeight, &'a Proof)>,
+    proofs: impl IntoIterator<Item = (&'a Lane, Height, &'a Proof)>,
 ) -> Arc<CutCertificate> {
     let mut certificate = CutCertificate::default();
     let mut size_bytes = 0;
@@ -160,29 +143,25 @@ fn combine_proofs<'a>(
         if size_bytes > TARGET_CERTIFICATE_BYTES {
             break;
         }
-        let mut add_vote_vector = |vote_vector: &Arc<SignedVoteVector>| {
-            let vote_vectors = &mut certificate.vote_vectors;
-            let index = vote_vectors
+        let mut add_statement = |statement: &Arc<SignedStatement>| {
+            let statements = &mut certificate.statements;
+            let index = statements
                 .iter()
-                .position(|other| Arc::ptr_eq(other, vote_vector));
+                .position(|other| Arc::ptr_eq(other, statement));
             index.unwrap_or_else(|| {
-                size_bytes += borsh::object_length(vote_vector).unwrap_or(0);
-                vote_vectors.push(vote_vector.clone());
-                vote_vectors.len() - 1
+                size_bytes += borsh::object_length(statement).unwrap_or(0);
+                statements.push(statement.clone());
+                statements.len() - 1
             }) as u16
         };
-        let vote_vector_indices = proof
-            .vote_vectors
-            .iter()
-            .map(&mut add_vote_vector)
-            .collect();
+        let statement_indices = proof.statements.iter().map(&mut add_statement).collect();
         let mut links = lane.collect_ancestor_links(proof.tip, height);
         links.extend(&proof.links);
         size_bytes += size_of_val(links.as_slice());
         certificate.lanes.push(LaneProof {
             lane: lane.id,
             tip: proof.tip,
-            vote_vector_indices,
+            statement_indices,
             links,
         });
     }
@@ -216,7 +195,7 @@ pub fn adopt_cut_certificate(
             }
             lane.record_proof(Proof {
                 tip: proof.tip,
-                vote_vectors: certificate.get_vote_vectors(proof).unwrap_or_default(),
+                statements: certificate.get_statements(proof).unwrap_or_default(),
                 links,
             });
             lane.mark_certified(proof.tip);

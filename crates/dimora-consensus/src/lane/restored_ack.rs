@@ -6,14 +6,14 @@
 
 use std::sync::Arc;
 
-use dimora_types::{Ack, LaneTip, SignedBatch};
+use dimora_types::{Ack, SignedBatch, Tip};
 
 use super::Lane;
 
 #[derive(Clone, Copy, Debug)]
 pub struct RestoredAck {
-    stored: LaneTip,
-    /// The ack in the last vote vector whose group commit was whole.
+    stored: Tip,
+    /// The ack in the last statement whose group commit was whole.
     shown: Ack,
 }
 
@@ -24,7 +24,7 @@ impl Lane {
         self.restored_ack = (!stored.is_epoch_origin()).then_some(RestoredAck { stored, shown });
     }
 
-    /// Returns the ack for this node's next vote vector.
+    /// Returns the ack for this node's next statement.
     pub fn get_shown_ack(&self) -> Ack {
         (self.restored_ack)
             .filter(|restored| restored.stored == self.own_ack.stored)
@@ -36,8 +36,9 @@ impl Lane {
         let acked = self.own_ack.stored;
         let restored = self.restored_ack.take_if(|_| self.chain.contains(acked));
         if restored.is_some() {
-            for height in self.certified().height.iter_through(acked.height) {
-                self.store.get_chain_batch_mut(height).persist(writes);
+            for height in self.certified().height + 1..=acked.height {
+                let stored = self.store.get_pending_mut(height);
+                stored.expect("the chain is in the store").persist(writes);
             }
         }
     }

@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use dimora_types::{Digest, LaneHeight, LaneTip, Link, SignedBatch};
+use dimora_types::{Digest, Height, Link, SignedBatch, Tip};
 
 /// Charged for each batch on top of its requests, so that empty batches are bounded too.
 const BATCH_OVERHEAD_BYTES: usize = 512;
 
 /// Certified digests are kept this far above the next block and below the newest certified tip.
 /// A node that is hours behind thus holds no digests for the time between.
-const KEPT_DIGEST_COUNT: u64 = 4096;
+const KEPT_DIGEST_COUNT: Height = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verification {
@@ -62,19 +62,17 @@ impl StoredBatch {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct BatchStore {
     /// The lane's tip in the last block.
-    delivered: LaneTip,
+    delivered: Tip,
     /// Batches above `delivered`.
-    pending: BTreeMap<LaneHeight, StoredBatch>,
+    pending: BTreeMap<Height, StoredBatch>,
     pending_bytes: usize,
-    /// The parent of each pending batch whose parent is not pending, by the height of that batch.
-    chain_ends: BTreeMap<LaneHeight, LaneTip>,
     /// Batches of recent blocks, for peers that are slightly behind.
-    recent: BTreeMap<LaneHeight, Arc<SignedBatch>>,
+    recent: BTreeMap<Height, Arc<SignedBatch>>,
     /// Certified digests above `delivered`, with their links where a certificate supplied them.
-    certified: BTreeMap<LaneHeight, (Digest, Option<Link<LaneHeight>>)>,
+    certified: BTreeMap<Height, (Digest, Option<Link>)>,
     abandoned: Vec<Arc<SignedBatch>>,
 }
 
@@ -87,14 +85,18 @@ impl BatchStore {
         )
     }
 
-    pub fn new(delivered: LaneTip) -> Self {
+    pub fn new(delivered: Tip) -> Self {
         Self {
             delivered,
-            ..Self::default()
+            pending: BTreeMap::new(),
+            pending_bytes: 0,
+            recent: BTreeMap::new(),
+            certified: BTreeMap::new(),
+            abandoned: Vec::new(),
         }
     }
 
-    pub fn delivered(&self) -> LaneTip {
+    pub fn delivered(&self) -> Tip {
         self.delivered
     }
 
@@ -103,49 +105,35 @@ impl BatchStore {
     }
 
     /// Returns the undelivered batches up to `height`.
-    pub fn list_pending(&self, height: LaneHeight) -> impl Iterator<Item = &Arc<SignedBatch>> {
+    pub fn list_pending(&self, height: Height) -> impl Iterator<Item = &Arc<SignedBatch>> {
         self.pending
             .range(..=height)
             .map(|(_, stored)| &stored.batch)
     }
 
-    pub fn get(&self, height: LaneHeight) -> Option<&Arc<SignedBatch>> {
+    pub fn get(&self, height: Height) -> Option<&Arc<SignedBatch>> {
         self.pending
             .get(&height)
             .map(|stored| &stored.batch)
             .or_else(|| self.recent.get(&height))
     }
 
-    pub fn find(&self, tip: LaneTip) -> Option<&Arc<SignedBatch>> {
+    pub fn find(&self, tip: Tip) -> Option<&Arc<SignedBatch>> {
         self.get(tip.height)
             .filter(|batch| batch.digest() == tip.digest)
     }
 
-    pub fn get_pending(&self, height: LaneHeight) -> Option<&StoredBatch> {
-        self.pending.get(&height)
-    }
-
-    pub fn get_pending_mut(&mut self, height: LaneHeight) -> Option<&mut StoredBatch> {
+    pub fn get_pending_mut(&mut self, height: Height) -> Option<&mut StoredBatch> {
         self.pending.get_mut(&height)
     }
 
-    /// `height` must be on the lane's chain, above its root.
-    pub(super) fn get_chain_batch_mut(&mut self, height: LaneHeight) -> &mut StoredBatch {
-        (self.get_pending_mut(height)).expect("the chain is in the store")
-    }
-
-    pub fn get_certified_tip(&self, height: LaneHeight) -> Option<LaneTip> {
+    pub fn get_certified_tip(&self, height: Height) -> Option<Tip> {
         self.certified
             .get(&height)
-            .map(|&(digest, _)| LaneTip { height, digest })
+            .map(|&(digest, _)| Tip { height, digest })
     }
 
-    pub fn find_certified_tip_above(&self, height: LaneHeight) -> Option<LaneTip> {
-        let (height, _) = self.certified.range(height.saturating_add(1)..).next()?;
-        self.get_certified_tip(*height)
-    }
-
-    pub fn find_link(&self, tip: LaneTip) -> Option<Link<LaneHeight>> {
+    pub fn find_link(&self, tip: Tip) -> Option<Link> {
         let supplied = self
             .certified
             .get(&tip.height)
@@ -161,7 +149,6 @@ impl BatchStore {
         self.remove(tip.height);
         self.pending_bytes += stored.size_bytes;
         self.pending.insert(tip.height, stored);
-        self.update_chain_ends(tip.height);
         if self.get_certified_tip(tip.height) == Some(tip) {
             self.mark_certified(parent, None);
         }
@@ -169,7 +156,7 @@ impl BatchStore {
 
     /// Drops the highest batches in `heights` that this node has not acked, until at most
     /// `limit_bytes` are pending.
-    pub fn evict_batches(&mut self, heights: Range<LaneHeight>, limit_bytes: usize) {
+    pub fn evict_batches(&mut self, heights: Range<Height>, limit_bytes: usize) {
         while self.pending_bytes > limit_bytes
             && !heights.is_empty()
             && let Some((&height, _)) = self
@@ -181,30 +168,14 @@ impl BatchStore {
         }
     }
 
-    pub(super) fn remove(&mut self, height: LaneHeight) -> Option<StoredBatch> {
-        let stored = self.pending.remove(&height)?;
-        self.pending_bytes -= stored.size_bytes;
-        self.update_chain_ends(height);
-        Some(stored)
-    }
-
-    fn is_pending(&self, tip: LaneTip) -> bool {
-        (self.pending.get(&tip.height)).is_some_and(|stored| stored.batch.digest() == tip.digest)
-    }
-
-    /// Call it after the batch at `changed_height` has been stored or removed.
-    fn update_chain_ends(&mut self, changed_height: LaneHeight) {
-        for height in [changed_height, changed_height.saturating_add(1)] {
-            let parent = self.pending.get(&height).map(|it| it.batch.parent());
-            match parent.filter(|parent| !self.is_pending(*parent)) {
-                Some(parent) => self.chain_ends.insert(height, parent),
-                None => self.chain_ends.remove(&height),
-            };
-        }
+    pub(super) fn remove(&mut self, height: Height) -> Option<StoredBatch> {
+        self.pending
+            .remove(&height)
+            .inspect(|stored| self.pending_bytes -= stored.size_bytes)
     }
 
     /// Marks `tip`, whose link is `link` if known, and each ancestor that can be identified.
-    pub fn mark_certified(&mut self, mut tip: LaneTip, mut link: Option<Link<LaneHeight>>) {
+    pub fn mark_certified(&mut self, mut tip: Tip, mut link: Option<Link>) {
         while tip.height > self.delivered.height {
             if link.is_none() && self.certified.contains_key(&tip.height) {
                 return;
@@ -221,11 +192,11 @@ impl BatchStore {
     }
 
     /// Drops the digests that are far from both the next block and the newest certified tip.
-    pub fn prune_digests(&mut self, next_block_height: LaneHeight, certified_height: LaneHeight) {
+    pub fn prune_digests(&mut self, next_block_height: Height, certified_height: Height) {
         let start = next_block_height.max(self.delivered.height) + KEPT_DIGEST_COUNT;
         let end = certified_height.saturating_sub(KEPT_DIGEST_COUNT);
         // The heights of two epochs are far apart, however few digests lie between them.
-        if start < end && self.certified.len() as u64 > 2 * KEPT_DIGEST_COUNT {
+        if start < end && self.certified.len() as Height > 2 * KEPT_DIGEST_COUNT {
             self.certified
                 .extract_if(start..end, |_, _| true)
                 .for_each(drop);
@@ -233,13 +204,9 @@ impl BatchStore {
     }
 
     /// Returns the greatest height up to which every batch is certified and in memory.
-    pub fn find_complete_height(&self) -> LaneHeight {
+    pub fn find_complete_height(&self) -> Height {
         let pairs = self.certified.keys().zip(self.pending.keys());
-        let heights = self
-            .delivered
-            .height
-            .iter_through(LaneHeight::MAX)
-            .zip(pairs);
+        let heights = (self.delivered.height + 1..).zip(pairs);
         let complete = heights.take_while(|(height, pair)| *pair == (height, height));
         complete
             .last()
@@ -247,30 +214,27 @@ impl BatchStore {
     }
 
     /// Follows the parents from `tip`, and returns the first that is delivered or not in memory.
-    pub fn find_chain_end(&self, tip: LaneTip) -> LaneTip {
-        match self.chain_ends.range(..=tip.height).next_back() {
-            Some((_, end)) if self.is_pending(tip) => *end,
-            _ => tip,
+    pub fn find_chain_end(&self, mut tip: Tip) -> Tip {
+        while tip.height > self.delivered.height
+            && let Some(batch) = self.find(tip)
+        {
+            tip = batch.parent();
         }
+        tip
     }
 
     /// Moves the delivered tip to `tip`, whose ancestors must all be in memory, and returns the
     /// batches passed. Those not yet written are added to `writes`.
     pub fn deliver(
         &mut self,
-        tip: LaneTip,
+        tip: Tip,
         writes: &mut Vec<Arc<SignedBatch>>,
     ) -> Vec<Arc<SignedBatch>> {
-        assert!(
-            tip.height >= self.delivered.height,
-            "height {} is below the delivered tip",
-            tip.height
-        );
         let mut batches = Vec::new();
         if tip.is_epoch_origin() && tip != self.delivered {
             self.abandon_epoch(tip);
         }
-        for height in self.delivered.height.iter_through(tip.height) {
+        for height in self.delivered.height + 1..=tip.height {
             let mut stored = self
                 .remove(height)
                 .expect("the caller has found the whole chain");
@@ -283,10 +247,9 @@ impl BatchStore {
         batches
     }
 
-    fn abandon_epoch(&mut self, next_origin: LaneTip) {
-        while let Some((&height, _)) = self.pending.range(..=next_origin.height).next()
-            && let Some(stored) = self.remove(height)
-        {
+    fn abandon_epoch(&mut self, next_origin: Tip) {
+        for (height, stored) in self.pending.extract_if(..=next_origin.height, |_, _| true) {
+            self.pending_bytes -= stored.size_bytes;
             if stored.verification == Verification::Valid || self.certified.contains_key(&height) {
                 self.abandoned.push(stored.batch);
             }
@@ -302,7 +265,7 @@ impl BatchStore {
     }
 
     /// Forgets the delivered batches up to `height`.
-    pub fn drop_recent(&mut self, height: LaneHeight) {
+    pub fn drop_recent(&mut self, height: Height) {
         while let Some(entry) = self
             .recent
             .first_entry()

@@ -1,4 +1,4 @@
-use dimora_types::{Batch, Digest, LaneHeight, LaneTip, SecretKey, Signed, Timestamp, Tip};
+use dimora_types::{Batch, Digest, SecretKey, Signed, Timestamp};
 
 use super::*;
 
@@ -12,7 +12,7 @@ fn build_next_batch(lane: &Lane) -> StoredBatch {
 }
 
 /// Adds a batch, certifies its parent, and returns the height that the node then acks.
-fn extend_lane(lane: &mut Lane, config: &Config) -> LaneHeight {
+fn extend_lane(lane: &mut Lane, config: &Config) -> Height {
     lane.mark_certified(lane.tip());
     lane.insert(build_next_batch(lane), config);
     lane.advance_ack(config, &mut Vec::new());
@@ -36,32 +36,32 @@ fn acks_stay_within_the_limit_above_the_committed_cut() {
     let acked_height = (0..limit + 10)
         .map(|_| extend_lane(&mut lane, &config))
         .last();
-    assert_eq!(acked_height, Some(LaneHeight(limit)));
+    assert_eq!(acked_height, Some(limit));
     lane.mark_committed(lane.certified());
-    assert_eq!(extend_lane(&mut lane, &config), LaneHeight(limit + 11));
+    assert_eq!(extend_lane(&mut lane, &config), limit + 11);
 }
 
 #[test]
 fn acks_wait_while_the_outstanding_bytes_reach_the_limit() {
     let (mut lane, config) = (create_lane(), Config::default());
-    assert_eq!(extend_lane(&mut lane, &config), LaneHeight(1));
+    assert_eq!(extend_lane(&mut lane, &config), 1);
     lane.pacing.limit.bytes = 2 * lane.measure_outstanding_load().bytes;
-    assert_eq!(extend_lane(&mut lane, &config), LaneHeight(2));
-    assert_eq!(extend_lane(&mut lane, &config), LaneHeight(2));
+    assert_eq!(extend_lane(&mut lane, &config), 2);
+    assert_eq!(extend_lane(&mut lane, &config), 2);
     lane.store.deliver(lane.certified(), &mut Vec::new());
     lane.pacing.unexecuted.push_back(lane.pacing.limit);
     lane.measure_outstanding_load();
-    assert_eq!(extend_lane(&mut lane, &config), LaneHeight(2));
+    assert_eq!(extend_lane(&mut lane, &config), 2);
     lane.pacing.unexecuted.pop_front();
     lane.store.deliver(lane.certified(), &mut Vec::new());
     lane.measure_outstanding_load();
-    assert_eq!(extend_lane(&mut lane, &config), LaneHeight(5));
+    assert_eq!(extend_lane(&mut lane, &config), 5);
 }
 
-fn record_bare_proof(lane: &mut Lane, tip: LaneTip) {
+fn record_bare_proof(lane: &mut Lane, tip: Tip) {
     lane.record_proof(Proof {
         tip,
-        vote_vectors: Vec::new(),
+        statements: Vec::new(),
         links: Vec::new(),
     });
     lane.mark_certified(tip);
@@ -71,8 +71,8 @@ fn record_bare_proof(lane: &mut Lane, tip: LaneTip) {
 #[test]
 fn tip_below_an_unlinked_certificate_is_proven_until_it_is_committed() {
     let mut lane = create_lane();
-    let [low, high] = [3, 9].map(|height| LaneTip {
-        height: LaneHeight(height),
+    let [low, high] = [3, 9].map(|height| Tip {
+        height,
         digest: Digest([height as u8; 32]),
     });
     record_bare_proof(&mut lane, high);
@@ -80,13 +80,12 @@ fn tip_below_an_unlinked_certificate_is_proven_until_it_is_committed() {
     record_bare_proof(&mut lane, low);
     assert!(lane.can_prove(low));
     let list_proven_tips = |lane: &Lane| -> Vec<_> {
-        let certificates =
-            build_tip_certificates(std::slice::from_ref(lane), &[(OWNER, LaneHeight(3))]);
+        let certificates = build_tip_certificates(std::slice::from_ref(lane), &[(OWNER, 3)]);
         certificates.iter().map(|it| it.lanes[0].tip).collect()
     };
     assert_eq!(list_proven_tips(&lane), [low, high]);
     lane.mark_committed(low);
-    assert_eq!(lane.proofs.keys().collect::<Vec<_>>(), [&LaneHeight(9)]);
+    assert_eq!(lane.proofs.keys().collect::<Vec<_>>(), [&9]);
 }
 
 #[test]
@@ -114,67 +113,6 @@ fn child_that_arrives_first_and_fills_the_lane_does_not_exclude_its_parent() {
     lane.insert(build_next_batch(&source), &config);
     assert!(lane.is_admissible(&parent, &config));
     lane.insert(parent, &config);
-    assert_eq!(lane.tip().height, LaneHeight(2));
+    assert_eq!(lane.tip().height, 2);
     assert!(!lane.is_admissible(&build_next_batch(&lane), &config));
-}
-
-#[test]
-fn node_that_has_acked_a_longer_fork_acks_the_certified_branch_at_once() {
-    let (mut lane, config) = (create_lane(), Config::default());
-    for _ in 0..3 {
-        lane.insert(build_next_batch(&lane), &config);
-    }
-    lane.advance_ack(&config, &mut Vec::new());
-    assert_eq!(lane.own_ack().stored.height, LaneHeight(3));
-    lane.mark_certified(Tip {
-        height: LaneHeight(1),
-        digest: Digest([1; 32]),
-    });
-    assert_eq!(extend_lane(&mut lane, &config), LaneHeight(2));
-    assert_eq!(lane.own_ack().stored, lane.tip());
-}
-
-/// Blocks that arrive with replies alone do not advance the committed cut, which prunes certificates.
-#[test]
-fn certificates_of_delivered_batches_are_bounded_without_a_commit() {
-    let (mut lane, config) = (create_lane(), Config::default());
-    for _ in 0..10 {
-        lane.insert(build_next_batch(&lane), &config);
-        let tip = lane.tip();
-        record_bare_proof(&mut lane, tip);
-        lane.store.deliver(tip, &mut Vec::new());
-        lane.limit_delivered_proofs(4);
-    }
-    assert_eq!(lane.count_entries().0, 4);
-}
-
-#[test]
-fn chain_end_equals_a_walk_through_the_parents_after_any_change() {
-    use rand::{RngExt, SeedableRng};
-
-    let (key, mut rng) = (
-        SecretKey::from_seed([1; 32]),
-        rand_chacha::ChaCha8Rng::seed_from_u64(1),
-    );
-    // Each batch extends one of the last two, which gives a tree with forks.
-    let (mut tips, mut batches) = (vec![Tip::GENESIS; 2], Vec::new());
-    for index in 0..30 {
-        let parent = tips[tips.len() - rng.random_range(1..=2)];
-        let batch = Batch::new(NodeId(index), parent, Timestamp::default(), Vec::new());
-        let batch = Arc::new(Signed::sign(batch, OWNER, &key, &Digest::default()));
-        tips.push(batch.tip());
-        batches.push(batch);
-    }
-    let mut store = BatchStore::new(Tip::GENESIS);
-    for _ in 0..2000 {
-        let batch = batches[rng.random_range(0..batches.len())].clone();
-        match rng.random_bool(0.8) {
-            true => store.insert(StoredBatch::new(batch, false, Verification::Valid)),
-            false => drop(store.remove(batch.height())),
-        }
-        for &tip in &tips {
-            let ancestors = std::iter::successors(Some(tip), |it| Some(store.find(*it)?.parent()));
-            assert_eq!(Some(store.find_chain_end(tip)), ancestors.last());
-        }
-    }
 }

@@ -3,38 +3,50 @@
 //! A backup's order is never executed, so a needless rotation costs nothing, and a node votes on its
 //! own measurement alone.
 
-use super::Replacement;
-use crate::agreement::Agreement;
-use crate::context::Context;
-use crate::peers::Peers;
-use crate::timers::{FAULT_TIMEOUT, RESPONSE_TIMEOUT};
+use std::time::Duration;
 
-impl Replacement {
-    pub(super) fn monitor_backups(
-        &mut self,
-        agreement: &mut Agreement,
-        peers: &Peers,
-        context: &mut Context,
-    ) {
-        let uptime = context.now.uptime;
-        let master_commit = agreement.master().committed();
-        let is_monitoring = context.has_quorum && !self.term.is_stalled && master_commit.is_some();
-        let heights = master_commit.map_or(Vec::new(), |it| it.proposal.cut.heights());
-        for id in context.committee.instances().skip(1) {
-            let backup = &agreement[id.index()];
-            let cut = backup.committed().map(|it| &it.proposal.cut);
-            let is_behind = |it: &Vec<_>| is_monitoring && cut.is_none_or(|cut| !cut.covers(it));
-            let lag = &mut self.backup_lags[id.index()];
-            lag.update_subject(heights.clone(), is_behind, uptime);
-            let primary = backup.primary();
-            let is_reachable = primary == context.node || peers[primary].is_voting(uptime);
-            let limit = if is_reachable {
-                FAULT_TIMEOUT
-            } else {
-                RESPONSE_TIMEOUT / 2
+use crate::replica::Replica;
+
+/// How far a backup may trail the master's commits.
+const LAG_LIMIT: Duration = Duration::from_secs(2);
+
+/// The same when its primary is not a responsive voter.
+const UNREACHABLE_LAG_LIMIT: Duration = Duration::from_millis(500);
+
+impl Replica {
+    pub(super) fn monitor_backups(&mut self) {
+        let uptime = self.now.uptime;
+        let master_cut = self
+            .master()
+            .committed()
+            .map(|certificate| &certificate.proposal.cut);
+        let is_judging = self.has_quorum() && !self.replacement.is_master_stalled;
+        let sample = master_cut.map(|cut| (cut.heights(), uptime));
+        for id in self.committee.instances().skip(1) {
+            let backup = &self.instances[id.index()];
+            let is_behind = |(heights, _): &(Vec<_>, _)| {
+                is_judging
+                    && backup
+                        .committed()
+                        .is_none_or(|c| !c.proposal.cut.covers(heights))
             };
-            if lag.find_overdue(limit, uptime).is_some() {
-                agreement.vote_for_view(id, backup.view().next_rotation(), context);
+            let lag = &mut self.replacement.backup_lags[id.index()];
+            *lag = lag
+                .take()
+                .filter(is_behind)
+                .or_else(|| sample.clone().filter(is_behind));
+            let primary = backup.primary();
+            let is_reachable = primary == self.node || self.peers[primary].is_voting(uptime);
+            let limit = if is_reachable {
+                LAG_LIMIT
+            } else {
+                UNREACHABLE_LAG_LIMIT
+            };
+            if lag
+                .as_ref()
+                .is_some_and(|(_, since)| uptime >= *since + limit)
+            {
+                self.vote_for_view(id, backup.view().next_rotation());
             }
         }
     }

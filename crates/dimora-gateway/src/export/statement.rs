@@ -4,14 +4,12 @@
 //! balance. Reservations and their releases change no balance and are left out.
 
 use dimora_types::{
-    AccountEntry, Balance, Bank, Currency, Direction, EntryKind, Timestamp, hash_value,
+    AccountEntry, Balance, Bank, Currency, Digest, Direction, EntryKind, Timestamp, hash_value,
 };
 
 use super::csv::{append_row, escape_formula};
-use super::transaction_details::add_entry_details;
-use super::xml::{XmlBuilder, format_compact_digest};
-use crate::entry::format_direction;
-use crate::session::ResolvedEntry;
+use super::xml::{XmlBuilder, format_compact_id};
+use crate::account::format_direction;
 use crate::time::format_time;
 
 const CSV_COLUMNS: [&str; 10] = [
@@ -40,22 +38,11 @@ pub struct StatementSummary {
     pub first_sequence: u64,
     /// `first_sequence - 1` if the statement has no entries.
     pub last_sequence: u64,
-
-    pub opening_time: Timestamp,
-    pub closing_time: Timestamp,
-    pub created_at: Timestamp,
-    pub page: PageSummary,
-}
-
-/// The part of a statement that one message holds.
-#[derive(Clone, Debug)]
-pub struct PageSummary {
-    pub number: u64,
-    pub is_last: bool,
     pub opening_balance: Balance,
     pub closing_balance: Balance,
     pub opening_time: Timestamp,
     pub closing_time: Timestamp,
+    pub created_at: Timestamp,
 }
 
 /// Builds a statement in chunks, so that a statement of any size can be streamed.
@@ -74,13 +61,12 @@ impl StatementBuilder {
         })
     }
 
-    pub fn add_entry(&mut self, resolved: &ResolvedEntry) {
-        let (entry, counterparty) = (&resolved.entry, resolved.counterparty.as_ref());
+    pub fn add_entry(&mut self, entry: &AccountEntry, counterparty: Option<&Bank>) {
         match &mut self.0 {
             _ if !entry.kind.is_booked() => {}
             Output::Csv(text) => add_csv_row(text, entry, counterparty),
             Output::Camt053(xml) => {
-                xml.add_element("Ntry", |xml| add_camt053_entry(xml, resolved));
+                xml.add_element("Ntry", |xml| add_camt053_entry(xml, entry, counterparty));
             }
         }
     }
@@ -133,20 +119,27 @@ fn derive_statement_id(summary: &StatementSummary) -> String {
     ))
 }
 
+/// An id is unique only among one payer's transfers. The owner's own transfers keep it, as in
+/// pacs.002, and every other entry gets a hash of its id and its origin.
+fn derive_clearing_reference(entry: &AccountEntry) -> String {
+    if (entry.kind, entry.direction) == (EntryKind::Transfer, Direction::Debit) {
+        return format_compact_id(entry.id);
+    }
+    let key = (entry.counterparty, entry.id);
+    format_compact_digest(hash_value("dimora/clearing-reference/1", &key))
+}
+
+fn format_compact_digest(digest: Digest) -> String {
+    hex::encode(&digest.0[..16])
+}
+
 fn start_camt053(summary: &StatementSummary) -> XmlBuilder {
     let StatementSummary {
-        owner,
-        currency,
-        page,
-        ..
+        owner, currency, ..
     } = summary;
     let mut xml = XmlBuilder::start_message("camt.053.001.08", "BkToCstmrStmt", summary.created_at);
     xml.open_element("Stmt");
     xml.add_id("Id", &derive_statement_id(summary));
-    xml.add_element("StmtPgntn", |xml| {
-        xml.add_text("PgNb", &page.number.to_string());
-        xml.add_text("LastPgInd", &page.is_last.to_string());
-    });
     xml.add_text("CreDtTm", &format_time(summary.created_at));
     xml.add_element("FrToDt", |xml| {
         xml.add_text("FrDtTm", &format_time(summary.opening_time));
@@ -163,20 +156,13 @@ fn start_camt053(summary: &StatementSummary) -> XmlBuilder {
             );
         });
     });
-    // An interim balance keeps a reader from taking one page for the whole statement.
-    let opening_code = if page.number == 1 { "OPBD" } else { "ITBD" };
-    let closing_code = if page.is_last { "CLBD" } else { "ITBD" };
     for (code, balance, time) in [
-        (opening_code, page.opening_balance, page.opening_time),
-        (closing_code, page.closing_balance, page.closing_time),
+        ("OPBD", summary.opening_balance, summary.opening_time),
+        ("CLBD", summary.closing_balance, summary.closing_time),
     ] {
         xml.add_element("Bal", |xml| {
             xml.add_text("Tp/CdOrPrtry/Cd", code);
-            xml.add_amount(
-                "Amt",
-                &balance.magnitude().format(*currency),
-                currency.as_str(),
-            );
+            xml.add_amount(&balance.magnitude().format(*currency), currency.as_str());
             xml.add_text("CdtDbtInd", if balance.0 < 0 { "DBIT" } else { "CRDT" });
             xml.add_text("Dt/DtTm", &format_time(time));
         });
@@ -184,19 +170,14 @@ fn start_camt053(summary: &StatementSummary) -> XmlBuilder {
     xml
 }
 
-fn add_camt053_entry(xml: &mut XmlBuilder, resolved: &ResolvedEntry) {
-    let entry = &resolved.entry;
-    // A return belongs to the family of its original.
-    let (indicator, family) = match (entry.direction, entry.extras.return_of) {
-        (Direction::Debit, None) => ("DBIT", "ICDT"),
-        (Direction::Debit, Some(_)) => ("DBIT", "RCDT"),
-        (Direction::Credit, None) => ("CRDT", "RCDT"),
-        (Direction::Credit, Some(_)) => ("CRDT", "ICDT"),
+fn add_camt053_entry(xml: &mut XmlBuilder, entry: &AccountEntry, counterparty: Option<&Bank>) {
+    let (indicator, family, agent_path) = match entry.direction {
+        Direction::Debit => ("DBIT", "ICDT", "RltdAgts/InstdAgt"),
+        Direction::Credit => ("CRDT", "RCDT", "RltdAgts/InstgAgt"),
     };
     let time = format_time(entry.time);
     xml.add_text("NtryRef", &entry.sequence.to_string());
     xml.add_amount(
-        "Amt",
         &entry.amount.format(entry.currency),
         entry.currency.as_str(),
     );
@@ -210,14 +191,24 @@ fn add_camt053_entry(xml: &mut XmlBuilder, resolved: &ResolvedEntry) {
                 xml.add_text("Cd", "PMNT");
                 xml.add_element("Fmly", |xml| {
                     xml.add_text("Cd", family);
-                    xml.add_text(
-                        "SubFmlyCd",
-                        entry.extras.return_of.map_or("FICT", |_| "RRTN"),
-                    );
+                    xml.add_text("SubFmlyCd", "FICT");
                 });
             });
         }
         xml.add_text("Prtry/Cd", entry.kind.as_str());
     });
-    xml.add_element("NtryDtls", |xml| add_entry_details(xml, resolved));
+    xml.add_element("NtryDtls/TxDtls", |xml| {
+        xml.add_element("Refs", |xml| {
+            xml.add_uetr("UETR", entry.id);
+            xml.add_text("ClrSysRef", &derive_clearing_reference(entry));
+            xml.add_element("Prtry", |xml| {
+                xml.add_text("Tp", "TransferId");
+                xml.add_text("Ref", &format_compact_id(entry.id));
+            });
+        });
+        if let Some(bank) = counterparty {
+            xml.add_agent(agent_path, bank);
+        }
+        xml.add_text("RmtInf/Ustrd", entry.reference.as_str());
+    });
 }

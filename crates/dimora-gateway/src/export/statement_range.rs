@@ -1,9 +1,8 @@
 //! Reads a selected range of an account's verified history.
 
-use dimora_client::{Client, ClientError, DetailsError, StatementPage, StatementReader};
+use dimora_client::{Client, ClientError, StatementPage, StatementReader};
 use dimora_types::{AccountEntry, Balance, Currency, Refusal, Timestamp};
 
-use super::pagination::{MAX_PAGE_COUNT, PageCursor};
 use crate::time::format_time;
 
 /// The entries that meet all of the conditions. The default selects every entry.
@@ -23,16 +22,8 @@ pub enum StatementError {
     ReversedPeriod { from: Timestamp, to: Timestamp },
     #[error("`after` is {after}, and the last entry before `to` is {last_sequence}")]
     AfterBeyondPeriod { after: u64, last_sequence: u64 },
-    #[error(
-        "the statement has no page {0}; repeat the other parameters of its first page, or start again after a resumption"
-    )]
-    UnknownPage(PageCursor),
-    #[error("the statement has {0} pages, and the limit is {MAX_PAGE_COUNT}; raise the page size")]
-    TooManyPages(u64),
     #[error("cannot read the statement")]
     Client(#[from] ClientError),
-    #[error("cannot read the statement's details")]
-    Details(#[from] DetailsError),
 }
 
 /// Consecutive entries as of one block. `reader` is at the start of those not yet read.

@@ -22,7 +22,7 @@ const CSV_COLUMNS: [&str; 11] = [
 ];
 /// The length of the schema type `Max105Text`.
 const MAX_INFORMATION_CHARACTERS: usize = 105;
-const DUPLICATE_MESSAGE: &str = "this id was submitted before, and this submission moved no money";
+const DUPLICATE_MESSAGE: &str = "this id was submitted before, and this submission moved no money, even if its creditor differs";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReportFormat {
@@ -171,16 +171,6 @@ fn add_transaction_status(
             xml.add_text("Rsn/Cd", "DUPL");
             xml.add_text("AddtlInf", "duplicate");
             xml.add_text("AddtlInf", DUPLICATE_MESSAGE);
-        });
-    }
-    if report.has_undelivered_details {
-        xml.add_element("StsRsnInf", |xml| {
-            xml.add_text("Rsn/Cd", "NARR");
-            xml.add_text("AddtlInf", "details_not_delivered");
-            xml.add_text(
-                "AddtlInf",
-                "the payee has no details key, so it has received only the reference",
-            );
         });
     }
     xml.add_text("ClrSysRef", &format_compact_id(instruction.id));

@@ -1,6 +1,6 @@
 //! Builds an ISO 20022 document in chunks. All text is escaped and cut to its schema length.
 
-use dimora_types::{Bank, Digest, Timestamp, TransferId};
+use dimora_types::{Bank, Timestamp, TransferId};
 use quick_xml::escape::escape;
 use uuid::{Uuid, Variant, Version};
 
@@ -81,10 +81,8 @@ impl XmlBuilder {
         }
     }
 
-    pub fn add_amount(&mut self, name: &str, amount: &str, currency: &str) {
-        self.add_line(&[
-            "<", name, " Ccy=\"", currency, "\">", amount, "</", name, ">",
-        ]);
+    pub fn add_amount(&mut self, amount: &str, currency: &str) {
+        self.add_line(&["<Amt Ccy=\"", currency, "\">", amount, "</Amt>"]);
     }
 
     pub fn add_agent(&mut self, path: &'static str, bank: &Bank) {
@@ -127,8 +125,4 @@ impl XmlBuilder {
 /// Returns the 32 hexadecimal digits of `id`, which fit a `Max35Text` and still parse as a UUID.
 pub fn format_compact_id(id: TransferId) -> String {
     Uuid::from_bytes(id.0).simple().to_string()
-}
-
-pub fn format_compact_digest(digest: Digest) -> String {
-    hex::encode(&digest.0[..16])
 }

@@ -1,26 +1,21 @@
 //! Balances and statements.
 
-use std::num::NonZeroU32;
-
+use axum::Json;
 use axum::extract::State;
-use axum::http::{Uri, Version, header};
-use axum::response::{AppendHeaders, IntoResponse, Response};
-use axum::{Extension, Json};
-use dimora_client::DetailsError;
+use axum::http::Version;
+use axum::response::{IntoResponse, Response};
+use dimora_client::ClientError;
 use dimora_types::{Currency, MAX_PAGE_ENTRY_COUNT, ReceiptFile};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::access::Access;
 use super::error::ApiError;
-use super::extract::{Path, Query, parse_optional, parse_optional_time};
+use super::extract::{Path, Query, parse_optional_time};
 use super::response::{CSV_CONTENT_TYPE, ReceiptOption, XML_CONTENT_TYPE};
 use super::state::SharedGateway;
 use super::stream::build_streamed_response;
 use crate::account::{Account, AccountList, StatementPage};
-use crate::export::{
-    DEFAULT_PAGE_SIZE, EntrySelection, PageCursor, PageRequest, StatementExport, StatementFormat,
-};
+use crate::export::{EntrySelection, StatementExport, StatementFormat};
 
 const DEFAULT_PAGE_ENTRY_COUNT: usize = 100;
 
@@ -58,12 +53,7 @@ pub struct StatementOptions {
     /// The size of a JSON page; default 100.
     #[param(minimum = 1, maximum = 1000)]
     limit: Option<usize>,
-    /// The most entries in a camt.053 page; default 50,000.
-    #[param(value_type = Option<u32>, minimum = 1)]
-    page_size: Option<NonZeroU32>,
-    /// A later camt.053 page, as the `Link` header of the previous one names it.
-    page: Option<String>,
-    /// `json` and `camt053` return one page. `csv` returns every selected entry.
+    /// `json` returns one page. `csv` and `camt053` return every selected entry.
     #[serde(default)]
     #[param(inline)]
     format: Format,
@@ -81,7 +71,7 @@ pub async fn get_accounts(
     Ok(Json(AccountsResponse {
         accounts: list.accounts,
         is_suspended: list.is_suspended,
-        height: list.answer.height().0,
+        height: list.answer.height(),
         receipt: option.select_receipt(Some(&list.answer)),
     }))
 }
@@ -92,8 +82,7 @@ pub async fn get_accounts(
 /// streamed, and the connection is aborted if it cannot be completed.
 #[utoipa::path(get, path = "/v1/accounts/{currency}/statement",
     params(("currency" = String, Path, pattern = "^[A-Z]{3}$", example = "EUR"), StatementOptions),
-    responses((status = 200, description = "Entries, oldest first",
-        headers(("Link" = Option<String>, description = "The next camt.053 page, with `rel=\"next\"`")), content(
+    responses((status = 200, description = "Entries, oldest first", content(
         (StatementPage = "application/json"), (String = "text/csv"), (String = "application/xml"),
     )))
 )]
@@ -101,9 +90,7 @@ pub async fn get_statement(
     State(gateway): SharedGateway,
     Path(currency): Path<Currency>,
     Query(options): Query<StatementOptions>,
-    Extension(access): Extension<Access>,
     version: Version,
-    uri: Uri,
 ) -> Result<Response, ApiError> {
     let selection = EntrySelection {
         after: options.after,
@@ -115,40 +102,18 @@ pub async fn get_statement(
         let cause = format!("expected 1 to {MAX_PAGE_ENTRY_COUNT}, found {limit}");
         return Err(ApiError::from_field("limit", cause));
     }
-    if (options.page.is_some() || options.page_size.is_some())
-        && !matches!(options.format, Format::Camt053)
-    {
-        return Err(ApiError::from_invalid(
-            "`page` and `page_size` need `format=camt053`",
-        ));
-    }
-    let page = PageRequest {
-        size: options.page_size.unwrap_or(DEFAULT_PAGE_SIZE),
-        cursor: parse_optional("page", options.page.as_deref())?,
-    };
     let (format, content_type) = match options.format {
         Format::Csv => (StatementFormat::Csv, CSV_CONTENT_TYPE),
         Format::Camt053 => (StatementFormat::Camt053, XML_CONTENT_TYPE),
         Format::Json => {
-            let page = StatementPage::read(&gateway.session, currency, selection, limit).await?;
+            let page = StatementPage::read(&gateway.banks, currency, selection, limit).await?;
             return Ok(Json(page).into_response());
         }
     };
-    let permit = gateway.acquire_stream_permit(access)?;
-    let export = StatementExport::open(&gateway.session, currency, selection, format, page).await?;
-    let link = export
-        .next_page
-        .map(|cursor| (header::LINK, format_next_link(&uri, cursor)));
+    let permit = gateway.streams.acquire_permits(1)?;
+    let export = StatementExport::open(&gateway.banks, currency, selection, format).await?;
     let chunks = futures::stream::try_unfold((export, permit), |mut state| async {
-        Ok::<_, DetailsError>(state.0.read_text().await?.map(|text| (text, state)))
+        Ok::<_, ClientError>(state.0.read_text().await?.map(|text| (text, state)))
     });
-    let response = build_streamed_response(version, content_type, chunks).await?;
-    Ok((AppendHeaders(link), response).into_response())
-}
-
-/// The link has only a query, so it also holds behind a proxy that changes the path.
-fn format_next_link(uri: &Uri, cursor: PageCursor) -> String {
-    let parameters = uri.query().unwrap_or_default().split('&');
-    let parameters: Vec<_> = parameters.filter(|it| !it.starts_with("page=")).collect();
-    format!("<?{}&page={cursor}>; rel=\"next\"", parameters.join("&"))
+    build_streamed_response(version, content_type, chunks).await
 }

@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use dimora_client::{Payment, spawn_grouping_task};
+use dimora_client::Client;
+use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, Transfer, count_fitting_transfers};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::report::{TransferReport, send_and_report};
-use crate::session::BankSession;
 
 /// See `journal/gateway-batching.md`.
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
@@ -19,7 +19,7 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 pub type TimedReport = (TransferReport, Duration);
 
 struct QueuedTransfer {
-    payment: Payment,
+    transfer: Transfer,
     sender: oneshot::Sender<TimedReport>,
     /// Bounds the queue. It is held until the answer, even if the caller disconnects.
     _permit: OwnedSemaphorePermit,
@@ -28,25 +28,23 @@ struct QueuedTransfer {
 pub struct Batcher(mpsc::UnboundedSender<QueuedTransfer>);
 
 impl Batcher {
-    pub fn start(session: BankSession) -> Self {
-        Self(spawn_grouping_task(
-            BATCH_INTERVAL,
-            |queued: &QueuedTransfer| queued.payment.transfer(),
-            move |batch| send_batch(session.clone(), batch),
-        ))
+    pub fn start(client: Client) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(run_batcher(client, receiver));
+        Self(sender)
     }
 
-    /// `payment` must not be linked, because its neighbours in the request are unrelated.
+    /// `transfer` must not be linked, because its neighbours in the request are unrelated.
     pub async fn send_transfer(
         &self,
-        payment: Payment,
+        transfer: Transfer,
         permit: OwnedSemaphorePermit,
     ) -> TimedReport {
-        let id = payment.transfer().id;
+        let id = transfer.id;
         let (sender, receiver) = oneshot::channel();
         // If the queue is closed, `sender` is dropped and `receiver` fails.
         let _ = self.0.send(QueuedTransfer {
-            payment,
+            transfer,
             sender,
             _permit: permit,
         });
@@ -59,10 +57,30 @@ impl Batcher {
     }
 }
 
-async fn send_batch(session: BankSession, batch: Vec<QueuedTransfer>) {
-    let payments = batch.iter().map(|queued| queued.payment.clone()).collect();
+async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<QueuedTransfer>) {
+    let mut batch: Vec<QueuedTransfer> = Vec::new();
+    // Unlike a sleep, an interval does not round each wait up to a second timer tick.
+    let mut interval = tokio::time::interval(BATCH_INTERVAL);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    while queue
+        .recv_many(&mut batch, MAX_REQUEST_TRANSFER_COUNT)
+        .await
+        > 0
+    {
+        while !batch.is_empty() {
+            let count = count_fitting_transfers(batch.iter().map(|queued| &queued.transfer));
+            let rest = batch.split_off(count);
+            tokio::spawn(send_batch(client.clone(), batch));
+            batch = rest;
+        }
+        interval.tick().await;
+    }
+}
+
+async fn send_batch(client: Client, batch: Vec<QueuedTransfer>) {
+    let transfers = batch.iter().map(|queued| queued.transfer.clone()).collect();
     let start = Instant::now();
-    let (reports, _) = send_and_report(&session, payments).await;
+    let (reports, _) = send_and_report(&client, transfers).await;
     let ledger_time = start.elapsed();
     for (queued, report) in batch.into_iter().zip(reports) {
         // The caller may have disconnected.

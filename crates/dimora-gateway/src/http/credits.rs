@@ -2,24 +2,21 @@
 
 use std::time::Duration;
 
-use axum::Extension;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
-use dimora_client::{Cursor, DetailsError};
-use dimora_types::{Direction, EntryKind};
+use dimora_client::{ClientError, Credit, CreditFeed, Cursor};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::IntoParams;
 
-use super::access::Access;
 use super::error::ApiError;
 use super::extract::{Query, parse_optional};
 use super::state::SharedGateway;
-use crate::entry::Entry;
-use crate::feed::EntryFeed;
+use crate::account::Entry;
+use crate::banks::BankResolver;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -30,24 +27,21 @@ pub struct FeedOptions {
     /// `start` (the default), `now`, or the id of the last event that was processed.
     #[param(example = "EUR:12")]
     cursor: Option<String>,
-    /// Also sends the entries in which the bank is the payer.
-    #[serde(default)]
-    #[param(required = false)]
-    debits: bool,
 }
 
 struct EventSource {
-    feed: EntryFeed,
-    /// Whether the last error allows a retry.
-    can_retry: Option<bool>,
+    banks: BankResolver,
+    feed: CreditFeed,
+    /// A credit that has left the feed but whose event could not be built yet.
+    unsent_credit: Option<Credit>,
+    last_error: Option<ClientError>,
     _permit: OwnedSemaphorePermit,
 }
 
 /// Follow incoming credits
 ///
 /// After `ready`, each `credit` event holds an `Entry` that has increased the balance. The events
-/// `reservation` and `release` hold the entries of incoming two-phase transfers. With `debits`, outgoing
-/// ones are `debit`, `debit_reservation` and `debit_release`. `unavailable`
+/// `reservation` and `release` hold the entries of incoming two-phase transfers. `unavailable`
 /// reports that the gateway is retrying, and `failure` ends the stream; both hold an `ApiError`.
 #[utoipa::path(get, path = "/v1/credits",
     params(FeedOptions, ("Last-Event-ID" = Option<String>, Header, nullable = false, description = "Overrides `cursor`")),
@@ -56,10 +50,9 @@ struct EventSource {
 pub async fn watch_credits(
     State(gateway): SharedGateway,
     Query(options): Query<FeedOptions>,
-    Extension(access): Extension<Access>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
-    let permit = gateway.acquire_stream_permit(access)?;
+    let permit = gateway.streams.acquire_permits(1)?;
     let header = headers
         .get("last-event-id")
         .map(|value| String::from_utf8_lossy(value.as_bytes()));
@@ -73,16 +66,18 @@ pub async fn watch_credits(
         .id(cursor.to_string())
         .data("{}");
     let source = EventSource {
-        feed: EntryFeed::new(&gateway.session, cursor, options.debits),
-        can_retry: None,
+        banks: gateway.banks.clone(),
+        feed: gateway.client().watch_credits(cursor),
+        unsent_credit: None,
+        last_error: None,
         _permit: permit,
     };
     let events = stream::unfold(source, |mut source| async {
         source.read_event().await.map(|event| (event, source))
     });
-    let shutdown = gateway.session.shutdown.clone();
+    let mut shutdown = gateway.shutdown.clone();
     let events = stream::iter([Ok(ready)]).chain(events);
-    let events = events.take_until(shutdown.cancelled_owned());
+    let events = events.take_until(async move { shutdown.changed().await });
     // Without this header nginx holds events back until its buffer is full.
     let headers = [("x-accel-buffering", "no")];
     Ok((headers, Sse::new(events).keep_alive(KeepAlive::default())))
@@ -90,36 +85,45 @@ pub async fn watch_credits(
 
 impl EventSource {
     async fn read_event(&mut self) -> Option<Result<Event, axum::Error>> {
-        match self.can_retry.take() {
-            Some(true) => tokio::time::sleep(RETRY_DELAY).await,
-            Some(false) => return None,
+        match self.last_error.take() {
+            Some(error) if error.is_retryable() => tokio::time::sleep(RETRY_DELAY).await,
+            Some(_) => return None,
             None => {}
         }
-        Some(match self.feed.read_entry().await {
-            Ok((resolved, cursor)) => {
-                let name = name_event(resolved.entry.direction, resolved.entry.kind);
-                let event = Event::default().event(name).id(cursor.to_string());
-                event.json_data(Entry::from(resolved))
+        Some(match self.read_credit().await {
+            Ok((credit, entry)) => {
+                let kind = credit.entry.kind;
+                let name = if kind.is_booked() {
+                    "credit"
+                } else {
+                    kind.as_str()
+                };
+                Event::default()
+                    .event(name)
+                    .id(credit.cursor.to_string())
+                    .json_data(entry)
             }
             Err(error) => {
-                let can_retry = matches!(&error, DetailsError::Client(it) if it.is_retryable());
-                self.can_retry = Some(can_retry);
-                let name = if can_retry { "unavailable" } else { "failure" };
+                let name = if error.is_retryable() {
+                    "unavailable"
+                } else {
+                    "failure"
+                };
+                self.last_error = Some(error.clone());
                 Event::default()
                     .event(name)
                     .json_data(ApiError::from(error))
             }
         })
     }
-}
 
-fn name_event(direction: Direction, kind: EntryKind) -> &'static str {
-    match (direction, kind) {
-        (Direction::Credit, EntryKind::Reservation) => "reservation",
-        (Direction::Credit, EntryKind::Release) => "release",
-        (Direction::Credit, _) => "credit",
-        (Direction::Debit, EntryKind::Reservation) => "debit_reservation",
-        (Direction::Debit, EntryKind::Release) => "debit_release",
-        (Direction::Debit, _) => "debit",
+    async fn read_credit(&mut self) -> Result<(Credit, Entry), ClientError> {
+        let credit = match self.unsent_credit.take() {
+            Some(credit) => credit,
+            None => self.feed.read_credit().await?,
+        };
+        let entry = Entry::build(&credit.entry, &self.banks).await;
+        let entry = entry.inspect_err(|_| self.unsent_credit = Some(credit.clone()))?;
+        Ok((credit, entry))
     }
 }

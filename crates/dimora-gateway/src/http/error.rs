@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::rejection::BytesRejection;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use dimora_client::{ClientError, ClientErrorKind, DetailsError};
+use dimora_client::{ClientError, ClientErrorKind};
 use dimora_types::Refusal;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -64,9 +64,7 @@ impl ApiError {
 impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
         let status = match error {
-            ClientError::CursorRolledBack { .. }
-            | ClientError::UnknownEra(_)
-            | ClientError::CursorBeyondEnd { .. } => StatusCode::BAD_REQUEST,
+            ClientError::CursorBeyondEnd { .. } => StatusCode::BAD_REQUEST,
             ClientError::Refused(Refusal::Pruned) | ClientError::PeriodPruned { .. } => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
@@ -74,23 +72,6 @@ impl From<ClientError> for ApiError {
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self::new(status, error.reason(), error)
-    }
-}
-
-impl From<DetailsError> for ApiError {
-    fn from(error: DetailsError) -> Self {
-        match error {
-            DetailsError::Client(error) => error.into(),
-            DetailsError::TooLarge(_) => Self::from_field("details", error),
-            DetailsError::PayeeHasNoKey(_) => Self::new(
-                StatusCode::BAD_REQUEST,
-                "payee_has_no_details_key",
-                format_args!("payee: {error}"),
-            ),
-            DetailsError::SecretFile { .. } | DetailsError::SecretMismatch { .. } => {
-                Self::new(StatusCode::SERVICE_UNAVAILABLE, "details_secret", error)
-            }
-        }
     }
 }
 
@@ -119,7 +100,6 @@ impl From<StatementError> for ApiError {
     fn from(error: StatementError) -> Self {
         match error {
             StatementError::Client(error) => error.into(),
-            StatementError::Details(error) => error.into(),
             _ => Self::from_invalid(error),
         }
     }
@@ -130,7 +110,6 @@ impl From<SubmissionError> for ApiError {
         match error {
             SubmissionError::File(error) => error.into(),
             SubmissionError::Lookup { source, .. } => source.into(),
-            SubmissionError::Details(error) => error.into(),
         }
     }
 }
@@ -146,7 +125,7 @@ impl IntoResponse for ApiError {
         let mut response = (self.status, Json(&self)).into_response();
         let (name, value) = match self.status {
             StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
-            StatusCode::TOO_MANY_REQUESTS => (header::RETRY_AFTER, super::response::RETRY_AFTER_S),
+            StatusCode::TOO_MANY_REQUESTS => (header::RETRY_AFTER, "1"),
             _ => return response,
         };
         response

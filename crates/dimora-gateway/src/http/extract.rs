@@ -2,7 +2,6 @@
 
 use std::fmt::Display;
 use std::str::FromStr;
-use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Request};
@@ -12,8 +11,6 @@ use serde::de::DeserializeOwned;
 
 use super::error::ApiError;
 use crate::time::parse_time;
-
-const MAX_WAIT_S: u64 = 60;
 
 /// A JSON body, whatever its declared content type.
 pub struct JsonBody<T>(pub T);
@@ -74,12 +71,4 @@ pub fn parse_optional_time(field: &str, text: Option<&str>) -> Result<Option<Tim
     text.map(parse_time)
         .transpose()
         .map_err(|cause| ApiError::from_field(field, cause))
-}
-
-pub fn check_wait_timeout(wait_s: Option<u64>) -> Result<Option<Duration>, ApiError> {
-    if let Some(wait_s) = wait_s.filter(|wait_s| *wait_s > MAX_WAIT_S) {
-        let cause = format!("expected at most {MAX_WAIT_S}, found {wait_s}");
-        return Err(ApiError::from_field("wait_s", cause));
-    }
-    Ok(wait_s.map(Duration::from_secs))
 }

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::error::ApiError;
-use super::extract::{Query, check_wait_timeout, parse_optional, parse_optional_time};
+use super::extract::{Query, parse_optional, parse_optional_time};
 use super::response::{CSV_CONTENT_TYPE, JSON_CONTENT_TYPE, XML_CONTENT_TYPE};
 use super::state::SharedGateway;
 use super::stream::build_streamed_response;
@@ -35,16 +35,13 @@ pub struct FileOptions {
     #[serde(default)]
     #[param(required = false)]
     allow_old_file: bool,
-    /// Comma-separated columns, labels above the header or envelope elements that cannot change a payment.
+    /// Comma-separated CSV columns that cannot change a payment.
     ignore_columns: Option<String>,
-    /// Waits up to this many seconds for the outcome of instant payments, which are otherwise `pending`.
-    #[param(maximum = 60)]
-    wait_s: Option<u64>,
 }
 
 /// Pay a file of transfers
 ///
-/// The body is pacs.008, pacs.009, pacs.004 or CSV, up to 64 MiB. It is checked completely before anything is
+/// The body is pacs.008, pacs.009 or CSV, up to 64 MiB. It is checked completely before anything is
 /// sent. The answer is pacs.002 for XML and CSV for CSV, or JSON with `Accept: application/json`.
 /// If the answer is incomplete or has an unknown status (`PDNG`), send the same file again.
 #[utoipa::path(post, path = "/v1/files", params(FileOptions),
@@ -75,8 +72,6 @@ pub async fn import_file(
             .collect(),
         created_at,
         allow_old_file: options.allow_old_file,
-        wait_timeout: check_wait_timeout(options.wait_s)?,
-        cluster: Some(gateway.client().cluster()),
     };
     let accept = request.headers().get(header::ACCEPT);
     let is_json =
@@ -94,7 +89,7 @@ pub async fn import_file(
         file.format().into()
     };
     let now = read_wall_clock();
-    let submission = Submission::prepare(&gateway.session, file, now).await?;
+    let submission = Submission::prepare(&gateway.banks, file, now).await?;
     let state = Some((submission, ReportBuilder::new(format, now), permit));
     let chunks = futures::stream::try_unfold(state, |state| async {
         let Some((mut submission, mut builder, permit)) = state else {

@@ -8,11 +8,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::error::ApiError;
-use super::extract::{Path, Query, check_wait_timeout};
+use super::extract::{Path, Query};
 use super::response::TransferResponse;
 use super::state::SharedGateway;
 use super::transfer_body::parse_id;
-use crate::outcome_wait::OutcomeWait;
 use crate::report::TransferReport;
 
 #[derive(Deserialize, IntoParams)]
@@ -24,9 +23,6 @@ pub struct LookupOptions {
     /// Includes the receipt of this read.
     #[serde(default)]
     receipt: bool,
-    /// While the transfer is `pending`, waits up to this many seconds for its outcome.
-    #[param(maximum = 60)]
-    wait_s: Option<u64>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -36,8 +32,6 @@ pub struct LookupResponse {
     payee: Option<String>,
     amount: Option<String>,
     currency: Option<String>,
-    /// The sum of the transfer's returns.
-    returned_amount: Option<String>,
 }
 
 /// Read a transfer's status
@@ -58,32 +52,28 @@ pub async fn get_transfer(
         Some(alias) => gateway.resolve_bank("payer", alias).await?,
         None => gateway.client().bank()?,
     };
-    let key = TransferKey { payer, id };
-    let wait = check_wait_timeout(options.wait_s)?
-        .map(|timeout| OutcomeWait::new(&gateway.session, key, timeout));
-    let mut answer = gateway.client().get_transfer(key).await?;
-    if let (Some(wait), Some(record)) = (wait, &mut answer.value) {
-        let result = record.to_result(false);
-        let outcome = wait.update_result(result).await;
-        (record.status, record.height) = (outcome.status, outcome.height);
-        if options.receipt && outcome != result {
-            answer = gateway.client().get_transfer(key).await?;
-        }
-    }
-    let not_found = TransferResult {
-        status: TransferStatus::Unknown(UnknownReason::NotFound),
-        height: Default::default(),
-        is_duplicate: false,
-    };
-    let (status_code, result) = match answer.value {
-        Some(record) => (StatusCode::OK, record.to_result(false)),
-        None => (StatusCode::NOT_FOUND, not_found),
+    let answer = gateway
+        .client()
+        .get_transfer(TransferKey { payer, id })
+        .await?;
+    let (status_code, status, height) = match answer.value {
+        Some(record) => (StatusCode::OK, record.status, record.height),
+        None => (
+            StatusCode::NOT_FOUND,
+            TransferStatus::Unknown(UnknownReason::NotFound),
+            0,
+        ),
     };
     let details = answer.value.map(|record| record.details);
     let payee = match details {
         // A transfer that was rejected as `unknown_payee` has no bank to name.
         Some(details) => gateway.client().get_bank(details.payee).await?,
         None => None,
+    };
+    let result = TransferResult {
+        status,
+        height,
+        is_duplicate: false,
     };
     let response = LookupResponse {
         transfer: TransferResponse {
@@ -93,8 +83,6 @@ pub async fn get_transfer(
         payee: payee.map(|bank| bank.name.to_string()),
         amount: details.map(|details| details.amount.format(details.currency)),
         currency: details.map(|details| details.currency.to_string()),
-        returned_amount: (answer.value)
-            .map(|record| record.returned.format(record.details.currency)),
     };
     Ok((status_code, Json(response)))
 }

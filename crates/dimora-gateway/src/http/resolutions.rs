@@ -5,7 +5,7 @@ use std::time::Instant;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use dimora_types::{Decision, RejectReason, TransferKey};
+use dimora_types::{Decision, TransferKey};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
@@ -32,8 +32,6 @@ pub struct ResolutionBody {
     #[schema(min_length = 1, example = "INV-1001")]
     id: String,
     decision: DecisionBody,
-    /// With `reject`, an ISO 20022 reason code such as `AC04`, which the payer gets as `iso_reason`.
-    reason: Option<String>,
 }
 
 /// Accept or reject an incoming two-phase transfer
@@ -43,7 +41,6 @@ pub struct ResolutionBody {
     (status = 200, description = "`settled` after `accept`, or `rejected` after `reject`", body = TransferResponse),
     (status = 403, description = "`unknown`: the nodes refuse this key or cluster file; remove the cause, then send it again", body = TransferResponse),
     (status = 409, description = "The transfer has another status, or was not found", body = TransferResponse),
-    (status = 500, description = "`unknown`: the signer failed; remove the cause, then send it again", body = TransferResponse),
     (status = 504, description = "`unknown`: no receipt yet, so send it again", body = TransferResponse),
 ))]
 pub async fn resolve_transfer(
@@ -56,21 +53,9 @@ pub async fn resolve_transfer(
         payer: gateway.resolve_bank("payer", &body.payer).await?,
         id,
     };
-    let reason = body
-        .reason
-        .as_deref()
-        .map(RejectReason::from_payee_code)
-        .transpose();
-    let reason = reason.map_err(|cause| ApiError::from_field("reason", cause))?;
-    let (decision, expected_status) = match (body.decision, reason) {
-        (DecisionBody::Accept, None) => (Decision::Accept, Status::Settled),
-        (DecisionBody::Accept, Some(_)) => {
-            return Err(ApiError::from_field("reason", "an acceptance has none"));
-        }
-        (DecisionBody::Reject, reason) => (
-            reason.map_or(Decision::Reject, Decision::RejectFor),
-            Status::Rejected,
-        ),
+    let (decision, expected_status) = match body.decision {
+        DecisionBody::Accept => (Decision::Accept, Status::Settled),
+        DecisionBody::Reject => (Decision::Reject, Status::Rejected),
     };
     let start = Instant::now();
     let answer = gateway.client().resolve_transfer(key, decision).await;
@@ -81,7 +66,7 @@ pub async fn resolve_transfer(
     let status = match &answer {
         Ok(_) if report.status == expected_status => StatusCode::OK,
         Ok(_) => StatusCode::CONFLICT,
-        Err(error) => get_failure_status(error.kind(), &report),
+        Err(error) => get_failure_status(error.kind()),
     };
     let receipt = option.select_receipt(answer.as_ref().ok());
     Ok(build_timed_response(

@@ -6,24 +6,18 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
-use dimora_client::DetailsError;
+use dimora_client::Client;
 use hyper::server::conn::http1;
-use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
 use rustix::net::sockopt::set_tcp_user_timeout;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
-use tokio_rustls::TlsAcceptor;
-use tokio_util::either::Either;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::{Semaphore, watch};
 
-use super::access::Tokens;
-use super::access_log::AccessLog;
 use super::routes::build_router;
 use super::state::Gateway;
-use crate::session::BankSession;
+use super::token::Token;
 
 /// Further connections are closed at once. In the listen backlog they would wait for
 /// `IDLE_TIMEOUT` behind idle ones.
@@ -35,15 +29,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// frees the permits of its request.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 * 1024;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const KEY_RETRY_DELAY: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-pub struct ServerOptions {
-    pub tokens: Tokens,
-    pub tls: Option<TlsAcceptor>,
-    pub access_log: Option<AccessLog>,
-}
 
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() {
@@ -62,18 +48,18 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 /// to finish.
 pub async fn serve(
     listener: TcpListener,
-    session: BankSession,
-    options: ServerOptions,
+    client: Client,
+    token: Token,
     shutdown: impl Future<Output = ()>,
 ) {
-    let drain_timeout = session.client().timeout() + Duration::from_secs(1);
-    let key_task = tokio::spawn(prepare_keys(session.clone()));
-    let session_shutdown = session.shutdown.clone();
-    let router = build_router(Arc::new(Gateway::new(
-        session,
-        options.tokens,
-        options.access_log,
-    )));
+    let drain_timeout = client.timeout() + Duration::from_secs(1);
+    let (shutdown_sender, shutdown_receiver) = watch::channel(());
+    let router = build_router(Arc::new(Gateway::new(client, token, shutdown_receiver)));
+    let mut builder = http1::Builder::new();
+    builder
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT);
+    builder.max_buf_size(MAX_CONNECTION_BUFFER_BYTES);
     let connections = GracefulShutdown::new();
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     let mut shutdown = pin!(shutdown);
@@ -84,12 +70,9 @@ pub async fn serve(
         };
         match (accepted, permits.clone().try_acquire_owned()) {
             (Ok((stream, _)), Ok(permit)) => {
-                let connection = serve_connection(
-                    stream,
-                    options.tls.clone(),
-                    router.clone(),
-                    connections.watcher(),
-                );
+                let service = TowerToHyperService::new(router.clone());
+                let connection = builder.serve_connection(TokioIo::new(stream), service);
+                let connection = connections.watch(connection);
                 tokio::spawn(async move {
                     if let Err(error) = connection.await {
                         tracing::debug!(%error, "connection failed");
@@ -109,9 +92,7 @@ pub async fn serve(
             }
         }
     }
-    key_task.abort();
-    drop(listener);
-    session_shutdown.cancel();
+    drop((listener, shutdown_sender));
     if tokio::time::timeout(drain_timeout, connections.shutdown())
         .await
         .is_err()
@@ -120,51 +101,5 @@ pub async fn serve(
             ?drain_timeout,
             "closing connections whose requests have not finished"
         );
-    }
-}
-
-async fn serve_connection(
-    stream: TcpStream,
-    tls: Option<TlsAcceptor>,
-    router: Router,
-    watcher: Watcher,
-) -> io::Result<()> {
-    let peer = stream.peer_addr()?;
-    let stream = match tls {
-        Some(tls) => Either::Left(Box::new(
-            tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await??,
-        )),
-        None => Either::Right(stream),
-    };
-    let router = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
-        request.extensions_mut().insert(peer);
-        router.call(request)
-    });
-    let connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT)
-        .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), service);
-    watcher.watch(connection).await.map_err(io::Error::other)
-}
-
-/// Gives the bank its details key, and reads the other banks', so that no payment waits for one.
-async fn prepare_keys(session: BankSession) {
-    let cluster = session.client().cluster();
-    let banks: Vec<_> = cluster
-        .directory()
-        .banks()
-        .iter()
-        .map(|bank| bank.id)
-        .collect();
-    loop {
-        match session.keyring.prepare_keys(&banks).await {
-            Ok(()) => return,
-            Err(DetailsError::Client(error)) if error.is_retryable() => {
-                tokio::time::sleep(KEY_RETRY_DELAY).await
-            }
-            Err(error) => return tracing::warn!(%error, "customer details cannot be sent or read"),
-        }
     }
 }

@@ -1,4 +1,4 @@
-//! A bearer token, and its file.
+//! The bearer token that authorizes a caller to spend the bank's money.
 
 use std::fs::OpenOptions;
 use std::io::{self, Write};
@@ -9,7 +9,6 @@ use subtle::ConstantTimeEq;
 
 const MIN_TOKEN_LENGTH: usize = 32;
 
-#[derive(PartialEq)]
 pub struct Token(String);
 
 #[derive(Debug, thiserror::Error)]

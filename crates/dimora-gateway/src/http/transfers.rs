@@ -5,34 +5,16 @@ use std::time::Instant;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use dimora_client::Payment;
-use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, ReceiptFile, TransferKey, count_fitting_transfers};
-use futures::{StreamExt as _, TryStreamExt as _};
+use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, ReceiptFile, count_fitting_transfers};
 use serde::{Deserialize, Serialize};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::ToSchema;
 
 use super::error::ApiError;
-use super::extract::{JsonBody, Query, check_wait_timeout};
+use super::extract::{JsonBody, Query};
 use super::response::{ReceiptOption, TransferResponse, build_timed_response, get_failure_status};
 use super::state::SharedGateway;
 use super::transfer_body::TransferBody;
-use crate::outcome_wait::OutcomeWait;
 use crate::report::{Status, StatusCounts, TransferReport, send_and_report};
-
-/// Each seal of customer details occupies one blocking thread.
-const MAX_CONCURRENT_SEAL_COUNT: usize = 16;
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-pub struct SendOptions {
-    /// Includes the receipt, which `dimora verify receipt` checks offline.
-    #[serde(default)]
-    receipt: bool,
-    /// While the transfer is `pending`, waits up to this many seconds for its outcome.
-    #[param(maximum = 60)]
-    wait_s: Option<u64>,
-}
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -55,51 +37,34 @@ pub struct BulkResponse {
 ///
 /// Waits for the verified outcome. After `unknown`, a timeout or a lost connection, send the same
 /// body again: the transfer executes at most once.
-#[utoipa::path(post, path = "/v1/transfers", params(SendOptions), request_body = TransferBody, responses(
+#[utoipa::path(post, path = "/v1/transfers", params(ReceiptOption), request_body = TransferBody, responses(
     (status = 200, description = "`settled`", body = TransferResponse),
     (status = 202, description = "`pending`: reserved until the payee decides", body = TransferResponse),
     (status = 403, description = "`unknown`: the nodes refuse this key or cluster file; remove the cause, then send it again", body = TransferResponse),
     (status = 409, description = "`conflict`: the id was used with other details; or `unknown`: it is dated outside the id window. Do not pay again", body = TransferResponse),
     (status = 422, description = "`rejected`: final, and no money has moved", body = TransferResponse),
-    (status = 500, description = "`unknown`: the signer failed; remove the cause, then send it again", body = TransferResponse),
     (status = 504, description = "`unknown`: no receipt yet, so send it again", body = TransferResponse),
 ))]
 pub async fn send_transfer(
     State(gateway): SharedGateway,
-    Query(SendOptions { receipt, wait_s }): Query<SendOptions>,
+    Query(option): Query<ReceiptOption>,
     JsonBody(body): JsonBody<TransferBody>,
 ) -> Result<Response, ApiError> {
-    let option = ReceiptOption { receipt };
-    let wait_timeout = check_wait_timeout(wait_s)?;
     let permit = gateway.pending_transfers.acquire_permits(1)?;
-    let payment = body.build_payment(&gateway, None, true).await?;
-    let key = TransferKey {
-        payer: gateway.client().bank()?,
-        id: payment.transfer().id,
-    };
-    let wait = OutcomeWait::for_transfer(&gateway.session, payment.transfer(), wait_timeout);
-    let start = Instant::now();
-    let (mut report, mut receipt, mut ledger_time) = if option.receipt {
+    let transfer = body.build_transfer(&gateway, true).await?;
+    let (report, receipt, ledger_time) = if option.receipt {
         // A receipt discloses its whole request, so this transfer is not batched with others.
-        let (mut reports, answer) = send_and_report(&gateway.session, vec![payment]).await;
+        let start = Instant::now();
+        let (mut reports, answer) = send_and_report(gateway.client(), vec![transfer]).await;
         (
             reports.remove(0),
             option.select_receipt(answer.as_ref()),
             start.elapsed(),
         )
     } else {
-        let (report, ledger_time) = gateway.batcher.send_transfer(payment, permit).await;
+        let (report, ledger_time) = gateway.batcher.send_transfer(transfer, permit).await;
         (report, None, ledger_time)
     };
-    if let Some(wait) = wait
-        && wait.update_report(&mut report).await
-    {
-        if option.receipt {
-            // The first receipt proves only the reservation.
-            receipt = option.select_receipt(gateway.client().get_transfer(key).await.ok().as_ref());
-        }
-        ledger_time = start.elapsed();
-    }
     Ok(build_timed_response(
         get_status_code(&report),
         &TransferResponse { report, receipt },
@@ -114,7 +79,6 @@ pub async fn send_transfer(
 #[utoipa::path(post, path = "/v1/bulk-transfers", params(ReceiptOption), request_body = BulkBody, responses(
     (status = 200, description = "A receipt has arrived; check each `status`", body = BulkResponse),
     (status = 403, description = "`unknown`: the nodes refuse this key or cluster file; remove the cause, then send it again", body = BulkResponse),
-    (status = 500, description = "`unknown`: the signer failed; remove the cause, then send it again", body = BulkResponse),
     (status = 504, description = "All are `unknown`: no receipt yet, so send them again", body = BulkResponse),
 ))]
 pub async fn send_bulk_transfers(
@@ -128,21 +92,15 @@ pub async fn send_bulk_transfers(
         return Err(ApiError::from_field("transfers", cause));
     }
     let _permit = gateway.pending_transfers.acquire_permits(count)?;
-    let (gateway, items) = (&gateway, &body.transfers);
-    let build_payment = move |index: usize| async move {
-        let payment =
-            items[index].build_payment(gateway, items[..index].last(), index + 1 == count);
-        (payment.await).map_err(|error| error.prefix_path(format_args!("transfers[{index}]")))
-    };
-    let payments = futures::stream::iter(0..count).map(build_payment);
-    let payments: Vec<_> = payments
-        .buffered(MAX_CONCURRENT_SEAL_COUNT)
-        .try_collect()
-        .await?;
-    let fitting_count = count_fitting_transfers(payments.iter().map(Payment::transfer));
+    let mut transfers = Vec::with_capacity(count);
+    for (index, item) in body.transfers.into_iter().enumerate() {
+        let transfer = item.build_transfer(&gateway, index + 1 == count).await;
+        transfers
+            .push(transfer.map_err(|error| error.prefix_path(format_args!("transfers[{index}]")))?);
+    }
+    let fitting_count = count_fitting_transfers(&transfers);
     if fitting_count < count {
-        let message =
-            format!("with these references and details, a request holds {fitting_count} transfers");
+        let message = format!("with these references, a request holds {fitting_count} transfers");
         return Err(ApiError::new(
             StatusCode::PAYLOAD_TOO_LARGE,
             "invalid_body",
@@ -150,15 +108,13 @@ pub async fn send_bulk_transfers(
         ));
     }
     let start = Instant::now();
-    let (transfers, answer) = send_and_report(&gateway.session, payments).await;
+    let (transfers, answer) = send_and_report(gateway.client(), transfers).await;
     let ledger_time = start.elapsed();
     let mut counts = StatusCounts::default();
     transfers
         .iter()
         .for_each(|report| counts.add_report(report));
-    let status = (transfers[0].failure).map_or(StatusCode::OK, |kind| {
-        get_failure_status(kind, &transfers[0])
-    });
+    let status = (transfers[0].failure).map_or(StatusCode::OK, get_failure_status);
     let receipt = option.select_receipt(answer.as_ref());
     Ok(build_timed_response(
         status,
@@ -176,9 +132,8 @@ fn get_status_code(report: &TransferReport) -> StatusCode {
         Status::Settled => StatusCode::OK,
         Status::Pending => StatusCode::ACCEPTED,
         Status::Rejected => StatusCode::UNPROCESSABLE_ENTITY,
-        Status::Unknown | Status::Conflict => (report.failure)
-            .map_or(StatusCode::CONFLICT, |kind| {
-                get_failure_status(kind, report)
-            }),
+        Status::Unknown | Status::Conflict => {
+            (report.failure).map_or(StatusCode::CONFLICT, get_failure_status)
+        }
     }
 }

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use dimora_types::{Bank, BankId, ClusterFile, Label, is_bic};
+use dimora_types::{Bank, BankId, Label};
 use futures::{StreamExt as _, TryStreamExt as _};
 
 use super::error::Problem;
@@ -20,8 +20,6 @@ const BIC_PARTY_LENGTH: usize = 8;
 pub enum Party {
     Payer,
     Payee(Label),
-    /// The payer, or this payee.
-    Either(Label),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,23 +53,6 @@ impl AgentCheck {
             alias: text.parse().ok()?,
             is_required: false,
         })
-    }
-
-    /// The same for `text` as a name, and for each word of it that has the form of a BIC. Digits
-    /// alone are a customer's number, and no bank's member id.
-    pub fn list_for_cell(field: &'static str, party: &Party, text: &str) -> Vec<Self> {
-        let words = text.split(|it: char| !it.is_alphanumeric());
-        let bics = words.filter(|word| *word != text && is_bic(word));
-        (std::iter::once(text).chain(bics))
-            .filter(|alias| alias.contains(char::is_alphabetic))
-            .filter_map(|alias| Self::for_free_text(field, party.clone(), alias))
-            .collect()
-    }
-
-    /// Returns false for free text that names no member, so that customers' names take no memory.
-    pub fn can_fail(&self, cluster: Option<&ClusterFile>) -> bool {
-        self.kind != AliasKind::FreeText
-            || cluster.is_some_and(|it| it.directory().find_bank(self.alias.as_str()).is_some())
     }
 
     fn is_satisfied(&self, expected: &Bank, actual: Option<BankId>) -> bool {
@@ -136,7 +117,7 @@ impl Agents {
         for (check, position) in checks {
             let (role, expected) = match &check.party {
                 Party::Payer => ("payer", banks.client().bank()),
-                Party::Payee(payee) | Party::Either(payee) => ("payee", Ok(members[payee])),
+                Party::Payee(payee) => ("payee", Ok(members[payee])),
             };
             let expected = async { banks.get_bank(expected?).await }.await;
             let expected = expected.map_err(|source| SubmissionError::Lookup {
@@ -150,9 +131,7 @@ impl Agents {
                 }
                 _ => members.get(&check.alias).copied(),
             };
-            let is_payer =
-                matches!(check.party, Party::Either(_)) && actual == banks.client().bank().ok();
-            if !is_payer && !check.is_satisfied(&expected, actual) {
+            if !check.is_satisfied(&expected, actual) {
                 let problem = Problem::OtherAgent {
                     field: check.field,
                     alias: check.alias.to_string(),

@@ -3,12 +3,10 @@
 use std::fmt;
 
 use dimora_types::{
-    Currency, InvalidLabel, InvalidReturnReason, Label, MoneyError, ReferenceError, TransferId,
-    UnknownCurrency,
+    Currency, InvalidLabel, Label, MoneyError, ReferenceError, TransferId, UnknownCurrency,
 };
 
 use super::number::NumberError;
-use crate::details::InvalidDetails;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ImportError {
@@ -108,23 +106,6 @@ pub enum Problem {
     FutureSettlement(String),
     #[error("the creation time {0:?} is in the future (DT01); check the clock and the UTC offset")]
     FutureCreation(String),
-    #[error(
-        "OrgnlClrSysRef {clearing_reference:?} does not identify the transfer with OrgnlUETR {uetr} \
-         from the instructed agent; correct or remove the wrong one"
-    )]
-    TwoOriginals {
-        uetr: TransferId,
-        clearing_reference: String,
-    },
-    #[error(
-        "the group has {group:?} and the transaction {transaction:?}, so they name two originals"
-    )]
-    TwoOriginalMessages { group: String, transaction: String },
-    #[error(
-        "{0:?} is neither the currency of --currency nor a date up to today, so --ignore-column \
-         cannot skip this column; remove that option or the column"
-    )]
-    IgnoredCurrency(String),
     #[error("{0:?} is not a UUID")]
     InvalidUuid(String),
     #[error(transparent)]
@@ -135,18 +116,6 @@ pub enum Problem {
     Label(#[from] InvalidLabel),
     #[error(transparent)]
     Reference(#[from] ReferenceError),
-    #[error(transparent)]
-    ReturnReason(#[from] InvalidReturnReason),
-    #[error(transparent)]
-    Details(#[from] InvalidDetails),
-    #[error(
-        "the deadline of an instant payment runs from this time, so it needs a UTC offset such as Z"
-    )]
-    MissingOffset,
-    #[error(
-        "payee {0} has no details key, so it could not decide on an instant payment; it gets one with `dimora account details-key`"
-    )]
-    PayeeHasNoKey(Label),
 
     #[error("the row exceeds {max_bytes} bytes or {max_columns} columns; is a quote left open?")]
     RowTooLong {
@@ -166,8 +135,6 @@ pub enum Problem {
     MissingColumn(&'static str),
     #[error("the header has no `currency` column; add one, or set --currency")]
     MissingCurrencyColumn,
-    #[error("currency is missing")]
-    MissingCurrency,
     #[error("the header has two `{0}` columns")]
     DuplicateColumn(&'static str),
     #[error(
@@ -178,9 +145,7 @@ pub enum Problem {
     TransferAboveHeader,
     #[error("{text:?} in column {number} has no header; quote a cell that contains the delimiter")]
     ExtraCell { number: usize, text: String },
-    #[error(
-        "column {number} extends over what looks like another row or cell; is a quote left open, or used as a ditto mark?"
-    )]
+    #[error("column {number} extends over what looks like another row; is a quote left open?")]
     OpenQuote { number: usize },
     #[error("the quote that opens column {number} does not close at the end of the cell")]
     UnclosedQuote { number: usize },
@@ -191,7 +156,7 @@ pub enum Problem {
     CellCount { actual: usize, expected: usize },
     #[error(
         "amount {amount:?} is followed by {next:?}, so a delimiter may have split or shifted it; \
-         write the amount with its decimals or in quotes, and end the row where the header ends"
+         put the amount in quotes, and end the row where the header ends"
     )]
     ShiftedAmount { amount: String, next: String },
     #[error(
@@ -204,30 +169,23 @@ pub enum Problem {
          may have shifted the row; write its decimals"
     )]
     UnpaddedAmount(String),
-    #[error("a field above the header states the currency {stated}, but this row has {actual}")]
-    StatedCurrency { stated: Currency, actual: Currency },
-    #[error("a field above the header states {stated}, but the total of the rows is {actual}")]
-    StatedTotal { stated: String, actual: String },
-    #[error(
-        "the label {label:?} above the header is not known, and its value {text:?} could change \
-         the payments; if it cannot, pass --ignore-column {label:?}"
-    )]
-    UnknownLabel { label: String, text: String },
     #[error(
         "the title {0:?} may state a scale, another currency, a later date or that the rows are \
-         not to be paid, and a title is not obeyed; correct the rows, or delete the title"
+         not to be paid, and a title is not obeyed"
     )]
     InstructionInTitle(String),
-    #[error(
-        "column {name:?} has the value {text:?}, so the row may not be meant to be paid; \
-         delete the row, or pass --ignore-column {name:?} to have it paid"
-    )]
-    StopPhrase { name: String, text: String },
+    #[error("the title states a total of {stated}, but the total of the rows is {actual}")]
+    TitleTotal { stated: String, actual: String },
     #[error(
         "column {name:?} is not known, and its value {text:?} could change the payment; \
          if it cannot, pass --ignore-column {name:?}"
     )]
     UnknownColumn { name: String, text: String },
+    #[error(
+        "column {name:?} has the value {text:?}, so the row may not be meant to be paid; \
+         delete the row, or pass --ignore-column {name:?} to have it paid"
+    )]
+    StopPhrase { name: String, text: String },
     #[error(
         "{0:?} is refused, because a file holds only independent transfers that settle at once; \
          use `transfer send` or /v1/transfers"
@@ -246,7 +204,7 @@ pub enum Problem {
     TooDeep { max_depth: usize },
     #[error("a tag, comment or text exceeds {max_bytes} bytes")]
     TokenTooLong { max_bytes: u64 },
-    #[error("expected a pacs.008 or pacs.009 message or a pacs.004 return, found {0}")]
+    #[error("expected a pacs.008 or pacs.009 message, found {0}")]
     UnsupportedMessage(String),
     #[error("the element is repeated or out of order")]
     UnexpectedElement,
@@ -256,11 +214,6 @@ pub enum Problem {
     UnexpectedText,
     #[error("refused: {0}")]
     RefusedElement(&'static str),
-    #[error(
-        "{0:?} in the envelope is not known, and could change the payments; \
-         if it cannot, pass --ignore-column {0:?}"
-    )]
-    UnknownEnvelopeName(String),
     #[error("{code:?} is refused: {reason}")]
     RefusedCode { code: String, reason: &'static str },
     #[error(

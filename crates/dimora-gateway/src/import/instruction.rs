@@ -3,18 +3,16 @@
 //! The id derivations are a compatibility promise: a change would pay old files a second time.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{
-    Amount, Currency, Label, Reference, ReferenceError, Return, Timestamp, TransferId,
-};
-use unicode_normalization::{UnicodeNormalization, is_nfc};
+use dimora_types::{Amount, Currency, Label, Reference, ReferenceError, TransferId};
+use unicode_normalization::UnicodeNormalization;
 use uuid::{Uuid, uuid};
 
 use super::dates::TimeRange;
 use super::error::Problem;
+use super::number::{NumberError, normalize_cell_number};
 
 const TEXT_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a0");
 const MESSAGE_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a1");
-const RETURN_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a2");
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Instruction {
@@ -29,11 +27,6 @@ pub struct Instruction {
     /// The earliest date that the file has for the transfer.
     pub dates: Option<TimeRange>,
     pub original: OriginalIds,
-    /// The canonical JSON of the customer details.
-    pub details: Option<Vec<u8>>,
-    /// For an instant payment, the time from which its deadline runs.
-    pub accepted_at: Option<Timestamp>,
-    pub return_of: Option<Return>,
 }
 
 /// The file's own identifiers for a transfer, which a status report repeats. Each may be empty.
@@ -60,6 +53,60 @@ pub fn derive_text_id(text: &str) -> TransferId {
     })
 }
 
+/// Trims `text` and derives its id. It refuses text that a spreadsheet or a conversion has visibly
+/// altered, because the same payment would be paid again under its unaltered id.
+pub fn parse_text_id(text: &str) -> Result<TransferId, Problem> {
+    let text = text.trim();
+    check_formula_wrapper(text)?;
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
+    let is_rounded = text.contains(['+', '.', ','])
+        && text.contains(['e', 'E'])
+        && normalize_cell_number(text, None) != Err(NumberError::Malformed);
+    let has_zero_decimals = (text.split_once(['.', ',']))
+        .is_some_and(|(integer, fraction)| is_digits(integer) && matches!(fraction, "0" | "00"));
+    let has_digit_groups = text.split_once(',').is_some_and(|(first, rest)| {
+        let is_group = |group: &str| group.len() == 3 && is_digits(group);
+        first.len() <= 3 && is_digits(first) && rest.split(',').all(is_group)
+    });
+    let is_formula = (text.strip_prefix('=')).is_some_and(|it| it.contains('"') || is_digits(it));
+    let is_error_value = text.starts_with("##")
+        || text.strip_prefix("Err:").is_some_and(is_digits)
+        || (text.starts_with('#') && (text.ends_with(['!', '?']) || text == "#N/A"));
+    let is_invisible = |it: char| {
+        it.is_control()
+            || matches!(it, '\u{a0}' | '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202f}')
+            || matches!(it, '\u{2060}'..='\u{2069}' | '\u{feff}' | '\u{fffd}')
+    };
+    let is_null = matches!(
+        text,
+        "NULL" | "null" | "NaN" | "nan" | "None" | "undefined" | "N/A" | "<NA>" | "\\N"
+    );
+    // UTF-8 that was read as Windows-1252, as in `Ã¼` for `ü`.
+    let is_misdecoded = text.contains("â€")
+        || (text.split(['Â', 'Ã']).skip(1)).any(|rest| {
+            rest.starts_with(|it| matches!(it, '\u{a1}'..='\u{bf}' | '„' | 'œ' | 'Ÿ' | '‰'))
+        });
+    let has_typographic_dash =
+        text.contains(|it| matches!(it, '\u{2010}'..='\u{2015}' | '\u{2212}'));
+    let cause = match text {
+        "" => return Err(Problem::EmptyText),
+        _ if is_rounded => "is a number that a spreadsheet has rounded; format the column as text",
+        _ if has_zero_decimals => "is a number with added decimals; format the column as text",
+        _ if has_digit_groups => "is a number with digit grouping; format the column as text",
+        _ if is_error_value => "is a spreadsheet's error value",
+        _ if is_null => "is a program's text for a missing value",
+        _ if is_misdecoded => "was decoded in the wrong encoding",
+        _ if has_typographic_dash => "has a typographic dash, which may have been a hyphen",
+        _ if is_formula || text.starts_with(['\'', '"', '‘', '’', '“', '„']) => {
+            "starts like a formula or like quoted text; write the plain value"
+        }
+        _ if text.contains(is_invisible) => "has an invisible or replaced character",
+        _ => return Ok(derive_text_id(text)),
+    };
+    let text = text.to_owned();
+    Err(Problem::AlteredText { text, cause })
+}
+
 /// Refuses `="0042"`, which a spreadsheet shows and saves as `0042`.
 pub(super) fn check_formula_wrapper(text: &str) -> Result<(), Problem> {
     if text.starts_with("=\"") && text.ends_with('"') {
@@ -75,11 +122,10 @@ impl OriginalIds {
     /// does `number_in_message` if the transaction has an identifier, so that removing one
     /// transaction from a message leaves the ids of the others unchanged.
     pub(super) fn derive_id(&self, number_in_message: u64) -> TransferId {
-        let number = if self.is_anonymous() {
-            number_in_message
-        } else {
-            0
-        };
+        let is_anonymous = self.instruction_id.is_empty()
+            && self.transaction_id.is_empty()
+            && !self.has_end_to_end_id();
+        let number = if is_anonymous { number_in_message } else { 0 };
         let message_type = self
             .message_name
             .get(.."pacs.008".len())
@@ -95,33 +141,6 @@ impl OriginalIds {
             "{message_type}\0{message_id}\0{instruction_id}\0{end_to_end_id}\0{transaction_id}\0{number}"
         );
         Uuid::new_v5(&MESSAGE_ID_NAMESPACE, name.as_bytes()).into()
-    }
-
-    /// Derives the id of a return from its `RtrId`, which is in `transaction_id`, so a resend under
-    /// another `MsgId` or at another position is the same return.
-    pub(super) fn derive_return_id(&self, original_id: TransferId) -> TransferId {
-        let name = format!("{original_id}\0{}", self.transaction_id);
-        Uuid::new_v5(&RETURN_ID_NAMESPACE, name.as_bytes()).into()
-    }
-
-    /// Refuses an identifier that is not in NFC. An id is derived from its bytes, so the same text
-    /// would be paid again after normalization.
-    pub(super) fn check_normalization(&self) -> Result<(), Problem> {
-        let texts = [
-            &self.message_id,
-            &self.instruction_id,
-            &self.end_to_end_id,
-            &self.transaction_id,
-        ];
-        let text = texts.into_iter().find(|text| !is_nfc(text)).cloned();
-        let cause = "is not in Unicode NFC, so its normalized form would be another id";
-        text.map_or(Ok(()), |text| Err(Problem::AlteredText { text, cause }))
-    }
-
-    pub(super) fn is_anonymous(&self) -> bool {
-        self.instruction_id.is_empty()
-            && self.transaction_id.is_empty()
-            && !self.has_end_to_end_id()
     }
 
     pub(super) fn has_end_to_end_id(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Payment files: CSV, and ISO 20022 pacs.008, pacs.009 and pacs.004.
+//! Payment files: CSV, and ISO 20022 pacs.008 and pacs.009.
 //!
 //! [`PaymentFile::read`] checks a whole file before any of it can be sent. Whatever could change
 //! the amount, currency, payer, payee, time or kind of a payment is obeyed or refused.
@@ -13,16 +13,15 @@ mod number;
 mod options;
 mod pacs;
 mod payment_file;
-mod request;
 mod submission;
-mod text_id;
 
 pub use csv::{TableRow, read_table};
 pub use dates::{TimeRange, choose_creation_time, generate_dated_id};
 pub use error::{ImportError, Location, Problem};
-pub use instruction::{Instruction, OriginalIds, derive_text_id, normalize_reference};
+pub use instruction::{
+    Instruction, OriginalIds, derive_text_id, normalize_reference, parse_text_id,
+};
 pub use number::{DecimalSeparator, NumberError};
 pub use options::{Encoding, ImportOptions};
 pub use payment_file::{FileFormat, MAX_FILE_TRANSFER_COUNT, PaymentFile};
 pub use submission::{Submission, SubmissionError};
-pub use text_id::parse_text_id;

@@ -30,7 +30,7 @@ pub enum NumberError {
     #[error("is not a positive decimal number such as 1250.50")]
     Malformed,
     #[error(
-        "is ambiguous: its last separator may group digits or start the decimals; \
+        "is ambiguous: it has either a thousands separator or three decimal places; \
          remove the thousands separator or set --decimal-separator"
     )]
     Ambiguous,

@@ -1,13 +1,11 @@
 //! What the caller states about a payment file, because the file does not.
 
 use std::io::{self, Read};
-use std::sync::Arc;
 
-use dimora_types::{ClusterFile, Currency, Timestamp};
+use dimora_types::{Currency, Timestamp};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use quick_xml::events::Event;
 
-use super::csv::columns::split_words;
 use super::error::{ImportError, Location, Problem};
 use super::number::DecimalSeparator;
 
@@ -41,24 +39,15 @@ pub struct ImportOptions {
     pub decimal_separator: Option<DecimalSeparator>,
     /// The currency of CSV rows that have none.
     pub currency: Option<Currency>,
-    /// Columns, labels above the header and envelope elements that cannot change a payment.
+    /// CSV columns that cannot change a payment, whatever their names suggest.
     pub ignored_columns: Vec<String>,
     /// When the file was first sent. An earlier date in the file takes precedence.
     pub created_at: Option<Timestamp>,
     /// Ignores the dates in the file, so that a transfer from before the id window is paid.
     pub allow_old_file: bool,
-    /// The longest wait for the outcome of each request's instant payments.
-    pub wait_timeout: Option<std::time::Duration>,
-    /// The members with which names in the file are compared. Without it, none is compared.
-    pub cluster: Option<Arc<ClusterFile>>,
 }
 
 impl ImportOptions {
-    pub(super) fn is_ignored(&self, name: &str) -> bool {
-        let is_same = |ignored: &String| split_words(ignored) == split_words(name);
-        !name.is_empty() && self.ignored_columns.iter().any(is_same)
-    }
-
     /// Transcodes `input` to UTF-8. A byte order mark overrides `encoding`.
     pub(super) fn decode_input<R: Read>(
         &self,

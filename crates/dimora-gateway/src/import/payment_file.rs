@@ -3,16 +3,16 @@
 //! The input is read once. Its instructions go to a private spool, so what is sent is what was
 //! checked even if the input changes, and memory does not depend on the file's size.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufReader, BufWriter, Read, Seek};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_client::read_wall_clock;
-use dimora_types::{Label, MAX_BANK_COUNT, TransferId};
+use dimora_types::{MAX_BANK_COUNT, TransferId};
 use tempfile::SpooledTempFile;
 
-use super::agents::{AgentCheck, Agents};
+use super::agents::Agents;
 use super::csv::{find_header, read_csv};
 use super::error::{ImportError, Location, Problem};
 use super::instruction::Instruction;
@@ -62,14 +62,12 @@ pub struct PaymentFile {
     first_id: TransferId,
     ignored_columns: Vec<String>,
     pub(super) agents: Agents,
-    /// The payees that get details, each with the position of its first instant payment.
-    pub(super) details_payees: BTreeMap<Label, Option<u64>>,
     pub(super) options: ImportOptions,
     spool: SpooledTempFile,
 }
 
 impl PaymentFile {
-    /// Reads and checks CSV, pacs.008, pacs.009 or pacs.004. The content determines the format.
+    /// Reads and checks CSV, pacs.008 or pacs.009. The content determines the format.
     pub fn read(input: impl Read, options: &ImportOptions) -> Result<Self, ImportError> {
         let mut input = options.decode_input(input)?.take(MAX_FILE_BYTES);
         let mut prefix = Vec::new();
@@ -79,21 +77,14 @@ impl PaymentFile {
         let mut spool = BufWriter::new(SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES));
         let mut id_spool = BufWriter::new(SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES));
         let mut agents = Agents::default();
-        let mut details_payees = BTreeMap::new();
         let mut transfer_count = 0;
         let mut first_id = None;
-        let accept = |instruction: Instruction, mut checks: Vec<AgentCheck>| {
-            checks.retain(|check| check.can_fail(options.cluster.as_deref()));
+        let accept = |instruction: Instruction, checks| {
             transfer_count += 1;
             first_id.get_or_insert(instruction.id);
             check_limit("transfers", transfer_count, MAX_FILE_TRANSFER_COUNT)?;
             instruction.serialize(&mut spool)?;
             (instruction.id, instruction.position).serialize(&mut id_spool)?;
-            if instruction.details.is_some() {
-                let first: &mut Option<_> =
-                    details_payees.entry(instruction.payee.clone()).or_default();
-                *first = first.or(instruction.accepted_at.map(|_| instruction.position));
-            }
             agents.add_transfer(instruction.payee, checks, instruction.position);
             check_limit(
                 "distinct bank identifiers",
@@ -114,7 +105,7 @@ impl PaymentFile {
                 ignored_columns = header.list_ignored_columns();
                 read_csv(text, &header, options, read_wall_clock(), accept)
             }
-            FileFormat::Iso20022 => read_pacs(text, options, read_wall_clock(), accept),
+            FileFormat::Iso20022 => read_pacs(text, read_wall_clock(), accept),
         };
         check_limit("bytes", MAX_FILE_BYTES - input.limit(), MAX_FILE_BYTES - 1)?;
         result?;
@@ -129,7 +120,6 @@ impl PaymentFile {
             first_id,
             ignored_columns,
             agents,
-            details_payees,
             options: options.clone(),
             spool,
         };

@@ -8,23 +8,20 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_client::{ClientError, DetailsError, read_wall_clock};
+use dimora_client::{Client, ClientError, read_wall_clock};
 use dimora_types::{BankId, Label, Timestamp, Transfer};
 use tokio::task::JoinHandle;
 
 use super::dates::choose_creation_time;
-use super::error::{ImportError, Problem};
+use super::error::ImportError;
 use super::instruction::Instruction;
 use super::options::ImportOptions;
 use super::payment_file::PaymentFile;
-use super::request::send_orders;
-use crate::report::{StatusCounts, TransferReport};
-use crate::session::BankSession;
+use crate::banks::BankResolver;
+use crate::report::{StatusCounts, TransferReport, send_and_report};
 
 /// This many fit in a request, even with the longest references.
 const REQUEST_TRANSFER_COUNT: usize = 1000;
-/// A request ends once its details have this many bytes.
-const REQUEST_DETAILS_BYTES: usize = 128 << 10;
 const MAX_PENDING_REQUEST_COUNT: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
@@ -33,8 +30,6 @@ pub enum SubmissionError {
     File(#[from] ImportError),
     #[error("the lookup of bank {:?} failed", alias.as_str())]
     Lookup { alias: Label, source: ClientError },
-    #[error(transparent)]
-    Details(#[from] DetailsError),
 }
 
 struct PendingRequest {
@@ -44,7 +39,7 @@ struct PendingRequest {
 }
 
 pub struct Submission {
-    session: BankSession,
+    client: Client,
     instructions: Box<dyn Iterator<Item = io::Result<Instruction>> + Send>,
     payees: HashMap<Label, BankId>,
     options: ImportOptions,
@@ -61,23 +56,19 @@ impl Submission {
     /// Resolves every payee, and sends nothing yet. `default_time` is the creation time of a
     /// transfer for which neither the file nor its options have a date.
     pub async fn prepare(
-        session: &BankSession,
+        banks: &BankResolver,
         file: PaymentFile,
         default_time: Timestamp,
     ) -> Result<Self, SubmissionError> {
-        let payees = file
-            .agents
-            .resolve_payees(&session.banks, file.format())
-            .await?;
-        prepare_keys(session, &file, &payees).await?;
+        let payees = file.agents.resolve_payees(banks, file.format()).await?;
         Ok(Self {
-            session: session.clone(),
+            client: banks.client().clone(),
             options: file.options.clone(),
             instructions: Box::new(file.into_instructions().map_err(ImportError::from)?),
             payees,
             default_time,
             started_at: read_wall_clock(),
-            id_window: session.client().cluster().id_window(),
+            id_window: banks.client().cluster().id_window(),
             pending_requests: VecDeque::new(),
             has_failed: false,
             counts: StatusCounts::default(),
@@ -120,14 +111,8 @@ impl Submission {
     }
 
     fn read_instructions(&mut self) -> io::Result<Option<Vec<Instruction>>> {
-        let (mut instructions, mut byte_count) = (Vec::new(), 0);
-        while instructions.len() < REQUEST_TRANSFER_COUNT
-            && byte_count < REQUEST_DETAILS_BYTES
-            && let Some(instruction) = self.instructions.next().transpose()?
-        {
-            byte_count += instruction.details.as_ref().map_or(0, Vec::len);
-            instructions.push(instruction);
-        }
+        let instructions = self.instructions.by_ref().take(REQUEST_TRANSFER_COUNT);
+        let instructions = instructions.collect::<io::Result<Vec<_>>>()?;
         Ok((!instructions.is_empty()).then_some(instructions))
     }
 
@@ -141,13 +126,9 @@ impl Submission {
         choose_creation_time(instruction.id, stated_time, self.default_time)
     }
 
-    fn send_request(&mut self, mut instructions: Vec<Instruction>) {
+    fn send_request(&mut self, instructions: Vec<Instruction>) {
         let build_transfer = |item: &Instruction| Transfer {
             reference: item.reference.clone(),
-            is_two_phase: item.accepted_at.is_some(),
-            expires_at: (item.accepted_at)
-                .map(|time| time.saturating_add(self.session.instant_timeout)),
-            return_of: item.return_of,
             ..Transfer::new(
                 item.id,
                 self.payees[&item.payee],
@@ -156,44 +137,13 @@ impl Submission {
                 self.get_creation_time(item),
             )
         };
-        let orders =
-            (instructions.iter_mut()).map(|item| (build_transfer(item), item.details.take()));
-        let task = tokio::spawn(send_orders(
-            self.session.clone(),
-            orders.collect(),
-            self.options.wait_timeout,
-        ));
+        let transfers = instructions.iter().map(build_transfer).collect();
+        let client = self.client.clone();
+        let task = tokio::spawn(async move {
+            let (reports, answer) = send_and_report(&client, transfers).await;
+            (reports, answer.is_some())
+        });
         self.pending_requests
             .push_back(PendingRequest { instructions, task });
     }
-}
-
-/// Sets up the bank's details key and reads the payees', if the file has details.
-async fn prepare_keys(
-    session: &BankSession,
-    file: &PaymentFile,
-    payees: &HashMap<Label, BankId>,
-) -> Result<(), SubmissionError> {
-    if file.details_payees.is_empty() {
-        return Ok(());
-    }
-    let banks: Vec<_> = file
-        .details_payees
-        .keys()
-        .map(|payee| payees[payee])
-        .collect();
-    session.keyring.prepare_keys(&banks).await?;
-    for (payee, instant_position) in &file.details_payees {
-        let Some(position) = instant_position else {
-            continue;
-        };
-        match session.keyring.require_key(payees[payee]).await {
-            Err(DetailsError::PayeeHasNoKey(_)) => {
-                let location = file.format().get_location(*position);
-                return Err(Problem::PayeeHasNoKey(payee.clone()).at(location).into());
-            }
-            result => result?,
-        }
-    }
-    Ok(())
 }

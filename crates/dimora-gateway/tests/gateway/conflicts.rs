@@ -2,7 +2,7 @@
 
 use dimora_gateway::export::{ReportBuilder, ReportFormat};
 use dimora_gateway::report::TransferReport;
-use dimora_types::{FirstStatus, Height, RejectReason, Timestamp, TransferResult, TransferStatus};
+use dimora_types::{FirstStatus, RejectReason, Timestamp, TransferResult, TransferStatus};
 
 use crate::support::*;
 
@@ -10,7 +10,7 @@ fn build_report(format: ReportFormat, first_status: FirstStatus) -> String {
     let instruction = &import_file(build_pacs008("", &build_transaction("", "1", "")))[0];
     let result = TransferResult {
         status: TransferStatus::Conflict(first_status),
-        height: Height(7),
+        height: 7,
         is_duplicate: true,
     };
     let mut builder = ReportBuilder::new(format, Timestamp(0));

@@ -13,28 +13,12 @@ fn flatten_xml(xml: &str) -> String {
 }
 
 fn build_report(input: &str, format: ReportFormat, status: Option<TransferStatus>) -> String {
-    format_report(&import_file(input)[0], format, status)
-}
-
-/// Sets `id` after the import, whose grammar refuses formulas in a text id.
-fn build_report_with_id(id: &str, payee: &str) -> String {
-    let mut instruction =
-        import_file(format!("id,payee,amount,currency\nA,{payee},1,EUR")).remove(0);
-    instruction.id = derive_text_id(id);
-    instruction.original.instruction_id = id.to_owned();
-    format_report(&instruction, ReportFormat::Csv, None)
-}
-
-fn format_report(
-    instruction: &dimora_gateway::import::Instruction,
-    format: ReportFormat,
-    status: Option<TransferStatus>,
-) -> String {
+    let instruction = &import_file(input)[0];
     let report = match status {
         Some(status) => {
             let result = TransferResult {
                 status,
-                height: Height(9),
+                height: 9,
                 is_duplicate: false,
             };
             TransferReport::from_result(instruction.id, &result)
@@ -76,7 +60,11 @@ fn pacs002_never_reports_an_unknown_outcome_as_rejected() {
 
 #[test]
 fn csv_report_escapes_formulas() {
-    let report = build_report_with_id("=1+1", "@b");
+    let report = build_report(
+        "id,payee,amount,currency\n=1+1,@b,1,EUR",
+        ReportFormat::Csv,
+        None,
+    );
     let expected = format!(
         "2,'=1+1,{},'@b,1.00,EUR,unknown,timeout,false,,no receipt",
         derive_text_id("=1+1")
@@ -93,7 +81,8 @@ fn no_separator_exposes_a_formula() {
         ("a;'b", "a;''b"),
         ("a-b;c=d", "a-b;c=d"),
     ] {
-        let report = build_report_with_id(&id.replace("\"\"", "\""), "b");
+        let input = format!("id,payee,amount,currency\n\"{id}\",b,1,EUR\n");
+        let report = build_report(&input, ReportFormat::Csv, None);
         assert!(report.contains(expected), "{report}");
     }
 }
@@ -106,29 +95,21 @@ fn build_statement(format: StatementFormat) -> String {
         member_id: None,
         public_key: SecretKey::from_seed([1; 32]).public_key(),
         is_suspended: false,
-        is_debit_only: false,
     };
     let summary = StatementSummary {
         owner: owner.clone(),
         currency: Currency::EUR,
         first_sequence: 1,
         last_sequence: 2,
-        page: dimora_gateway::export::PageSummary {
-            number: 1,
-            is_last: true,
-            opening_balance: Balance(100),
-            closing_balance: Balance(-150),
-            opening_time: TIME,
-            closing_time: TIME,
-        },
+        opening_balance: Balance(100),
+        closing_balance: Balance(-150),
         opening_time: TIME,
         closing_time: TIME,
         created_at: TIME,
     };
     let entry = AccountEntry {
-        extras: Default::default(),
         sequence: 2,
-        height: Height(9),
+        height: 9,
         time: TIME,
         kind: EntryKind::Transfer,
         direction: Direction::Debit,
@@ -145,13 +126,8 @@ fn build_statement(format: StatementFormat) -> String {
         kind: EntryKind::Reservation,
         ..entry.clone()
     };
-    for entry in [reservation, entry] {
-        builder.add_entry(&dimora_gateway::session::ResolvedEntry {
-            entry,
-            counterparty: Some(owner.clone()),
-            details: None,
-        });
-    }
+    builder.add_entry(&reservation, Some(&owner));
+    builder.add_entry(&entry, Some(&owner));
     builder.finish_statement();
     builder.take_output()
 }

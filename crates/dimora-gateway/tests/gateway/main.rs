@@ -1,10 +1,8 @@
 mod conflicts;
 mod csv_columns;
 mod csv_damage;
-mod csv_decimals;
 mod csv_import;
 mod csv_table;
-mod customer_payments;
 mod dates;
 mod encodings;
 mod export;

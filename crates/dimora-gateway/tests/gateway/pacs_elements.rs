@@ -1,7 +1,5 @@
 //! An element that could change a payment is obeyed or refused.
 
-use dimora_gateway::import::Instruction;
-
 use crate::support::*;
 
 /// Returns the elements of `path` around `text`.
@@ -17,7 +15,7 @@ fn build_message(header: &str, elements: &str) -> String {
 #[test]
 fn element_that_changes_the_settlement_is_refused() {
     let shared = [
-        ("PmtTpInf/LclInstrm/Cd", "RTP"),
+        ("PmtTpInf/LclInstrm/Cd", "INST"),
         ("PmtTpInf/LclInstrm/Prtry", "ADV"),
         ("PmtTpInf/LclInstrm", "INST"),
         ("PmtTpInf/SvcLvl/Cd", "G005"),
@@ -52,7 +50,7 @@ fn element_that_changes_the_settlement_is_refused() {
 }
 
 #[test]
-fn harmless_elements_change_only_the_details() {
+fn harmless_elements_change_nothing() {
     let header = nest("SttlmInf/SttlmMtd", "CLRG") + &nest("BtchBookg", "true");
     let elements = [
         ("PmtTpInf/SvcLvl/Cd", "SEPA"),
@@ -65,27 +63,21 @@ fn harmless_elements_change_only_the_details() {
         ("RmtInf/Strd/RfrdDocInf/Nb", "7"),
     ];
     let elements = elements.map(|(path, text)| nest(path, text)).concat();
-    let import_without_details = |input| Instruction {
-        details: None,
-        ..import_file(input).remove(0)
-    };
     assert_eq!(
-        import_without_details(build_message(&header, &elements)),
-        import_without_details(build_message("", ""))
+        import_file(build_message(&header, &elements)),
+        import_file(build_message("", ""))
     );
 }
 
 #[test]
 fn header_can_say_that_a_message_is_no_order() {
     let message = build_message("", "");
-    let wrap =
-        |path, text, message: &str| format!("<Envelope>{}{message}</Envelope>", nest(path, text));
+    let wrap = |path, text, message: &str| format!("<E>{}{message}</E>", nest(path, text));
     for (path, text, cause) in [
         ("AppHdr/CpyDplct", "COPY", "a copy"),
         ("AppHdr/CpyDplct", "CODU", "a copy"),
         ("AppHdr/BizSvc", "swift.cbprplus.adv.02", "an advice"),
         ("AppHdr/MsgDefIdr", "pacs.004.001.09", "another type"),
-        ("AppHdr/MsgDefIdr", "pacs.008.001.08ADV", "variant"),
         ("AppHdr/BizPrcgDt", "2999-01-01T00:00:00Z", "DT04"),
         ("AppHdr/Hold", "true", "not known"),
         ("Header/PossibleDuplicate", "true", "possible duplicate"),
@@ -102,19 +94,7 @@ fn header_can_say_that_a_message_is_no_order() {
         import_file(wrap("AppHdr/Rltd/CpyDplct", "COPY", &message)).len(),
         1
     );
-    for name in [
-        "pacs.008.001.08STP",
-        "urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08",
-    ] {
-        assert_eq!(
-            import_file(wrap("AppHdr/MsgDefIdr", name, &message)).len(),
-            1
-        );
-    }
-    let late_header = format!(
-        "<Envelope>{message}{}</Envelope>",
-        nest("AppHdr/PssblDplct", "true")
-    );
+    let late_header = format!("<E>{message}{}</E>", nest("AppHdr/PssblDplct", "true"));
     assert_refused(late_header, "no message follows");
 }
 
@@ -164,61 +144,36 @@ fn file_that_its_envelope_marks_as_a_test_is_refused() {
 }
 
 #[test]
-fn envelope_is_obeyed_harmless_or_refused() {
+fn envelope_that_states_another_use_of_its_message_is_refused() {
     let wrap = |start: &str, end| format!("{start}{}{end}", build_message("", ""));
     for (start, end) in [
         ("<Batch><Rejected>", "</Rejected></Batch>"),
         ("<IncomingMessages>", "</IncomingMessages>"),
         ("<Item status='CANCELLED'>", "</Item>"),
-        ("<Item isTest='true'>", "</Item>"),
-        ("<Item><Parked/>", "</Item>"),
-    ] {
-        assert_refused(wrap(start, end), "in the envelope is not known");
-    }
-    for (path, text, cause) in [
-        ("TxSts", "RJCT", "is not known"),
-        ("NotBefore", "2099-01-01T09:00:00Z", "is not known"),
-        ("Header/Approved", "false", "is not known"),
-        ("Header/Zustand", "geparkt", "is not known"),
-        ("AmountUnit", "minor", "is not known"),
+        ("<Item><TxSts>RJCT</TxSts>", "</Item>"),
         (
-            "PyldDesc/PyldData/PssblDplctFlg",
-            "true",
-            "a possible duplicate",
+            "<Item><NotBefore>2099-01-01T09:00:00Z</NotBefore>",
+            "</Item>",
         ),
-        ("RequestType", "camt.056", "another message type"),
-        ("CancelRequestId", "1", "an earlier payment"),
-        ("SubFormat", "Output", "a received message"),
-        ("Service", "swift.finplus!pc", "test file"),
-        ("AppHdr/BizSvc", "swift.cbprplus.02!p", "BizSvc"),
+        ("<Item isTest='true'>", "</Item>"),
+        ("<Item><Status>Draft</Status>", "</Item>"),
+        ("<Item><SubFormat>Output</SubFormat>", "</Item>"),
     ] {
-        assert_refused(
-            wrap(&format!("<Item>{}", nest(path, text)), "</Item>"),
-            cause,
-        );
+        assert_refused(wrap(start, end), "not payments to make now");
     }
-    let swift = "<DataPDU><Revision>2.0.13</Revision><Header><Message>\
-        <SenderReference>cancelled-7</SenderReference><Format>MX</Format><SubFormat>Input</SubFormat>\
-        <Sender><DN>o=aaaadeff,o=swift</DN></Sender><NetworkInfo><Priority>Normal</Priority>\
-        <Service>swift.finplus</Service></NetworkInfo></Message></Header><Body>";
-    assert_eq!(import_file(wrap(swift, "</Body></DataPDU>")).len(), 1);
-    let sepa = "<SCTIcfBlkCdtTrf><FileRef>7</FileRef><NumCTBlk>1</NumCTBlk>";
-    assert_eq!(import_file(wrap(sepa, "</SCTIcfBlkCdtTrf>")).len(), 1);
-    let options = dimora_gateway::import::ImportOptions {
-        ignored_columns: vec!["Desk".to_owned()],
-        ..Default::default()
-    };
-    import_with_options(wrap("<Item><Desk>7</Desk>", "</Item>"), &options).unwrap();
-}
-
-#[test]
-fn root_in_the_namespace_of_another_message_is_refused() {
-    let input = build_message("", "").replacen(
-        "<FIToFICstmrCdtTrf>",
-        "<FIToFICstmrCdtTrf xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.003.001.08'>",
-        1,
+    let input = wrap("<Item><Service>swift.finplus!pc</Service>", "</Item>");
+    assert_refused(input, "test file");
+    assert_refused(
+        wrap("<Item><AmountUnit>minor</AmountUnit>", "</Item>"),
+        "a scale",
     );
-    assert_refused(input, "pacs.003");
+    let input = wrap(
+        "<Item><AppHdr><BizSvc>swift.cbprplus.02!p</BizSvc></AppHdr>",
+        "</Item>",
+    );
+    assert_refused(input, "BizSvc");
+    let start = "<Item status='approved' isTest='false'><Rejected/><SubFormat>Input</SubFormat>";
+    assert_eq!(import_file(wrap(start, "</Item>")).len(), 1);
 }
 
 #[test]
@@ -234,5 +189,26 @@ fn attribute_that_is_not_in_the_standard_is_refused() {
     for name in ["<IntrBkSttlmAmt", "<CdtTrfTxInf"] {
         let input = build_message("", "").replace(name, &format!("{name} unit='cents'"));
         assert_refused(input, "has an attribute");
+    }
+}
+
+#[test]
+fn envelope_flag_that_withholds_its_message_is_refused() {
+    let wrap = |flag| format!("<Batch>{flag}{}</Batch>", build_message("", ""));
+    for flag in [
+        "<Approved>false</Approved>",
+        "<IsProduction>N</IsProduction>",
+        "<DryRun>true</DryRun>",
+        "<Direction>IN</Direction>",
+        "<TestIndicator>T</TestIndicator>",
+    ] {
+        assert_refused(wrap(flag), "not payments to make now");
+    }
+    for flag in [
+        "<Approved>true</Approved>",
+        "<Direction>OUT</Direction>",
+        "<RejectedCount>1</RejectedCount>",
+    ] {
+        assert_eq!(import_file(wrap(flag)).len(), 1);
     }
 }

@@ -176,7 +176,7 @@ fn other_message_types_are_refused() {
         format!("<File>{payment}<PmtRtr><GrpHdr/></PmtRtr></File>"),
         "/File/PmtRtr/GrpHdr",
     );
-    assert_refused("<Envelope/>", "expected a pacs.008 or pacs.009 message");
+    assert_refused("<html/>", "expected a pacs.008 or pacs.009 message");
 }
 
 #[test]
@@ -201,16 +201,4 @@ fn entities_depth_and_size_are_limited() {
         with_reference(&"x".repeat(141)),
         "RmtInf/Ustrd: the reference has 141 characters",
     );
-}
-
-#[test]
-fn remittance_line_holds_140_characters_of_any_script() {
-    let build = |text: &str| {
-        let remittance = format!("<RmtInf><Ustrd>{text}</Ustrd></RmtInf>");
-        build_pacs008("", &build_transaction("<TxId>T</TxId>", "1", &remittance))
-    };
-    for text in ["ö", "я", "請", "𠮷"].map(|character| character.repeat(140)) {
-        assert_eq!(import_file(build(&text))[0].reference.as_str(), text);
-        assert_refused(build(&(text + "x")), "RmtInf/Ustrd");
-    }
 }

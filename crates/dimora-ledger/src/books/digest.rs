@@ -2,7 +2,7 @@
 //! still a function of the state alone.
 
 use dimora_types::varint::{encode_zigzag, push_varints};
-use dimora_types::{AccountState, BankId, Digest, Hasher, RuleVersion};
+use dimora_types::{AccountState, BankId, Digest, Hasher, hash_value};
 
 use super::{Book, Books};
 
@@ -11,17 +11,15 @@ pub(super) const PARTITION_BANK_COUNT: usize = 16;
 
 impl Books {
     /// Also closes the open link of each account's running hash.
-    pub fn compute_digest(&mut self, version: RuleVersion) -> Digest {
-        if version == RuleVersion::V1 {
-            return self.compute_version_1_digest();
-        }
+    pub fn compute_digest(&mut self) -> Digest {
         let books = &mut self.books;
-        self.tree.compute_digest(books.len(), |index, buffer| {
+        let digest = self.tree.compute_digest(books.len(), |index, buffer| {
             encode_book(&mut books[index], buffer)
-        })
+        });
+        hash_value("dimora/books/2", &(digest, self.pending.compute_digest()))
     }
 
-    fn compute_version_1_digest(&mut self) -> Digest {
+    pub fn compute_version_1_digest(&mut self) -> Digest {
         let (mut buffer, mut digests) = (Vec::new(), Vec::new());
         let partitions = self.books.chunks(PARTITION_BANK_COUNT).enumerate();
         for (digest, (index, books)) in self.partition_digests.iter_mut().zip(partitions) {
@@ -52,7 +50,6 @@ fn encode_book(book: &mut Book, buffer: &mut Vec<u8>) {
     for history in &mut book.histories {
         push_varints([history.uncovered_count], buffer);
         buffer.extend_from_slice(&history.hasher.finish().0);
-        history.turnover.append_encoding(buffer);
     }
     buffer.push(book.quota.is_some().into());
     if let Some(quota) = &mut book.quota {

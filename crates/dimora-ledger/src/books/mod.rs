@@ -1,19 +1,14 @@
-//! Every bank's accounts, pending transfers, quota and details key.
+//! Every bank's accounts, pending transfers and quota.
 
-mod details_keys;
 mod digest;
-mod encoding;
 mod pending;
 mod quota;
-mod turnover;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use details_keys::DetailsKeys;
 use digest::PARTITION_BANK_COUNT;
-use dimora_types::{AccountState, BankId, Currency, Digest, RuleVersion};
+use dimora_types::{AccountState, BankId, Currency, Digest};
 pub(crate) use pending::{PendingSet, PendingTransfer};
 pub(crate) use quota::{Quota, UnrecordedTimes};
-pub use turnover::Turnover;
 
 use crate::digest_tree::DigestTree;
 use crate::hashed::Hashed;
@@ -24,7 +19,6 @@ pub(crate) struct History {
     /// The account's entry count at the upgrade to rule version 2.
     pub uncovered_count: u64,
     pub hasher: HistoryHasher,
-    pub turnover: Turnover,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -42,7 +36,6 @@ pub(crate) struct Books {
     books: Vec<Book>,
     /// Under rule version 1, a change must come with one of the payer's account.
     pub pending: PendingSet,
-    pub details_keys: DetailsKeys,
     tree: DigestTree,
     partition_digests: Vec<Option<Digest>>,
 }
@@ -108,24 +101,6 @@ impl Books {
             .get_mut()
     }
 
-    pub fn get_turnover_mut(&mut self, bank: BankId, currency: Currency) -> &mut Turnover {
-        &mut self
-            .set_account(bank, self.get_account(bank, currency))
-            .turnover
-    }
-
-    /// Copies what [`Self::compute_digest`] covers under `version`.
-    pub fn copy_hashed_part(&self, version: RuleVersion) -> Self {
-        match version {
-            RuleVersion::V1 => self.clone(),
-            RuleVersion::V2 => Self {
-                books: self.books.clone(),
-                tree: self.tree.clone(),
-                ..Self::default()
-            },
-        }
-    }
-
     /// Prepares a version 1 state for rule version 2.
     pub fn upgrade(&mut self) {
         self.pending.sort_by_key();
@@ -133,7 +108,6 @@ impl Books {
             self.tree.mark_changed(index);
             for (account, history) in book.accounts.iter().zip(&mut book.histories) {
                 history.uncovered_count = account.entry_count;
-                history.turnover = Turnover::new(account.balance);
             }
         }
     }

@@ -6,7 +6,7 @@
 use dimora_types::{AdminError, Digest, Height, Outcome, RequestFailure, SignedCommand, Submitter};
 
 use super::Execution;
-use crate::registry::{CommandBlock, CommandRecord};
+use crate::registry::CommandRecord;
 use crate::store::LedgerStore;
 
 impl<S: LedgerStore> Execution<'_, S> {
@@ -16,13 +16,6 @@ impl<S: LedgerStore> Execution<'_, S> {
         request_digest: Digest,
         mut command: SignedCommand,
     ) -> Outcome {
-        // The signatures of a batch also fit its redacted form, which must not use up the number.
-        if command.action.is_redacted() {
-            return Outcome::Failed(RequestFailure::NotPermitted);
-        }
-        if command.action.as_era_record().is_some() {
-            return Outcome::Failed(RequestFailure::NotPermitted);
-        }
         let (actual, expected) = (command.sequence, self.ledger.registry.next_sequence());
         let digest = command.compute_digest();
         let wrong_sequence = Outcome::Admin(Err(AdminError::WrongSequence { actual, expected }));
@@ -34,18 +27,13 @@ impl<S: LedgerStore> Execution<'_, S> {
             None if actual < expected => return wrong_sequence,
             None => {}
         }
-        let (era_id, operators) = (
-            &self
-                .ledger
-                .cluster
-                .committee()
-                .get_era(self.ledger.height)
-                .id,
+        let (cluster_id, operators) = (
+            self.ledger.cluster.cluster_id(),
             self.ledger.directory().operators(),
         );
         if self.ledger.has_version_2_rules() {
             command.remove_repeated_signatures();
-            let verify = || command.verify(era_id, operators).ok();
+            let verify = || command.verify(cluster_id, operators).ok();
             // A command that lacks signatures costs no check, so its replays block no later one.
             let signer_count = (command.signatures.iter())
                 .filter(|entry| operators.keys.contains(&entry.public_key))
@@ -58,7 +46,7 @@ impl<S: LedgerStore> Execution<'_, S> {
             }
         } else if actual > expected {
             return wrong_sequence;
-        } else if let Err(error) = command.verify(era_id, operators) {
+        } else if let Err(error) = command.verify(cluster_id, operators) {
             return Outcome::Admin(Err(error));
         }
         let result = if actual == expected {
@@ -77,19 +65,12 @@ impl<S: LedgerStore> Execution<'_, S> {
     }
 
     /// The next sequence number then skips those that are used up.
-    pub(super) fn record_command(
+    fn record_command(
         &mut self,
         sequence: u64,
         digest: Digest,
         result: Result<Height, AdminError>,
     ) {
-        if self.ledger.has_version_2_rules() {
-            let block = CommandBlock {
-                height: self.ledger.height,
-                time: self.ledger.time(),
-            };
-            self.ledger.command_blocks.get_mut().insert(sequence, block);
-        }
         let early_commands = &mut self.ledger.guards.get_mut().early_commands;
         early_commands.insert(sequence, CommandRecord { digest, result });
         let registry = self.ledger.registry.get_mut();

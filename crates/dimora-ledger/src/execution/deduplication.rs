@@ -6,7 +6,7 @@
 //! why a duplicate, a conflict and a submission from the future all extend the retention.
 
 use dimora_types::{
-    Amount, BankId, PaymentDetails, RejectReason, Timestamp, Transfer, TransferKey, TransferRecord,
+    BankId, PaymentDetails, RejectReason, Timestamp, Transfer, TransferKey, TransferRecord,
     TransferResult, TransferStatus, UnknownReason,
 };
 
@@ -93,8 +93,6 @@ impl<S: LedgerStore> Execution<'_, S> {
             UnknownReason::CreatedTooLongAgo
         } else if transfer.created_at > time.saturating_add(MAX_CLOCK_SKEW) {
             UnknownReason::CreatedInFuture
-        } else if self.is_chain_stale || self.has_stale_key(key.payer, transfer) {
-            UnknownReason::StaleDetailsKey
         } else if is_unrecorded || !self.charge_record(key.payer, transfer) {
             return Ok(Lookup::Answered(self.build_result(
                 TransferStatus::Unknown(UnknownReason::RecordLimit),
@@ -113,16 +111,6 @@ impl<S: LedgerStore> Execution<'_, S> {
             self.put_status(key, transfer, status, retain_until);
         }
         Ok(Lookup::Answered(self.build_result(status)))
-    }
-
-    /// Returns true if the details are not sealed to the current key of each party.
-    #[inline]
-    pub(super) fn has_stale_key(&self, payer: BankId, transfer: &Transfer) -> bool {
-        let keys = &self.ledger.books.details_keys;
-        transfer.details.as_ref().is_some_and(|details| {
-            details.payee_key_number != keys.get_number(transfer.payee)
-                || details.payer_key_number != keys.get_number(payer)
-        })
     }
 
     /// Returns true if the submission may write a record. Otherwise its creation time becomes
@@ -176,7 +164,6 @@ impl<S: LedgerStore> Execution<'_, S> {
                 details,
                 height: self.ledger.height,
                 retain_until,
-                returned: Amount::ZERO,
             },
         );
     }
@@ -203,7 +190,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         Ok(())
     }
 
-    pub(super) fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
+    fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
         let time = self.ledger.time();
         let location = self.ledger.id_log.append_record(&key, &record, time);
         self.store.put_record(key, record, location);

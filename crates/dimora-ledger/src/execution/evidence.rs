@@ -112,7 +112,6 @@ impl<S: LedgerStore> Execution<'_, S> {
         self.ledger
             .cluster
             .committee()
-            .at_height(self.ledger.height)
             .with_keys(self.ledger.directory().nodes())
     }
 }

@@ -7,14 +7,11 @@
 mod admin;
 mod command;
 mod deduplication;
-mod era;
 mod evidence;
 mod failures;
-mod funding;
 mod linked;
 mod posting;
 mod query;
-mod returns;
 mod transfer;
 mod two_phase;
 
@@ -36,10 +33,6 @@ pub(crate) struct Execution<'a, S> {
     payer: PayerStanding,
     /// True if the block has left expired reservations for later blocks.
     has_expiry_backlog: bool,
-    /// True while a chain executes in which some details are sealed to a retired key.
-    is_chain_stale: bool,
-    /// True while the lost commands of an era run, whose effects outside the ledger are final.
-    is_starting_era: bool,
     entry_buffer: Vec<u8>,
 }
 
@@ -52,14 +45,11 @@ impl<'a, S: LedgerStore> Execution<'a, S> {
             failures: FailedVerifications::default(),
             payer: PayerStanding::default(),
             has_expiry_backlog: false,
-            is_chain_stale: false,
-            is_starting_era: false,
             entry_buffer: Vec::new(),
         }
     }
 
     pub fn execute_block(mut self, block: &Block) -> Result<Vec<Outcome>, S::Error> {
-        self.start_due_era();
         self.compact_id_log()?;
         self.expire_pending_transfers()?;
         let mut outcomes = Vec::with_capacity(block.request_count());
@@ -96,13 +86,6 @@ impl<'a, S: LedgerStore> Execution<'a, S> {
                     .iter()
                     .map(|each| self.execute_resolution(payee, each));
                 Outcome::Transfers(results.collect::<Result<_, _>>()?)
-            }
-            (Submitter::Bank(bank), Operation::SetDetailsKey(key))
-                if self.ledger.has_version_2_rules() =>
-            {
-                let keys = &mut self.ledger.books.details_keys;
-                keys.set_key(bank, key);
-                Outcome::DetailsKeys(vec![keys.get_key(bank)])
             }
             (_, Operation::Query { query, .. }) => self.answer_query(submitter, &query)?,
             (Submitter::Operator(_), Operation::Admin(command)) => {

@@ -3,7 +3,6 @@
 use dimora_types::{AccountState, BankId, Direction};
 
 use super::Execution;
-use crate::books::History;
 use crate::history::{EntryContent, EntryPosition, HISTORY_CHUNK_ENTRY_COUNT};
 use crate::store::{LedgerStore, Posting, PostingSide};
 
@@ -41,9 +40,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         account.entry_count += 1;
         let (sequence, balance) = (account.entry_count, account.balance);
         let is_hashed = self.ledger.has_version_2_rules();
-        let History {
-            hasher, turnover, ..
-        } = self.ledger.books.set_account(bank, account);
+        let hasher = &mut self.ledger.books.set_account(bank, account).hasher;
         let start_hash = (is_hashed && starts_chunk).then(|| hasher.hash());
         if is_hashed {
             let Posting {
@@ -54,10 +51,8 @@ impl<S: LedgerStore> Execution<'_, S> {
                 amount,
                 currency,
                 reference,
-                extras,
                 ..
             } = *posting;
-            turnover.add_entry(kind, direction, amount);
             hasher.add_content(
                 EntryPosition {
                     currency,
@@ -73,7 +68,6 @@ impl<S: LedgerStore> Execution<'_, S> {
                     amount,
                     balance,
                     reference,
-                    extras,
                 },
                 &mut self.entry_buffer,
             );

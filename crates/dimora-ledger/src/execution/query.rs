@@ -1,5 +1,5 @@
-//! Ordered reads. A bank reads only its own accounts and transfers, and an operator any transfer.
-//! The directory is open to all members.
+//! Ordered reads. A bank reads only its own accounts and transfers; the directory is open to all
+//! members.
 
 use dimora_types::{
     BankId, Outcome, Query, RejectReason, RequestFailure, Submitter, TransferKey, TransferRecord,
@@ -15,14 +15,12 @@ impl<S: LedgerStore> Execution<'_, S> {
         submitter: Submitter,
         query: &Query,
     ) -> Result<Outcome, S::Error> {
-        let is_operator =
-            matches!(submitter, Submitter::Operator(_)) && self.ledger.has_version_2_rules();
         let directory = self.ledger.directory();
         Ok(match (query, submitter.as_bank()) {
             (Query::Accounts, Some(bank)) => {
                 Outcome::Accounts(self.ledger.get_accounts(bank).to_vec())
             }
-            (Query::Transfer(key), bank) if bank == Some(key.payer) || is_operator => {
+            (Query::Transfer(key), Some(bank)) if key.payer == bank => {
                 self.expire_if_overdue(key)?;
                 // Such a record carries only a retention time, and an earlier one may have settled.
                 let is_too_old = |record: &TransferRecord| {
@@ -43,13 +41,6 @@ impl<S: LedgerStore> Execution<'_, S> {
             }
             (Query::GetBank(bank), _) => {
                 Outcome::Bank(directory.get_bank(*bank).cloned().map(Box::new))
-            }
-            (Query::DetailsKeys(banks), _) => {
-                let keys = &self.ledger.books.details_keys;
-                Outcome::DetailsKeys(banks.iter().map(|bank| keys.get_key(*bank)).collect())
-            }
-            (Query::Currencies, _) => {
-                Outcome::Currencies(self.ledger.registry.supply.keys().copied().collect())
             }
             (Query::TimeFalls, _) => Outcome::TimeFalls(self.ledger.time_falls().clone()),
             (Query::AdminSequence, _) => {

@@ -1,8 +1,8 @@
 //! The execution of a transfer: plan the new account states without any effect, then post them.
 
 use dimora_types::{
-    AccountState, Amount, BankId, EntryExtras, EntryKind, RejectReason, SignedRequest, Suspension,
-    Transfer, TransferKey, TransferResult, TransferStatus,
+    AccountState, Amount, BankId, EntryKind, RejectReason, SignedRequest, Transfer, TransferKey,
+    TransferResult, TransferStatus,
 };
 
 use super::Execution;
@@ -79,32 +79,26 @@ impl<S: LedgerStore> Execution<'_, S> {
             Lookup::Answered(result) => return Ok(result),
             Lookup::New { retain_until } => retain_until,
         };
-        let return_plan = self.plan_return(payer, transfer)?;
         let plan = chain_failure.map_or(Ok(()), Err).and_then(|()| {
             self.check_transfer(payer, transfer)?;
-            if let Some(Err(reason)) = return_plan {
-                return Err(reason);
-            }
             self.plan_transfer(payer, transfer, self.get_account_pair(payer, transfer), 0)
         });
-        let position = source.to_position(self.ledger.height);
         let status = match plan {
             Err(reason) => TransferStatus::Rejected(reason),
             Ok(accounts) if transfer.is_two_phase => {
-                let kind = EntryKind::Reservation;
-                let extras = EntryExtras::new(kind, transfer, Some(position));
-                self.post_transfer(kind, payer, transfer, accounts, &extras, Some(source));
-                let expires_at = self.add_pending_transfer(payer, transfer, position);
+                self.post_transfer(
+                    EntryKind::Reservation,
+                    payer,
+                    transfer,
+                    accounts,
+                    Some(source),
+                );
+                let expires_at = self.add_pending_transfer(payer, transfer);
                 retain_until = retain_until.max(self.add_id_window(expires_at));
                 TransferStatus::Pending
             }
             Ok(accounts) => {
-                let kind = EntryKind::Transfer;
-                let extras = EntryExtras::new(kind, transfer, Some(position));
-                self.post_transfer(kind, payer, transfer, accounts, &extras, Some(source));
-                if let Some(Ok((original_key, original))) = return_plan {
-                    self.put_record(original_key, original);
-                }
+                self.post_transfer(EntryKind::Transfer, payer, transfer, accounts, Some(source));
                 TransferStatus::Settled
             }
         };
@@ -150,7 +144,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         {
             return Err(RejectReason::PayerSuspended);
         }
-        if payee.suspension() == Suspension::All {
+        if payee.is_suspended {
             return Err(RejectReason::PayeeSuspended);
         }
         Ok(())
@@ -194,7 +188,6 @@ impl<S: LedgerStore> Execution<'_, S> {
         payer: BankId,
         transfer: &Transfer,
         accounts: AccountPair,
-        extras: &EntryExtras,
         source: Option<TransferSource>,
     ) {
         let posting = Posting {
@@ -205,7 +198,6 @@ impl<S: LedgerStore> Execution<'_, S> {
             amount: transfer.amount,
             currency: transfer.currency,
             reference: &transfer.reference,
-            extras,
             source,
             debit: None,
             credit: None,

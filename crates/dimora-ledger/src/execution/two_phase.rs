@@ -1,8 +1,8 @@
 //! Two-phase transfers: a reservation ends exactly once, by acceptance, rejection or expiry.
 
 use dimora_types::{
-    BankId, Decision, EntryExtras, EntryKind, RejectReason, Resolution, RuleVersion, Timestamp,
-    Transfer, TransferKey, TransferPosition, TransferResult, TransferStatus, UnknownReason,
+    BankId, Decision, EntryKind, RejectReason, Resolution, RuleVersion, Timestamp, Transfer,
+    TransferKey, TransferResult, TransferStatus, UnknownReason,
 };
 
 use super::Execution;
@@ -46,23 +46,13 @@ impl<S: LedgerStore> Execution<'_, S> {
     }
 
     /// Returns the time at which the transfer expires.
-    pub(super) fn add_pending_transfer(
-        &mut self,
-        payer: BankId,
-        transfer: &Transfer,
-        position: TransferPosition,
-    ) -> Timestamp {
+    pub(super) fn add_pending_transfer(&mut self, payer: BankId, transfer: &Transfer) -> Timestamp {
         let reserved_at = self.ledger.time();
         let expires_at = transfer
             .expires_at
             .unwrap_or(reserved_at.saturating_add(DEFAULT_PENDING_TIMEOUT));
-        let details = (transfer.details.as_ref()).map(|it| it.without_ciphertext().into());
         let pending = PendingTransfer {
-            position: details.is_some().then_some(position),
-            transfer: Transfer {
-                details,
-                ..transfer.clone()
-            },
+            transfer: transfer.clone(),
             reserved_at,
             expires_at,
         };
@@ -127,8 +117,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         }
         let verdict = match resolution.decision {
             Decision::Accept => self.check_parties(key.payer, payee),
-            Decision::RejectFor(reason) if reason.is_from_payee() => Err(reason),
-            Decision::Reject | Decision::RejectFor(_) => Err(RejectReason::RejectedByPayee),
+            Decision::Reject => Err(RejectReason::RejectedByPayee),
         };
         self.end_reservation(key, verdict)
     }
@@ -141,9 +130,7 @@ impl<S: LedgerStore> Execution<'_, S> {
     ) -> Result<TransferResult, S::Error> {
         let record = self.get_retained_record(&key, None)?;
         let retain_until = record.map_or(self.ledger.time(), |record| record.retain_until);
-        let PendingTransfer {
-            transfer, position, ..
-        } = self
+        let PendingTransfer { transfer, .. } = self
             .ledger
             .books
             .pending
@@ -168,13 +155,7 @@ impl<S: LedgerStore> Execution<'_, S> {
                 TransferStatus::Rejected(reason),
             ),
         };
-        let mut extras = EntryExtras::new(kind, &transfer, position);
-        if let TransferStatus::Rejected(reason) = status
-            && self.ledger.has_version_2_rules()
-        {
-            extras.reject_reason = Some(reason);
-        }
-        self.post_transfer(kind, key.payer, &transfer, accounts, &extras, None);
+        self.post_transfer(kind, key.payer, &transfer, accounts, None);
         Ok(self.record_status(key, &transfer, status, retain_until))
     }
 }

@@ -6,7 +6,6 @@
 
 mod compaction;
 mod page;
-pub(crate) mod preload;
 
 use std::io;
 use std::ops::Range;
@@ -15,7 +14,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{Digest, Hasher, Timestamp, TransferKey, TransferRecord, hash_value};
 use page::OpenPage;
-pub use page::{ID_PAGE_BYTES, PageRecords, decode_id_page, decode_id_page_keys};
+pub use page::{ID_PAGE_BYTES, PageRecords, decode_id_page};
 
 /// 256 MiB, or about 6 million records.
 const MAX_GENERATION_PAGE_COUNT: u64 = 1 << 16;

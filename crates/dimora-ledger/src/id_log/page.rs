@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! record = flags | id [16] | fingerprint [8 or 20] | payee | amount | payer? | currency? | height?
-//!          | retain_until? | status? | returned?
+//!          | retain_until? | status?
 //! ```
 //!
 //! A flag marks each optional field. An absent one is that of the page's previous record, and an
@@ -14,13 +14,12 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::varint::{decode_zigzag, encode_zigzag, push_varints, read_varint};
 use dimora_types::{
-    Amount, BankId, Currency, Fingerprint, Height, PaymentDetails, Timestamp, TransferId,
-    TransferKey, TransferRecord, TransferStatus,
+    Amount, BankId, Currency, Fingerprint, Height, PaymentDetails, Timestamp, TransferKey,
+    TransferRecord, TransferStatus,
 };
 
 pub const ID_PAGE_BYTES: usize = 4096;
-const MAX_RETURNED_BYTES: usize = 10;
-/// Without the fingerprint and the returned amount.
+/// Without the fingerprint.
 const MAX_RECORD_BYTES: usize = 1 + 16 + 5 + 10 + 5 + 3 + 10 + 10 + 2;
 
 const FLAG_PAYER: u8 = 1;
@@ -29,7 +28,6 @@ const FLAG_HEIGHT: u8 = 4;
 const FLAG_RETAIN_UNTIL: u8 = 8;
 const FLAG_STATUS: u8 = 16;
 const FLAG_LONG_FINGERPRINT: u8 = 32;
-const FLAG_RETURNED: u8 = 64;
 /// Tells a record from the padding.
 const FLAG_RECORD: u8 = 128;
 
@@ -47,7 +45,7 @@ struct Baseline {
 const FIRST_BASELINE: Baseline = Baseline {
     payer: BankId(0),
     currency: Currency::EUR,
-    height: Height(0),
+    height: 0,
     retain_until: 0,
 };
 
@@ -71,8 +69,7 @@ impl OpenPage {
 
     pub fn is_full_for(&self, record: &TransferRecord) -> bool {
         let fingerprint_bytes = record.details.fingerprint.as_bytes().len();
-        let returned_bytes = MAX_RETURNED_BYTES * usize::from(record.returned != Amount::ZERO);
-        self.bytes.len() + MAX_RECORD_BYTES + fingerprint_bytes + returned_bytes > ID_PAGE_BYTES
+        self.bytes.len() + MAX_RECORD_BYTES + fingerprint_bytes > ID_PAGE_BYTES
     }
 
     /// Returns the padded page and starts an empty one.
@@ -99,7 +96,6 @@ impl OpenPage {
             | (FLAG_HEIGHT * u8::from(next.height != previous.height))
             | (FLAG_RETAIN_UNTIL * u8::from(next.retain_until != previous.retain_until))
             | (FLAG_LONG_FINGERPRINT * u8::from(record.details.fingerprint.is_long()))
-            | (FLAG_RETURNED * u8::from(record.returned != Amount::ZERO))
             | (FLAG_STATUS * u8::from(record.status != TransferStatus::Settled));
         let bytes = &mut self.bytes;
         bytes.push(flags);
@@ -116,7 +112,7 @@ impl OpenPage {
             bytes.extend_from_slice(&next.currency.to_bytes());
         }
         if flags & FLAG_HEIGHT != 0 {
-            push_varints([encode_zigzag(next.height.0, previous.height.0)], bytes);
+            push_varints([encode_zigzag(next.height, previous.height)], bytes);
         }
         if flags & FLAG_RETAIN_UNTIL != 0 {
             let difference = encode_zigzag(next.retain_until, previous.retain_until);
@@ -128,33 +124,16 @@ impl OpenPage {
                 .serialize(bytes)
                 .expect("writing to a Vec cannot fail");
         }
-        if flags & FLAG_RETURNED != 0 {
-            push_varints([record.returned.0], bytes);
-        }
         &bytes[start..]
     }
 }
 
 /// Returns the records of a page, oldest first. The padding may be absent.
-pub fn decode_id_page(bytes: &[u8]) -> io::Result<PageRecords> {
-    decode_records(bytes, |key, record| (key, record))
-}
-
-/// Like [`decode_id_page`], and faster.
-pub fn decode_id_page_keys(bytes: &[u8]) -> io::Result<Vec<TransferKey>> {
-    decode_records(bytes, |key, _| key)
-}
-
-fn decode_records<T>(
-    mut bytes: &[u8],
-    select: impl Fn(TransferKey, TransferRecord) -> T,
-) -> io::Result<Vec<T>> {
+pub fn decode_id_page(mut bytes: &[u8]) -> io::Result<PageRecords> {
     let (mut records, mut baseline) = (Vec::with_capacity(bytes.len() / 27), FIRST_BASELINE);
     while let Some(&flags @ FLAG_RECORD..) = bytes.split_off_first() {
         let reader = &mut bytes;
-        let (id, rest) = (reader.split_first_chunk()).ok_or(io::ErrorKind::UnexpectedEof)?;
-        let id = TransferId(*id);
-        *reader = rest;
+        let id = BorshDeserialize::deserialize(reader)?;
         let fingerprint = Fingerprint::read(reader, flags & FLAG_LONG_FINGERPRINT != 0)?;
         let (payee, amount) = (BankId(read_varint(reader)?), Amount(read_varint(reader)?));
         if flags & FLAG_PAYER != 0 {
@@ -164,7 +143,7 @@ fn decode_records<T>(
             baseline.currency = Currency::deserialize(reader)?;
         }
         if flags & FLAG_HEIGHT != 0 {
-            baseline.height = Height(decode_zigzag(read_varint(reader)?, baseline.height.0));
+            baseline.height = decode_zigzag(read_varint(reader)?, baseline.height);
         }
         if flags & FLAG_RETAIN_UNTIL != 0 {
             baseline.retain_until = decode_zigzag(read_varint(reader)?, baseline.retain_until);
@@ -182,13 +161,9 @@ fn decode_records<T>(
             },
             height: baseline.height,
             retain_until: Timestamp(baseline.retain_until),
-            returned: match flags & FLAG_RETURNED {
-                0 => Amount::ZERO,
-                _ => Amount(read_varint(reader)?),
-            },
         };
         let payer = baseline.payer;
-        records.push(select(TransferKey { payer, id }, record));
+        records.push((TransferKey { payer, id }, record));
     }
     Ok(records)
 }

@@ -16,7 +16,6 @@ pub fn build_bank(id: u32, name: &str) -> Bank {
         member_id: None,
         public_key: derive_test_key(Submitter::Bank(BankId(id))).public_key(),
         is_suspended: false,
-        is_debit_only: false,
     }
 }
 
@@ -97,8 +96,8 @@ fn a_command_executes_once_and_a_failed_one_stays_failed() {
             }),
         ),
         (1, &withdrawal, failure.clone()),
-        (2, &funding, Ok(Height(3))),
-        (2, &funding, Ok(Height(3))),
+        (2, &funding, Ok(3)),
+        (2, &funding, Ok(3)),
         (1, &withdrawal, failure),
         (
             2,
@@ -116,7 +115,7 @@ fn a_command_executes_once_and_a_failed_one_stays_failed() {
                 expected: 3,
             }),
         ),
-        (3, &withdrawal, Ok(Height(8))),
+        (3, &withdrawal, Ok(8)),
     ];
     for (sequence, action, expected) in cases {
         let request = fixture.cluster.sign_command(sequence, action.clone());
@@ -295,6 +294,6 @@ fn replaced_operators_no_longer_count() {
     assert_eq!(outcome, Outcome::Failed(RequestFailure::WrongKey));
     assert_eq!(
         submit_command(&mut fixture, 0, command),
-        Outcome::Admin(Ok(Height(4)))
+        Outcome::Admin(Ok(4))
     );
 }

@@ -17,7 +17,7 @@ fn only_payment_details_distinguish_a_conflict_from_a_duplicate() {
     fixture.send_transfer(1, &first);
     let duplicate = TransferResult {
         status: Settled,
-        height: Height(1),
+        height: 1,
         is_duplicate: true,
     };
     for transfer in [
@@ -94,7 +94,7 @@ fn a_rejection_stays_after_cover_arrives() {
     fixture.send_transfer(3, &fixture.build_transfer(1, 1, 1000));
     let expected = TransferResult {
         status: Rejected(InsufficientFunds),
-        height: Height(1),
+        height: 1,
         is_duplicate: true,
     };
     assert_eq!(fixture.send_transfer(1, &transfer), expected);

@@ -47,7 +47,6 @@ fn build_finding(rule: Rule) -> Finding {
         transfers_per_s: Vec::new(),
         held_batches: Vec::new(),
         banks: vec![BankId(2)],
-        details: None,
     }
 }
 
@@ -210,7 +209,7 @@ fn only_nodes_that_heard_a_quorum_confirm_complaints_as_the_cause() {
             ),
         };
         let rules = list_witness_rules(&verdict);
-        assert_eq!((verdict.rule, verdict.primary_confession, rules), expected);
+        assert_eq!((verdict.rule, verdict.primary_statement, rules), expected);
     }
 }
 
@@ -282,7 +281,7 @@ fn a_node_that_joined_the_votes_endorses_only_its_own_finding() {
 }
 
 #[test]
-fn a_primary_cannot_split_the_endorsements_among_its_own_confessions() {
+fn a_primary_cannot_split_the_endorsements_among_its_own_statements() {
     let mut fixture = Fixture::new();
     let [most_severe, other] = [
         ResignationReason::StaleTime,

@@ -72,7 +72,7 @@ fn one_operator_uses_up_no_number_and_only_a_few_signature_checks() {
     );
     // Replays of one mistake do not block the operator.
     let outcomes = fixture.execute_block(vec![first.clone(), first.clone(), first, valid]);
-    assert_eq!(outcomes[3], Outcome::Admin(Ok(Height(2))));
+    assert_eq!(outcomes[3], Outcome::Admin(Ok(2)));
     assert_eq!(
         fixture.execute_query(1, Query::AdminSequence),
         Outcome::AdminSequence(2)
@@ -98,7 +98,7 @@ fn replays_of_a_command_with_one_signature_do_not_block_the_completed_command() 
         outcomes[3..],
         [
             Outcome::Failed(RequestFailure::TooFewSignatures),
-            Outcome::Admin(Ok(Height(1)))
+            Outcome::Admin(Ok(1))
         ]
     );
 }

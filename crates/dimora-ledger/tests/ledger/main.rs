@@ -3,11 +3,7 @@
 mod admin;
 mod aliases;
 mod authorization;
-mod batches;
-mod customer_payments;
-mod days;
 mod deduplication;
-mod eras;
 mod evidence;
 mod final_commands;
 mod fixture;

@@ -252,7 +252,7 @@ impl Model {
             _ if resolution.created_at.0 + SKEW_MS < executed.time => {
                 return self.build_result(Unknown(StaleResolution));
             }
-            Decision::Reject | Decision::RejectFor(_) => Rejected(RejectedByPayee),
+            Decision::Reject => Rejected(RejectedByPayee),
             Decision::Accept if self.suspended.contains(&key.payer) => Rejected(PayerSuspended),
             Decision::Accept if self.suspended.contains(&bank) => Rejected(PayeeSuspended),
             Decision::Accept => Settled,

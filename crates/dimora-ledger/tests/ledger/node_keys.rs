@@ -38,16 +38,14 @@ fn change_key() -> Fixture {
             node: NODE,
             public_key: get_new_key().public_key()
         }),
-        Ok(Height(1))
+        Ok(1)
     );
     fixture
 }
 
 fn revoke_key(fixture: &mut Fixture) {
     fixture.cluster.view = View(2);
-    fixture
-        .execute_action(build_revocation(Height(1), 1))
-        .unwrap();
+    fixture.execute_action(build_revocation(1, 1)).unwrap();
 }
 
 fn get_committee(fixture: &Fixture) -> Committee {
@@ -116,20 +114,16 @@ fn a_revoked_key_verifies_old_evidence_and_no_receipt() {
     revoke_key(&mut fixture);
     let committee = get_committee(&fixture);
     let other = || (NodeId(1), derive_test_key(Submitter::Node(NodeId(1))));
-    let [old, new] = [1, 2].map(|height| {
-        build_certificate(&committee, Height(height), [(NODE, get_old_key()), other()])
-    });
+    let [old, new] = [1, 2]
+        .map(|height| build_certificate(&committee, height, [(NODE, get_old_key()), other()]));
     let (height, node) = (1, NODE);
-    let revoked_key = dimora_types::BlockCertificateError::RevokedKey {
-        height: Height(height),
-        node,
-    };
+    let revoked_key = dimora_types::BlockCertificateError::RevokedKey { height, node };
     assert_eq!(old.verify(&committee), Err(revoked_key));
     assert!(new.verify(&committee).is_err());
     assert!(old.verify(&committee.without_revoked_keys()).is_err());
     let both_keys = build_certificate(
         &committee,
-        Height(1),
+        1,
         [(NODE, get_old_key()), (NODE, get_new_key())],
     );
     assert!(both_keys.verify(&committee).is_err());
@@ -176,21 +170,21 @@ fn an_invalid_change_of_a_node_is_refused() {
     };
     let cases = [
         (
-            build_revocation(Height(0), 1),
+            build_revocation(0, 1),
             AdminError::InvalidLastHeight {
-                key_height: Height(1),
-                height: Height(2),
+                key_height: 1,
+                height: 2,
             },
         ),
         (
-            build_revocation(Height(3), 1),
+            build_revocation(3, 1),
             AdminError::InvalidLastHeight {
-                key_height: Height(1),
-                height: Height(3),
+                key_height: 1,
+                height: 3,
             },
         ),
-        (build_revocation(Height(1), 0), view_error.clone()),
-        (build_revocation(Height(1), 2), view_error),
+        (build_revocation(1, 0), view_error.clone()),
+        (build_revocation(1, 2), view_error),
         (
             SetNodeKey {
                 node: NODE,
@@ -232,7 +226,7 @@ fn an_invalid_change_of_a_node_is_refused() {
     }
     revoke_key(&mut fixture);
     assert_eq!(
-        fixture.execute_action(build_revocation(Height(1), 1)),
+        fixture.execute_action(build_revocation(1, 1)),
         Err(AdminError::NoRetiringKey(NODE))
     );
     fixture

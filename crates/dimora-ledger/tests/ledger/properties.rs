@@ -276,10 +276,7 @@ fn the_ledger_matches_the_model_and_no_replay_moves_money() {
             "balance_overflow",
             "too_many_pending",
             "too_many_expired",
-            "original_not_found",
-            "return_too_large",
-            "record_limit",
-            "stale_details_key"
+            "record_limit"
         ]
     );
 }

@@ -76,8 +76,8 @@ fn the_snapshot_format_and_the_state_hash_are_stable() {
     assert_eq!(
         hash_fixture(build_version_2_fixture()),
         [
-            "18adde7b6d73d1740240825a8306b8235829f4755ef94be3033c04f81079e5d8",
-            "d07ec3fc8ec1802c7e7a7c352c5ff09da15a9fe4fe2a67976c2dc493fe1fc675"
+            "cc20cc48c8658970d01d8927e92e7bdb63b3cb44a6cb1582d2dfd2d862a4e702",
+            "943d68c2446e49a6da5de9ce8f25ffe4971d366733b35dc3eda930445ab61faa"
         ]
     );
     assert_eq!(
@@ -138,7 +138,7 @@ fn no_altered_snapshot_of_height_0_decodes_to_another_opening_state() {
         let mut bytes = snapshot.clone();
         bytes[offset] ^= 1;
         match Ledger::decode_snapshot(&cluster.file, &bytes) {
-            Ok(altered) => assert!(altered.height() > Height(0), "offset {offset}"),
+            Ok(altered) => assert!(altered.height() > 0, "offset {offset}"),
             Err(error) => {
                 refusal_count += usize::from(matches!(error, SnapshotError::WrongGenesis))
             }

@@ -153,15 +153,14 @@ fn a_settled_transfer_has_an_entry_on_both_sides() {
     };
     let expected = TransferResult {
         status: Settled,
-        height: Height(1),
+        height: 1,
         is_duplicate: false,
     };
     assert_eq!(fixture.send_transfer(1, &transfer), expected);
 
     let debit = AccountEntry {
-        extras: Default::default(),
         sequence: 1,
-        height: Height(1),
+        height: 1,
         time: START_TIME,
         kind: EntryKind::Transfer,
         direction: Direction::Debit,

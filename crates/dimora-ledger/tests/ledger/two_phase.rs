@@ -44,7 +44,7 @@ fn the_first_decision_is_final() {
         let (mut fixture, transfer) = reserve_transfer();
         let result = TransferResult {
             status,
-            height: Height(2),
+            height: 2,
             is_duplicate: false,
         };
         let repeated = TransferResult {

@@ -48,7 +48,7 @@ fn a_resend_is_compared_by_the_fingerprint_of_its_record() {
     for (id, transfer, fingerprint_length) in [(1, old, 8), (2, new, 20)] {
         let first = TransferResult {
             status: Settled,
-            height: Height(id as u64),
+            height: id as Height,
             is_duplicate: true,
         };
         assert_eq!(fixture.send_transfer(1, &transfer), first);
@@ -70,26 +70,6 @@ fn a_resend_is_compared_by_the_fingerprint_of_its_record() {
         );
         assert_eq!(decode::<TransferRecord>(&encode(&record)).unwrap(), record);
     }
-}
-
-#[test]
-fn references_with_one_short_fingerprint_are_in_conflict() {
-    let mut fixture = Fixture::with_version_1();
-    fixture.cluster.rule_version = RuleVersion::V2;
-    // A birthday search over the 64-bit fingerprint of version 1 found this pair.
-    let [first, second] = ["7c3735e915e807c9", "696294cd11fa738a"].map(|suffix| Transfer {
-        reference: format!("Invoice 2027-{suffix}").parse().unwrap(),
-        ..fixture.build_transfer(1, 2, 10)
-    });
-    assert_eq!(
-        Fingerprint::compute(&first, RuleVersion::V1),
-        Fingerprint::compute(&second, RuleVersion::V1)
-    );
-    assert_eq!(fixture.send_transfer(1, &first).status, Settled);
-    assert_eq!(
-        fixture.send_transfer(1, &second).status,
-        Conflict(FirstStatus::Settled)
-    );
 }
 
 #[test]

@@ -1,15 +1,15 @@
 //! The limits of one bank or operator, which all of its connections share.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use dimora_service::BankLimits;
-use dimora_storage::LookupCounts;
-use dimora_types::{Refusal, TokenBucket};
+use dimora_types::{Operation, Refusal, SignedRequest};
 use parking_lot::Mutex;
 
+use crate::config::BankLimits;
 use crate::connection_pool::ConnectionPool;
 use crate::monitor::limit::{Limit, Limits};
+use crate::token_bucket::TokenBucket;
 
 const MAX_ANONYMOUS_CONNECTION_COUNT: usize = 256;
 
@@ -17,35 +17,48 @@ const MAX_ANONYMOUS_CONNECTION_COUNT: usize = 256;
 const MEMBER_BYTES_PER_S: usize = 64 << 20;
 const ANONYMOUS_BYTES_PER_S: usize = 2 << 20;
 
-/// Each old id costs every node two disk reads, for which all banks' transfers wait. Every bank has
-/// a small rate of its own, and all share a larger one.
-const COLD_IDS_PER_S: usize = 10;
-const SHARED_COLD_IDS_PER_S: usize = 200;
-const COLD_ID_BURST_COUNT: f64 = 1000.0;
+/// The rate of requests other than reads from a suspended bank, an operator or a node. The first
+/// moves no money, and execution checks the signatures inside the others on its one thread.
+const RESTRICTED_BYTES_PER_S: usize = 64 << 10;
 
-/// This share of a bank's ids is free. It exceeds the false positive rate of the id index's filters.
-const FREE_COLD_ID_RATIO: f64 = 1.0 / 16.0;
+/// The tokens for each byte of an operator or a node: about 40 signatures per second.
+const COMMAND_BYTE_COST: usize = 16;
+
+/// No ordered read is larger, so a larger request need not be decoded.
+const MAX_READ_BYTES: usize = 512;
+
+/// The bytes that a member may submit per certification time. They go to every peer ahead of other
+/// members' requests, and take 50 ms of a 1 Gbit/s link that serves 12 peers.
+const WINDOW_BYTES: usize = 512 << 10;
+
+/// For this long after an invalid signature, a member's requests are verified one by one.
+const SUSPICION_DURATION: Duration = Duration::from_secs(30);
+
+/// The tokens that such a request takes. It costs three times the CPU, and is likely worthless.
+const SUSPECT_REQUEST_COST: f64 = 20.0;
 
 /// The gauges that all members share, since metrics carry no per-bank label. Each shows the usage
 /// of the member that was served last.
 #[derive(Clone)]
 pub struct MemberLimits {
+    window: Limit,
     bytes: Limit,
+    restricted_bytes: Limit,
+    writes: Limit,
+    reads: Limit,
     queries: Limit,
-    cold_ids: Limit,
-    shared_cold_ids: Arc<RateLimit>,
     connections: Limit,
 }
 
 impl MemberLimits {
     pub fn new(limits: &Limits, config: BankLimits) -> Self {
         Self {
+            window: limits.create("bank_window_bytes", WINDOW_BYTES),
             bytes: limits.create("bank_bytes_per_s", MEMBER_BYTES_PER_S),
+            restricted_bytes: limits.create("restricted_bytes_per_s", RESTRICTED_BYTES_PER_S),
+            writes: limits.create("bank_writes_per_s", config.writes_per_s.get() as usize),
+            reads: limits.create("bank_reads_per_s", config.reads_per_s.get() as usize),
             queries: limits.create("bank_queries_per_s", config.queries_per_s.get() as usize),
-            cold_ids: limits.create("bank_old_ids_per_s", COLD_IDS_PER_S),
-            shared_cold_ids: Arc::new(RateLimit::new(
-                &limits.create("shared_old_ids_per_s", SHARED_COLD_IDS_PER_S),
-            )),
             connections: limits.create("bank_connections", config.connection_count.get() as usize),
         }
     }
@@ -58,12 +71,9 @@ struct RateLimit {
 
 impl RateLimit {
     fn new(limit: &Limit) -> Self {
-        Self::with_burst(limit, limit.capacity() as f64)
-    }
-
-    fn with_burst(limit: &Limit, burst_count: f64) -> Self {
+        let rate = limit.capacity() as f64;
         Self {
-            bucket: TokenBucket::new(limit.capacity() as f64, burst_count, Instant::now()).into(),
+            bucket: TokenBucket::new(rate, rate, Instant::now()).into(),
             limit: limit.clone(),
         }
     }
@@ -80,25 +90,63 @@ impl RateLimit {
     }
 }
 
+/// Estimates a member's uncertified bytes as a bucket that drains one window per certification time.
+/// The exact figure is known only after the signature check, which a refusal must not cost.
+struct Window {
+    /// The bytes in the bucket, and when they were counted.
+    level: Mutex<(f64, Instant)>,
+    limit: Limit,
+}
+
+impl Window {
+    fn take(
+        &self,
+        byte_count: usize,
+        certification_time: Duration,
+        now: Instant,
+    ) -> Result<(), Refusal> {
+        let capacity = self.limit.capacity() as f64;
+        let (level, counted_at) = &mut *self.level.lock();
+        let elapsed = now - std::mem::replace(counted_at, now);
+        *level = (*level - capacity * elapsed.div_duration_f64(certification_time)).max(0.0);
+        self.limit.set_usage(level.min(capacity) as usize);
+        if *level >= capacity {
+            self.limit.record_hit();
+            return Err(Refusal::Overloaded);
+        }
+        *level += byte_count as f64;
+        Ok(())
+    }
+}
+
 pub struct Member {
     pub connections: ConnectionPool,
+    /// Held while one of the member's queries reads the disk, or waits for a thread.
+    pub disk_turn: Arc<tokio::sync::Mutex<()>>,
+    window: Window,
     bytes: RateLimit,
-    /// The FIFO queue of [`Self::wait_for_bytes`].
-    byte_queue: tokio::sync::Mutex<()>,
+    restricted_bytes: RateLimit,
+    writes: RateLimit,
+    reads: RateLimit,
     queries: RateLimit,
-    cold_ids: RateLimit,
-    shared_cold_ids: Arc<RateLimit>,
+    last_invalid_signature_at: Mutex<Option<Instant>>,
 }
 
 impl Member {
     pub fn new(limits: &MemberLimits) -> Self {
         Self {
             connections: ConnectionPool::new(limits.connections.clone()),
+            window: Window {
+                level: (0.0, Instant::now()).into(),
+                limit: limits.window.clone(),
+            },
+            disk_turn: Arc::default(),
             bytes: RateLimit::new(&limits.bytes),
-            byte_queue: Default::default(),
+            restricted_bytes: RateLimit::new(&limits.restricted_bytes),
+            writes: RateLimit::new(&limits.writes),
+            reads: RateLimit::new(&limits.reads),
             queries: RateLimit::new(&limits.queries),
-            cold_ids: RateLimit::with_burst(&limits.cold_ids, COLD_ID_BURST_COUNT),
-            shared_cold_ids: limits.shared_cold_ids.clone(),
+            last_invalid_signature_at: Mutex::default(),
         }
     }
 
@@ -109,6 +157,54 @@ impl Member {
             bytes: limits.create("anonymous_bytes_per_s", ANONYMOUS_BYTES_PER_S),
             ..member_limits.clone()
         })
+    }
+
+    pub fn record_invalid_signature(&self) {
+        *self.last_invalid_signature_at.lock() = Some(Instant::now());
+    }
+
+    pub fn is_suspect(&self, now: Instant) -> bool {
+        self.last_invalid_signature_at
+            .lock()
+            .is_some_and(|time| now < time + SUSPICION_DURATION)
+    }
+
+    /// The further charge for a request of anyone but a bank that may pay.
+    pub fn charge_restricted(&self, request: &SignedRequest, now: Instant) -> Result<(), Refusal> {
+        let is_read = request.encoded_len() <= MAX_READ_BYTES
+            && matches!(request.decode_operation(), Operation::Query { .. });
+        if is_read {
+            return Ok(());
+        }
+        let byte_cost = request
+            .submitter()
+            .as_bank()
+            .map_or(COMMAND_BYTE_COST, |_| 1);
+        self.restricted_bytes
+            .take((byte_cost * request.encoded_len()) as f64, now)
+    }
+
+    pub fn charge_request(
+        &self,
+        request: &SignedRequest,
+        certification_time: Duration,
+        now: Instant,
+    ) -> Result<(), Refusal> {
+        let rate = if request.transfer_count() > 0 {
+            &self.writes
+        } else {
+            &self.reads
+        };
+        rate.take(
+            if self.is_suspect(now) {
+                SUSPECT_REQUEST_COST
+            } else {
+                1.0
+            },
+            now,
+        )?;
+        self.window
+            .take(request.encoded_len(), certification_time, now)
     }
 
     /// Charges bytes that have been read. Over the limit, returns when reading may resume.
@@ -122,27 +218,6 @@ impl Member {
         })
     }
 
-    /// Waits for the earlier callers and for their debt, and then charges `byte_count`. So the debt holds
-    /// only one caller's bytes, however many wait or are cancelled.
-    pub async fn wait_for_bytes(&self, byte_count: usize) {
-        let _turn = self.byte_queue.lock().await;
-        if let Some(resume_at) = self.charge_bytes(0, Instant::now()) {
-            tokio::time::sleep_until(resume_at.into()).await;
-        }
-        self.charge_bytes(byte_count, Instant::now());
-    }
-
-    pub fn charge_lookups(&self, counts: LookupCounts, now: Instant) -> Result<(), Refusal> {
-        let cost = counts.cold_count as f64 - counts.total_count as f64 * FREE_COLD_ID_RATIO;
-        if cost > 0.0 {
-            let shared_charge = self.shared_cold_ids.take(cost, now);
-            let charge = shared_charge.or_else(|_| self.cold_ids.take(cost, now));
-            return charge.map_err(|_| Refusal::TooManyOldIds);
-        }
-        self.cold_ids.bucket.lock().charge(cost, now);
-        Ok(())
-    }
-
     pub fn charge_query(&self, now: Instant) -> Result<(), Refusal> {
         self.queries.take(1.0, now)
     }
@@ -150,44 +225,21 @@ impl Member {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
-    fn create_limits() -> MemberLimits {
-        MemberLimits::new(&Limits::default(), BankLimits::default())
-    }
-
-    fn is_admitted(member: &Member, total_count: usize, cold_count: usize, now: Instant) -> bool {
-        let counts = LookupCounts {
-            total_count,
-            cold_count,
+    #[test]
+    fn window_admits_its_capacity_once_per_certification_time() {
+        let (start, time) = (Instant::now(), Duration::from_millis(80));
+        let window = Window {
+            level: (0.0, start).into(),
+            limit: Limits::default().create("test", 1000),
         };
-        member.charge_lookups(counts, now).is_ok()
-    }
-
-    #[test]
-    fn old_ids_are_limited_and_false_positives_are_not() {
-        let (member, now) = (Member::new(&create_limits()), Instant::now());
-        assert!((0..1_000_000).all(|it| is_admitted(&member, 1, usize::from(it % 20 == 0), now)));
-        let admitted = (0..100).filter(|_| is_admitted(&member, 100, 100, now));
-        assert_eq!(admitted.count(), 11);
-        assert!(is_admitted(&member, 100, 5, now));
-        assert!(is_admitted(&member, 100, 100, now + Duration::from_secs(1)));
-    }
-
-    #[test]
-    fn many_replaying_banks_share_one_rate_and_leave_another_bank_its_own() {
-        let limits = create_limits();
-        let members: Vec<_> = (0..20).map(|_| Member::new(&limits)).collect();
-        let start = Instant::now();
         let count_admitted = |now| {
-            let attempts = members.iter().flat_map(|it| std::iter::repeat_n(it, 2000));
-            attempts.filter(|it| is_admitted(it, 1, 1, now)).count()
+            (0..50)
+                .filter(|_| window.take(100, time, now).is_ok())
+                .count()
         };
-        count_admitted(start);
-        let now = start + Duration::from_secs(1);
-        assert!((400..450).contains(&count_admitted(now)));
-        assert!(is_admitted(&Member::new(&limits), 1, 1, now));
+        let counts = [start, start + time / 2, start + 10 * time].map(count_admitted);
+        assert_eq!(counts, [10, 5, 10]);
     }
 }

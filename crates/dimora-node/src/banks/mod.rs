@@ -1,47 +1,64 @@
 //! The service that banks, operators and anonymous observers connect to.
+//!
+//! Invariant: each connection that waits for an admitted request gets a receipt or a refusal.
+//! A refusal is never an outcome: the request may still settle.
 
+mod admission;
 mod buffers;
 mod disk_queries;
-mod entry_watch;
-mod ledger_queries;
 mod member;
 mod outbox;
+mod pending;
 mod queries;
 mod quota;
-mod service_driver;
+mod receipts;
+mod recent_receipts;
 mod session;
+mod share;
 
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::time::Duration;
 
-use dimora_storage::{Executor, Reader};
+use dimora_storage::Reader;
 use dimora_transport::Incoming;
-use dimora_types::PublicKey;
+use dimora_types::{PublicKey, SignedRequest};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-pub use entry_watch::EntryWatch;
-pub use service_driver::ServiceDriver;
+pub use receipts::ReceiptDispatcher;
 
 use self::buffers::{BufferAccount, MAX_BUFFER_BYTES};
 use self::member::{Member, MemberLimits};
+use self::pending::PendingTable;
 use self::queries::QueryService;
 use self::quota::Quota;
+use self::recent_receipts::{MAX_RECENT_OUTCOME_COUNT, RecentReceipts};
 use crate::config::NodeConfig;
-use crate::core_inbox::CoreInbox;
+use crate::context::Context;
 use crate::hooks::ResponseFilter;
-use crate::membership::Membership;
 use crate::monitor::limit::Limit;
-use crate::monitor::metrics::Metrics;
-use crate::monitor::operator_status::OperatorStatus;
+use crate::pipeline::VerificationQueue;
 use crate::socket_budget::SocketBudget;
 
-pub struct BankServer {
-    membership: Arc<Membership>,
-    metrics: Arc<Metrics>,
-    driver: Arc<ServiceDriver>,
+const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A request whose signature has not been checked yet.
+pub struct Submission {
+    pub request: Arc<SignedRequest>,
+    pub is_resend: bool,
+    pub member: Arc<Member>,
+    /// Set if the member has recently sent an invalid signature.
+    pub is_suspect: bool,
+}
+
+pub struct BankService {
+    context: Arc<Context>,
+    verifier: Arc<VerificationQueue>,
+    pending: Arc<Mutex<PendingTable>>,
+    recent_receipts: Arc<Mutex<RecentReceipts>>,
     queries: Arc<QueryService>,
-    reader: Reader,
     response_filter: ResponseFilter,
     member_limits: MemberLimits,
     /// One entry per registered key that has connected.
@@ -53,37 +70,27 @@ pub struct BankServer {
     outbox_limit: Limit,
 }
 
-impl BankServer {
-    #[allow(
-        clippy::too_many_arguments,
-        reason = "each is a different part of the node"
-    )]
+impl BankService {
     pub fn new(
-        operator_status: &OperatorStatus,
-        metrics: &Arc<Metrics>,
-        core: &CoreInbox,
+        context: &Arc<Context>,
         config: &NodeConfig,
-        driver: Arc<ServiceDriver>,
+        verifier: Arc<VerificationQueue>,
         reader: Reader,
-        executor: Weak<Mutex<Executor>>,
         response_filter: ResponseFilter,
     ) -> Arc<Self> {
-        let limits = &metrics.limits;
+        let limits = &context.metrics.limits;
         let member_limits = MemberLimits::new(limits, config.bank_limits);
-        let connection_count = SocketBudget::read(config.cluster.nodes().len()).client_count;
+        let pending_bytes = config.consensus.lane_budget_bytes;
+        let connection_count = SocketBudget::read(context.cluster.nodes().len()).client_count;
         Arc::new(Self {
-            membership: operator_status.membership.clone(),
-            metrics: metrics.clone(),
-            driver: driver.clone(),
-            queries: Arc::new(QueryService::new(
-                operator_status,
-                driver,
-                core,
-                config.key.clone(),
-                reader.clone(),
-                executor,
-            )),
-            reader,
+            context: context.clone(),
+            verifier,
+            pending: Arc::new(PendingTable::new(pending_bytes, &context.metrics).into()),
+            recent_receipts: Arc::new(
+                RecentReceipts::new(limits.create("recent_outcomes", MAX_RECENT_OUTCOME_COUNT))
+                    .into(),
+            ),
+            queries: Arc::new(QueryService::new(context, config.key.clone(), reader)),
             response_filter,
             members: Mutex::default(),
             anonymous_member: Arc::new(Member::new_anonymous(limits, &member_limits)),
@@ -94,13 +101,19 @@ impl BankServer {
         })
     }
 
-    pub fn get_entry_watch(&self) -> Arc<EntryWatch> {
-        self.queries.entry_watch.clone()
+    pub fn spawn_receipt_dispatcher(&self, runtime: &Handle) -> ReceiptDispatcher {
+        runtime.spawn(adjust_shares(self.context.clone(), self.pending.clone()));
+        ReceiptDispatcher::spawn(
+            runtime,
+            &self.context,
+            self.pending.clone(),
+            self.recent_receipts.clone(),
+        )
     }
 
     pub async fn serve_connection(self: Arc<Self>, incoming: Incoming) {
         let key = incoming.key;
-        let owner = self.membership.directory.read().identify(&key);
+        let owner = self.context.directory.read().identify(&key);
         let (holder, close_signal) = (owner.map(|_| key), CancellationToken::new());
         let member = self.get_member(&key);
         let slot = member.connections.insert();
@@ -118,7 +131,7 @@ impl BankServer {
 
     /// Returns the member that owns `key` in the ledger's current state.
     fn get_member(&self, key: &PublicKey) -> Arc<Member> {
-        if self.membership.directory.read().identify(key).is_none() {
+        if self.context.directory.read().identify(key).is_none() {
             return self.anonymous_member.clone();
         }
         let create = || Arc::new(Member::new(&self.member_limits));
@@ -127,5 +140,26 @@ impl BankServer {
             .entry(*key)
             .or_insert_with(create)
             .clone()
+    }
+}
+
+async fn adjust_shares(context: Arc<Context>, pending: Arc<Mutex<PendingTable>>) {
+    loop {
+        tokio::time::sleep(LOAD_SAMPLE_INTERVAL).await;
+        let status = context.get_status();
+        let delay_ms = status.certification_delay_ms;
+        context
+            .metrics
+            .certification_delay_ms
+            .set_usage(delay_ms as usize);
+        let max_bytes = status
+            .nodes
+            .iter()
+            .map(|node| node.lane_bytes)
+            .fold(1, u64::max);
+        let own_bytes = status.nodes[context.node.index()].lane_bytes;
+        pending
+            .lock()
+            .adjust_share(own_bytes as f64 / max_bytes as f64);
     }
 }

@@ -9,19 +9,17 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use dimora_transport::{Connection, FrameWriter, Incoming, TransportError};
-use dimora_types::{
-    ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeMessage, PublicKey, TokenBucket, decode,
-};
+use dimora_types::{ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeMessage, PublicKey, decode};
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout};
 
-use super::BankServer;
+use super::BankService;
 use super::buffers::{BufferAccount, ChargedReader};
 use super::member::Member;
 use super::outbox::Outbox;
 use super::queries::QuerySession;
-use super::service_driver::ServiceConnection;
-use crate::membership::KnownUpdates;
+use crate::token_bucket::TokenBucket;
+use crate::updates::KnownUpdates;
 
 /// A client that takes longer to accept one write is disconnected.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,7 +30,7 @@ const TARGET_WRITE_BYTES: usize = 64 << 10;
 /// A message is charged as at least this size, so that the byte rate also bounds their number.
 const MIN_CHARGED_BYTES: usize = 512;
 
-/// An answer is charged for its bytes beyond this, which a status does not reach.
+/// An immediate answer is charged for its bytes beyond this, which a status does not reach.
 const MAX_FREE_ANSWER_BYTES: usize = 8 << 10;
 
 /// The charged bytes after which the thread's other sessions get a turn.
@@ -76,10 +74,10 @@ impl SessionError {
 }
 
 struct Session<'a> {
-    service: &'a BankServer,
+    service: &'a BankService,
     member: &'a Member,
     key: PublicKey,
-    connection: ServiceConnection<'a>,
+    outbox: Outbox,
     queries: QuerySession,
     writer: FrameWriter,
     buffers: BufferAccount,
@@ -92,13 +90,13 @@ struct Session<'a> {
 
 /// Serves the connection until it fails. Its traffic is charged to `member`.
 pub async fn run(
-    service: &BankServer,
+    service: &BankService,
     member: &Member,
     incoming: Incoming,
     buffers: BufferAccount,
 ) -> Result<Infallible, SessionError> {
     let key = incoming.key;
-    let is_registered = service.membership.directory.read().identify(&key).is_some();
+    let is_registered = service.context.directory.read().identify(&key).is_some();
     let max_frame_bytes = if is_registered {
         MAX_CLIENT_MESSAGE_BYTES
     } else {
@@ -107,10 +105,8 @@ pub async fn run(
     let Connection { reader, writer, .. } = incoming.admit(max_frame_bytes).await?;
     let mut reader = ChargedReader::new(reader, buffers.clone());
     let (outbox, mut responses) = Outbox::create(service.outbox_limit.clone());
-    let connection = service.driver.connect(key, outbox.clone());
     let queries = QuerySession::new(
         service.queries.clone(),
-        connection.id,
         key,
         outbox.clone(),
         buffers.clone(),
@@ -119,7 +115,7 @@ pub async fn run(
         service,
         member,
         key,
-        connection,
+        outbox,
         queries,
         writer,
         buffers,
@@ -130,7 +126,7 @@ pub async fn run(
                 Instant::now(),
             )
         }),
-        updates: service.membership.updates.subscribe(),
+        updates: service.context.updates.subscribe(),
         update_sequence: None,
     };
     // A new connection inherits the member's debt, so reconnecting does not reset the limit.
@@ -144,7 +140,7 @@ pub async fn run(
             Ok(()) = session.updates.changed(), if session.update_sequence.is_some() => {
                 session.send_updates().await?;
             }
-            Some(response) = responses.recv() => session.queue_paced_response(response).await,
+            Some(response) = responses.recv() => session.queue_response(response),
             first_message = read_message(&mut reader, resume_at) => {
                 let byte_count = session.handle_messages(first_message, &mut reader).await?;
                 resume_at = session.charge_bytes(byte_count);
@@ -154,7 +150,7 @@ pub async fn run(
         while session.writer.queued_bytes() < TARGET_WRITE_BYTES
             && let Ok(response) = responses.try_recv()
         {
-            session.queue_paced_response(response).await;
+            session.queue_response(response);
         }
         session.flush().await?;
         if responses.is_empty() {
@@ -217,43 +213,19 @@ impl Session<'_> {
             && self.member.charge_bytes(0, now) > Some(now + MAX_ANONYMOUS_DEBT);
         let shared_bytes = if is_debt_full { 0 } else { byte_count };
         let resume_at = self.member.charge_bytes(shared_bytes, now);
-        let is_allowed = self.charge_own_allowance(byte_count, now);
-        resume_at.filter(|_| !is_allowed)
-    }
-
-    /// Returns true if the connection has an allowance of its own that covers `byte_count`.
-    fn charge_own_allowance(&mut self, byte_count: usize, now: Instant) -> bool {
         let message_count = byte_count.div_ceil(MIN_CHARGED_BYTES) as f64;
         let allowance = self.own_allowance.as_mut();
-        allowance.is_some_and(|it| it.charge(message_count, now).is_zero())
+        let is_allowed = allowance.is_some_and(|it| it.charge(message_count, now).is_zero());
+        resume_at.filter(|_| !is_allowed)
     }
 
     /// Charges a queued answer before it is written, so that reconnecting gains nothing.
     async fn pace_answer(&mut self, byte_count: usize) {
-        let (byte_count, now) = match byte_count.saturating_sub(MAX_FREE_ANSWER_BYTES) {
-            0 => return,
-            excess_bytes => (excess_bytes, Instant::now()),
-        };
-        if self.own_allowance.is_some() {
-            // The debt of unregistered keys has a limit, so it cannot pace their answers.
-            if !self.charge_own_allowance(byte_count, now) {
-                let _lease = self.buffers.charge(self.writer.queued_bytes());
-                self.member.wait_for_bytes(byte_count).await;
-            }
-        } else if let Some(resume_at) = self.member.charge_bytes(byte_count, now) {
+        if byte_count > MAX_FREE_ANSWER_BYTES
+            && let Some(resume_at) = self.charge_bytes(byte_count - MAX_FREE_ANSWER_BYTES)
+        {
             let _lease = self.buffers.charge(self.writer.queued_bytes());
             sleep_until(resume_at.into()).await;
-        }
-    }
-
-    /// Queues a message of the outbox, and charges it if it answers a query.
-    async fn queue_paced_response(&mut self, response: NodeMessage) {
-        let is_answer = matches!(response, NodeMessage::Answer { .. });
-        let queued_bytes = self.writer.queued_bytes();
-        self.queue_response(response);
-        if is_answer {
-            self.pace_answer(self.writer.queued_bytes() - queued_bytes)
-                .await;
         }
     }
 
@@ -264,22 +236,36 @@ impl Session<'_> {
 
     /// Returns the size of an immediate answer.
     fn handle_message(&mut self, message: ClientMessage) -> usize {
-        let service = self.service;
+        let context = &self.service.context;
         let response = match message {
+            ClientMessage::Submit { request, is_resend } => {
+                let request_digest = request.digest();
+                let Err(refusal) =
+                    self.service
+                        .admit_request(&self.key, &self.outbox, request, is_resend)
+                else {
+                    return 0;
+                };
+                context.metrics.refusals.record(&refusal);
+                NodeMessage::Refusal {
+                    request_digest,
+                    refusal,
+                }
+            }
             ClientMessage::Query { id, query } => {
                 let member = self.service.get_member(&self.key);
                 let charge = match self.has_own_allowance() {
                     true => Ok(()),
                     false => member.charge_query(Instant::now()),
                 };
-                match charge.and_then(|()| self.queries.start_query(id, query)) {
+                match charge.and_then(|()| self.queries.start_query(id, query, member)) {
                     Ok(None) => return 0,
                     Ok(Some(answer)) => NodeMessage::Answer {
                         id,
                         result: Ok(answer),
                     },
                     Err(refusal) => {
-                        service.metrics.refusals.record_query(&refusal);
+                        context.metrics.refusals.record_query(&refusal);
                         NodeMessage::Answer {
                             id,
                             result: Err(refusal),
@@ -288,32 +274,16 @@ impl Session<'_> {
                 }
             }
             ClientMessage::FollowUpdates { after_sequence } => {
-                let is_first = self.update_sequence.is_none();
                 self.update_sequence.get_or_insert(after_sequence);
-                match service.membership.cluster.committee().era().record.era {
-                    era @ 1.. if is_first => NodeMessage::Era(era),
-                    _ => return 0,
-                }
-            }
-            message => {
-                self.forward_message(message);
                 return 0;
             }
+            ClientMessage::Ping => NodeMessage::Pong {
+                refusal: context.check_availability().err(),
+            },
         };
         let queued_bytes = self.writer.queued_bytes();
         self.queue_response(response);
         self.writer.queued_bytes() - queued_bytes
-    }
-
-    /// Passes `message` to the service, unless it would exceed the member's rate of old ids.
-    fn forward_message(&self, message: ClientMessage) {
-        if let ClientMessage::Submit { request, .. } = &message {
-            let counts = self.service.reader.count_lookups(request);
-            if let Err(refusal) = self.member.charge_lookups(counts, Instant::now()) {
-                return self.connection.refuse_request(request.clone(), refusal);
-            }
-        }
-        self.connection.handle_message(message);
     }
 
     /// Writes the updates that the client lacks.
@@ -351,6 +321,7 @@ impl Session<'_> {
         let queued_bytes = self.writer.queued_bytes();
         if queued_bytes > 0 {
             self.service
+                .context
                 .metrics
                 .client_sent_bytes
                 .inc_by(queued_bytes as u64);

@@ -10,20 +10,20 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_consensus::NodeSet;
 use dimora_storage::{
     LOW_SPACE_PERCENT, Maintenance, Reader, RepairError, ScrubStep, StorageError,
 };
-use dimora_types::Height;
+use dimora_types::{Height, NodeId};
 use peer_source::PeerSource;
-pub use peer_source::{SegmentChannel, SegmentItemSender, create_segment_channel};
+pub use peer_source::RepairInbox;
+use rand::seq::SliceRandom as _;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::NodeConfig;
+use crate::context::Context;
 use crate::error::NodeError;
 use crate::lifecycle::Threads;
-use crate::membership::Membership;
-use crate::monitor::metrics::Metrics;
+use crate::peers::OutboundLinks;
 
 /// How often the thread looks for the stop signal.
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -31,24 +31,19 @@ const RETENTION_INTERVAL: Duration = Duration::from_secs(1);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// How long the history's rebuild works before the other tasks get a turn.
 const REBUILD_TURN: Duration = Duration::from_millis(200);
-/// How long the scrub of one segment may be stretched before the other tasks get a turn.
-const MAX_SCAN_TIME: Duration = Duration::from_secs(4);
-const MIN_SCAN_SLEEP: Duration = Duration::from_millis(5);
 
-/// The delay after a scrub pass that leaves damage. It doubles each time, up to `scrub_interval`.
+/// The delay after a scrub pass. It is the shorter one while damage remains, doubling each time.
 const MIN_PASS_DELAY: Duration = Duration::from_secs(1);
+const MAX_PASS_DELAY: Duration = Duration::from_secs(3600);
 
 struct MaintenanceThread {
-    membership: Arc<Membership>,
-    metrics: Arc<Metrics>,
-    segment_channel: SegmentChannel,
+    context: Arc<Context>,
+    outbound: Arc<OutboundLinks>,
     stop_signal: CancellationToken,
     maintenance: Maintenance,
-    reader: Reader,
     scrub_bytes_per_s: f64,
-    /// The rate within one segment.
-    scan_bytes_per_s: f64,
-    scrub_interval: Duration,
+    /// The other nodes. The first is the one to ask next.
+    peers: Vec<NodeId>,
     unrepaired_count: i64,
     retry_delay: Duration,
 }
@@ -58,24 +53,21 @@ type Task = fn(&mut MaintenanceThread) -> Result<Duration, StorageError>;
 
 pub fn spawn_maintenance(
     threads: &mut Threads,
-    membership: Arc<Membership>,
-    metrics: Arc<Metrics>,
-    segment_channel: SegmentChannel,
+    context: &Arc<Context>,
     config: &NodeConfig,
     reader: Reader,
+    outbound: Arc<OutboundLinks>,
 ) -> Result<(), NodeError> {
-    let scrub_bytes_per_s = config.scrub_bytes_per_s.max(1) as f64;
-    let min_scan_bytes_per_s = config.storage.segment_bytes as f64 / MAX_SCAN_TIME.as_secs_f64();
+    let mut peers: Vec<_> = context.cluster.committee().nodes().collect();
+    peers.rotate_left(context.node.index());
+    peers.remove(0);
     let thread = MaintenanceThread {
-        membership,
-        metrics,
-        segment_channel,
+        context: context.clone(),
+        outbound,
         stop_signal: threads.stop_signal().clone(),
-        maintenance: Maintenance::new(reader.clone(), config.retention)?,
-        reader,
-        scrub_bytes_per_s,
-        scan_bytes_per_s: scrub_bytes_per_s.max(min_scan_bytes_per_s),
-        scrub_interval: config.scrub_interval,
+        maintenance: Maintenance::new(reader, config.retention)?,
+        scrub_bytes_per_s: config.scrub_bytes_per_s.max(1) as f64,
+        peers,
         unrepaired_count: 0,
         retry_delay: MIN_PASS_DELAY,
     };
@@ -128,7 +120,7 @@ impl MaintenanceThread {
         let Some(space) = self.maintenance.get_disk_space()? else {
             return Ok(SPACE_CHECK_INTERVAL);
         };
-        let metrics = &self.metrics;
+        let metrics = &self.context.metrics;
         metrics
             .disk_available_bytes
             .set(space.available_bytes as i64);
@@ -180,22 +172,10 @@ impl MaintenanceThread {
     }
 
     fn scrub_segment(&mut self) -> Result<Duration, StorageError> {
-        let start = Instant::now();
-        let get_delay = |size_bytes: u64, bytes_per_s: f64| {
-            Duration::from_secs_f64(size_bytes as f64 / bytes_per_s).saturating_sub(start.elapsed())
-        };
-        // A segment that is read at the disk's speed delays the log's syncs.
-        let limit_rate = |offset| {
-            let delay = get_delay(offset, self.scan_bytes_per_s);
-            if delay >= MIN_SCAN_SLEEP
-                && !self.stop_signal.is_cancelled()
-                && self.reader.get_awaited_height().is_none()
-            {
-                std::thread::sleep(delay.min(STOP_POLL_INTERVAL));
-            }
-        };
-        match self.maintenance.scrub_next_segment_with(&limit_rate)? {
-            ScrubStep::Intact { size_bytes } => Ok(get_delay(size_bytes, self.scrub_bytes_per_s)),
+        match self.maintenance.scrub_next_segment()? {
+            ScrubStep::Intact { size_bytes } => Ok(Duration::from_secs_f64(
+                size_bytes as f64 / self.scrub_bytes_per_s,
+            )),
             ScrubStep::Damaged(heights) => {
                 self.unrepaired_count += i64::from(!self.repair_blocks(heights)?);
                 Ok(Duration::ZERO)
@@ -203,26 +183,27 @@ impl MaintenanceThread {
             ScrubStep::AwaitingSeal => Ok(MIN_PASS_DELAY),
             ScrubStep::PassComplete => {
                 let unrepaired_count = std::mem::take(&mut self.unrepaired_count);
-                self.metrics.damaged_segments.set(unrepaired_count);
+                self.context.metrics.damaged_segments.set(unrepaired_count);
                 if unrepaired_count == 0 {
                     self.retry_delay = MIN_PASS_DELAY;
-                    return Ok(self.scrub_interval);
+                    return Ok(MAX_PASS_DELAY);
                 }
-                self.retry_delay = self.scrub_interval.min(2 * self.retry_delay);
+                self.retry_delay = MAX_PASS_DELAY.min(2 * self.retry_delay);
                 Ok(self.retry_delay)
             }
         }
     }
 
-    /// Starts again after a wrong block, without its suppliers. Returns true on success.
+    /// Starts with each peer once, since any may supply a wrong block. Returns true on success.
     fn repair_blocks(&mut self, heights: Range<Height>) -> Result<bool, StorageError> {
-        let committee = &self.membership.current_nodes.borrow().committee().clone();
-        let mut excluded_peers = NodeSet::default();
-        for _ in 0..=committee.max_faulty() {
+        let committee = &self.context.current_nodes.borrow().committee().clone();
+        for _ in 0..self.peers.len() {
+            let peer = self.peers[0];
             let mut source = PeerSource::new(
-                &self.segment_channel,
+                &self.context,
+                &self.outbound,
                 &self.stop_signal,
-                excluded_peers,
+                &self.peers,
                 heights.end,
             );
             match self
@@ -231,17 +212,19 @@ impl MaintenanceThread {
             {
                 Ok(()) => {
                     tracing::info!(?heights, "a damaged or missing log segment is repaired");
-                    self.metrics.repaired_segments.inc();
+                    self.context.metrics.repaired_segments.inc();
                     return Ok(true);
                 }
                 Err(RepairError::Storage(error)) if error.is_damage() => break,
                 Err(RepairError::Storage(error)) => return Err(error),
                 Err(_) if self.stop_signal.is_cancelled() => return Ok(false),
                 Err(RepairError::Unavailable(_)) => break,
-                Err(error) => tracing::debug!(?heights, %error, "a repair failed"),
+                Err(error) => tracing::debug!(?heights, %peer, %error, "a repair failed"),
             }
-            excluded_peers = excluded_peers.union(source.get_last_suppliers());
+            self.peers.rotate_left(1);
         }
+        // With several hostile peers, no rotation may have them all behind the correct ones.
+        self.peers.shuffle(&mut rand::rng());
         tracing::warn!(
             ?heights,
             "a log segment is damaged or missing, and no peer could supply it"

@@ -1,249 +1,225 @@
-//! Supplies a segment's repair with blocks that the core's fetcher gets from the peers.
+//! Fetches old blocks from peers for a repair, with the messages that catch-up uses.
 //!
-//! The fetcher selects each source and times it. This file only excludes the peers whose items are of no
-//! use, which the core cannot tell.
+//! The core ignores blocks that it has delivered, so the links pass a copy of them here.
 
-use std::collections::{HashMap, HashSet};
-use std::sync::{Arc, mpsc};
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_consensus::{
-    Input, NodeSet, SPAN_BLOCK_COUNT, SPAN_PROPOSAL_COUNT, SegmentItems, SegmentRequest,
-    measure_size,
-};
+use dimora_consensus::{Envelope, MAX_BLOCK_FETCH_COUNT, Recipient};
 use dimora_storage::RepairSource;
 use dimora_types::{
-    BatchFilter, BlockCertificate, Digest, Height, LaneHeight, LaneTip, MAX_RESPONSE_ITEM_COUNT,
-    Need, NodeId, PeerMessage, SignedBatch, SignedProposal,
+    BatchFilter, BlockCertificate, Digest, Fetch, FetchId, Height, NodeId, PeerMessage,
+    SignedBatch, SignedProposal,
 };
+use parking_lot::{Condvar, Mutex};
 use tokio_util::sync::CancellationToken;
 
 use super::STOP_POLL_INTERVAL;
-use crate::core_inbox::CoreInbox;
+use crate::context::Context;
+use crate::peers::OutboundLinks;
 
-/// The largest block of 13 lanes fits.
-const MAX_BLOCK_BYTES: usize = 192 << 20;
+/// The largest block of 13 lanes fits. Later messages of the same request are dropped.
+const MAX_RESPONSE_BYTES: usize = 192 << 20;
 
-/// Added to the size of each batch, so that the limit also bounds their number.
-const BATCH_OVERHEAD_BYTES: usize = 1 << 10;
+/// Added to the size of each message, so that the limit also bounds their number.
+const MESSAGE_OVERHEAD_BYTES: usize = 1 << 10;
 
-/// The repair gives up if one request stays open for this long, as it does without a quorum.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// The limits on the time to the first block of a response, and to its end.
+const FIRST_BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
 
 type FetchedProposal = (Arc<SignedProposal>, Option<Arc<BlockCertificate>>);
-type Response = (SegmentRequest, Option<SegmentItems>);
 
-/// The core sends at most one response per request, which bounds the queue.
-pub struct SegmentItemSender(mpsc::Sender<Response>);
+/// Collects the response to the one request of a repair that is outstanding.
+#[derive(Default)]
+pub struct RepairInbox {
+    response: Mutex<Option<Response>>,
+    has_changed: Condvar,
+}
 
-impl SegmentItemSender {
-    pub fn send_response(&self, request: SegmentRequest, response: Option<SegmentItems>) {
-        // The receiver is gone only while the node stops.
-        let _ = self.0.send((request, response));
+struct Response {
+    peer: NodeId,
+    heights: Range<Height>,
+    requested_at: Instant,
+    size_bytes: usize,
+    proposals: HashMap<Height, FetchedProposal>,
+    batches: HashMap<Digest, Arc<SignedBatch>>,
+}
+
+impl RepairInbox {
+    pub fn offer_message(&self, peer: NodeId, message: &PeerMessage, size_bytes: usize) {
+        if !message.is_bulk() {
+            return;
+        }
+        let mut response = self.response.lock();
+        let is_open = |response: &&mut Response| {
+            response.peer == peer && response.size_bytes < MAX_RESPONSE_BYTES
+        };
+        let Some(response) = response.as_mut().filter(is_open) else {
+            return;
+        };
+        response.size_bytes += size_bytes + MESSAGE_OVERHEAD_BYTES;
+        match message {
+            PeerMessage::Batch(batch) => {
+                drop(response.batches.insert(batch.digest(), batch.clone()))
+            }
+            PeerMessage::Block {
+                proposal,
+                certificate,
+            } if response.heights.contains(&proposal.height()) => {
+                response
+                    .proposals
+                    .insert(proposal.height(), (proposal.clone(), certificate.clone()));
+            }
+            _ => return,
+        }
+        self.has_changed.notify_one();
     }
 }
 
-pub struct SegmentChannel {
-    core: CoreInbox,
-    responses: mpsc::Receiver<Response>,
-}
-
-pub fn create_segment_channel(core: CoreInbox) -> (SegmentItemSender, SegmentChannel) {
-    let (sender, responses) = mpsc::channel();
-    (
-        SegmentItemSender(sender),
-        SegmentChannel { core, responses },
-    )
-}
-
 pub struct PeerSource<'a> {
-    channel: &'a SegmentChannel,
+    inbox: &'a RepairInbox,
+    outbound: &'a OutboundLinks,
     stop_signal: &'a CancellationToken,
-    /// The suppliers of the blocks on which earlier attempts have failed.
-    excluded_peers: NodeSet,
+    /// In the order of asking.
+    peers: Vec<NodeId>,
     end_height: Height,
-    /// The proposals of one response, and its sender.
-    proposals: HashMap<Height, FetchedProposal>,
-    proposal_supplier: Option<NodeId>,
-    /// The block whose batches are being fetched.
-    proposal: Option<Arc<SignedProposal>>,
-    /// Those of that block and of later ones, each with its supplier.
-    batches: HashMap<Digest, (NodeId, Arc<SignedBatch>)>,
-    /// The suppliers of that block and of its parent's proposal.
-    last_suppliers: NodeSet,
-    /// The peers that have left a response for that block half empty, and so have no more of it.
-    exhausted_peers: NodeSet,
+    /// It drops to 1 when a response exceeds its limit.
+    request_block_count: u16,
 }
 
 impl<'a> PeerSource<'a> {
     /// The repair needs no block from `end_height` on.
     pub fn new(
-        channel: &'a SegmentChannel,
+        context: &'a Context,
+        outbound: &'a OutboundLinks,
         stop_signal: &'a CancellationToken,
-        excluded_peers: NodeSet,
+        peers: &[NodeId],
         end_height: Height,
     ) -> Self {
+        let (inbox, request_block_count) = (&context.repair_inbox, MAX_BLOCK_FETCH_COUNT);
         Self {
-            channel,
+            inbox,
+            outbound,
             stop_signal,
-            excluded_peers,
+            peers: peers.to_vec(),
             end_height,
+            request_block_count,
+        }
+    }
+
+    fn request_blocks(&self, peer: NodeId, first_height: Height) {
+        let count = self
+            .end_height
+            .saturating_sub(first_height)
+            .min(self.request_block_count.into());
+        *self.inbox.response.lock() = Some(Response {
+            peer,
+            heights: first_height..first_height + count,
+            requested_at: Instant::now(),
+            size_bytes: 0,
             proposals: HashMap::new(),
-            proposal_supplier: None,
-            proposal: None,
             batches: HashMap::new(),
-            last_suppliers: NodeSet::default(),
-            exhausted_peers: NodeSet::default(),
-        }
+        });
+        let message = PeerMessage::Fetch(Fetch::Blocks {
+            id: FetchId::default(),
+            first_height,
+            count: count as u16,
+            filter: BatchFilter::default(),
+        });
+        self.outbound.send(&Envelope {
+            recipient: Recipient::Node(peer),
+            message,
+        });
     }
 
-    /// If the last block is invalid or does not extend its parent, one of these peers is at fault.
-    pub fn get_last_suppliers(&self) -> NodeSet {
-        self.last_suppliers
+    fn check_response(&self, condition: impl FnOnce(&Response) -> bool) -> bool {
+        self.inbox.response.lock().as_ref().is_some_and(condition)
     }
 
-    /// Returns `None` if no peer outside `excluded_peers` serves `need`.
-    fn fetch_items(&self, need: Need, excluded_peers: NodeSet) -> Option<SegmentItems> {
-        let request = SegmentRequest {
-            need,
-            excluded_peers,
-        };
-        let (start, core) = (Instant::now(), &self.channel.core);
-        core.send_input(Input::FetchForSegment(Some(request.clone())));
-        while start.elapsed() < REQUEST_TIMEOUT && !self.stop_signal.is_cancelled() {
-            match self.channel.responses.recv_timeout(STOP_POLL_INTERVAL) {
-                Ok((answered, response)) if answered == request => return response,
-                Err(mpsc::RecvTimeoutError::Disconnected) => break,
-                _ => {}
+    fn wait_for_item<T>(&self, find: impl Fn(&Response) -> Option<T>) -> Option<T> {
+        let mut guard = self.inbox.response.lock();
+        while !self.stop_signal.is_cancelled() {
+            let response = guard.as_ref()?;
+            if let Some(item) = find(response) {
+                return Some(item);
             }
+            let timeout = if response.proposals.is_empty() {
+                FIRST_BLOCK_TIMEOUT
+            } else {
+                RESPONSE_TIMEOUT
+            };
+            if response.requested_at.elapsed() > timeout
+                || response.size_bytes >= MAX_RESPONSE_BYTES
+            {
+                break;
+            }
+            self.inbox
+                .has_changed
+                .wait_for(&mut guard, STOP_POLL_INTERVAL);
         }
-        core.send_input(Input::FetchForSegment(None));
         None
     }
 
-    /// Fetches the proposals from `height` on, and stops once it has the one at `height`.
-    fn fetch_proposals(&mut self, height: Height) -> Option<()> {
-        let mut excluded_peers = self.excluded_peers;
-        while !self.proposals.contains_key(&height) {
-            let heights = height..self.end_height.min(height + SPAN_PROPOSAL_COUNT);
-            let response = self.fetch_items(Need::Proposals { heights }, excluded_peers)?;
-            let proposals = response.items.into_iter().filter_map(|item| match item {
-                PeerMessage::Block {
-                    proposal,
-                    certificate,
-                } => Some((proposal.block_height(), (proposal, certificate))),
-                _ => None,
-            });
-            self.proposals = proposals.collect();
-            self.proposal_supplier = Some(response.peer);
-            self.batches.clear();
-            excluded_peers.insert(response.peer);
-        }
-        Some(())
-    }
-
-    /// Asks for the rest of the block if a part of it has arrived, and otherwise for a whole span.
-    fn build_batch_need(&self, proposal: &SignedProposal) -> Need {
-        let height = proposal.block_height();
-        let is_partial = (proposal.cut.0.iter()).any(|tip| self.batches.contains_key(&tip.digest));
-        let find_end = |tip: &LaneTip| {
-            let tips = std::iter::successors(Some(*tip), |tip| {
-                Some(self.batches.get(&tip.digest)?.1.parent())
-            });
-            let last = tips.last().filter(|_| is_partial);
-            last.map_or(LaneHeight::MAX, |tip| tip.height.saturating_add(1))
-        };
-        let lanes = (0..=u8::MAX).map(NodeId).zip(&proposal.cut.0);
-        Need::BlockBatches {
-            heights: height
-                ..self
-                    .end_height
-                    .min(height + if is_partial { 1 } else { SPAN_BLOCK_COUNT }),
-            filter: BatchFilter(
-                lanes
-                    .map(|(lane, tip)| (lane, LaneHeight(0)..find_end(tip)))
-                    .collect(),
-            ),
-        }
-    }
-
-    /// Keeps the new batches to which the cut of a fetched proposal leads. Returns true if they fill half
-    /// of the response, so that a peer cannot hold the repair with one batch at a time.
-    fn store_batches(&mut self, response: SegmentItems) -> bool {
-        let mut received: HashMap<_, _> = (response.items.iter())
-            .filter_map(|item| match item {
-                PeerMessage::Batch(batch) => {
-                    Some((batch.digest(), (batch.clone(), measure_size(item))))
-                }
-                _ => None,
-            })
-            .collect();
-        let cuts = self.proposals.values().map(|(proposal, _)| &proposal.cut);
-        let mut digests: Vec<_> = cuts.flat_map(|cut| &cut.0).map(|tip| tip.digest).collect();
-        let mut visited = HashSet::new();
-        let old_count = self.batches.len();
-        let mut new_bytes = 0;
-        while let Some(digest) = digests.pop() {
-            if !visited.insert(digest) {
-                continue;
+    fn fetch_from_peer(&mut self, peer: NodeId, height: Height) -> Option<FetchedProposal> {
+        loop {
+            if !self.check_response(|it| it.peer == peer && it.heights.contains(&height)) {
+                self.request_blocks(peer, height);
             }
-            if !self.batches.contains_key(&digest)
-                && let Some((batch, size_bytes)) = received.remove(&digest)
-            {
-                new_bytes += size_bytes;
-                self.batches.insert(digest, (response.peer, batch));
+            let found = self.wait_for_item(|response| response.proposals.get(&height).cloned());
+            let is_too_large =
+                self.check_response(|response| response.size_bytes >= MAX_RESPONSE_BYTES);
+            if !is_too_large || self.request_block_count == 1 {
+                return found;
             }
-            digests.extend(
-                self.batches
-                    .get(&digest)
-                    .map(|(_, batch)| batch.parent().digest),
-            );
+            self.request_block_count = 1;
+            *self.inbox.response.lock() = None;
         }
-        2 * new_bytes >= response.target_bytes as usize
-            || 2 * (self.batches.len() - old_count) >= MAX_RESPONSE_ITEM_COUNT
     }
+}
 
-    fn count_bytes(&self) -> usize {
-        (self.batches.values())
-            .map(|(_, batch)| batch.payload_bytes() + BATCH_OVERHEAD_BYTES)
-            .sum()
-    }
+/// Moves the first peer that answers to the front. The others keep their order, so a hostile peer at
+/// the end is not asked while correct ones have the block, even if each of them lacks another.
+fn ask_in_order<T>(peers: &mut [NodeId], mut ask: impl FnMut(NodeId) -> Option<T>) -> Option<T> {
+    let mut candidates = peers.iter().enumerate();
+    let (index, answer) = candidates.find_map(|(index, peer)| Some((index, ask(*peer)?)))?;
+    peers[..=index].rotate_right(1);
+    Some(answer)
 }
 
 impl RepairSource for PeerSource<'_> {
     fn fetch_proposal(&mut self, height: Height) -> Option<FetchedProposal> {
-        if let Some(previous) = self.proposal.take() {
-            let is_later = |batch: &SignedBatch| {
-                (previous.cut.0.get(batch.lane().index()))
-                    .is_some_and(|tip| batch.height() > tip.height)
-            };
-            self.batches.retain(|_, (_, batch)| is_later(batch));
-        }
-        let parent_supplier = self.proposal_supplier;
-        self.fetch_proposals(height)?;
-        self.last_suppliers = parent_supplier
-            .into_iter()
-            .chain(self.proposal_supplier)
-            .collect();
-        self.exhausted_peers = NodeSet::default();
-        let fetched = self.proposals.get(&height)?.clone();
-        self.proposal = Some(fetched.0.clone());
-        Some(fetched)
+        let mut peers = std::mem::take(&mut self.peers);
+        let found = ask_in_order(&mut peers, |peer| self.fetch_from_peer(peer, height));
+        self.peers = peers;
+        found
     }
 
-    /// A peer may hold a block's proposal beside a damaged batch, so any peer may supply the batches.
     fn fetch_batch(&mut self, digest: &Digest) -> Option<Arc<SignedBatch>> {
-        while !self.batches.contains_key(digest) && self.count_bytes() < MAX_BLOCK_BYTES {
-            let need = self.build_batch_need(self.proposal.as_ref()?);
-            let response =
-                self.fetch_items(need, self.excluded_peers.union(self.exhausted_peers))?;
-            let peer = response.peer;
-            if !self.store_batches(response) {
-                self.exhausted_peers.insert(peer);
-            }
-        }
-        let (supplier, batch) = self.batches.get(digest)?;
-        self.last_suppliers.insert(*supplier);
-        Some(batch.clone())
+        self.wait_for_item(|response| response.batches.get(digest).cloned())
+    }
+}
+
+impl Drop for PeerSource<'_> {
+    fn drop(&mut self) {
+        *self.inbox.response.lock() = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn correct_peers_that_lack_different_blocks_are_asked_before_the_last_peer() {
+        let mut peers = [0, 1, 2].map(NodeId);
+        let suppliers = [0, 1, 0].map(|lacking_index| {
+            let ask = |peer| (peer != NodeId(lacking_index)).then_some(peer);
+            ask_in_order(&mut peers, ask)
+        });
+        assert_eq!(suppliers, [1, 0, 1].map(|index| Some(NodeId(index))));
+        assert_eq!(ask_in_order(&mut peers, |_| None::<()>), None);
     }
 }

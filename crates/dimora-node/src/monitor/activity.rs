@@ -147,14 +147,14 @@ impl Activity {
 
 #[cfg(test)]
 mod tests {
-    use dimora_types::{Height, TransferResult};
+    use dimora_types::TransferResult;
 
     use super::*;
 
     fn count_settled(transfer_count: usize, is_duplicate: bool) -> TransferCounts {
         let result = TransferResult {
             status: TransferStatus::Settled,
-            height: Height(1),
+            height: 1,
             is_duplicate,
         };
         let outcome = Outcome::Transfers(vec![result; transfer_count]);

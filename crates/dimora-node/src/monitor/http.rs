@@ -55,8 +55,9 @@ struct HttpState {
 }
 
 pub async fn serve(monitor: Arc<Monitor>, mut socket: ListeningSocket) {
-    let count = SocketBudget::read(monitor.membership.cluster.nodes().len()).http_count;
-    let connections = ConnectionPool::new(monitor.metrics.limits.create("http_connections", count));
+    let context = &monitor.context;
+    let count = SocketBudget::read(context.cluster.nodes().len()).http_count;
+    let connections = ConnectionPool::new(context.metrics.limits.create("http_connections", count));
     // The extra permit is for the connection that evicts the oldest.
     let permits = Arc::new(Semaphore::new(count + 1));
     let router = Router::new()
@@ -100,7 +101,7 @@ async fn get_metrics(State(state): State<HttpState>) -> Result<impl IntoResponse
 }
 
 async fn check_health(State(state): State<HttpState>) -> (StatusCode, String) {
-    let mut status = state.monitor.status.subscribe();
+    let mut status = state.monitor.context.status.subscribe();
     match timeout(HEALTH_TIMEOUT, status.changed()).await {
         Ok(_) => (StatusCode::OK, "healthy\n".to_owned()),
         Err(_) => (
@@ -111,7 +112,7 @@ async fn check_health(State(state): State<HttpState>) -> (StatusCode, String) {
 }
 
 async fn check_readiness(State(state): State<HttpState>) -> (StatusCode, String) {
-    match state.monitor.status.check_availability() {
+    match state.monitor.context.check_availability() {
         Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
         Err(refusal) => (StatusCode::SERVICE_UNAVAILABLE, format!("{refusal}\n")),
     }
@@ -155,9 +156,9 @@ impl HttpState {
         read: impl FnOnce(&Monitor) -> Result<Option<T>, StorageError> + Send + 'static,
     ) -> Response {
         let permit = self.disk_reader.acquire_owned().await;
-        let respond = move |monitor: &Monitor| {
+        let respond = move || {
             let _permit = permit;
-            match read(monitor) {
+            match read(&self.monitor) {
                 Ok(Some(value)) => Json(value).into_response(),
                 Ok(None) => StatusCode::NOT_FOUND.into_response(),
                 Err(error) => {
@@ -165,7 +166,7 @@ impl HttpState {
                 }
             }
         };
-        let response = self.monitor.read_agreed_blocks(respond).await;
-        response.unwrap_or_else(|| StatusCode::SERVICE_UNAVAILABLE.into_response())
+        let response = tokio::task::spawn_blocking(respond).await;
+        response.unwrap_or_else(|_| StatusCode::SERVICE_UNAVAILABLE.into_response())
     }
 }

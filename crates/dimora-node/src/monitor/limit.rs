@@ -88,11 +88,6 @@ impl Limit {
         self.usage.set(usage as i64);
     }
 
-    /// For a limit whose owner counts the hits itself.
-    pub fn set_hit_count(&self, count: u64) {
-        self.hits.inc_by(count - self.hits.get());
-    }
-
     pub fn record_hit(&self) {
         self.hits.inc();
     }

@@ -1,13 +1,12 @@
 //! Structured logs on standard error.
 //!
-//! Each logging call has its own rate limit, so a flood of one event cannot fill the disk or hide
+//! Each log statement has its own rate limit, so a flood of one event cannot fill the disk or hide
 //! another event. A separate thread writes the lines, so a blocked reader cannot stall the node.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use dimora_types::TokenBucket;
 use parking_lot::Mutex;
 use tracing::callsite::Identifier;
 use tracing::level_filters::LevelFilter;
@@ -16,6 +15,7 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
 use crate::config::LogFormat;
+use crate::token_bucket::TokenBucket;
 
 /// The burst covers one line for each connection to each peer.
 const LINES_PER_S: f64 = 1.0;
@@ -90,7 +90,7 @@ mod tests {
     }
 
     #[test]
-    fn flood_of_one_call_site_does_not_hide_another() {
+    fn flood_of_one_statement_does_not_hide_another() {
         let names = Arc::<Mutex<Vec<_>>>::default();
         let subscriber = tracing_subscriber::registry()
             .with(NameRecorder(names.clone()))

@@ -8,11 +8,12 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
 use super::limit::{Limit, Limits};
-use super::links::LinkMonitor;
 use super::service::ServiceMonitor;
 
 /// The queueing delays above which the node counts as congested, and reduces each bank's share.
-const MAX_VERIFICATION_DELAY_MS: usize = 50;
+const MAX_ADMISSION_DELAY_MS: usize = 50;
+const MAX_CERTIFICATION_DELAY_MS: usize = 100;
+const MAX_EXECUTION_DELAY_MS: usize = 100;
 
 pub type LabelledCounter = Family<[(&'static str, String); 1], Counter>;
 
@@ -20,8 +21,9 @@ pub struct Metrics {
     pub registry: Registry,
     pub limits: Limits,
     pub service: ServiceMonitor,
-    pub links: LinkMonitor,
-    pub verification_delay_ms: Limit,
+    pub admission_delay_ms: Limit,
+    pub certification_delay_ms: Limit,
+    pub execution_delay_ms: Limit,
     pub executed_requests: Counter,
     pub executed_transfers: Counter,
     pub refusals: RefusalCounters,
@@ -53,8 +55,10 @@ impl Metrics {
         let create_histogram =
             |start, count| Histogram::new(exponential_buckets(start, 2.0, count));
         Self {
-            verification_delay_ms: limits
-                .create("verification_delay_ms", MAX_VERIFICATION_DELAY_MS),
+            admission_delay_ms: limits.create("admission_delay_ms", MAX_ADMISSION_DELAY_MS),
+            certification_delay_ms: limits
+                .create("certification_delay_ms", MAX_CERTIFICATION_DELAY_MS),
+            execution_delay_ms: limits.create("execution_delay_ms", MAX_EXECUTION_DELAY_MS),
             limits,
             executed_requests: builder.create("executed_requests", "Signed requests executed"),
             executed_transfers: builder.create(
@@ -66,7 +70,6 @@ impl Metrics {
                 service.clone(),
             ),
             service,
-            links: LinkMonitor::default(),
             complaints: builder.create("complaints", "Complaints of this node about the master"),
             outdated_disk_events: builder.create(
                 "outdated_disk_events",
@@ -174,7 +177,6 @@ impl RefusalCounters {
             Refusal::UnknownKey => "unknown_key",
             Refusal::NotAuthorized => "not_authorized",
             Refusal::Pruned => "pruned",
-            Refusal::TooManyOldIds => "old_ids",
             Refusal::Malformed(_) => "malformed",
         };
         self.family.get_or_create(&[("cause", cause)]).inc();

@@ -39,16 +39,13 @@ pub(super) fn estimate_ledger_height(status: &ReplicaStatus) -> Height {
     let responsive_nodes = status.nodes.iter().filter(|node| node.role.is_some());
     let mut heights: Vec<_> = responsive_nodes.map(|node| node.block_height).collect();
     heights.sort_unstable();
-    let attested_height = heights.into_iter().nth_back(status.nodes.len() / 3);
-    (attested_height.unwrap_or(Height(0))).max(status.block_height.max(status.agreed_height))
+    let vouched_height = heights.into_iter().nth_back(status.nodes.len() / 3);
+    (vouched_height.unwrap_or(0)).max(status.block_height.max(status.agreed_height))
 }
 
 impl Monitor {
     pub(super) fn build_overview(&self, after_sequence: u64) -> Overview {
-        let (cluster, status) = (
-            &self.membership.cluster,
-            self.operator_status.build_status(),
-        );
+        let (cluster, status) = (&self.context.cluster, self.context.build_operator_status());
         let banks = status.watchdog.worst_banks.iter().map(|delay| delay.bank);
         let markers = (self.recent_view_ends.lock().iter())
             .map(|(view, end)| Marker {
@@ -66,7 +63,7 @@ impl Monitor {
                 .collect(),
             health: Health::assess(&status),
             refusal: self
-                .status
+                .context
                 .check_availability()
                 .err()
                 .map(|refusal| refusal.to_string()),
@@ -80,7 +77,7 @@ impl Monitor {
     }
 
     pub(super) fn get_bank_name(&self, bank: BankId) -> String {
-        let directory = self.membership.directory.read();
+        let directory = self.context.directory.read();
         directory
             .get_bank(bank)
             .map_or(format!("bank {bank}"), |bank| bank.name.to_string())

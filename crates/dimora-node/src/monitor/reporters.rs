@@ -8,51 +8,41 @@ use dimora_storage::Reader;
 use dimora_types::PeerMessage;
 use tokio::runtime::Handle;
 
-use super::service::{ServiceMonitor, StorageFigures};
-use crate::core_status::CoreStatus;
+use super::service::StorageFigures;
+use crate::context::Context;
 use crate::peers::OutboundLinks;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub fn spawn_reporters(
     runtime: &Handle,
-    status: &Arc<CoreStatus>,
-    service: &ServiceMonitor,
+    context: &Arc<Context>,
     reader: Reader,
     outbound: Arc<OutboundLinks>,
 ) {
-    runtime.spawn(follow_core(status.clone(), service.clone()));
-    runtime.spawn(report_service(
-        status.clone(),
-        service.clone(),
-        reader,
-        outbound,
-    ));
+    runtime.spawn(follow_core(context.clone()));
+    runtime.spawn(report_service(context.clone(), reader, outbound));
 }
 
-async fn follow_core(status: Arc<CoreStatus>, service: ServiceMonitor) {
-    let mut changes = status.subscribe();
-    while changes.changed().await.is_ok() {
-        let is_available = status.check_availability().is_ok();
+async fn follow_core(context: Arc<Context>) {
+    let mut status = context.status.subscribe();
+    while status.changed().await.is_ok() {
+        let is_available = context.check_availability().is_ok();
+        let service = &context.metrics.service;
         service.record_core_report(is_available, Instant::now());
     }
 }
 
-async fn report_service(
-    status: Arc<CoreStatus>,
-    service: ServiceMonitor,
-    reader: Reader,
-    outbound: Arc<OutboundLinks>,
-) {
+async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<OutboundLinks>) {
+    let service = &context.metrics.service;
     loop {
         service.set_storage_figures(StorageFigures {
             oldest_block_height: reader.get_first_height(),
             backup_age: read_backup_age(&reader),
             awaited_height: reader.get_awaited_height(),
-            log_gap: reader.find_log_gap().map(|gap| (gap.start, gap.end - 1)),
             is_history_incomplete: reader.is_history_incomplete(),
         });
-        let is_available = status.check_availability().is_ok();
+        let is_available = context.check_availability().is_ok();
         let status = service.build_service_status(is_available, Instant::now());
         outbound.send(&Envelope {
             recipient: Recipient::All,

@@ -13,6 +13,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::Monitor;
 use super::logging::get_suppressed_line_count;
+use super::service_metrics::convert_age_to_seconds;
 
 type FloatGauge = Gauge<f64, std::sync::atomic::AtomicU64>;
 
@@ -27,22 +28,21 @@ impl Monitor {
     /// Returns every metric in the OpenMetrics text format.
     pub(super) fn encode_metrics(&self) -> Result<String, fmt::Error> {
         let mut snapshot = Snapshot(Registry::with_prefix("dimora"));
-        let status = self.operator_status.build_status();
-        let is_ready = self.status.check_availability().is_ok();
+        let status = self.context.build_operator_status();
+        let is_ready = self.context.check_availability().is_ok();
         snapshot.add_gauge("ready", "1 if the node accepts requests", is_ready.into());
         snapshot.add_cluster_state(&status);
         snapshot.add_watchdog_state(&status);
         snapshot.add_service_state(&status);
-        snapshot.add_links(&status.links);
         snapshot.add_view_ends(&self.recent_view_ends.lock(), (self.wall_clock)());
         let start_time_s = convert_to_seconds(self.start_time.0);
         snapshot.add_gauge("start_time_seconds", "When the node started", start_time_s);
-        let age_s = convert_age_to_seconds(self.metrics.service.get_outdated_disk_age());
+        let age_s = convert_age_to_seconds(self.context.metrics.service.get_outdated_disk_age());
         let help = "Time since this process found its disk old, empty or damaged";
         snapshot.add_gauge("outdated_disk_age_seconds", help, age_s);
         snapshot.add_process_state();
         let mut text = String::new();
-        encode_registry(&mut text, &self.metrics.registry)?;
+        encode_registry(&mut text, &self.context.metrics.registry)?;
         encode(&mut text, &snapshot.0)?;
         Ok(text)
     }
@@ -114,7 +114,7 @@ impl Snapshot {
             (
                 "block_height",
                 "Height of the last executed block",
-                status.block_height.0 as f64,
+                status.block_height as f64,
             ),
             (
                 "ledger_time_seconds",
@@ -140,7 +140,7 @@ impl Snapshot {
         let values = nodes().map(|node| (node.role == Some(Role::Voting)).into());
         self.add_indexed_gauges("peer_voting", help, "peer", values);
         let responsive_nodes = nodes().enumerate().filter(|(_, node)| node.role.is_some());
-        let heights = responsive_nodes.map(|(peer, node)| (peer, node.block_height.0 as f64));
+        let heights = responsive_nodes.map(|(peer, node)| (peer, node.block_height as f64));
         let help = "Block height that a responsive peer claims";
         self.add_labelled_gauges("peer_block_height", help, "peer", heights);
         let help = "Bytes of the peer's lane that are not in a block yet";
@@ -216,10 +216,6 @@ impl Snapshot {
             );
         }
     }
-}
-
-pub(super) fn convert_age_to_seconds(age: Option<Duration>) -> f64 {
-    age.map_or(f64::INFINITY, |age| age.as_secs_f64())
 }
 
 pub(super) fn convert_to_seconds(duration_ms: u64) -> f64 {

@@ -13,6 +13,7 @@ use dimora_types::{
 use parking_lot::Mutex;
 
 use super::activity::{Activity, TransferCounts};
+use crate::context::Context;
 
 /// A peer sends its service status each second.
 const PEER_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -29,8 +30,6 @@ pub struct StorageFigures {
     pub oldest_block_height: Height,
     pub backup_age: Option<Duration>,
     pub awaited_height: Option<Height>,
-    /// The first and the last height.
-    pub log_gap: Option<(Height, Height)>,
     pub is_history_incomplete: bool,
 }
 
@@ -131,23 +130,12 @@ impl ServiceMonitor {
         }
     }
 
-    pub(super) fn complete_status(
-        &self,
-        status: &mut ReplicaStatus,
-        is_available: bool,
-        now: Instant,
-    ) {
+    fn complete_status(&self, status: &mut ReplicaStatus, is_available: bool, now: Instant) {
         status.nodes[status.node.index()].service =
             Some(self.build_service_status(is_available, now));
         let state = self.0.lock();
         if let Some(height) = state.storage.awaited_height {
             status.problems.push(Problem::AwaitingRepair { height });
-        }
-        if let Some((first_height, last_height)) = state.storage.log_gap {
-            status.problems.push(Problem::LogGap {
-                first_height,
-                last_height,
-            });
         }
         if state.storage.is_history_incomplete {
             status.problems.push(Problem::IncompleteHistory);
@@ -167,5 +155,23 @@ impl ServiceMonitor {
                 .fill(InstanceMeasurement::default());
             status.watchdog.worst_banks.clear();
         }
+    }
+}
+
+impl Context {
+    /// Returns the status that operators see.
+    pub fn build_operator_status(&self) -> ReplicaStatus {
+        let mut status = ReplicaStatus::clone(&self.get_status());
+        let is_available = self.check_availability().is_ok();
+        let service = &self.metrics.service;
+        service.complete_status(&mut status, is_available, Instant::now());
+        let directory = self.directory.read();
+        let former_keys = directory.nodes().former_keys();
+        for node in self.cluster.committee().nodes() {
+            if (former_keys.iter()).any(|key| key.node == node && key.revocation.is_none()) {
+                status.problems.push(Problem::UnfinishedKeyChange { node });
+            }
+        }
+        status
     }
 }

@@ -4,14 +4,18 @@
 
 use std::time::Duration;
 
-use dimora_types::{Height, Problem, ReplicaStatus, Role, Timestamp, ViewEndKind};
+use dimora_types::{Problem, ReplicaStatus, Role, Timestamp, ViewEndKind};
 
 use super::health::{Health, HealthState};
 use super::page_data::estimate_ledger_height;
-use super::scrape::{Snapshot, convert_age_to_seconds, convert_to_seconds};
+use super::scrape::{Snapshot, convert_to_seconds};
 use super::view_ends::RecentViewEnds;
 
 const RECENT_WINDOW: Duration = Duration::from_secs(30 * 60);
+
+pub(super) fn convert_age_to_seconds(age: Option<Duration>) -> f64 {
+    age.map_or(f64::INFINITY, |age| age.as_secs_f64())
+}
 
 impl Snapshot {
     pub(super) fn add_service_state(&mut self, status: &ReplicaStatus) {
@@ -59,13 +63,13 @@ impl Snapshot {
             "The software that the peer claims to run",
             versions,
         );
-        let heights = (services.clone()).map(|(peer, it)| (peer, it.oldest_block_height.0 as f64));
+        let heights = (services.clone()).map(|(peer, it)| (peer, it.oldest_block_height as f64));
         let help = "Height of the oldest block that the peer claims to hold";
         self.add_labelled_gauges("peer_oldest_block_height", help, "peer", heights);
         // The log of a node with an empty disk starts at block 1 too.
         let holder_count = services
             .filter(|(peer, _)| status.nodes[*peer].role == Some(Role::Voting))
-            .filter(|(_, it)| it.oldest_block_height <= Height(1))
+            .filter(|(_, it)| it.oldest_block_height <= 1)
             .count();
         let help = "Voting nodes that claim to hold every block since the first";
         self.add_gauge("full_history_nodes", help, holder_count as f64);
@@ -104,7 +108,7 @@ impl Snapshot {
             (
                 "oldest_block_height",
                 "Height of the oldest block that this node holds",
-                service.oldest_block_height.0 as f64,
+                service.oldest_block_height as f64,
             ),
             (
                 "backup_age_seconds",

@@ -40,7 +40,7 @@ impl Monitor {
         count: u64,
     ) -> Result<Vec<Arc<ViewEnd>>, StorageError> {
         // Evidence for the current view is stored when a node votes, which may not end the view.
-        let before = before.min(self.status.get_status().view);
+        let before = before.min(self.context.get_status().view);
         let first_view = View(before.0.saturating_sub(count));
         let items = self.reader.read_evidence(first_view, count as usize)?;
         let mut ends = Vec::new();
@@ -54,25 +54,23 @@ impl Monitor {
         Ok(ends)
     }
 
-    pub(super) async fn refresh_view_ends(self: &Arc<Self>) -> Result<(), StorageError> {
-        let read = |monitor: &Self| monitor.list_view_ends(View(u64::MAX), RECENT_VIEW_COUNT);
-        if let Some(ends) = self.read_agreed_blocks(read).await {
-            *self.recent_view_ends.lock() =
-                ends?.into_iter().map(|it| (it.verdict.view, it)).collect();
-        }
+    /// It reads the disk.
+    pub(super) fn refresh_view_ends(&self) -> Result<(), StorageError> {
+        let ends = self.list_view_ends(View(u64::MAX), RECENT_VIEW_COUNT)?;
+        *self.recent_view_ends.lock() = ends.into_iter().map(|it| (it.verdict.view, it)).collect();
         Ok(())
     }
 
     /// Returns the evidence that ended `view`. It reads the disk.
     pub(super) fn find_evidence(&self, view: View) -> Result<Option<EvidenceFile>, StorageError> {
-        let has_ended = view < self.status.get_status().view;
+        let has_ended = view < self.context.get_status().view;
         let evidence = self.reader.read_evidence(view, 1)?.pop();
         let evidence = evidence.filter(|evidence| has_ended && evidence.view == view);
         Ok(evidence.and_then(|it| EvidenceFile::new(it, &self.get_current_committee()).ok()))
     }
 
     fn get_current_committee(&self) -> Committee {
-        self.membership.current_nodes.borrow().committee().clone()
+        self.context.current_nodes.borrow().committee().clone()
     }
 
     fn build_view_end(&self, evidence: Evidence) -> Result<Option<ViewEnd>, StorageError> {
@@ -102,7 +100,7 @@ fn find_first_height_after(reader: &Reader, view: View) -> Result<Option<Height>
     let last_height = reader.get_last_height();
     let (mut low, mut high) = (reader.get_first_height(), last_height + 1);
     while low < high {
-        let middle = low + (high - low) / 2;
+        let middle = low.midpoint(high);
         match reader.read_block(middle)? {
             Some(block) if block.proposal.view.master > view => high = middle,
             Some(_) => low = middle + 1,
@@ -114,7 +112,7 @@ fn find_first_height_after(reader: &Reader, view: View) -> Result<Option<Height>
 
 /// Returns `None` for the oldest block of a pruned log, since the takeover may be long before it.
 fn read_takeover_time(reader: &Reader, height: Height) -> Result<Option<Timestamp>, StorageError> {
-    if height > Height(1) && height == reader.get_first_height() {
+    if height > 1 && height == reader.get_first_height() {
         return Ok(None);
     }
     let Some(block) = reader.read_block(height)? else {

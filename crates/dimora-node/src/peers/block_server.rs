@@ -1,51 +1,55 @@
-//! Answers fetches from the disk, at a rate that leaves ordering alone.
+//! Serves blocks from disk to lagging peers, at a rate that leaves ordering alone.
 //!
-//! Each peer has a short queue of fetches. The peers take turns at one reader, response by response,
-//! under one byte rate. A fetch that does not fit is refused, and the peer asks another node.
+//! Each peer has a short queue of ranges. The peers take turns at one reader, block by block, under
+//! one byte rate. A range that does not fit is dropped, and the peer asks another node.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_consensus::{
-    BlockStore, Envelope, Input, Recipient, build_response, measure_size, read_stored_response,
-};
+use dimora_consensus::{Input, build_block_messages};
 use dimora_storage::{Reader, StorageError};
-use dimora_types::{
-    Block, BlockCertificate, Fetch, Height, MAX_TARGET_BYTES, Need, NodeId, PeerMessage,
-    ProposalTip, SignedProposal,
-};
+use dimora_transport::Channel;
+use dimora_types::{BatchFilter, FetchId, Height, NodeId, PeerMessage, Tip, encode};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, mpsc};
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::sleep;
 
-use super::outbound::OutboundLinks;
+use super::outbound::{OutboundLink, OutboundLinks};
+use super::send_queue::Frame;
 use crate::config::NodeConfig;
-use crate::core_inbox::CoreInbox;
+use crate::context::Context;
 use crate::monitor::limit::Limit;
-use crate::monitor::metrics::Metrics;
 
-/// A correct peer has at most four outstanding, and an empty one.
-const MAX_QUEUED_FETCH_COUNT: usize = 8;
+const MAX_QUEUED_RANGE_COUNT: usize = 4;
 
-/// Added to the size of each read, so that the rate also bounds their number.
-const READ_OVERHEAD_BYTES: usize = 2 << 10;
+/// One turn at the reader takes no further block beyond this cost.
+const TURN_COST_BYTES: usize = 512 << 10;
 
-/// A large block takes many responses, and is kept for this long after one of them.
-const LARGE_BLOCK_RETENTION: Duration = Duration::from_secs(2);
+/// Added to the size of each block, so that the rate also bounds the number of disk reads.
+const BLOCK_OVERHEAD_BYTES: usize = 2 << 10;
+
+/// How often, and how long, a range waits for space in the peer's send queue.
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
 const FIRST_HEIGHT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct BlockServer {
-    /// One per node.
-    queues: Vec<(mpsc::Sender<Fetch>, Limit)>,
+    /// One per node. This node's own entry is closed.
+    queues: Vec<(mpsc::Sender<RangeRequest>, Limit)>,
     source: Arc<BlockSource>,
     runtime: Handle,
 }
 
+struct RangeRequest {
+    id: FetchId,
+    heights: Range<Height>,
+    filter: BatchFilter,
+}
+
 struct BlockSource {
-    core: CoreInbox,
-    metrics: Arc<Metrics>,
-    outbound: Arc<OutboundLinks>,
+    context: Arc<Context>,
     reader: Reader,
     bytes_per_s: f64,
     /// Holds the time at which the next turn may start. Waiters acquire it in FIFO order.
@@ -55,31 +59,33 @@ struct BlockSource {
 impl BlockServer {
     pub fn spawn(
         runtime: &Handle,
-        core: &CoreInbox,
-        metrics: &Arc<Metrics>,
+        context: &Arc<Context>,
         config: &NodeConfig,
         reader: Reader,
         outbound: Arc<OutboundLinks>,
     ) -> Self {
         let source = Arc::new(BlockSource {
-            core: core.clone(),
-            metrics: metrics.clone(),
-            outbound,
+            context: context.clone(),
             reader,
             bytes_per_s: config.catch_up_bytes_per_s.max(1) as f64,
             next_turn_at: Instant::now().into(),
         });
         runtime.spawn(source.clone().report_first_height());
         let create_queue = |peer| {
-            let (sender, fetches) = mpsc::channel(MAX_QUEUED_FETCH_COUNT);
-            let limit = metrics
-                .limits
-                .create_for(peer, "block_ranges", MAX_QUEUED_FETCH_COUNT);
-            runtime.spawn(source.clone().serve_peer(peer, fetches, limit.clone()));
+            let (sender, ranges) = mpsc::channel(MAX_QUEUED_RANGE_COUNT);
+            let limits = &context.metrics.limits;
+            let limit = limits.create_for(peer, "block_ranges", MAX_QUEUED_RANGE_COUNT);
+            if let Some(link) = outbound.find_link(peer, Channel::Bulk) {
+                runtime.spawn(
+                    source
+                        .clone()
+                        .serve_peer(link.clone(), ranges, limit.clone()),
+                );
+            }
             (sender, limit)
         };
         Self {
-            queues: config
+            queues: context
                 .cluster
                 .committee()
                 .nodes()
@@ -91,28 +97,39 @@ impl BlockServer {
     }
 
     /// Tells the core if the stored block at the height of `tip` is another one.
-    pub fn compare_block(&self, tip: ProposalTip) {
+    pub fn compare_block(&self, tip: Tip) {
         let source = self.source.clone();
         self.runtime
-            .spawn_blocking(move || match source.reader.read_block(tip.block_height()) {
+            .spawn_blocking(move || match source.reader.read_block(tip.height) {
                 Ok(Some(block)) if block.proposal.tip() != tip => {
-                    source.core.send_input(Input::BlockMismatch(tip.block_height()));
+                    source.context.send_input(Input::BlockMismatch(tip.height));
                 }
                 Ok(_) => {}
-                Err(error) => tracing::warn!(%error, height = %tip.block_height(), "cannot read a block to compare"),
+                Err(error) => tracing::warn!(%error, tip.height, "cannot read a block to compare"),
             });
     }
 
-    pub fn queue_fetch(&self, peer: NodeId, fetch: Fetch) {
-        let (queue, limit) = &self.queues[peer.index()];
-        // The peer repeats an empty fetch, which must neither fill the queue nor overtake it.
-        if matches!(fetch.need, Need::Nothing { .. }) && queue.capacity() < MAX_QUEUED_FETCH_COUNT {
-            return;
-        }
-        if let Err(error) = queue.try_send(fetch) {
+    pub fn request_blocks(
+        &self,
+        peer: NodeId,
+        id: FetchId,
+        first_height: Height,
+        count: u16,
+        filter: BatchFilter,
+    ) {
+        let heights = first_height..first_height.saturating_add(count.into());
+        if let Some((queue, limit)) = self.queues.get(peer.index())
+            // An empty range only requests the end of an answer, and must not fill the queue.
+            && (count > 0 || queue.capacity() == MAX_QUEUED_RANGE_COUNT)
+            && queue
+                .try_send(RangeRequest {
+                    id,
+                    heights,
+                    filter,
+                })
+                .is_err()
+        {
             limit.record_hit();
-            self.source
-                .send_response(peer, build_response(&error.into_inner(), []));
         }
     }
 }
@@ -122,97 +139,103 @@ impl BlockSource {
     async fn report_first_height(self: Arc<Self>) {
         loop {
             let height = self.reader.get_first_height();
-            self.core.send_input(Input::FirstBlockHeight(height));
+            self.context.send_input(Input::FirstBlockHeight(height));
             sleep(FIRST_HEIGHT_INTERVAL).await;
         }
     }
 
-    fn send_response(&self, peer: NodeId, message: PeerMessage) {
-        self.metrics
-            .served_block_bytes
-            .inc_by(measure_size(&message) as u64);
-        self.outbound.send(&Envelope {
-            recipient: Recipient::Node(peer),
-            message,
-        });
-    }
-
     async fn serve_peer(
         self: Arc<Self>,
-        peer: NodeId,
-        mut fetches: mpsc::Receiver<Fetch>,
+        link: Arc<OutboundLink>,
+        mut ranges: mpsc::Receiver<RangeRequest>,
         limit: Limit,
     ) {
-        let mut large_block = None;
-        loop {
-            let fetch = match timeout(LARGE_BLOCK_RETENTION, fetches.recv()).await {
-                Ok(Some(fetch)) => fetch,
-                Ok(None) => return,
-                Err(_) => {
-                    large_block = None;
-                    continue;
-                }
-            };
-            limit.set_usage(fetches.len());
+        while let Some(request) = ranges.recv().await {
+            limit.set_usage(ranges.len());
+            let end = PeerMessage::EndOfAnswer(request.id);
+            if let Err(error) = self.serve_range(&link, request).await {
+                tracing::warn!(%error, "cannot read blocks for a peer");
+            }
+            link.queue.push(Arc::new(encode(&end)));
+        }
+    }
+
+    async fn serve_range(
+        self: &Arc<Self>,
+        link: &OutboundLink,
+        mut request: RangeRequest,
+    ) -> Result<(), StorageError> {
+        while !request.heights.is_empty() {
             let mut next_turn_at = self.next_turn_at.lock().await;
             if *next_turn_at > Instant::now() {
-                sleep_until((*next_turn_at).into()).await;
+                tokio::time::sleep_until((*next_turn_at).into()).await;
             }
             let (source, start) = (self.clone(), Instant::now());
-            let mut store = MeteredStore {
-                reader: self.reader.clone(),
-                cost_bytes: 0,
-                large_block,
+            let read = tokio::task::spawn_blocking(move || source.read_turn(request));
+            let Ok(turn) = read.await else { return Ok(()) };
+            let turn = turn?;
+            let duration = Duration::from_secs_f64(turn.cost_bytes as f64 / self.bytes_per_s);
+            *next_turn_at = start + duration;
+            drop(next_turn_at);
+
+            request = turn.remainder;
+            for frame in turn.frames {
+                if !wait_for_queue_space(link).await {
+                    return Ok(());
+                }
+                self.context
+                    .metrics
+                    .served_block_bytes
+                    .inc_by(frame.len() as u64);
+                link.queue.push(frame);
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads from the highest block down, so that each block vouches for the next one sent.
+    fn read_turn(&self, request: RangeRequest) -> Result<Turn, StorageError> {
+        let mut turn = Turn {
+            frames: Vec::new(),
+            cost_bytes: 0,
+            remainder: request,
+        };
+        while turn.cost_bytes < TURN_COST_BYTES
+            && let Some(height) = turn.remainder.heights.next_back()
+        {
+            turn.cost_bytes += BLOCK_OVERHEAD_BYTES;
+            let Some(block) = self.reader.read_block(height)? else {
+                continue;
             };
-            let turn = tokio::task::spawn_blocking(move || {
-                source.send_response(peer, read_stored_response(&fetch, &mut store));
-                store
-            });
-            let Ok(store) = turn.await else { return };
-            *next_turn_at =
-                start + Duration::from_secs_f64(store.cost_bytes as f64 / self.bytes_per_s);
-            large_block = store.large_block;
+            let certificate = self.reader.read_certificate(height)?;
+            // A batch that the filter omits has been read all the same.
+            let filter = &turn.remainder.filter;
+            let omitted = block.batches.iter().filter(|batch| !filter.contains(batch));
+            turn.cost_bytes += omitted.map(|batch| batch.payload_bytes()).sum::<usize>();
+            for message in build_block_messages(&block, certificate, filter) {
+                let frame = encode(&message);
+                turn.cost_bytes += frame.len();
+                turn.frames.push(Arc::new(frame));
+            }
         }
+        Ok(turn)
     }
 }
 
-/// Counts what one response reads, including the batches that its filter omits.
-struct MeteredStore {
-    reader: Reader,
+struct Turn {
+    frames: Vec<Frame>,
     cost_bytes: usize,
-    /// The last block that was read, if no response can hold it.
-    large_block: Option<Block>,
+    remainder: RangeRequest,
 }
 
-impl MeteredStore {
-    fn charge_read<T>(&mut self, result: Result<Option<T>, StorageError>) -> Option<T> {
-        self.cost_bytes += READ_OVERHEAD_BYTES;
-        result
-            .inspect_err(|error| tracing::warn!(%error, "cannot read a block for a peer"))
-            .ok()?
-    }
-}
-
-impl BlockStore for MeteredStore {
-    fn read_proposal(&mut self, height: Height) -> Option<Arc<SignedProposal>> {
-        self.charge_read(self.reader.read_proposal(height))
-    }
-
-    fn read_certificate(&mut self, height: Height) -> Option<Arc<BlockCertificate>> {
-        self.charge_read(self.reader.read_certificate(height))
-    }
-
-    fn read_block(&mut self, height: Height) -> Option<Block> {
-        if let Some(block) = (self.large_block.as_ref()).filter(|it| it.height() == height) {
-            self.cost_bytes += MAX_TARGET_BYTES as usize;
-            return Some(block.clone());
+/// Leaves three quarters of the send queue to live batches. Returns false on a timeout.
+async fn wait_for_queue_space(link: &OutboundLink) -> bool {
+    let (limit, start) = (&link.queue.limit, Instant::now());
+    while limit.usage() > limit.capacity() / 4 {
+        if start.elapsed() > QUEUE_TIMEOUT {
+            return false;
         }
-        let block = self.charge_read(self.reader.read_block(height))?;
-        let size_bytes: usize = block.batches.iter().map(|it| it.payload_bytes()).sum();
-        self.cost_bytes += size_bytes;
-        if size_bytes > MAX_TARGET_BYTES as usize {
-            self.large_block = Some(block.clone());
-        }
-        Some(block)
+        sleep(QUEUE_POLL_INTERVAL).await;
     }
+    true
 }

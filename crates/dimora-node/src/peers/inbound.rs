@@ -1,35 +1,43 @@
 //! The connections that peers dial, and over which this node receives.
+//!
+//! Two limits keep a flooding peer from occupying the core thread. A link's window bounds its
+//! messages in the core's inbox, so the links take turns. A link's CPU budget is charged with the
+//! time that the thread spends on reading, decoding and handling its messages, whatever they hold.
+//! At either limit the link is not read, and TCP pushes back on the sender.
 
 use std::convert::Infallible;
-use std::future::{pending, poll_fn};
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use dimora_consensus::Input;
-use dimora_transport::{
-    Channel, FrameReader, FrameWriter, Incoming, QuicIdentity, QuicListeners, QuicReceiver,
-};
-use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, NodeSpec};
+use dimora_transport::{Channel, FrameReader, FrameWriter, Incoming, TransportError};
+use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, NodeSpec, PeerMessage, decode};
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
-use super::get_channel_name;
-use super::intake::Intake;
+use super::cpu_time::measure_cpu_time;
 use super::keep_alive::{KEEP_ALIVE_INTERVAL, LinkError, SilenceTimer};
-use super::outbound::OutboundLinks;
-use super::outbound_link::OutboundLink;
-use super::quic_inbound::receive_over_quic;
-use crate::config::NodeConfig;
+use super::outbound::{OutboundLink, OutboundLinks};
+use super::{PEER_CHANNELS, get_channel_name};
 use crate::connection_pool::ConnectionPool;
-use crate::core_inbox::CoreInbox;
-use crate::cpu_budget::CpuBudget;
-use crate::membership::Membership;
-use crate::monitor::metrics::Metrics;
+use crate::context::Context;
+use crate::monitor::limit::Limit;
+use crate::pipeline::CoreEvent;
+use crate::token_bucket::TokenBucket;
 
-/// The share of the core thread that the bulk links of f peers can take together.
+/// A link's window holds one largest message, or this many small ones.
+const WINDOW_MESSAGE_COUNT: usize = 32;
+
+/// The window of a link that has used more than [`BUSY_CPU_US`] of its burst. Its messages may each
+/// cost a certificate check, and every message of a correct peer waits behind the whole window.
+const BUSY_WINDOW_MESSAGE_COUNT: usize = 2;
+const BUSY_CPU_US: f64 = 10_000.0;
+
+/// The shares of the core thread that the links of f peers can take together.
+const CONTROL_CPU_SHARE: f64 = 0.32;
 const BULK_CPU_SHARE: f64 = 0.52;
 
 /// The CPU time that a link may use at once, for instance for its backlog after a pause.
@@ -40,86 +48,86 @@ const CPU_BURST_US: usize = 250_000;
 const INVALID_MESSAGE_PENALTY: Duration = Duration::from_millis(20);
 
 /// It is long, because a closed control connection tells the watchdog that the peer is unreachable,
-/// and a paused master primary must be evaluated by the rules that have a cooldown (P4).
+/// and a paused master primary must be judged by the rules that have a cooldown (P4).
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct InboundLinks(Vec<Arc<InboundLink>>);
 
 pub struct InboundLink {
-    membership: Arc<Membership>,
-    core: CoreInbox,
+    context: Arc<Context>,
     peer: NodeId,
+    channel: Channel,
     reverse_link: Arc<OutboundLink>,
-    /// `None` if this node is configured for TCP.
-    quic: Option<Arc<(QuicIdentity, QuicListeners)>>,
-    control: InboundChannel,
-    bulk: InboundChannel,
-}
-
-struct InboundChannel {
     /// Holds one connection, so that the peer's newest connection replaces its previous one.
     connections: ConnectionPool,
-    intake: Intake,
+    window_bytes: Arc<Semaphore>,
+    cpu_budget_us: Mutex<TokenBucket>,
+    cpu_limit: Limit,
+}
+
+/// A message on its way to the core. It holds its part of the link's window until it is consumed.
+pub struct Delivery {
+    link: Arc<InboundLink>,
+    message: PeerMessage,
+    _window_permit: OwnedSemaphorePermit,
+}
+
+impl Delivery {
+    /// Passes the message to `handle_input`, and charges the link with the CPU time of the call.
+    pub fn consume(self, handle_input: impl FnOnce(Input)) {
+        let input = Input::Message {
+            from: self.link.peer,
+            message: self.message,
+        };
+        self.link.measure_cpu(|| handle_input(input));
+    }
 }
 
 impl InboundLinks {
-    pub fn new(
-        membership: &Arc<Membership>,
-        metrics: &Arc<Metrics>,
-        core: &CoreInbox,
-        outbound: &OutboundLinks,
-        config: &NodeConfig,
-        accept_runtime: &Handle,
-    ) -> Self {
-        let (committee, limits) = (membership.cluster.committee(), &metrics.limits);
-        let identity = config.peer_transport.create_quic_identity(&config.key);
-        let quic = identity.map(|it| Arc::new((it, QuicListeners::new(accept_runtime.clone()))));
-        let create_channel = |peer, connections_name, cpu_name, cpu_share: f64| {
+    pub fn new(context: &Arc<Context>, outbound: &OutboundLinks) -> Self {
+        let (committee, limits) = (context.cluster.committee(), &context.metrics.limits);
+        let create_link = |peer, channel| {
+            let reverse_link = outbound.find_link(peer, channel)?.clone();
+            let (connections_name, cpu_name, cpu_share) = match channel {
+                Channel::Bulk => ("bulk_connections", "bulk_cpu_us", BULK_CPU_SHARE),
+                _ => ("control_connections", "control_cpu_us", CONTROL_CPU_SHARE),
+            };
             let cpu_us_per_s = 1e6 * cpu_share / committee.max_faulty() as f64;
-            let cpu_limit = limits.create_for(peer, cpu_name, CPU_BURST_US);
-            InboundChannel {
-                connections: ConnectionPool::new(limits.create_for(peer, connections_name, 1)),
-                intake: Intake {
-                    peer,
-                    metrics: metrics.clone(),
-                    core: core.clone(),
-                    window_bytes: Arc::new(Semaphore::new(MAX_PEER_MESSAGE_BYTES)),
-                    cpu_budget: Arc::new(CpuBudget::new(cpu_us_per_s, cpu_limit)),
-                },
-            }
-        };
-        let control_share = config.control_cpu_share;
-        let create_link = |peer| {
+            let cpu_budget_us = TokenBucket::new(cpu_us_per_s, CPU_BURST_US as f64, Instant::now());
             Some(Arc::new(InboundLink {
-                reverse_link: outbound.find_link(peer)?.clone(),
-                membership: membership.clone(),
-                core: core.clone(),
+                context: context.clone(),
                 peer,
-                quic: quic.clone(),
-                control: create_channel(
-                    peer,
-                    "control_connections",
-                    "control_cpu_us",
-                    control_share,
-                ),
-                bulk: create_channel(peer, "bulk_connections", "bulk_cpu_us", BULK_CPU_SHARE),
+                channel,
+                reverse_link,
+                connections: ConnectionPool::new(limits.create_for(peer, connections_name, 1)),
+                window_bytes: Arc::new(Semaphore::new(MAX_PEER_MESSAGE_BYTES)),
+                cpu_budget_us: cpu_budget_us.into(),
+                cpu_limit: limits.create_for(peer, cpu_name, CPU_BURST_US),
             }))
         };
-        Self(committee.nodes().filter_map(create_link).collect())
+        let pairs = committee
+            .nodes()
+            .flat_map(|peer| PEER_CHANNELS.map(|channel| (peer, channel)));
+        Self(
+            pairs
+                .filter_map(|(peer, channel)| create_link(peer, channel))
+                .collect(),
+        )
     }
 
     pub fn penalize_peer(&self, peer: NodeId) {
-        let links = self.0.iter().filter(|link| link.peer == peer);
-        for channel in links.flat_map(|link| [&link.control, &link.bulk]) {
-            channel.intake.cpu_budget.charge(INVALID_MESSAGE_PENALTY);
+        for link in self.0.iter().filter(|link| link.peer == peer) {
+            link.charge_cpu(INVALID_MESSAGE_PENALTY);
         }
     }
 
     /// Returns the link that `incoming` is authorized for, if its key is that of another node.
     pub fn find_link(&self, incoming: &Incoming) -> Option<Arc<InboundLink>> {
-        let is_match =
-            |link: &&Arc<InboundLink>| link.membership.get_endpoint(link.peer).key == incoming.key;
+        let is_match = |link: &&Arc<InboundLink>| {
+            link.channel == incoming.channel
+                && link.context.get_endpoint(link.peer).key == incoming.key
+        };
         self.0.iter().find(is_match).cloned()
     }
 }
@@ -127,98 +135,115 @@ impl InboundLinks {
 impl InboundLink {
     /// Must run on the core thread.
     pub async fn serve_connection(self: Arc<Self>, incoming: Incoming) {
-        let channel = incoming.channel;
-        let inbound = match channel {
-            Channel::Bulk => &self.bulk,
-            _ => &self.control,
-        };
-        let slot = inbound.connections.insert();
-        let serve = self.use_connection(incoming, &inbound.intake);
+        let slot = self.connections.insert();
         // After an eviction, the connection that replaced this one reports the link's state.
-        if let Some(Err(error)) = slot.run_until_evicted(serve).await {
-            let name = get_channel_name(channel);
-            tracing::warn!(peer = %self.peer, channel = name, %error, "a peer's connection has closed");
-            self.report_state(channel, false);
+        if let Some(Err(error)) = slot.run_until_evicted(self.use_connection(incoming)).await {
+            let channel = get_channel_name(self.channel);
+            tracing::warn!(peer = %self.peer, channel, %error, "a peer's connection has closed");
+            self.report_state(false);
         }
     }
 
-    fn report_state(&self, channel: Channel, is_connected: bool) {
-        if channel == Channel::Control {
-            self.core.send_input(Input::Link {
+    fn report_state(&self, is_connected: bool) {
+        if self.channel == Channel::Control {
+            self.context.send_input(Input::Link {
                 peer: self.peer,
                 is_connected,
             });
         }
     }
 
-    async fn use_connection(
-        &self,
-        incoming: Incoming,
-        intake: &Intake,
-    ) -> Result<Infallible, LinkError> {
-        let (key, channel) = (incoming.key, incoming.channel);
+    async fn use_connection(self: &Arc<Self>, incoming: Incoming) -> Result<Infallible, LinkError> {
+        let key = incoming.key;
         let is_changed = move |spec: &NodeSpec| spec.public_key != key;
-        let quic = self.listen_for_quic(&incoming).map(Mutex::new);
         let connection = incoming.admit(MAX_PEER_MESSAGE_BYTES).await?;
-        tracing::info!(peer = %self.peer, channel = get_channel_name(channel), "a peer has connected");
-        self.report_state(channel, true);
+        tracing::info!(peer = %self.peer, channel = get_channel_name(self.channel), "a peer has connected");
+        self.report_state(true);
         self.reverse_link.reconnect_signal.notify_one();
         let silence = SilenceTimer::default();
-        let mut tcp_reads = pin!(read_messages(connection.reader, intake, &silence));
-        let tcp_reads = poll_fn(|context| {
-            intake
-                .cpu_budget
-                .measure(|| tcp_reads.as_mut().poll(context))
-        });
-        let quic_reads = async {
-            match &quic {
-                Some(quic) => receive_over_quic(quic, intake, &self.bulk.intake, &silence).await,
-                None => pending().await,
-            }
-        };
+        let mut read_messages = pin!(self.read_messages(connection.reader, &silence));
+        let metered_reads =
+            std::future::poll_fn(|waker| self.measure_cpu(|| read_messages.as_mut().poll(waker)));
         tokio::select! {
-            biased;
-            () = self.membership.wait_for_node_change(self.peer, is_changed) => Err(LinkError::PeerChanged),
-            result = write_keep_alives(connection.writer, quic.as_ref()) => result,
-            error = silence.wait_for_silence(SILENCE_TIMEOUT) => Err(error),
-            result = tcp_reads => result,
-            result = quic_reads => result,
+                    result = metered_reads => result,
+                    result = write_keep_alives(connection.writer) => result,
+                    error = silence.wait_for_silence(SILENCE_TIMEOUT) => Err(error),
+                    () = self.context.wait_for_node_change(self.peer, is_changed) => Err(LinkError::PeerChanged),
         }
     }
 
-    fn listen_for_quic(&self, incoming: &Incoming) -> Option<QuicReceiver> {
-        let quic = self.quic.as_deref();
-        let (identity, listeners) = quic.filter(|_| incoming.channel == Channel::Control)?;
-        let (peer, address) = (self.peer, incoming.local_address);
-        let log_error = |error: &std::io::Error| {
-            tracing::warn!(%peer, %address, %error, "cannot listen on UDP, so the peer's link uses TCP");
-        };
-        let receiver = QuicReceiver::listen(identity, listeners, address, incoming.key);
-        receiver.inspect_err(log_error).ok()
+    async fn read_messages(
+        self: &Arc<Self>,
+        mut reader: FrameReader,
+        silence: &SilenceTimer,
+    ) -> Result<Infallible, LinkError> {
+        loop {
+            let debt = self.charge_cpu(Duration::ZERO);
+            if !debt.is_zero() {
+                self.cpu_limit.record_hit();
+                sleep(debt).await;
+            }
+            let frame = reader.read_frame().await?;
+            silence.reset();
+            self.context
+                .metrics
+                .peer_received_bytes
+                .inc_by(frame.len() as u64);
+            let window_cost = frame
+                .len()
+                .max(MAX_PEER_MESSAGE_BYTES / self.get_window_message_count());
+            let permit = self
+                .window_bytes
+                .clone()
+                .acquire_many_owned(window_cost as u32)
+                .await;
+            let _window_permit = permit.expect("the semaphore is never closed");
+            if !frame.is_empty() {
+                let message = decode(frame).map_err(TransportError::from)?;
+                self.context
+                    .repair_inbox
+                    .offer_message(self.peer, &message, frame.len());
+                self.context
+                    .metrics
+                    .service
+                    .offer_message(self.peer, &message);
+                let delivery = Delivery {
+                    link: self.clone(),
+                    message,
+                    _window_permit,
+                };
+                self.context.send_to_core(CoreEvent::Message(delivery));
+            }
+        }
+    }
+
+    fn get_window_message_count(&self) -> usize {
+        if self.cpu_budget_us.lock().used_tokens() > BUSY_CPU_US {
+            BUSY_WINDOW_MESSAGE_COUNT
+        } else {
+            WINDOW_MESSAGE_COUNT
+        }
+    }
+
+    fn measure_cpu<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (result, cpu_time) = measure_cpu_time(work);
+        self.charge_cpu(cpu_time);
+        result
+    }
+
+    /// Returns the time for which the link must not be read.
+    fn charge_cpu(&self, cpu_time: Duration) -> Duration {
+        let mut budget = self.cpu_budget_us.lock();
+        let debt = budget.charge(cpu_time.as_secs_f64() * 1e6, Instant::now());
+        self.cpu_limit.set_usage(budget.used_tokens() as usize);
+        debt
     }
 }
 
-async fn read_messages(
-    mut reader: FrameReader,
-    intake: &Intake,
-    silence: &SilenceTimer,
-) -> Result<Infallible, LinkError> {
+async fn write_keep_alives(mut writer: FrameWriter) -> Result<Infallible, LinkError> {
     loop {
-        intake.wait_for_budget().await;
-        let frame = reader.read_frame().await?;
-        silence.reset();
-        intake.deliver_frame(frame).await?;
-    }
-}
-
-async fn write_keep_alives(
-    mut writer: FrameWriter,
-    quic: Option<&Mutex<QuicReceiver>>,
-) -> Result<Infallible, LinkError> {
-    loop {
-        let ticket = quic.map(|receiver| receiver.lock().get_ticket());
-        writer.queue_frame(ticket.as_slice().as_flattened());
-        writer.flush().await?;
         sleep(KEEP_ALIVE_INTERVAL).await;
+        writer.queue_frame(&[]);
+        writer.flush().await?;
     }
 }

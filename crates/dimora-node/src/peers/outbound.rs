@@ -1,84 +1,191 @@
-//! Routes each outgoing message to the queues of its recipients.
+//! The connections that this node dials, and over which it sends.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dimora_consensus::{Envelope, Recipient};
-use dimora_transport::{Dialer, TrafficClass};
-use dimora_types::{LinkState, NodeId, PeerMessage, encode};
+use dimora_transport::{Channel, Connection, Dialer, Endpoint, FrameReader, FrameWriter};
+use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, NodeSpec, encode};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::outbound_link::OutboundLink;
-use super::send_queue::{SendQueue, Series};
-use crate::config::NodeConfig;
-use crate::membership::Membership;
-use crate::monitor::metrics::Metrics;
+use super::keep_alive::{KEEP_ALIVE_INTERVAL, LinkError, SilenceTimer};
+use super::send_queue::SendQueue;
+use super::{PEER_CHANNELS, get_channel_name};
+use crate::context::Context;
 
-pub struct OutboundLinks {
-    node: NodeId,
-    links: Vec<Arc<OutboundLink>>,
+const CONTROL_QUEUE_BYTES: usize = MAX_PEER_MESSAGE_BYTES;
+const BULK_QUEUE_BYTES: usize = 4 * MAX_PEER_MESSAGE_BYTES;
+
+/// A new batch up to this size shares one write with the statement that follows it. It delays that
+/// statement by under 1 ms at 1 Gbit/s and 12 peers, and saves each side a system call.
+const MAX_INLINE_BATCH_BYTES: usize = 8 << 10;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
+
+/// After a partition, TCP's exponential back-off would keep a connection idle for about as long as
+/// the partition lasted. A new connection works at once.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub struct OutboundLinks(Vec<Arc<OutboundLink>>);
+
+pub struct OutboundLink {
+    context: Arc<Context>,
+    peer: NodeId,
+    channel: Channel,
+    pub queue: SendQueue,
+    /// Ends the reconnect delay, once the peer is known to be running.
+    pub reconnect_signal: Notify,
 }
 
 impl OutboundLinks {
-    pub fn new(membership: &Arc<Membership>, metrics: &Arc<Metrics>, config: &NodeConfig) -> Self {
-        let quic = config.peer_transport.create_quic_identity(&config.key);
-        let create_link = |peer| {
-            metrics.links.record_failure(peer, LinkState::Unreachable);
-            Arc::new(OutboundLink {
-                membership: membership.clone(),
-                metrics: metrics.clone(),
-                peer,
-                quic: quic.clone(),
-                queue: Arc::new(SendQueue::new(&metrics.limits, peer)),
-                reconnect_signal: Notify::new(),
-            })
-        };
-        let (node, nodes) = (membership.node, membership.cluster.committee().nodes());
-        let links = nodes
-            .filter(|peer| *peer != node)
-            .map(create_link)
-            .collect();
-        Self { node, links }
+    pub fn new(context: &Arc<Context>) -> Self {
+        let mut links = Vec::new();
+        for peer in context.cluster.committee().nodes() {
+            for channel in PEER_CHANNELS.into_iter().filter(|_| peer != context.node) {
+                let (name, capacity) = match channel {
+                    Channel::Bulk => ("bulk_queue_bytes", BULK_QUEUE_BYTES),
+                    _ => ("control_queue_bytes", CONTROL_QUEUE_BYTES),
+                };
+
+                links.push(Arc::new(OutboundLink {
+                    context: context.clone(),
+                    peer,
+                    channel,
+                    queue: SendQueue::new(context.metrics.limits.create_for(peer, name, capacity)),
+                    reconnect_signal: Notify::new(),
+                }));
+            }
+        }
+        Self(links)
     }
 
-    pub fn spawn_senders(&self, dialer: &Dialer, runtime: &Handle) {
-        for link in &self.links {
+    /// Bulk connections get a runtime of their own, since each batch is encrypted once per peer.
+    pub fn spawn_senders(&self, dialer: &Dialer, control_runtime: &Handle, bulk_runtime: &Handle) {
+        for link in &self.0 {
+            let runtime = if link.channel == Channel::Bulk {
+                bulk_runtime
+            } else {
+                control_runtime
+            };
             runtime.spawn(link.clone().run(dialer.clone()));
         }
     }
 
-    pub(super) fn find_link(&self, peer: NodeId) -> Option<&Arc<OutboundLink>> {
-        self.links.iter().find(|link| link.peer == peer)
+    /// Returns `None` for this node itself.
+    pub fn find_link(&self, peer: NodeId, channel: Channel) -> Option<&Arc<OutboundLink>> {
+        self.0
+            .iter()
+            .find(|link| (link.peer, link.channel) == (peer, channel))
     }
 
     /// Encodes the message once and queues it for each recipient.
     pub fn send(&self, envelope: &Envelope) {
         let frame = Arc::new(encode(&envelope.message));
-        let class = get_traffic_class(envelope);
-        let series = match &envelope.message {
-            PeerMessage::VoteVector(votes) if votes.signer() == self.node => {
-                Some((Series::VoteVector, Some(votes.sequence)))
-            }
-            PeerMessage::Progress(_) => Some((Series::Progress, None)),
-            PeerMessage::Service(_) => Some((Series::Service, None)),
-            _ => None,
+        let is_small_broadcast =
+            envelope.recipient == Recipient::All && frame.len() <= MAX_INLINE_BATCH_BYTES;
+        let channel = if envelope.message.is_bulk() && !is_small_broadcast {
+            Channel::Bulk
+        } else {
+            Channel::Control
         };
-        for link in &self.links {
-            if !envelope.recipient.includes(link.peer) {
-                continue;
-            }
-            match series {
-                Some((series, sequence)) => link.queue.push_newest(series, sequence, frame.clone()),
-                None => link.queue.push(class, frame.clone()),
+        for link in self.0.iter().filter(|link| link.channel == channel) {
+            if [Recipient::All, Recipient::Node(link.peer)].contains(&envelope.recipient) {
+                link.queue.push(frame.clone());
             }
         }
     }
 }
 
-fn get_traffic_class(envelope: &Envelope) -> TrafficClass {
-    match envelope.recipient {
-        _ if !envelope.message.is_bulk() => TrafficClass::Vote,
-        Recipient::Node(_) => TrafficClass::CatchUp,
-        _ => TrafficClass::Live,
+impl OutboundLink {
+    async fn run(self: Arc<Self>, dialer: Dialer) {
+        let (peer, channel) = (self.peer, get_channel_name(self.channel));
+        let mut reconnect_delay = MIN_RECONNECT_DELAY;
+        let mut logged_cause = String::new();
+        loop {
+            let endpoints = self.context.list_endpoints(peer);
+            let endpoint = &endpoints[0];
+            // The peer sends only empty frames, so the frame limit is 0.
+            let connect = dialer.connect_any(&endpoints, self.channel, 0);
+            let error = match timeout(CONNECT_TIMEOUT, connect).await {
+                Err(_) => LinkError::Silent(CONNECT_TIMEOUT),
+                Ok(Err(error)) => error.into(),
+                Ok(Ok(connection)) => {
+                    let connected_at = Instant::now();
+                    let Err(error) = self.use_connection(connection, endpoint).await;
+                    if connected_at.elapsed() > MAX_RECONNECT_DELAY {
+                        reconnect_delay = MIN_RECONNECT_DELAY;
+                        logged_cause.clear();
+                    }
+                    error
+                }
+            };
+            let cause = error.to_string();
+            if cause != logged_cause {
+                let address = &endpoint.address;
+                tracing::warn!(%peer, address, channel, cause, "cannot send to a peer");
+                logged_cause = cause;
+            }
+            // The minimum also applies after a signal, which the peer can send at will.
+            sleep(MIN_RECONNECT_DELAY).await;
+            let remaining_delay = reconnect_delay - MIN_RECONNECT_DELAY;
+            let _ = timeout(remaining_delay, self.reconnect_signal.notified()).await;
+            reconnect_delay = MAX_RECONNECT_DELAY.min(2 * reconnect_delay);
+            self.queue.clear();
+        }
+    }
+
+    async fn use_connection(
+        &self,
+        connection: Connection,
+        endpoint: &Endpoint,
+    ) -> Result<Infallible, LinkError> {
+        // A link that works outlives a new address, which may be mistyped.
+        let is_changed = |spec: &NodeSpec| spec.public_key != endpoint.key;
+        let silence = SilenceTimer::default();
+        tokio::select! {
+            result = self.write_frames(connection.writer) => result,
+            result = read_keep_alives(connection.reader, &silence) => result,
+            error = silence.wait_for_silence(SILENCE_TIMEOUT) => Err(error),
+            never = self.queue_keep_alives() => never,
+            () = self.context.wait_for_node_change(self.peer, is_changed) => Err(LinkError::PeerChanged),
+        }
+    }
+
+    async fn write_frames(&self, mut writer: FrameWriter) -> Result<Infallible, LinkError> {
+        loop {
+            self.queue.fill_writer(&mut writer).await;
+            self.context
+                .metrics
+                .peer_sent_bytes
+                .inc_by(writer.queued_bytes() as u64);
+            writer.flush().await?;
+        }
+    }
+
+    async fn queue_keep_alives(&self) -> Result<Infallible, LinkError> {
+        loop {
+            sleep(KEEP_ALIVE_INTERVAL).await;
+            if self.queue.limit.usage() == 0 {
+                self.queue.push(Arc::default());
+            }
+        }
+    }
+}
+
+async fn read_keep_alives(
+    mut reader: FrameReader,
+    silence: &SilenceTimer,
+) -> Result<Infallible, LinkError> {
+    // It is well under the keep-alive interval, and keeps a flood of frames from costing CPU.
+    const MIN_READ_INTERVAL: Duration = Duration::from_millis(50);
+    loop {
+        reader.read_frame().await?;
+        silence.reset();
+        sleep(MIN_READ_INTERVAL).await;
     }
 }

@@ -1,24 +1,20 @@
 //! Feeds the core its inputs and routes its effects. Nothing here blocks.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use dimora_consensus::{Core, Effect, Event, Input, Now};
-use dimora_service::ServiceInput;
-use dimora_types::PeerMessage;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use dimora_consensus::{Admission, Core, Effect, Event, Input, Now};
+use dimora_types::{PeerMessage, Refusal};
+use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::committer::Committer;
 use super::executor::BlockQueue;
-use super::{Clock, Verifier};
-use crate::core_inbox::CoreEvent;
-use crate::core_priority::{CorePriority, StarvationMeter};
-use crate::core_status::CoreStatus;
-use crate::cpu_time::read_cpu_clock;
+use super::{Clock, CoreEvent, Verifier};
+use crate::banks::{ReceiptDispatcher, Submission};
+use crate::context::{Context, check_availability};
 use crate::error::NodeError;
-use crate::maintenance::SegmentItemSender;
 use crate::monitor::events::record_event;
-use crate::monitor::metrics::Metrics;
 use crate::peers::{BlockServer, InboundLinks, OutboundLinks};
 
 /// The events that are handled before the core's effects are collected.
@@ -27,10 +23,8 @@ const MAX_ROUND_EVENT_COUNT: usize = 128;
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Driver {
-    pub status: Arc<CoreStatus>,
-    pub metrics: Arc<Metrics>,
+    pub context: Arc<Context>,
     pub core: Box<dyn Core>,
-    pub priority: Arc<CorePriority>,
     pub clock: Clock,
     pub inbound: InboundLinks,
     pub outbound: Arc<OutboundLinks>,
@@ -38,8 +32,7 @@ pub struct Driver {
     pub committer: Committer,
     pub executor: BlockQueue,
     pub block_server: BlockServer,
-    pub segment_items: SegmentItemSender,
-    pub service: UnboundedSender<ServiceInput>,
+    pub receipts: ReceiptDispatcher,
 }
 
 impl Driver {
@@ -47,7 +40,6 @@ impl Driver {
     pub async fn run(mut self, mut inbox: UnboundedReceiver<CoreEvent>) -> Result<(), NodeError> {
         let mut events = Vec::with_capacity(MAX_ROUND_EVENT_COUNT);
         let mut status_deadline = Duration::ZERO;
-        let mut starvation = StarvationMeter::default();
         let timer = tokio::time::sleep(Duration::ZERO);
         tokio::pin!(timer);
         loop {
@@ -60,27 +52,22 @@ impl Driver {
             for event in events.drain(..) {
                 self.handle_event(event);
             }
-            if let Some(input) = self.committer.poll_completion() {
-                self.handle_event(CoreEvent::Input(input));
-            }
             let now = self.clock.read();
             let has_status_changed = self.route_effects(now)?;
             if has_status_changed || now.uptime >= status_deadline {
-                let status = Arc::new(self.core.get_status(now));
-                self.notify_service(ServiceInput::Status(status.clone()));
-                self.status.publish(status);
+                self.context
+                    .status
+                    .send_replace(Arc::new(self.core.get_status(now)));
                 status_deadline = now.uptime + STATUS_INTERVAL;
             }
             let deadline = self.core.get_deadline().min(status_deadline);
             timer
                 .as_mut()
                 .reset((self.clock.started_at + deadline).into());
-            let metrics = &self.metrics;
+            let metrics = &self.context.metrics;
             metrics
                 .core_round_seconds
                 .observe(round_start.elapsed().as_secs_f64());
-            let is_starved = starvation.record_round(inbox.len(), now.uptime, read_cpu_clock);
-            self.priority.set_starved(is_starved);
             if !inbox.is_empty() {
                 // The tasks that write to the sockets share this thread.
                 tokio::task::yield_now().await;
@@ -92,53 +79,76 @@ impl Driver {
         let now = self.clock.read();
         match event {
             CoreEvent::Input(input) => self.core.handle_input(input, now),
-            CoreEvent::CommitCompleted => {}
             CoreEvent::Message(delivery) => {
                 delivery.consume(|input| self.core.handle_input(input, now));
             }
             CoreEvent::Submissions(submissions) => {
                 for (submission, is_valid) in submissions {
-                    if let Some(input) = submission.submit_to_core(&mut *self.core, is_valid, now) {
-                        self.notify_service(input);
+                    let digest = submission.request.digest();
+                    if let Err(refusal) = self.submit_request(submission, is_valid, now) {
+                        self.receipts.refuse_request(&digest, refusal);
                     }
                 }
             }
-            CoreEvent::Directory(directory) => {
-                self.notify_service(ServiceInput::Directory(directory))
-            }
             CoreEvent::Executed(block) => {
                 self.core.handle_input(Input::Executed(block.header), now);
-                self.notify_service(ServiceInput::Executed(block));
+                self.receipts.record_execution(block);
             }
         }
     }
 
-    fn notify_service(&self, input: ServiceInput) {
-        // The channel is closed only while the node stops.
-        let _ = self.service.send(input);
+    fn submit_request(
+        &mut self,
+        submission: Submission,
+        is_valid: bool,
+        now: Now,
+    ) -> Result<(), Refusal> {
+        if !is_valid {
+            return Err(Refusal::InvalidSignature);
+        }
+        match self
+            .core
+            .submit_request(submission.request, submission.is_resend, now)
+        {
+            Admission::Accepted | Admission::AlreadyCertified => Ok(()),
+            Admission::Overloaded => Err(Refusal::Overloaded),
+            Admission::Unavailable {
+                role,
+                voting_node_count,
+            } => {
+                let quorum = self.context.cluster.committee().quorum();
+                check_availability(role, voting_node_count as u32, quorum as u32)?;
+                Err(Refusal::NotReady)
+            }
+        }
     }
 
     /// Returns true if the role, the quorum or a view has changed.
     fn route_effects(&mut self, now: Now) -> Result<bool, NodeError> {
         let mut has_status_changed = false;
         while let Some(effect) = self.core.poll_effect(now) {
-            if let Some(input) = ServiceInput::from_core_effect(&effect) {
-                self.notify_service(input);
-            }
             match effect {
                 Effect::Send(envelope) => {
                     if let PeerMessage::Reply(reply) = &envelope.message {
-                        self.status.record_reply(reply.height);
+                        self.context
+                            .replied_height
+                            .fetch_max(reply.height, Ordering::Relaxed);
                     }
                     self.outbound.send(&envelope);
                 }
                 Effect::Persist { writes, then_send } => self.committer.persist(writes, then_send),
                 Effect::VerifyBatch(batch) => self.verifier.queue().push_batch(batch),
                 Effect::Execute(block) => self.executor.push(block),
-                Effect::Certified(_) | Effect::Lanes(_) => {}
-                Effect::ServeBlocks { peer, fetch } => self.block_server.queue_fetch(peer, fetch),
-                Effect::SegmentItems { request, response } => {
-                    self.segment_items.send_response(request, response)
+                Effect::Certified(certificate) => self.receipts.record_certificate(certificate),
+                Effect::ServeBlocks {
+                    peer,
+                    id,
+                    first_height,
+                    count,
+                    filter,
+                } => {
+                    self.block_server
+                        .request_blocks(peer, id, first_height, count, filter);
                 }
                 Effect::CompareBlock(tip) => self.block_server.compare_block(tip),
                 Effect::Event(event) => {
@@ -151,7 +161,7 @@ impl Driver {
                     if let Event::InvalidMessage { peer, .. } = event {
                         self.inbound.penalize_peer(peer);
                     }
-                    record_event(&self.metrics, &event);
+                    record_event(&self.context.metrics, &event);
                 }
                 Effect::Halt(reason) => return Err(NodeError::Halted(reason)),
             }

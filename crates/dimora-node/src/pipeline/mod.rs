@@ -3,22 +3,34 @@
 mod committer;
 mod driver;
 mod executor;
-mod request_verifier;
 mod verification_queue;
 mod verifier;
 
 use std::time::Instant;
 
-use dimora_consensus::Now;
+use dimora_consensus::{Input, Now};
+use dimora_storage::ExecutedBlock;
 
 pub use committer::spawn_committer;
 pub use driver::Driver;
 pub use executor::spawn_executor;
-pub use request_verifier::get_signature_backend;
 pub use verification_queue::VerificationQueue;
 pub use verifier::Verifier;
 
+use crate::banks::Submission;
 use crate::hooks::WallClock;
+use crate::peers::Delivery;
+
+pub enum CoreEvent {
+    /// Bounded by the work that the core has handed out, and by the rate of handshakes.
+    Input(Input),
+    /// Bounded by each link's window.
+    Message(Delivery),
+    /// Requests with the result of their signature check. Bounded by the pending table.
+    Submissions(Vec<(Submission, bool)>),
+    /// Bounded by the blocks that the core has handed out.
+    Executed(ExecutedBlock),
+}
 
 pub struct Clock {
     started_at: Instant,

@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_service::Submission;
 use dimora_types::SignedBatch;
 use parking_lot::{Condvar, Mutex};
 
+use crate::banks::Submission;
 use crate::monitor::limit::Limit;
 
 /// The signatures that one queue contributes to a round, rounded up to whole batches. The cost per
@@ -28,7 +28,7 @@ pub struct VerificationQueue {
     jobs: Mutex<Jobs>,
     has_work: Condvar,
     round_interval: Duration,
-    verification_delay_ms: Limit,
+    admission_delay_ms: Limit,
 }
 
 struct Jobs {
@@ -42,7 +42,7 @@ struct Jobs {
 }
 
 impl VerificationQueue {
-    pub fn new(lane_count: usize, round_interval: Duration, verification_delay_ms: Limit) -> Self {
+    pub fn new(lane_count: usize, round_interval: Duration, admission_delay_ms: Limit) -> Self {
         let jobs = Jobs {
             lanes: vec![VecDeque::new(); lane_count],
             submissions: VecDeque::new(),
@@ -55,7 +55,7 @@ impl VerificationQueue {
             jobs: jobs.into(),
             has_work: Condvar::new(),
             round_interval,
-            verification_delay_ms,
+            admission_delay_ms,
         }
     }
 
@@ -106,7 +106,7 @@ impl VerificationQueue {
                 .submissions
                 .front()
                 .map(|(_, queued_at)| now - *queued_at);
-            self.verification_delay_ms
+            self.admission_delay_ms
                 .set_usage(delay.unwrap_or_default().as_millis() as usize);
             if jobs.is_thread_needed() {
                 self.has_work.notify_one();

@@ -55,18 +55,13 @@ impl CommandInbox {
     }
 }
 
-/// Returns the block's commands that change the members, executed or not, without any amount.
+/// Returns the block's commands that change the members, executed or not.
 pub(super) fn list_commands(block: &Block) -> Vec<SignedCommand> {
     let requests = block.requests();
     requests
         .filter(|request| matches!(request.submitter(), Submitter::Operator(_)))
         .filter_map(|request| match request.decode_operation() {
-            Operation::Admin(command) if command.action.changes_directory() => {
-                Some(SignedCommand {
-                    action: command.action.to_redacted(),
-                    ..command
-                })
-            }
+            Operation::Admin(command) if command.action.changes_directory() => Some(command),
             _ => None,
         })
         .collect()

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use dimora_storage::Reader;
 use dimora_transport::{Dialer, TransportError, UpdateSource};
-use dimora_types::{Height, NodeId};
+use dimora_types::{ClusterFile, ClusterUpdate, Height, MAX_PAGE_UPDATE_COUNT, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -27,9 +27,8 @@ pub use self::inbox::CommandInbox;
 use self::inbox::list_commands;
 use self::log::UpdateLog;
 use crate::config::NodeConfig;
-use crate::core_status::CoreStatus;
+use crate::context::Context;
 use crate::error::NodeError;
-use crate::membership::Membership;
 
 /// The delay between two exchanges with a peer doubles from the first to the second while an update
 /// lacks its receipt, and is the third otherwise.
@@ -38,11 +37,28 @@ const MAX_POLL_DELAY: Duration = Duration::from_secs(2);
 const IDLE_POLL_DELAY: Duration = Duration::from_secs(60);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// What the node serves.
+#[derive(Clone)]
+pub struct KnownUpdates {
+    /// The node's cluster file with every proven update.
+    pub cluster: ClusterFile,
+    pub pending: Vec<ClusterUpdate>,
+}
+
+impl KnownUpdates {
+    pub fn read_page(&self, after_sequence: u64, includes_pending: bool) -> Vec<ClusterUpdate> {
+        let proven = self.cluster.updates();
+        let start = proven.partition_point(|update| update.command.sequence <= after_sequence);
+        let pending = (self.pending.iter())
+            .filter(|update| includes_pending && update.command.sequence > after_sequence);
+        let updates = proven[start..].iter().chain(pending);
+        updates.take(MAX_PAGE_UPDATE_COUNT).cloned().collect()
+    }
+}
+
 /// It runs on a thread of its own, so it may block on the disk.
 pub struct UpdateService {
-    membership: Arc<Membership>,
-    status: Arc<CoreStatus>,
-    command_inbox: Arc<CommandInbox>,
+    context: Arc<Context>,
     reader: Reader,
     dialer: Dialer,
     data_directory: PathBuf,
@@ -53,22 +69,18 @@ pub struct UpdateService {
 
 impl UpdateService {
     pub fn new(
-        membership: &Arc<Membership>,
-        status: Arc<CoreStatus>,
-        command_inbox: Arc<CommandInbox>,
+        context: &Arc<Context>,
         config: &NodeConfig,
         reader: Reader,
         dialer: Dialer,
     ) -> Arc<Self> {
-        let cluster = membership.updates.borrow().cluster.clone();
+        let cluster = context.updates.borrow().cluster.clone();
         Arc::new(Self {
-            membership: membership.clone(),
-            status,
-            command_inbox,
+            context: context.clone(),
             reader,
             dialer,
             data_directory: config.data_directory.clone(),
-            log: UpdateLog::new(membership.node, config.key.clone(), cluster).into(),
+            log: UpdateLog::new(context.node, config.key.clone(), cluster).into(),
             poll_signal: watch::Sender::new(()),
         })
     }
@@ -77,8 +89,8 @@ impl UpdateService {
     pub async fn run(self: Arc<Self>) -> Result<(), NodeError> {
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().follow_ledger());
-        let nodes = self.membership.cluster.committee().nodes();
-        for peer in nodes.filter(|peer| *peer != self.membership.node) {
+        let nodes = self.context.cluster.committee().nodes();
+        for peer in nodes.filter(|peer| *peer != self.context.node) {
             tasks.spawn(self.clone().poll_peer(peer));
         }
         let result = tasks.join_next().await.and_then(Result::ok);
@@ -87,16 +99,13 @@ impl UpdateService {
 
     async fn follow_ledger(self: Arc<Self>) -> Result<(), NodeError> {
         loop {
-            let report = self.command_inbox.take_report().await;
+            let report = self.context.command_inbox.take_report().await;
             let last_sequence = self.log.lock().cluster().chain().last_sequence();
             let executed = report
                 .executed
                 .iter()
                 .filter(|it| it.sequence > last_sequence);
             let heights: BTreeSet<Height> = executed.map(|command| command.height).collect();
-            // The log signs the commands of the report, so their blocks must be committed (T1).
-            let last_height = heights.last().copied().unwrap_or_default();
-            while self.status.wait_for_agreement(last_height).await.is_err() {}
             let mut logged = Vec::new();
             for height in heights {
                 // A block that is pruned or unreadable leaves a gap, which other sources fill.
@@ -147,7 +156,7 @@ impl UpdateService {
     }
 
     async fn fetch_updates(&self, peer: NodeId) -> Result<(), TransportError> {
-        let endpoints = self.membership.list_endpoints(peer);
+        let endpoints = self.context.list_endpoints(peer);
         let mut source = UpdateSource::connect(&self.dialer, &endpoints).await?;
         let mut sequence = self.log.lock().cluster().chain().last_sequence();
         let mut awaited = Vec::new();
@@ -158,13 +167,14 @@ impl UpdateService {
             // Only a proven or an executed update advances the cursor, which bounds the exchange.
             let first_sequence = sequence;
             sequence = sequence.max(log.cluster().chain().last_sequence());
+            let is_full = page.len() == MAX_PAGE_UPDATE_COUNT;
             for update in page {
                 if update.command.sequence > sequence && log.is_awaited(&update.command) {
                     sequence = update.command.sequence;
                     awaited.push(update);
                 }
             }
-            if sequence == first_sequence {
+            if !is_full || sequence == first_sequence {
                 log.merge_pending(&awaited);
                 return Ok(());
             }
@@ -177,7 +187,7 @@ impl UpdateService {
         let sequence = cluster.chain().last_sequence();
         let is_extended = sequence
             > self
-                .membership
+                .context
                 .updates
                 .borrow()
                 .cluster
@@ -189,10 +199,10 @@ impl UpdateService {
                 tracing::warn!(%error, "cannot store the cluster file's updates");
             }
         }
-        self.membership.updates.send_if_modified(|known| {
+        self.context.updates.send_if_modified(|known| {
             (known.cluster, known.pending) = (cluster.clone(), pending.to_vec());
             is_extended
         });
-        self.membership.refresh_nodes()
+        self.context.refresh_nodes()
     }
 }

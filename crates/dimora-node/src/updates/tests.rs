@@ -1,6 +1,6 @@
 use dimora_ledger::testing::{TestCluster, derive_test_key};
 use dimora_types::{
-    AdminAction, BankId, ClusterFile, ClusterSpec, ClusterUpdate, ExecutedCommand, Height, NodeId,
+    AdminAction, BankId, ClusterFile, ClusterSpec, ClusterUpdate, ExecutedCommand, NodeId,
     Operation, OperatorSet, SecretKey, SignedCommand, Submitter,
 };
 
@@ -26,7 +26,7 @@ fn build_report(executed: &[SignedCommand]) -> LedgerReport {
     let convert = |command: &SignedCommand| ExecutedCommand {
         sequence: command.sequence,
         digest: command.compute_digest(),
-        height: Height(10 * command.sequence),
+        height: 10 * command.sequence,
     };
     LedgerReport {
         directory: chain.directory().clone(),

@@ -164,12 +164,3 @@ fn a_peer_address_names_another_node() {
         );
     }
 }
-
-#[test]
-fn key_file_in_place_of_the_cluster_file_is_not_quoted() {
-    let text = REQUIRED_KEYS.replace("cluster.toml", "node.key");
-    let key = get_node_key(2);
-    let message = load_config(&text, &key, 0o600).err().unwrap().to_string();
-    assert!(message.contains("is a secret key"), "{message}");
-    assert!(!message.contains(key.to_text().trim()));
-}

@@ -3,17 +3,15 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Instant;
 
 use dimora_ledger::testing::derive_test_key;
 use dimora_transport::{
     Channel, ConnectFuture, Connection, Connector, Dialer, Endpoint, TcpConnector,
 };
 use dimora_types::{
-    ActionBatch, AdminAction, Answer, BankId, ClientMessage, Currency, DetailsRequest, Digest,
-    Height, HistoryRange, MAX_BATCH_ACTION_COUNT, MAX_CLIENT_MESSAGE_BYTES, MAX_OPERATOR_COUNT,
-    NodeId, NodeMessage, NodeQuery, Operation, OperatorSignature, Query, Refusal, SecretKey,
-    SignedCommand, SignedRequest, Submitter, TransferPosition, measure_encoded_len,
+    AdminAction, Answer, BankId, ClientMessage, Currency, Digest, HistoryRange,
+    MAX_CLIENT_MESSAGE_BYTES, MAX_OPERATOR_COUNT, NodeId, NodeMessage, NodeQuery, Operation,
+    OperatorSignature, Query, Refusal, SecretKey, SignedCommand, SignedRequest, Submitter,
 };
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -110,8 +108,6 @@ struct TruncatingStream {
     socket: dimora_transport::BoxedStream,
     remaining_bytes: usize,
 }
-
-impl dimora_transport::ByteStream for TruncatingStream {}
 
 impl AsyncRead for TruncatingStream {
     fn poll_read(
@@ -294,133 +290,4 @@ async fn reconnecting_does_not_grow_the_debt_that_unregistered_keys_share() {
     // The bucket's capacity, one second of debt, and the last charge.
     let usage = read_limit(&cluster, "usage", "anonymous_bytes_per_s").await;
     assert!(usage <= f64::from((4 << 20) + (64 << 10)), "{usage}");
-}
-
-/// A page of one entry is the control.
-#[tokio::test]
-async fn answer_from_the_disk_is_charged_to_the_byte_rate() {
-    let cluster = Cluster::start().await;
-    let transfers = Operation::Transfers((0..1000).map(|_| create_transfer(2, 1)).collect());
-    let request = (cluster.spec).sign_request(Submitter::Bank(BankId(1)), &transfers);
-    let mut payer = cluster.connect(0, get_bank_key(1)).await;
-    payer.submit(request).await.unwrap();
-    let mut payee = cluster.connect(0, get_bank_key(2)).await;
-    for (entry_count, is_charged) in [(1, false), (1000, true)] {
-        let range = HistoryRange {
-            bank: BankId(2),
-            currency: Currency::EUR,
-            first_sequence: 1,
-            entry_count,
-        };
-        payee.query(NodeQuery::History(range)).await.unwrap();
-        let usage = read_limit(&cluster, "usage", "bank_bytes_per_s").await;
-        assert_eq!(
-            usage > 16_000.0,
-            is_charged,
-            "usage is {usage} for entry_count {entry_count}"
-        );
-    }
-}
-
-#[tokio::test]
-async fn queries_with_boundary_values_stop_no_node_and_damage_no_history() {
-    let cluster = Cluster::start_with(|_, config, _| {
-        config.bank_limits.queries_per_s = std::num::NonZeroU32::MAX;
-    })
-    .await;
-    let mut client = cluster.connect(0, get_bank_key(1)).await;
-    let receipt = client.submit(cluster.sign_transfer(1, 2)).await.unwrap();
-    let (bank, currency) = (BankId(1), Currency::EUR);
-    let create_history_query = |first_sequence, entry_count| {
-        NodeQuery::History(HistoryRange {
-            bank,
-            currency,
-            first_sequence,
-            entry_count,
-        })
-    };
-    for value in [0, u64::MAX - 1, u64::MAX] {
-        for query in [
-            create_history_query(value, 1000),
-            NodeQuery::EntryTime {
-                bank,
-                currency,
-                sequence: value,
-            },
-            NodeQuery::KeptEntryCount {
-                bank,
-                currency,
-                entry_count: u64::MAX,
-                height: Height(value),
-            },
-            NodeQuery::Reply {
-                height: Height(value),
-            },
-        ] {
-            assert!(client.query(query.clone()).await.is_err(), "{query:?}");
-        }
-    }
-    for height in [Height(0), Height(1), receipt.height()] {
-        for request_index in [0, 1, u32::MAX] {
-            let positions = vec![TransferPosition {
-                height,
-                request_index,
-                transfer_index: u16::MAX,
-            }];
-            let answer = client
-                .query(NodeQuery::Details(DetailsRequest { bank, positions }))
-                .await;
-            assert!(
-                matches!(&answer, Ok(Answer::Details(items)) if *items == [None]),
-                "{answer:?}"
-            );
-        }
-    }
-    let page = client.query(create_history_query(1, 1)).await;
-    assert!(matches!(page, Ok(Answer::History(entries)) if entries.len() == 1));
-}
-
-/// The assertion is a lower bound on the duration, so a slow host cannot fail it. One connection is the control.
-#[tokio::test]
-async fn large_answers_to_all_unregistered_keys_share_one_rate() {
-    const BYTES_PER_S: f64 = (2 << 20) as f64;
-    const FREE_ANSWER_BYTES: usize = 8 << 10;
-    let cluster = Cluster::start().await;
-    let actions = vec![AdminAction::SuspendBank { bank: BankId(2) }; MAX_BATCH_ACTION_COUNT];
-    let batch = AdminAction::Batch(ActionBatch::new(actions, Digest::default()).into());
-    let command = cluster.spec.sign_command(1, batch);
-    let mut operator = cluster
-        .connect(0, derive_test_key(command.submitter()))
-        .await;
-    operator.submit(command).await.unwrap();
-    let create_query = || NodeQuery::Updates {
-        after_sequence: 0,
-        includes_pending: false,
-    };
-    wait_until("the update has a receipt", async || {
-        matches!(operator.query(create_query()).await, Ok(Answer::Updates(page)) if page.len() == 1)
-    })
-    .await;
-    for connection_count in [1, 250] {
-        let mut clients = Vec::new();
-        for _ in 0..connection_count {
-            clients.push(cluster.connect(0, SecretKey::generate()).await);
-        }
-        let (started_at, mut queries) = (Instant::now(), tokio::task::JoinSet::new());
-        for mut client in clients {
-            queries.spawn(async move {
-                let answer = client.query(create_query()).await.unwrap();
-                measure_encoded_len(&answer) - FREE_ANSWER_BYTES
-            });
-        }
-        let mut observer = cluster.connect(0, SecretKey::generate()).await;
-        observer.query(NodeQuery::Status).await.unwrap();
-        // The last answer may leave a debt, and the bucket starts with the bytes of one second.
-        let byte_count: usize = queries.join_all().await.iter().skip(1).sum();
-        let elapsed_s = started_at.elapsed().as_secs_f64();
-        assert!(
-            byte_count as f64 <= BYTES_PER_S * (1.0 + elapsed_s),
-            "{connection_count} connections received {byte_count} bytes in {elapsed_s} s"
-        );
-    }
 }

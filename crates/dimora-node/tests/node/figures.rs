@@ -36,8 +36,13 @@ impl Core for StallingCore {
         self.core.handle_input(input, now);
     }
 
-    fn submit_request(&mut self, request: Arc<SignedRequest>, now: Now) -> Admission {
-        self.core.submit_request(request, now)
+    fn submit_request(
+        &mut self,
+        request: Arc<SignedRequest>,
+        is_resend: bool,
+        now: Now,
+    ) -> Admission {
+        self.core.submit_request(request, is_resend, now)
     }
 
     fn poll_effect(&mut self, now: Now) -> Option<Effect> {
@@ -75,36 +80,6 @@ async fn quorum_that_executes_nothing_is_shown_as_stalled_with_the_wait_of_its_b
     wait_until("the wait is reported", async || {
         read_metric(&cluster, 0, "dimora_max_wait_seconds").await > 2.0
     })
-    .await;
-}
-
-#[tokio::test]
-async fn lagging_node_reports_its_own_distance_from_the_ledger() {
-    const LAGGING_INDEX: u8 = 3;
-    const BLOCK_COUNT: u64 = 20;
-    let is_stalled = Arc::new(AtomicBool::new(false));
-    let cluster = Cluster::start_with(|index, _, hooks| {
-        if index == LAGGING_INDEX {
-            let is_stalled = is_stalled.clone();
-            hooks.wrap_core = Box::new(|core| Box::new(StallingCore { core, is_stalled }));
-        }
-    })
-    .await;
-    is_stalled.store(true, Ordering::Relaxed);
-    let mut bank = cluster.connect(0, get_bank_key(1)).await;
-    for _ in 0..BLOCK_COUNT {
-        bank.submit(cluster.sign_transfer(1, 2)).await.unwrap();
-    }
-    wait_until(
-        "the overview and the metric show the distance",
-        async || {
-            let overview = fetch_json(&cluster, LAGGING_INDEX, "/api/overview").await;
-            let own_height = overview["status"]["block_height"].as_u64().unwrap();
-            let metric = read_metric(&cluster, LAGGING_INDEX, "dimora_blocks_behind").await;
-            overview["ledger_height"].as_u64().unwrap() >= own_height + BLOCK_COUNT
-                && metric >= BLOCK_COUNT as f64
-        },
-    )
     .await;
 }
 

@@ -64,17 +64,12 @@ pub struct Cluster {
 impl Cluster {
     /// Starts no node.
     pub fn create() -> Self {
-        let cluster = Self {
+        Self {
             spec: TestCluster::new(NODE_COUNT, 3),
             nodes: HashMap::new(),
             addresses: Arc::default(),
             directory: TempDir::new().unwrap(),
-        };
-        for index in 0..NODE_COUNT {
-            dimora_storage::prepare_new_ledger(&cluster.build_config(index).data_directory)
-                .unwrap();
         }
-        cluster
     }
 
     pub async fn start() -> Self {
@@ -109,21 +104,18 @@ impl Cluster {
         customize: impl FnOnce(&mut NodeConfig, &mut Hooks),
     ) {
         let mut config = self.build_config(index);
-        // With port 0, another socket can hold the UDP port of the same number, and links stay on TCP.
-        let host = std::net::Ipv4Addr::from(rand::random_range(0x7f01_0000..0x7fff_0000_u32));
-        config.listen_address = format!("{host}:9931");
         let mut hooks = Hooks {
             connector: self.addresses.clone(),
             ..Hooks::default()
         };
         customize(&mut config, &mut hooks);
         let node = Node::start(config, hooks).unwrap();
-        self.set_address(NodeId(index), node.listen_address());
+        self.addresses
+            .0
+            .lock()
+            .unwrap()
+            .insert(NodeId(index), node.listen_address());
         self.nodes.insert(index, node);
-    }
-
-    pub fn set_address(&self, node: NodeId, address: SocketAddr) {
-        self.addresses.0.lock().unwrap().insert(node, address);
     }
 
     pub fn take_node(&mut self, index: u8) -> Node {
@@ -192,26 +184,15 @@ impl Cluster {
         let address = listener.local_addr().unwrap();
         (self.addresses.0.lock().unwrap()).insert(NodeId(index), address);
         let acceptor = Acceptor::new(*self.spec.file.cluster_id(), Arc::new(get_node_key(index)));
-        let source_key = get_node_key(source_index).public_key();
-        let (mut bulk, mut has_control) = (None, false);
-        while bulk.is_none() || !has_control {
+        let source = (get_node_key(source_index).public_key(), Channel::Bulk);
+        loop {
             let (socket, _) = listener.accept().await.unwrap();
-            let incoming = acceptor.accept(socket, async {}).await.ok();
-            let Some(incoming) = incoming.filter(|it| it.key == source_key) else {
-                continue;
-            };
-            let channel = incoming.channel;
-            let connection = incoming.admit(MAX_PEER_MESSAGE_BYTES).await.unwrap();
-            match channel {
-                Channel::Bulk => bulk = Some(connection),
-                Channel::Control => {
-                    has_control = true;
-                    tokio::spawn(answer_with_keep_alives(connection));
-                }
-                Channel::Client => {}
+            if let Ok(incoming) = acceptor.accept(socket, async {}).await
+                && (incoming.key, incoming.channel) == source
+            {
+                return incoming.admit(MAX_PEER_MESSAGE_BYTES).await.unwrap();
             }
         }
-        bulk.unwrap()
     }
 
     pub async fn connect(&self, index: u8, key: SecretKey) -> RawClient {
@@ -222,14 +203,6 @@ impl Cluster {
         let operation = Operation::Transfers(vec![create_transfer(payee, 1)]);
         self.spec
             .sign_request(Submitter::Bank(BankId(payer)), &operation)
-    }
-}
-
-async fn answer_with_keep_alives(mut connection: Connection) -> Result<(), TransportError> {
-    loop {
-        connection.reader.read_frame().await?;
-        connection.writer.queue_frame(&[]);
-        connection.writer.flush().await?;
     }
 }
 
@@ -261,15 +234,10 @@ pub async fn wait_until(description: &str, mut is_satisfied: impl AsyncFnMut() -
 pub struct RawClient(pub Connection);
 
 impl RawClient {
-    /// Skips announcements of credit.
     pub async fn receive(&mut self) -> Result<NodeMessage, TransportError> {
-        loop {
-            let read = timeout(TEST_TIMEOUT, self.0.reader.read_message());
-            match read.await.expect("timeout before a response")? {
-                NodeMessage::Credit { .. } => {}
-                message => return Ok(message),
-            }
-        }
+        timeout(TEST_TIMEOUT, self.0.reader.read_message())
+            .await
+            .expect("timeout before a response")
     }
 
     pub async fn send_request(&mut self, request: Arc<SignedRequest>) {

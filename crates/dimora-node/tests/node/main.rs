@@ -10,8 +10,6 @@ mod fixture;
 mod maintenance;
 mod monitoring;
 mod peer_links;
-mod peer_transports;
 mod pruned_history;
-mod repair_sources;
 mod settlement;
 mod unagreed_blocks;

@@ -5,23 +5,23 @@ use std::sync::Arc;
 
 use dimora_node::{Hooks, NodeConfig};
 use dimora_storage::*;
-use dimora_types::{Height, Problem};
+use dimora_types::Problem;
 
 use crate::faulty_disk::DiskFaults;
 use crate::fixture::{Cluster, wait_until};
 use crate::monitoring::read_metric;
 use crate::settlement::settle_transfer;
 
-pub const FIRST_SEGMENT_NAME: &str = "segment-000000000001.log";
+const FIRST_SEGMENT_NAME: &str = "segment-000000000001.log";
 
-pub fn shrink_storage(config: &mut NodeConfig, _: &mut Hooks) {
+fn shrink_storage(config: &mut NodeConfig, _: &mut Hooks) {
     (
         config.storage.segment_bytes,
         config.storage.checkpoint_block_count,
     ) = (4000, 4);
 }
 
-pub async fn start_with_history() -> Cluster {
+async fn start_with_history() -> Cluster {
     let cluster = Cluster::start_with(|_, config, hooks| shrink_storage(config, hooks)).await;
     let client = cluster.create_client(1);
     for _ in 0..30 {
@@ -30,10 +30,10 @@ pub async fn start_with_history() -> Cluster {
     cluster
 }
 
-pub async fn wait_for_whole_ledger(cluster: &Cluster, path: &Path, options: VerifyOptions) {
+async fn wait_for_whole_ledger(cluster: &Cluster, path: &Path, options: VerifyOptions) {
     wait_until("the ledger verifies from block 1", async || {
         let report = verify_ledger_directory(path, &cluster.spec.file, options.clone(), |_, _| {});
-        report.is_ok_and(|report| report.first_height == Height(1) && report.transfer_count >= 30)
+        report.is_ok_and(|report| report.first_height == 1 && report.transfer_count >= 30)
     })
     .await;
 }
@@ -58,7 +58,7 @@ async fn status_names_an_awaited_block_and_a_lost_history_until_a_later_peer_hea
     let list_problems = |cluster: &Cluster| cluster.get_node(1).get_status().problems.clone();
     for (name, expected) in [
         ("history", Problem::IncompleteHistory),
-        ("checkpoint", Problem::AwaitingRepair { height: Height(1) }),
+        ("checkpoint", Problem::AwaitingRepair { height: 1 }),
     ] {
         for suffix in ["", ".copy"] {
             std::fs::write(path.join(format!("{name}{suffix}")), [0; 100]).unwrap();
@@ -92,16 +92,15 @@ async fn node_joins_from_a_running_peers_snapshot_and_serves_in_a_bare_quorum() 
     let mut cluster = start_with_history().await;
     cluster.stop_node(1);
     let [source, path] = [0, 1].map(|index| cluster.build_config(index).data_directory);
-    let snapshot = path.with_extension("snapshot");
-    // A block's certificate reaches the disk after the block, and this restore asks no peer for one.
-    std::fs::rename(&path, &snapshot).unwrap();
+    // A block's certificate reaches the disk after the block, and unlike `backup restore` a start
+    // asks no peer for one.
     wait_until(
         "a snapshot holds its checkpoint's certificate",
         async || {
-            std::fs::remove_dir_all(&snapshot).unwrap();
+            std::fs::remove_dir_all(&path).unwrap();
             create_backup(
                 Arc::new(FileDisk::open_read_only(&source).unwrap()),
-                Arc::new(FileDisk::open(&snapshot).unwrap()),
+                Arc::new(FileDisk::open(&path).unwrap()),
                 &cluster.spec.file,
                 &BackupOptions {
                     scope: BackupScope::Snapshot,
@@ -110,20 +109,13 @@ async fn node_joins_from_a_running_peers_snapshot_and_serves_in_a_bare_quorum() 
             )
             .unwrap();
             let options = VerifyOptions::default();
-            match verify_ledger_directory(&snapshot, &cluster.spec.file, options, |_, _| {}) {
+            match verify_ledger_directory(&path, &cluster.spec.file, options, |_, _| {}) {
                 Err(VerifyError::NoCertificate) => false,
                 report => !report.unwrap().is_checkpoint_unconfirmed,
             }
         },
     )
     .await;
-    restore_backup(
-        Arc::new(FileDisk::open_read_only(&snapshot).unwrap()),
-        Arc::new(FileDisk::open(&path).unwrap()),
-        &cluster.spec.file,
-        &RestoreOptions::default(),
-    )
-    .unwrap();
     assert!(!path.join(FIRST_SEGMENT_NAME).exists());
     cluster.start_node_with(1, shrink_storage);
     cluster.wait_until_ready().await;
@@ -262,42 +254,9 @@ async fn backups_of_a_pruning_node_under_load_verify_and_restore() {
         &file,
         &RestoreOptions::default(),
     );
-    assert!(report.unwrap().first_height > Height(1));
+    assert!(report.unwrap().first_height > 1);
     cluster.start_node_with(1, prune_storage);
     cluster.wait_until_ready().await;
     cluster.stop_node(3);
     settle_transfer(&cluster.create_client(1), 1).await;
-}
-
-#[tokio::test]
-async fn status_names_a_gap_inside_the_log_until_a_peer_fills_it() {
-    let mut cluster = start_with_history().await;
-    (0..4).for_each(|index| cluster.stop_node(index));
-    let path = cluster.build_config(1).data_directory;
-    let mut names = FileDisk::open_read_only(&path)
-        .unwrap()
-        .list_files()
-        .unwrap();
-    names.retain(|name| name.ends_with(".log"));
-    names.sort();
-    std::fs::remove_file(path.join(&names[1])).unwrap();
-    let missing_height: Height = names[1][8..20].parse().unwrap();
-    let has_gap = |cluster: &Cluster| {
-        cluster
-            .get_node(1)
-            .get_status()
-            .problems
-            .iter()
-            .any(|problem| {
-                matches!(problem, Problem::LogGap { first_height, last_height }
-                if (first_height..=last_height).contains(&&missing_height))
-            })
-    };
-    cluster.start_node_with(1, shrink_storage);
-    wait_until("the status names the gap", async || has_gap(&cluster)).await;
-    for index in [0, 2, 3] {
-        cluster.start_node_with(index, shrink_storage);
-    }
-    wait_for_whole_ledger(&cluster, &path, VerifyOptions::default()).await;
-    wait_until("the problem ends", async || !has_gap(&cluster)).await;
 }

@@ -1,7 +1,7 @@
 //! The HTTP endpoints.
 
 use dimora_transport::Channel;
-use dimora_types::{Fetch, FetchId, Height, Need, PeerMessage, Refusal};
+use dimora_types::{BatchFilter, Fetch, FetchId, PeerMessage, Refusal};
 use dimora_watchdog::EvidenceFile;
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -67,53 +67,15 @@ async fn metrics_count_transfers_and_refusals() {
         ("dimora_executed_transfers_total", 1.0),
         ("dimora_receipt_seconds_count", 1.0),
         ("dimora_refusals_total{cause=\"not_authorized\"}", 1.0),
-    ] {
-        assert_eq!(read_metric(&cluster, 0, series).await, expected, "{series}");
-    }
-    for (series, expected) in [
         (
             "dimora_limit_usage{limit=\"client_connections\",peer=\"\"}",
             1.0,
         ),
+        ("dimora_limit_usage{limit=\"pending_bytes\",peer=\"\"}", 0.0),
         ("dimora_quorum_nodes", 3.0),
     ] {
-        // The gauges are sampled every 100 ms.
-        wait_until(&format!("{series} is {expected}"), async || {
-            read_metric(&cluster, 0, series).await == expected
-        })
-        .await;
+        assert_eq!(read_metric(&cluster, 0, series).await, expected, "{series}");
     }
-    // The receipt can leave before this gauge is updated.
-    let series = "dimora_limit_usage{limit=\"pending_bytes\",peer=\"\"}";
-    wait_until("no request is pending", async || {
-        read_metric(&cluster, 0, series).await == 0.0
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn links_are_measured_and_a_broken_one_is_named() {
-    let mut cluster = Cluster::start().await;
-    let read_link = async |cluster: &Cluster, name, peer| {
-        read_metric(
-            cluster,
-            0,
-            &format!("dimora_link_{name}{{peer=\"{peer}\"}}"),
-        )
-        .await
-    };
-    wait_until("the link is measured", async || {
-        read_link(&cluster, "round_trip_seconds", 3).await > 0.0
-            && read_link(&cluster, "loss_ratio", 3).await >= 0.0
-    })
-    .await;
-    cluster.stop_node(3);
-    wait_until("only the link to node 3 is down", async || {
-        read_link(&cluster, "up", 3).await == 0.0 && read_link(&cluster, "up", 2).await == 1.0
-    })
-    .await;
-    let series = "dimora_link_state_info{peer=\"3\",state=\"unreachable\"}";
-    assert_eq!(read_metric(&cluster, 0, series).await, 1.0);
 }
 
 #[tokio::test]
@@ -140,19 +102,16 @@ async fn alert_rules_and_dashboard_use_only_exported_metrics() {
 #[tokio::test]
 async fn flooding_peer_is_throttled_by_its_cpu_budget() {
     let mut cluster = Cluster::create();
-    // The budget refills by wall time. At this share the flood exhausts it however little of a core
-    // the node gets, as soon as it has cost the burst's CPU time.
-    cluster.start_node_with(0, |config, _| config.control_cpu_share = 1e-4);
+    cluster.start_node(0);
     let mut link = cluster
         .dial(0, get_node_key(3), Channel::Control)
         .await
         .unwrap();
-    let message = PeerMessage::Fetch(Fetch {
+    let message = PeerMessage::Fetch(Fetch::Blocks {
         id: FetchId::default(),
-        target_bytes: 1 << 20,
-        need: Need::Proposals {
-            heights: Height(1)..Height(9),
-        },
+        first_height: 1,
+        count: 8,
+        filter: BatchFilter::default(),
     });
     tokio::spawn(async move {
         while link.writer.flush().await.is_ok() {

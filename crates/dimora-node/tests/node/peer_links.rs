@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dimora_transport::{Channel, Refusal, TransportError};
-use dimora_types::{Fetch, FetchId, Height, Need, PeerMessage, decode};
+use dimora_types::{BatchFilter, Fetch, FetchId, PeerMessage, decode};
 use tokio::time::timeout;
 
 use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, get_node_key};
@@ -57,12 +57,11 @@ async fn bare_quorum_settles_while_a_peer_floods_it() {
     for index in 0..3 {
         for channel in [Channel::Control, Channel::Bulk] {
             let mut link = cluster.dial(index, get_node_key(3), channel).await.unwrap();
-            let message = PeerMessage::Fetch(Fetch {
+            let message = PeerMessage::Fetch(Fetch::Blocks {
                 id: FetchId::default(),
-                target_bytes: 1 << 20,
-                need: Need::Proposals {
-                    heights: Height(1)..Height(9),
-                },
+                first_height: 1,
+                count: 8,
+                filter: BatchFilter::default(),
             });
             tokio::spawn(async move {
                 while link.writer.flush().await.is_ok() {
@@ -79,7 +78,7 @@ async fn bare_quorum_settles_while_a_peer_floods_it() {
 }
 
 #[tokio::test]
-async fn empty_fetches_neither_overtake_nor_displace_others() {
+async fn empty_ranges_neither_overtake_nor_displace_others() {
     let mut cluster =
         Cluster::start_with(|_, config, _| config.catch_up_bytes_per_s = 20_000).await;
     let client = cluster.create_client(1);
@@ -97,24 +96,22 @@ async fn empty_fetches_neither_overtake_nor_displace_others() {
         ]
         .concat()
         {
-            fetches.writer.queue_message(&PeerMessage::Fetch(Fetch {
-                id: FetchId(id),
-                target_bytes: 1 << 20,
-                need: match count {
-                    0 => Need::Nothing { is_bulk: true },
-                    _ => Need::Proposals {
-                        heights: Height(1)..Height(1 + count),
-                    },
-                },
-            }));
+            fetches
+                .writer
+                .queue_message(&PeerMessage::Fetch(Fetch::Blocks {
+                    id: FetchId(id),
+                    first_height: 1,
+                    count,
+                    filter: BatchFilter::default(),
+                }));
         }
         fetches.writer.flush().await?;
         let (mut block_count, mut counts_by_id) = (0, BTreeMap::new());
         while !counts_by_id.contains_key(&103) {
             match decode(answers.reader.read_frame().await?) {
-                Ok(PeerMessage::FetchResponse(response)) => {
-                    block_count += response.items.len();
-                    counts_by_id.entry(response.id.0).or_insert(block_count);
+                Ok(PeerMessage::Block { .. }) => block_count += 1,
+                Ok(PeerMessage::EndOfAnswer(id)) => {
+                    counts_by_id.entry(id.0).or_insert(block_count);
                 }
                 // An empty frame keeps the link open.
                 _ => answers.writer.queue_frame(&[]),

@@ -37,7 +37,7 @@ async fn search_by_date_needs_only_the_entries_of_its_period() {
     for index in 0..4 {
         wait_until("the node has pruned the 8 payments", async || {
             pay(&other_bank, 1).await;
-            read_metric(&cluster, index, "dimora_oldest_block_height").await > last_height.0 as f64
+            read_metric(&cluster, index, "dimora_oldest_block_height").await > last_height as f64
         })
         .await;
     }

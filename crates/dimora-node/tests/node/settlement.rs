@@ -2,7 +2,7 @@
 
 use dimora_client::Client;
 use dimora_ledger::testing::TEST_BALANCE;
-use dimora_types::{Height, NodeId, Problem, Role, TransferStatus};
+use dimora_types::{NodeId, TransferStatus};
 
 use crate::fixture::{Cluster, NODE_COUNT, TEST_TIMEOUT, create_transfer, wait_until};
 
@@ -98,31 +98,4 @@ async fn nodes_sign_an_old_header_again_but_no_forged_one() {
     forged.header.outcome_root.0[0] ^= 1;
     let error = client.renew_certificate(&forged).await.unwrap_err();
     assert!(error.to_string().contains("another block"), "{error}");
-}
-
-/// The first start, on prepared directories, is the control.
-#[tokio::test]
-async fn nodes_that_have_all_lost_their_disks_start_no_second_ledger() {
-    let mut cluster = Cluster::start().await;
-    settle_transfer(&cluster.create_client(1), 1).await;
-    for index in 0..NODE_COUNT {
-        cluster.stop_node(index);
-        let path = cluster.build_config(index).data_directory;
-        assert!(dimora_storage::prepare_new_ledger(&path).is_err());
-        std::fs::remove_dir_all(path).unwrap();
-    }
-    // The second start finds the files that the first one has written.
-    for _ in 0..2 {
-        (0..NODE_COUNT).for_each(|index| cluster.start_node(index));
-        wait_until("every node reports the stall", async || {
-            (0..NODE_COUNT).all(|index| {
-                let status = cluster.get_node(index).get_status();
-                assert_ne!(status.role, Role::Voting);
-                assert_eq!(status.block_height, Height(0));
-                status.problems.contains(&Problem::RecoveryStalled)
-            })
-        })
-        .await;
-        (0..NODE_COUNT).for_each(|index| cluster.stop_node(index));
-    }
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use dimora_sim::adversary::BehaviorSpec;
-use dimora_sim::{CrashKind, Fault, Load, Mix, Random};
+use dimora_sim::{CrashKind, Fault, Load, Mix};
 use dimora_types::NodeId;
 
-use crate::attacks::Target;
+use crate::attacks::Victim;
 use crate::run::{BUSY_RATE, Run, delay_links};
 
 /// Nodes that lead no instance in the first views.
@@ -135,16 +135,16 @@ pub const CASES: &[Case] = &[
     Case {
         max_wait_ms: 1500,
         ..define_case("an entry node censors a bank", |run| {
-            let target = Target::Payer(1900);
+            let victim = Victim::Payer(1900);
             let behavior = BehaviorSpec::CensorEntry {
-                targets: target.build_targets(),
+                targets: victim.build_targets(),
                 delay_ms: None,
             };
             run.start_faults([Fault::Hostile {
                 node: NodeId((1900 % 13) as u8),
                 behavior,
             }]);
-            let load = target.start_load(run, 5.0);
+            let load = victim.start_load(run, 5.0);
             run.advance(3000)?;
             run.simulation.stop_load(load);
             Ok(())
@@ -164,13 +164,6 @@ pub const CASES: &[Case] = &[
         max_replacement_count: 1,
         ..define_long_case("master pauses 3 s every 30 s", |run| {
             repeat_pause(run, 3000, 30_000, 20)
-        })
-    },
-    Case {
-        max_replacement_count: 1,
-        ..define_long_case("a third of each node's time is stolen", |run| {
-            let mut random = Random::new(run.simulation.record().completions.len() as u64);
-            run.steal_time(&mut random, if cfg!(test) { 60_000 } else { 600_000 })
         })
     },
 ];

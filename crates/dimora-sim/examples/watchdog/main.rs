@@ -6,7 +6,6 @@
 mod attacks;
 mod benign;
 mod comparison;
-mod framing;
 mod plot;
 mod run;
 mod search;
@@ -47,8 +46,6 @@ enum Command {
     Soak,
     /// Searches for the greatest harm that a primary can do without being replaced.
     Search,
-    /// Searches for the least handicap at which hostile nodes get a correct master replaced.
-    Frame,
     /// Measures the waits under a primary that sends its proposals to few nodes.
     Starve,
     /// Plots one attack as SVG.
@@ -96,12 +93,6 @@ fn main() -> Result<()> {
             &filter,
             |strategy| strategy.name,
             |strategy| strategy.format_row(first_seed),
-        ),
-        Command::Frame => print_rows(
-            framing::HANDICAPS,
-            &filter,
-            |handicap| handicap.name,
-            |handicap| handicap.format_row(first_seed),
         ),
         Command::Starve => print_rows(
             starvation::CASES,

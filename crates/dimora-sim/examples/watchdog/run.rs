@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, BehaviorSpec, Context};
 use dimora_sim::{
-    Completion, Fault, FaultId, LinkConditions, Load, LoadId, Random, Simulation, SimulationConfig,
+    Completion, Fault, FaultId, LinkConditions, Load, LoadId, Simulation, SimulationConfig,
 };
 use dimora_types::{InstanceId, InstanceMeasurement, NodeId, PeerMessage};
 
@@ -37,17 +37,12 @@ pub struct Run {
 impl Run {
     /// Returns a cluster that has served `requests_per_s` for 1 s.
     pub fn start(seed: u64, requests_per_s: f64) -> Result<Self> {
-        Self::start_with(
-            SimulationConfig::new(seed, 13).with_full_pace(),
-            requests_per_s,
-        )
+        Self::start_with(SimulationConfig::new(seed, 13), requests_per_s)
     }
 
     pub fn start_coarse(seed: u64, requests_per_s: f64) -> Result<Self> {
         Self::start_with(
-            SimulationConfig::new(seed, 13)
-                .with_full_pace()
-                .with_interval(COARSE_INTERVAL),
+            SimulationConfig::new(seed, 13).with_interval(COARSE_INTERVAL),
             requests_per_s,
         )
     }
@@ -182,19 +177,6 @@ impl Run {
             }],
             duration_ms,
         )
-    }
-
-    /// Suspends each node in a random third of all slices of 50 ms, for `duration_ms`.
-    pub fn steal_time(&mut self, random: &mut Random, duration_ms: u64) -> Result<()> {
-        const SLICE_MS: u64 = 50;
-        (0..duration_ms / SLICE_MS).try_for_each(|_| {
-            let nodes = self
-                .simulation
-                .committee()
-                .nodes()
-                .filter(|_| random.draw_index(3) == 0);
-            self.apply_faults(nodes.map(|node| Fault::Pause { node }), SLICE_MS)
-        })
     }
 
     /// Causes one replacement under the `lag` rule, and so starts the cooldown.

@@ -6,29 +6,21 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use dimora_sim::Fault;
 use dimora_sim::adversary::BehaviorSpec;
-use dimora_types::NodeId;
 
-use crate::attacks::Target;
+use crate::attacks::Victim;
 use crate::run::Run;
 
-const TARGET: Target = Target::Payer(1900);
+const VICTIM: Victim = Victim::Payer(1900);
 const MAX_STRENGTH_MS: u64 = 6400;
 const RESOLUTION_MS: u64 = 25;
 const TRIAL_DURATION: Duration = Duration::from_secs(30);
-/// `lag_integral` needs this long to notice a delay that is 36 ms above its tolerance.
-const COOLDOWN_TRIAL_DURATION: Duration = Duration::from_secs(120);
-/// It leads no instance in the first views.
-const SLOW_NODE: NodeId = NodeId(12);
 
 pub struct Strategy {
     pub name: &'static str,
     /// Returns the behaviours at a strength in milliseconds.
     build_behaviors: fn(u64) -> Vec<BehaviorSpec>,
-    target_requests_per_s: f64,
-    /// Added to each sync of one correct node.
-    slow_sync_ms: u64,
+    victim_requests_per_s: f64,
 }
 
 const fn define_strategy(
@@ -38,13 +30,12 @@ const fn define_strategy(
     Strategy {
         name,
         build_behaviors,
-        target_requests_per_s: 2.0,
-        slow_sync_ms: 0,
+        victim_requests_per_s: 2.0,
     }
 }
 
 pub const STRATEGIES: &[Strategy] = &[
-    define_strategy("delay everything, no other fault", |delay_ms| {
+    define_strategy("delay everything", |delay_ms| {
         vec![BehaviorSpec::Delay { delay_ms }]
     }),
     define_strategy("delay everything, starve all but one witness", |delay_ms| {
@@ -65,59 +56,16 @@ pub const STRATEGIES: &[Strategy] = &[
             period_ms: 5000,
         }]
     }),
-    define_strategy("delay one bank, no other fault", |delay_ms| {
-        vec![TARGET.build_censor(Some(delay_ms))]
+    define_strategy("delay one bank", |delay_ms| {
+        vec![VICTIM.build_censor(Some(delay_ms))]
     }),
     Strategy {
-        target_requests_per_s: 0.2,
+        victim_requests_per_s: 0.2,
         ..define_strategy("delay one quiet bank", |delay_ms| {
-            vec![TARGET.build_censor(Some(delay_ms))]
-        })
-    },
-    Strategy {
-        slow_sync_ms: 400,
-        ..define_strategy("delay everything, one slow node", |delay_ms| {
-            vec![BehaviorSpec::Delay { delay_ms }]
-        })
-    },
-    Strategy {
-        slow_sync_ms: 0,
-        ..define_strategy("delay everything, votes withheld", |delay_ms| {
-            vec![BehaviorSpec::Delay { delay_ms }, withhold_votes()]
-        })
-    },
-    Strategy {
-        slow_sync_ms: 400,
-        ..define_strategy("delay everything, both", |delay_ms| {
-            vec![BehaviorSpec::Delay { delay_ms }, withhold_votes()]
-        })
-    },
-    Strategy {
-        slow_sync_ms: 400,
-        ..define_strategy("delay one bank, one slow node", |delay_ms| {
-            vec![TARGET.build_censor(Some(delay_ms))]
-        })
-    },
-    Strategy {
-        slow_sync_ms: 0,
-        ..define_strategy("delay one bank, votes withheld", |delay_ms| {
-            vec![TARGET.build_censor(Some(delay_ms)), withhold_votes()]
-        })
-    },
-    Strategy {
-        slow_sync_ms: 400,
-        ..define_strategy("delay one bank, both", |delay_ms| {
-            vec![TARGET.build_censor(Some(delay_ms)), withhold_votes()]
+            vec![VICTIM.build_censor(Some(delay_ms))]
         })
     },
 ];
-
-/// The colluding backups send no acks or votes, which slows every quorum down.
-fn withhold_votes() -> BehaviorSpec {
-    BehaviorSpec::Withhold {
-        to: (0..13).map(NodeId).collect(),
-    }
-}
 
 impl Strategy {
     /// Returns the strength, the median wait and the longest wait, outside and in the cooldown.
@@ -156,23 +104,12 @@ impl Strategy {
         }
         let (start, view) = (run.simulation.now(), run.simulation.get_view());
         for behavior in (self.build_behaviors)(strength_ms) {
-            // A master that withheld its proposals would be replaced for that.
-            let first_index = usize::from(matches!(behavior, BehaviorSpec::Withhold { .. }));
-            run.start_on_primaries(&[0, 2, 3, 4][first_index..], behavior);
+            run.start_on_primaries(&[0, 2, 3, 4], behavior);
         }
-        run.start_faults([Fault::SlowDisk {
-            node: SLOW_NODE,
-            delay: Duration::from_millis(self.slow_sync_ms),
-        }]);
-        let duration = if is_in_cooldown {
-            COOLDOWN_TRIAL_DURATION
-        } else {
-            TRIAL_DURATION
-        };
-        TARGET.start_load(&mut run, self.target_requests_per_s);
+        VICTIM.start_load(&mut run, self.victim_requests_per_s);
         let is_replaced = run
             .simulation
-            .run_until(duration, |simulation| simulation.get_view() > view)?;
+            .run_until(TRIAL_DURATION, |simulation| simulation.get_view() > view)?;
         Ok((!is_replaced).then(|| run.list_waits(start)))
     }
 }

@@ -54,9 +54,6 @@ fn run_seed(seed: u64, duration: Duration) -> Result<usize> {
         let description = format!("{faults:?} for {duration_ms} ms");
         run.apply_faults(faults, duration_ms)?;
         run.advance(random.draw_range(1000..=5000))?;
-        if random.draw_index(3) == 0 {
-            run.steal_time(&mut random, duration_ms)?;
-        }
         let replacements = &run.simulation.record().replacements;
         ensure!(
             replacements.is_empty(),

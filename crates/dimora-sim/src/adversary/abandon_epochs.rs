@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use dimora_consensus::Effect;
-use dimora_types::{Ack, LaneHeight, NodeId, PeerMessage, get_next_epoch_origin};
+use dimora_types::{Ack, Height, NodeId, PeerMessage, get_next_epoch_origin};
 
 use super::{Behavior, Context, Verdict};
 
@@ -14,7 +14,7 @@ pub struct AbandonEpochs {
     targets: Vec<NodeId>,
     next_draw_at: Duration,
     /// The height of its lane in the last executed block.
-    executed_height: LaneHeight,
+    executed_height: Height,
 }
 
 impl Behavior for AbandonEpochs {
@@ -43,11 +43,11 @@ impl Behavior for AbandonEpochs {
         message: &PeerMessage,
         context: &mut Context,
     ) -> Verdict {
-        let (PeerMessage::VoteVector(vote_vector), true) = (message, self.targets.contains(&peer))
+        let (PeerMessage::Statement(statement), true) = (message, self.targets.contains(&peer))
         else {
             return Verdict::Pass;
         };
-        let mut content = vote_vector.content().clone();
+        let mut content = statement.content().clone();
         if let Some(ack) = content.acks.get_mut(context.identity.node.index())
             && let Some(origin) = get_next_epoch_origin(self.executed_height)
         {
@@ -56,6 +56,6 @@ impl Behavior for AbandonEpochs {
                 verified_height: origin.height,
             };
         }
-        Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
+        Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
     }
 }

@@ -28,7 +28,6 @@ fn sign_false_complaint(context: &Context) -> Arc<Signed<Complaint>> {
         transfers_per_s: Vec::new(),
         held_batches: Vec::new(),
         banks: vec![BankId(1)],
-        details: None,
     };
     context.identity.sign(Complaint {
         view: context.view,

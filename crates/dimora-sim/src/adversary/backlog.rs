@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use dimora_consensus::CutContext;
-use dimora_types::{InstanceId, InstanceView, LaneHeight, NodeId, get_epoch_origin};
+use dimora_types::{Height, InstanceId, InstanceView, NodeId, get_epoch_origin};
 
 /// At the limit, newer cuts are merged into the last one.
 const MAX_CUT_COUNT: usize = 16_384;
 
 pub struct PendingCut {
-    pub heights: Vec<LaneHeight>,
+    pub heights: Vec<Height>,
     pub seen_at: Duration,
     /// The transfers that this cut adds to the previous one.
     pub transfer_count: u64,
@@ -20,13 +20,13 @@ pub struct PendingCut {
 pub struct Backlog {
     term: Option<(InstanceId, InstanceView)>,
     cuts: VecDeque<PendingCut>,
-    seen_heights: Vec<LaneHeight>,
-    released_heights: Vec<LaneHeight>,
+    seen_heights: Vec<Height>,
+    released_heights: Vec<Height>,
 }
 
 impl Backlog {
     /// Adds the certified `heights`, and returns the number of transfers that are new.
-    pub fn record_certified(&mut self, context: &CutContext<'_>, heights: &[LaneHeight]) -> u64 {
+    pub fn record_certified(&mut self, context: &CutContext<'_>, heights: &[Height]) -> u64 {
         if self.term.replace((context.instance, context.view))
             != Some((context.instance, context.view))
         {
@@ -37,9 +37,8 @@ impl Backlog {
         }
         let (mut transfer_count, mut has_advanced) = (0, false);
         for ((lane, seen), &height) in (0..).zip(&mut self.seen_heights).zip(heights) {
-            let seen_height = get_epoch_origin(height).height.max(*seen);
-            let batches = seen_height
-                .iter_through(height)
+            let first_height = get_epoch_origin(height).height.max(*seen) + 1;
+            let batches = (first_height..=height)
                 .filter_map(|height| (context.get_batch)(NodeId(lane), height));
             for batch in batches {
                 let requests = batch.requests().iter();
@@ -69,7 +68,7 @@ impl Backlog {
     pub fn release_cuts(
         &mut self,
         context: &CutContext<'_>,
-        heights: &mut [LaneHeight],
+        heights: &mut [Height],
         mut is_due: impl FnMut(&PendingCut) -> bool,
     ) {
         while let Some(cut) = self.cuts.pop_front_if(|cut| is_due(cut)) {
@@ -84,7 +83,7 @@ impl Backlog {
 
 /// Covers what voters require of a view's first cut (I3). A primary that did not would be replaced
 /// at once, and so do less harm.
-pub fn raise_to_required(context: &CutContext<'_>, heights: &mut [LaneHeight]) {
+pub fn raise_to_required(context: &CutContext<'_>, heights: &mut [Height]) {
     for (height, required) in heights
         .iter_mut()
         .zip(context.required_heights.unwrap_or_default())

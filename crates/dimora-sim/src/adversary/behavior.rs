@@ -1,13 +1,11 @@
 //! The hooks through which a behaviour acts. Every hook defaults to acting correctly.
-//!
-//! The hooks see the items of a fetch response one by one, and the response only if it has none left.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use dimora_consensus::{CutContext, Effect, Envelope, Input, Now, Recipient};
 use dimora_types::{
-    Committee, LaneHeight, NodeId, PeerMessage, SecretKey, Signable, Signed, SignedRequest, View,
+    Committee, Height, NodeId, PeerMessage, SecretKey, Signable, Signed, SignedRequest, View,
 };
 
 use crate::random::Random;
@@ -39,7 +37,7 @@ pub trait Behavior: Send {
     }
 
     /// Lowers the heights of the next cut, in an instance that this node leads.
-    fn limit_heights(&mut self, _context: &CutContext<'_>, _heights: &mut [LaneHeight]) {}
+    fn limit_heights(&mut self, _context: &CutContext<'_>, _heights: &mut [Height]) {}
 
     /// Called about every 20 ms.
     fn handle_tick(&mut self, _context: &mut Context) {}
@@ -70,7 +68,7 @@ impl Identity {
             content,
             self.node,
             &self.key,
-            self.committee.era_id(),
+            self.committee.cluster_id(),
         ))
     }
 

@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use dimora_consensus::CutContext;
 use dimora_types::{
-    BankId, InstanceId, InstanceView, LaneHeight, NodeId, SignedRequest, Submitter,
-    get_epoch_origin,
+    BankId, Height, InstanceId, InstanceView, NodeId, SignedRequest, Submitter, get_epoch_origin,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,9 +32,9 @@ impl Targets {
 
 #[derive(Default)]
 struct LaneScan {
-    scanned_height: LaneHeight,
+    scanned_height: Height,
     /// The matching batches that are held, with the time at which each was found.
-    held_batches: VecDeque<(LaneHeight, Duration)>,
+    held_batches: VecDeque<(Height, Duration)>,
 }
 
 pub struct Censor {
@@ -58,7 +57,7 @@ impl Censor {
 }
 
 impl Behavior for Censor {
-    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [LaneHeight]) {
+    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [Height]) {
         let (term, now) = (Some((context.instance, context.view)), context.now.uptime);
         if std::mem::replace(&mut self.term, term) != term {
             self.lanes = heights.iter().map(|_| LaneScan::default()).collect();
@@ -88,7 +87,7 @@ impl Behavior for Censor {
             let limit = lane
                 .held_batches
                 .front()
-                .map_or(lane.scanned_height, |held| held.0.saturating_sub(1));
+                .map_or(lane.scanned_height, |held| held.0 - 1);
             *height = limit.min(*height);
         }
         raise_to_required(context, heights);

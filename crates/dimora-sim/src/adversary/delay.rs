@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dimora_consensus::CutContext;
-use dimora_types::LaneHeight;
+use dimora_types::Height;
 
 use super::Behavior;
 use super::backlog::Backlog;
@@ -23,7 +23,7 @@ impl Delay {
 }
 
 impl Behavior for Delay {
-    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [LaneHeight]) {
+    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [Height]) {
         self.backlog.record_certified(context, heights);
         let now = context.now.uptime;
         self.backlog

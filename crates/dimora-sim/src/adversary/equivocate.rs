@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use dimora_consensus::{Input, Recipient};
 use dimora_types::{
-    Batch, ChainHeight, Cut, InstanceId, LaneHeight, NodeId, PeerMessage, Proposal, ProposalHeight,
-    SignedBatch, SignedProposal, SignedVoteVector, Timestamp, Tip, ViewChange,
+    Batch, Cut, InstanceId, NodeId, PeerMessage, Proposal, SignedBatch, SignedProposal,
+    SignedStatement, Timestamp, Tip, ViewChange,
 };
 
 use super::{Behavior, Context, Verdict};
@@ -19,16 +19,16 @@ use super::{Behavior, Context, Verdict};
 const MAX_FORK_LENGTH: usize = 256;
 
 /// Maps the tip of an element of the core's chain to the element that replaces it.
-struct Fork<H, T>(VecDeque<(Tip<H>, Arc<T>)>);
+struct Fork<T>(VecDeque<(Tip, Arc<T>)>);
 
-impl<H: ChainHeight, T> Default for Fork<H, T> {
+impl<T> Default for Fork<T> {
     fn default() -> Self {
         Self(VecDeque::new())
     }
 }
 
-impl<H: ChainHeight, T> Fork<H, T> {
-    fn get_element(&self, tip: Tip<H>) -> Option<Arc<T>> {
+impl<T> Fork<T> {
+    fn get_element(&self, tip: Tip) -> Option<Arc<T>> {
         self.0
             .iter()
             .rev()
@@ -36,7 +36,7 @@ impl<H: ChainHeight, T> Fork<H, T> {
             .map(|entry| entry.1.clone())
     }
 
-    fn add_element(&mut self, tip: Tip<H>, element: Arc<T>) -> Arc<T> {
+    fn add_element(&mut self, tip: Tip, element: Arc<T>) -> Arc<T> {
         if self.0.len() == MAX_FORK_LENGTH {
             self.0.pop_front();
         }
@@ -49,12 +49,12 @@ impl<H: ChainHeight, T> Fork<H, T> {
 pub struct Equivocate {
     /// The peers that receive the forks.
     fork_side: Vec<NodeId>,
-    lane_fork: Fork<LaneHeight, SignedBatch>,
-    instance_forks: BTreeMap<InstanceId, Fork<ProposalHeight, SignedProposal>>,
+    lane_fork: Fork<SignedBatch>,
+    instance_forks: BTreeMap<InstanceId, Fork<SignedProposal>>,
     /// The cut of the newest proposal that the core has made in each instance.
     previous_cuts: BTreeMap<InstanceId, Cut>,
-    /// Each peer's newest vote vector, until it has been mirrored.
-    unmirrored_vote_vectors: BTreeMap<NodeId, Arc<SignedVoteVector>>,
+    /// Each peer's newest statement, until it has been mirrored.
+    unmirrored_statements: BTreeMap<NodeId, Arc<SignedStatement>>,
     sequence: u64,
 }
 
@@ -115,12 +115,11 @@ impl Behavior for Equivocate {
     fn filter_input(&mut self, input: Input, context: &mut Context) -> Option<Input> {
         if let Input::Message {
             from,
-            message: PeerMessage::VoteVector(vote_vector),
+            message: PeerMessage::Statement(statement),
         } = &input
             && !context.is_hostile(*from)
         {
-            self.unmirrored_vote_vectors
-                .insert(*from, vote_vector.clone());
+            self.unmirrored_statements.insert(*from, statement.clone());
         }
         Some(input)
     }
@@ -133,8 +132,8 @@ impl Behavior for Equivocate {
     ) -> Verdict {
         let (node, is_on_fork_side) = (context.identity.node, self.is_on_fork_side(peer, context));
         Verdict::Replace(match message {
-            PeerMessage::VoteVector(vote_vector) if !context.is_hostile(peer) => {
-                self.sequence = self.sequence.max(vote_vector.sequence);
+            PeerMessage::Statement(statement) if !context.is_hostile(peer) => {
+                self.sequence = self.sequence.max(statement.sequence);
                 return Verdict::Drop;
             }
             PeerMessage::Batch(batch) if is_on_fork_side && batch.signer() == node => {
@@ -161,8 +160,8 @@ impl Behavior for Equivocate {
     }
 
     fn handle_tick(&mut self, context: &mut Context) {
-        for (peer, vote_vector) in std::mem::take(&mut self.unmirrored_vote_vectors) {
-            let mut mirror = vote_vector.content().clone();
+        for (peer, statement) in std::mem::take(&mut self.unmirrored_statements) {
+            let mut mirror = statement.content().clone();
             self.sequence = self.sequence.saturating_add(1);
             mirror.sequence = self.sequence;
             for ack in &mut mirror.acks {
@@ -171,7 +170,7 @@ impl Behavior for Equivocate {
             for votes in &mut mirror.votes {
                 votes.commit = votes.prepare;
             }
-            let message = PeerMessage::VoteVector(context.identity.sign(mirror));
+            let message = PeerMessage::Statement(context.identity.sign(mirror));
             context.send_message(Recipient::Node(peer), message);
         }
     }

@@ -1,11 +1,9 @@
-//! Broadcasts traffic at a fixed rate: replays, mutated replays, expensive fetches and recovery requests.
+//! Broadcasts traffic at a fixed rate: replays, mutated replays, expensive fetches and probes.
 
 use std::time::Duration;
 
 use dimora_consensus::{Input, Recipient};
-use dimora_types::{
-    BatchFilter, Fetch, FetchId, Height, InstanceId, LaneHeight, Need, NodeId, PeerMessage,
-};
+use dimora_types::{BatchFilter, Fetch, FetchId, InstanceId, NodeId, PeerMessage};
 
 use super::mutation::mutate_message;
 use super::{Behavior, Context, Verdict};
@@ -13,14 +11,6 @@ use super::{Behavior, Context, Verdict};
 const MAX_SAMPLE_COUNT: usize = 256;
 /// After a stall, the messages of at most this much time are sent at once.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(50);
-
-pub fn build_largest_fetch(need: Need) -> PeerMessage {
-    PeerMessage::Fetch(Fetch {
-        id: FetchId::default(),
-        target_bytes: u32::MAX,
-        need,
-    })
-}
 
 pub struct Flood {
     messages_per_s: u64,
@@ -54,30 +44,17 @@ impl Flood {
             .samples
             .get(random.draw_index(self.samples.len().max(1)));
         match random.draw_index(10) {
-            0 => {
-                let lanes = context.identity.committee.nodes();
-                let filter = BatchFilter(
-                    lanes
-                        .map(|lane| (lane, LaneHeight(0)..LaneHeight::MAX))
-                        .collect(),
-                );
-                let heights = Height(1)..Height::MAX;
-                let needs = [
-                    Need::Proposals {
-                        heights: heights.clone(),
-                    },
-                    Need::BlockBatches { heights, filter },
-                    Need::Nothing { is_bulk: true },
-                ];
-                Some(build_largest_fetch(
-                    needs[random.draw_index(needs.len())].clone(),
-                ))
-            }
-            1 => Some(build_largest_fetch(Need::Instance {
+            0 => Some(PeerMessage::Fetch(Fetch::Blocks {
+                id: FetchId::default(),
+                first_height: 1,
+                count: u16::MAX,
+                filter: BatchFilter::default(),
+            })),
+            1 => Some(PeerMessage::Fetch(Fetch::Instance {
                 instance: InstanceId::MASTER,
                 progress: Default::default(),
             })),
-            2 => Some(PeerMessage::RecoveryRequest {
+            2 => Some(PeerMessage::Probe {
                 nonce: random.draw_u64().into(),
             }),
             3..=5 => mutate_message(sample?, &context.identity, random),

@@ -1,21 +1,21 @@
-//! Sends false results and history to peers, to nodes that catch up, and to banks.
+//! Lies about results and history: to peers, to nodes that catch up, and to banks.
 //!
-//! The false header is a function of the true one, so all forging nodes sign the same header.
+//! The false header is a function of the true one, so all forging nodes sign the same lie.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_consensus::{Effect, Recipient, build_response};
+use dimora_consensus::{Effect, Recipient, build_block_messages};
 use dimora_types::{
-    Batch, Block, BlockCertificate, BlockHeader, Height, Need, NodeId, PeerMessage, Progress,
-    Proposal, ProposalHeight, RecoveryResponse, Reply, ReplySignature, hash_value,
+    Batch, BatchFilter, Block, BlockCertificate, BlockHeader, Height, NodeId, PeerMessage,
+    ProbeResponse, Progress, Proposal, Reply, ReplySignature, hash_value,
 };
 
 use super::{Behavior, Context, Verdict};
 
 const MAX_RECENT_BLOCK_COUNT: usize = 64;
-const MAX_FORGED_BLOCK_COUNT: usize = 4;
+const MAX_FORGED_BLOCK_COUNT: u16 = 4;
 
 #[derive(Default)]
 pub struct Forge {
@@ -50,19 +50,19 @@ fn forge_certificate(header: BlockHeader, context: &mut Context) -> Arc<BlockCer
 }
 
 impl Forge {
-    /// Returns a block that is consistent in itself, but that no quorum has committed: the true one,
+    /// Sends a block that is consistent in itself, but that no quorum has committed: the true one,
     /// if it is known, with one more batch in this node's lane.
-    fn forge_block(&self, height: Height, context: &mut Context) -> Vec<PeerMessage> {
+    fn serve_forged_block(&self, peer: NodeId, height: Height, context: &mut Context) {
         let known = self
             .recent_blocks
             .iter()
             .find(|(block, _)| block.height() == height);
         let Some((template, header)) = known.or(self.recent_blocks.back()) else {
-            return Vec::new();
+            return;
         };
         let identity = context.identity.clone();
         let mut proposal: Proposal = template.proposal.content().clone();
-        proposal.parent.height = ProposalHeight(height.0.saturating_sub(1));
+        proposal.parent.height = height.saturating_sub(1);
         let lane_tip = &mut proposal.cut.0[identity.node.index()];
         let requests = template.requests().take(1).cloned().collect();
         let batch = identity.sign(Batch::new(
@@ -90,7 +90,9 @@ impl Forge {
                     context,
                 )
             });
-        build_block_messages(&block, certificate).collect()
+        for message in build_block_messages(&block, certificate, &BatchFilter::default()) {
+            context.send_message(Recipient::Node(peer), message);
+        }
     }
 }
 
@@ -98,15 +100,12 @@ impl Forge {
 fn inflate_progress(progress: &Progress) -> Progress {
     let mut progress = progress.clone();
     progress.clock = progress.clock.saturating_add(Duration::from_secs(86_400));
-    let inflate = |height: &mut u64| *height = height.saturating_add(1000);
-    inflate(&mut progress.block_height.0);
-    progress
-        .certified_heights
-        .iter_mut()
-        .for_each(|it| inflate(&mut it.0));
+    let inflate = |height: &mut Height| *height = height.saturating_add(1000);
+    inflate(&mut progress.block_height);
+    progress.certified_heights.iter_mut().for_each(inflate);
     for instance in &mut progress.instances {
-        inflate(&mut instance.prepared_height.0);
-        inflate(&mut instance.committed_height.0);
+        inflate(&mut instance.prepared_height);
+        inflate(&mut instance.committed_height);
         instance.proposed_height = Some(instance.prepared_height);
     }
     progress
@@ -124,11 +123,11 @@ impl Behavior for Forge {
             // These would let the receiver tell true blocks from false ones without a certificate.
             PeerMessage::Block { .. } | PeerMessage::CommitCertificate(_) => return Verdict::Drop,
             // Tells a node with an old disk that it has never signed anything.
-            PeerMessage::RecoveryResponse(response) => {
-                PeerMessage::RecoveryResponse(Arc::new(RecoveryResponse {
+            PeerMessage::ProbeResponse(response) => {
+                PeerMessage::ProbeResponse(Arc::new(ProbeResponse {
                     nonce: response.nonce,
-                    newest_vote_vector: None,
-                    own_vote_vector: None,
+                    newest_statement: None,
+                    own_statement: None,
                     locks: Vec::new(),
                 }))
             }
@@ -156,41 +155,19 @@ impl Behavior for Forge {
                     context,
                 )))
             }
-            Effect::ServeBlocks { peer, fetch } => {
-                let (Need::Proposals { heights } | Need::BlockBatches { heights, .. }) =
-                    &fetch.need
-                else {
-                    return Some(Effect::ServeBlocks { peer, fetch });
-                };
-                let heights = Height::iter_range(heights.clone()).take(MAX_FORGED_BLOCK_COUNT);
-                let messages: Vec<_> = heights
-                    .flat_map(|height| self.forge_block(height, context))
-                    .collect();
-                // One kind of message fits the response, and the other is sent unasked.
-                let is_batch_need = matches!(fetch.need, Need::BlockBatches { .. });
-                let (items, others): (Vec<_>, Vec<_>) = (messages.into_iter())
-                    .partition(|it| matches!(it, PeerMessage::Batch(_)) == is_batch_need);
-                for message in others.into_iter().chain([build_response(&fetch, items)]) {
-                    context.send_message(Recipient::Node(peer), message);
+            Effect::ServeBlocks {
+                peer,
+                first_height,
+                count,
+                ..
+            } => {
+                for offset in (0..count.min(MAX_FORGED_BLOCK_COUNT)).rev() {
+                    let height = first_height.saturating_add(offset.into());
+                    self.serve_forged_block(peer, height, context);
                 }
                 None
             }
             effect => Some(effect),
         }
     }
-}
-
-/// Returns the messages that carry a block, in the order in which each authenticates the next.
-pub fn build_block_messages(
-    block: &Block,
-    certificate: Option<Arc<BlockCertificate>>,
-) -> impl Iterator<Item = PeerMessage> {
-    let proposal = block.proposal.clone();
-    let batches = block.batches.iter().rev().cloned().map(PeerMessage::Batch);
-    [PeerMessage::Block {
-        proposal,
-        certificate,
-    }]
-    .into_iter()
-    .chain(batches)
 }

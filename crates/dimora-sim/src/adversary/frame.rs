@@ -66,54 +66,11 @@ impl<C: Core> Adversary<C> {
         })
     }
 
-    /// Passes each item of a response to `filter` as if it travelled alone, and the response itself if
-    /// no item remains. Any other message is passed as it is.
-    fn filter_items(
-        &mut self,
-        mut message: PeerMessage,
-        mut filter: impl FnMut(&mut Self, PeerMessage) -> Option<PeerMessage>,
-    ) -> Option<PeerMessage> {
-        if let PeerMessage::FetchResponse(response) = &mut message {
-            let items = &mut Arc::make_mut(response).items;
-            *items = items
-                .drain(..)
-                .filter_map(|item| filter(self, item))
-                .collect();
-            if !items.is_empty() {
-                return Some(message);
-            }
-        }
-        filter(self, message)
-    }
-
-    fn filter_input(&mut self, input: Input) -> Option<Input> {
-        let apply_filters = |this: &mut Self, input| {
-            this.apply_hook(input, |behavior, input, context| {
-                behavior.filter_input(input, context)
-            })
-        };
-        let Input::Message {
-            from,
-            message: message @ PeerMessage::FetchResponse(_),
-        } = input
-        else {
-            return apply_filters(self, input);
-        };
-        let message = self.filter_items(message, |this, message| {
-            match apply_filters(this, Input::Message { from, message })? {
-                Input::Message { message, .. } => Some(message),
-                _ => None,
-            }
-        })?;
-        Some(Input::Message { from, message })
-    }
-
     fn send_envelope(&mut self, envelope: Envelope) {
-        let peers = self
-            .context
-            .identity
-            .peers()
-            .filter(|peer| envelope.recipient.includes(*peer));
+        let peers: Vec<_> = match envelope.recipient {
+            Recipient::All => self.context.identity.peers().collect(),
+            Recipient::Node(peer) => vec![peer],
+        };
         if let PeerMessage::Complaint { complaint, .. } = &envelope.message {
             let primary = self
                 .context
@@ -127,8 +84,8 @@ impl<C: Core> Adversary<C> {
         let mut is_altered = false;
         let mut filtered = Vec::new();
         for peer in peers {
-            let message = self.filter_items(envelope.message.clone(), |this, message| {
-                this.apply_hook(message, |behavior, message, context| {
+            let message =
+                self.apply_hook(envelope.message.clone(), |behavior, message, context| {
                     let verdict = behavior.filter_send(peer, &message, context);
                     is_altered |= !matches!(verdict, Verdict::Pass);
                     match verdict {
@@ -136,8 +93,7 @@ impl<C: Core> Adversary<C> {
                         Verdict::Drop => None,
                         Verdict::Replace(replacement) => Some(replacement),
                     }
-                })
-            });
+                });
             filtered.extend(message.map(|message| (peer, message)));
         }
         if is_altered {
@@ -167,7 +123,7 @@ impl<C: Core> Adversary<C> {
             self.core.handle_input(input, now);
         }
         for request in self.context.requests.drain(..) {
-            self.core.submit_request(request, now);
+            self.core.submit_request(request, false, now);
         }
     }
 }
@@ -175,17 +131,25 @@ impl<C: Core> Adversary<C> {
 impl<C: Core> Core for Adversary<C> {
     fn handle_input(&mut self, input: Input, now: Now) {
         self.context.now = now;
-        if matches!(input, Input::Durable { .. }) {
+        if matches!(input, Input::Durable) {
             for envelope in mem::take(&mut self.unsent_envelopes) {
                 self.send_envelope(envelope);
             }
         }
-        if let Some(input) = self.filter_input(input) {
+        let input = self.apply_hook(input, |behavior, input, context| {
+            behavior.filter_input(input, context)
+        });
+        if let Some(input) = input {
             self.core.handle_input(input, now);
         }
     }
 
-    fn submit_request(&mut self, request: Arc<SignedRequest>, now: Now) -> Admission {
+    fn submit_request(
+        &mut self,
+        request: Arc<SignedRequest>,
+        is_resend: bool,
+        now: Now,
+    ) -> Admission {
         self.context.now = now;
         let request = self.apply_hook(request, |behavior, request, context| {
             behavior
@@ -193,7 +157,7 @@ impl<C: Core> Core for Adversary<C> {
                 .then_some(request)
         });
         match request {
-            Some(request) => self.core.submit_request(request, now),
+            Some(request) => self.core.submit_request(request, is_resend, now),
             None => Admission::Accepted,
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use dimora_consensus::{CutContext, CutPolicy};
-use dimora_types::{LaneHeight, NodeId};
+use dimora_types::{Height, NodeId};
 
 use super::{Behavior, BehaviorSpec};
 
@@ -59,7 +59,7 @@ impl AdversaryHandle {
 }
 
 impl CutPolicy for AdversaryHandle {
-    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [LaneHeight]) {
+    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [Height]) {
         for (_, behavior) in &mut self.lock_active_set().behaviors {
             behavior.limit_heights(context, heights);
         }

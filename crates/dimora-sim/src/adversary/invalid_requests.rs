@@ -28,7 +28,7 @@ fn corrupt_signature(request: &SignedRequest) -> Option<Arc<SignedRequest>> {
 }
 
 impl Behavior for InvalidRequests {
-    /// Attests to every batch, so that only the correct nodes' checks stand in the way.
+    /// Vouches for every batch, so that only the correct nodes' checks stand in the way.
     fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
         Some(match input {
             Input::BatchVerified { batch, .. } => Input::BatchVerified {

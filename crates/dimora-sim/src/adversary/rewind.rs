@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use dimora_consensus::{Effect, JournalRecord};
 use dimora_types::{
-    InstanceView, NewView, NodeId, PeerMessage, Proposal, ProposalCertificate, ProposalTip, decode,
+    InstanceView, NewView, NodeId, PeerMessage, Proposal, ProposalCertificate, Tip, decode,
 };
 
 use super::{Behavior, Context, Verdict};
@@ -21,7 +21,7 @@ pub struct Rewind {
     /// The view that is being rewound, and its false base.
     target: Option<(InstanceView, Arc<ProposalCertificate>)>,
     /// Each tip of the core's chain in that view, with the tip that replaces it.
-    tips: Vec<(ProposalTip, ProposalTip)>,
+    tips: Vec<(Tip, Tip)>,
 }
 
 impl Rewind {
@@ -41,7 +41,7 @@ impl Rewind {
         })
     }
 
-    fn find_replacement(&self, tip: ProposalTip) -> Option<ProposalTip> {
+    fn find_replacement(&self, tip: Tip) -> Option<Tip> {
         self.tips
             .iter()
             .find(|pair| pair.0 == tip)

@@ -17,7 +17,6 @@ use super::favor_backups::FavorBackups;
 use super::flood::Flood;
 use super::forge::Forge;
 use super::invalid_requests::InvalidRequests;
-use super::misserve::{Misserve, ResponseFault};
 use super::mutate::Mutate;
 use super::rewind::Rewind;
 use super::stall::Stall;
@@ -61,8 +60,6 @@ pub enum BehaviorSpec {
     Forge,
     /// Sends each peer `messages_per_s` replayed, expensive and malformed messages.
     Flood { messages_per_s: u64 },
-    /// Answers each fetch with `fault`.
-    Misserve { fault: ResponseFault },
     /// Alters each message with `probability`, and signs it again.
     Mutate { probability: f64 },
     /// Adds replayed requests to its lane, and then one with an invalid signature.
@@ -102,7 +99,6 @@ impl BehaviorSpec {
             Self::Coalition(spec) => Box::new(Coalition::new(spec)),
             Self::Forge => Box::<Forge>::default(),
             Self::Flood { messages_per_s } => Box::new(Flood::new(messages_per_s)),
-            Self::Misserve { fault } => Box::new(Misserve::new(fault)),
             Self::Mutate { probability } => Box::new(Mutate { probability }),
             Self::InvalidRequests => Box::<InvalidRequests>::default(),
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dimora_consensus::CutContext;
-use dimora_types::LaneHeight;
+use dimora_types::Height;
 
 use super::Behavior;
 use super::backlog::raise_to_required;
@@ -25,12 +25,12 @@ impl Stall {
 }
 
 impl Behavior for Stall {
-    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [LaneHeight]) {
+    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [Height]) {
         let now = context.now.uptime;
         self.period_start
             .take_if(|start| now >= *start + self.period);
         if now < *self.period_start.get_or_insert(now) + self.duration {
-            heights.fill(LaneHeight(0));
+            heights.fill(0);
             raise_to_required(context, heights);
         }
     }

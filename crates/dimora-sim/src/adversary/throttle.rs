@@ -1,7 +1,7 @@
 //! Orders a fixed share of the offered transfers, oldest first, in any instance that it leads.
 
 use dimora_consensus::CutContext;
-use dimora_types::LaneHeight;
+use dimora_types::Height;
 
 use super::Behavior;
 use super::backlog::Backlog;
@@ -24,7 +24,7 @@ impl Throttle {
 }
 
 impl Behavior for Throttle {
-    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [LaneHeight]) {
+    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [Height]) {
         self.credit += self.ratio * self.backlog.record_certified(context, heights) as f64;
         self.backlog.release_cuts(context, heights, |cut| {
             let is_affordable = cut.transfer_count as f64 <= self.credit;

@@ -15,7 +15,7 @@ impl Behavior for Withhold {
             message,
             PeerMessage::Progress(_)
                 | PeerMessage::Fetch(_)
-                | PeerMessage::RecoveryRequest { .. }
+                | PeerMessage::Probe { .. }
                 | PeerMessage::Complaint { .. }
         );
         if is_harmless || !self.targets.contains(&peer) {

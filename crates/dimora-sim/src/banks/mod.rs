@@ -21,8 +21,6 @@ pub struct Load {
     pub mix: Mix,
     /// Ranges of bank ids, drawn from uniformly. `None` stands for every bank.
     pub payers: Option<RangeInclusive<u32>>,
-    /// This node's core also gets each request once, without flow control.
-    pub injected_node: Option<NodeId>,
     pub payees: Option<RangeInclusive<u32>>,
     /// The transfers per request.
     pub size: RangeInclusive<u64>,
@@ -44,7 +42,6 @@ impl Load {
             requests_per_s,
             mix: Mix::Transfers,
             payers: None,
-            injected_node: None,
             payees: None,
             size: 1..=1,
         }
@@ -57,7 +54,8 @@ pub(crate) struct PendingRequest {
     pub submitted_at: Duration,
     /// The highest receipt that any bank held at submission. The request must come after it.
     pub saved_height: Height,
-    /// Set if every attempt goes to this node's core.
-    pub direct_node: Option<NodeId>,
-    pub attempt_started_at: Option<Duration>,
+    pub first_node: NodeId,
+    /// If false, every attempt goes to `first_node`.
+    pub fails_over: bool,
+    pub attempt_count: usize,
 }

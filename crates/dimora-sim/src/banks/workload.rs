@@ -18,7 +18,7 @@ use crate::random::Random;
 const MAX_RECENT_TRANSFER_COUNT: usize = 32;
 
 pub struct Workload {
-    era_id: Digest,
+    cluster_id: Digest,
     random: Random,
     /// The keys that have been used or changed. The others are derived when needed.
     keys: BTreeMap<Submitter, SecretKey>,
@@ -32,7 +32,7 @@ pub struct Workload {
 impl Workload {
     pub fn new(cluster: &ClusterFile, mut random: Random) -> Self {
         Self {
-            era_id: *cluster.era_id(),
+            cluster_id: *cluster.cluster_id(),
             administration: Administration::new(cluster, random.fork_stream()),
             random,
             keys: BTreeMap::new(),
@@ -51,7 +51,7 @@ impl Workload {
             .keys
             .entry(submitter)
             .or_insert_with(|| derive_test_key(submitter));
-        let request = SignedRequest::sign(&self.era_id, submitter, key, operation);
+        let request = SignedRequest::sign(&self.cluster_id, submitter, key, operation);
         Arc::new(request.expect("the workload stays within the limits on a request"))
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dimora_types::{InstanceView, LaneHeight, NodeId, ProposalTip, Role, View};
+use dimora_types::{Height, InstanceView, NodeId, Role, Tip, View};
 
 use super::retention::NodeSample;
 use crate::record::Record;
@@ -26,17 +26,17 @@ struct Timed<T> {
 #[derive(Default)]
 pub struct AttackMonitor {
     /// For each node, a tip that it has accepted and that some other node has not.
-    accepted_tips: BTreeMap<NodeId, Timed<ProposalTip>>,
+    accepted_tips: BTreeMap<NodeId, Timed<Tip>>,
     /// Heights that all correct nodes know to be certified, and that none has in a block.
-    certified_heights: Option<Timed<Vec<LaneHeight>>>,
+    certified_heights: Option<Timed<Vec<Height>>>,
     /// The only correct node that does not complain.
     abstainer: Option<Timed<NodeId>>,
 }
 
-fn has_accepted(sample: &NodeSample<'_>, tip: ProposalTip) -> bool {
-    let find_parent = |tip: &ProposalTip| Some(sample.replica.find_master_proposal(*tip)?.parent);
+fn has_accepted(sample: &NodeSample<'_>, tip: Tip) -> bool {
+    let find_parent = |tip: &Tip| Some(sample.replica.find_master_proposal(*tip)?.parent);
     let mut ancestors = std::iter::successors(sample.state.accepted_tip, find_parent);
-    sample.state.committed_height >= tip.block_height()
+    sample.state.committed_height >= tip.height
         || ancestors.find(|ancestor| ancestor.height <= tip.height) == Some(tip)
 }
 
@@ -107,7 +107,7 @@ impl AttackMonitor {
         deadline: Duration,
         now: Duration,
     ) -> CheckResult {
-        let is_logged = |heights: &[LaneHeight]| {
+        let is_logged = |heights: &[Height]| {
             nodes.iter().any(|sample| {
                 let mut pairs = sample.state.logged_lane_heights.iter().zip(heights);
                 pairs.all(|(logged, certified)| logged >= certified)

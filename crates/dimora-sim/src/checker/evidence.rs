@@ -76,7 +76,7 @@ impl ViewEndings {
                 continue;
             }
             let is_true = match get_proof_rule(cause) {
-                // A primary can sign a more severe vote vector against itself than the one that it sent.
+                // A primary can sign a more severe statement against itself than the one that it sent.
                 Some(rule) => (PROOF_RULES.iter().skip_while(|it| **it != rule))
                     .any(|accepted| self.proof_rules.contains(&(view, *accepted))),
                 None => self.complaint_views.contains(&view),

@@ -21,9 +21,9 @@ const MAX_LEDGER_TIME_LEAD: Duration = Duration::from_secs(1);
 
 /// Returns the digests that identify `block`. They do not cover its batches' signatures, which may
 /// differ between nodes.
-fn list_digests(block: &Block) -> Vec<Digest> {
-    let batch_digests = block.batches.iter().map(|batch| batch.digest());
-    batch_digests.chain([block.proposal.digest()]).collect()
+fn list_tips(block: &Block) -> Vec<Tip> {
+    let batch_tips = block.batches.iter().map(|batch| batch.tip());
+    batch_tips.chain([block.proposal.tip()]).collect()
 }
 
 struct Entry {
@@ -61,7 +61,7 @@ impl History {
     }
 
     pub fn height(&self) -> Height {
-        Height(self.entries.len() as u64)
+        self.entries.len() as Height
     }
 
     /// The cluster file with the nodes' current keys.
@@ -74,7 +74,7 @@ impl History {
     }
 
     pub(crate) fn is_committed(&self, proposal: &SignedProposal) -> bool {
-        (self.get_entry(proposal.block_height()))
+        (self.get_entry(proposal.height()))
             .is_some_and(|it| it.header.chain_hash == proposal.digest())
     }
 
@@ -84,7 +84,7 @@ impl History {
         let expected = self.get_entry(height).map(|entry| entry.header.state_hash);
         require!(
             Agreement,
-            height == Height(0) || expected == Some(ledger.state_hash()),
+            height == 0 || expected == Some(ledger.state_hash()),
             "node {node} starts on a false state at block {height}"
         );
         Ok(())
@@ -100,7 +100,7 @@ impl History {
         let (height, mut batches) = (block.height(), block.batches.iter());
         let is_true = self
             .get_entry(height)
-            .is_some_and(|it| list_digests(&it.block) == list_digests(block));
+            .is_some_and(|it| list_tips(&it.block) == list_tips(block));
         require!(
             Agreement,
             is_true && batches.all(|batch| batch.signer() == batch.lane()),
@@ -136,12 +136,12 @@ impl History {
     pub(crate) fn verify_signature(&mut self, request: &SignedRequest) -> bool {
         let key = (request.digest(), request.signature());
         self.valid_signatures.contains(&key)
-            || (request.verify_signature(self.cluster.era_id())
+            || (request.verify_signature(self.cluster.cluster_id())
                 && self.valid_signatures.insert(key))
     }
 
     fn get_entry(&self, height: Height) -> Option<&Entry> {
-        self.entries.get(height.0.checked_sub(1)? as usize)
+        self.entries.get(height.checked_sub(1)? as usize)
     }
 
     /// Checks a block that a correct node has committed. `latest_clock` is the highest reading
@@ -154,7 +154,7 @@ impl History {
     ) -> CheckResult {
         let height = block.height();
         if let Some(entry) = self.get_entry(height) {
-            let (expected, actual) = (list_digests(&entry.block), list_digests(block));
+            let (expected, actual) = (list_tips(&entry.block), list_tips(block));
             require!(
                 Agreement,
                 expected == actual,
@@ -305,7 +305,7 @@ impl History {
         let header = &receipt.certificate.header;
         let entry = self
             .entries
-            .get_mut((header.height.0 as usize).wrapping_sub(1));
+            .get_mut((header.height as usize).wrapping_sub(1));
         match entry.filter(|entry| entry.header == *header) {
             Some(entry) if entry.is_certified => receipt.proof.verify(header).is_ok(),
             Some(entry) => {

@@ -31,7 +31,7 @@ pub fn check_retention(nodes: &[NodeSample<'_>], committee: &Committee) -> Check
     let mut tip = lock.tip();
     loop {
         let (logged, unlogged): (Vec<_>, Vec<_>) =
-            (nodes.iter()).partition(|sample| sample.state.logged_height >= tip.block_height());
+            (nodes.iter()).partition(|sample| sample.state.logged_height >= tip.height);
         if logged.len() >= committee.weak_quorum() {
             return Ok(());
         }
@@ -62,7 +62,7 @@ pub fn check_depth(
     };
     require!(
         Depth,
-        lock.block_height() <= committed_height + config.proposal_window + lock.view.master.0,
+        lock.height() <= committed_height + config.proposal_window + lock.view.master.0,
         "node {} has a lock at height {}, and the highest commit is {committed_height}",
         sample.node,
         lock.height()

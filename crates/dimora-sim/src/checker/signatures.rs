@@ -7,8 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dimora_types::{
-    Digest, InstanceId, InstanceView, LaneHeight, NodeId, PeerMessage, ProposalHeight, Rank,
-    SignedVoteVector,
+    Digest, Height, InstanceId, InstanceView, NodeId, PeerMessage, Rank, SignedStatement,
 };
 
 use crate::violation::{CheckResult, require};
@@ -16,10 +15,10 @@ use crate::violation::{CheckResult, require};
 /// A position for which a correct node signs at most one value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Slot {
-    Batch(LaneHeight),
-    Proposal(InstanceId, InstanceView, ProposalHeight),
-    Prepare(InstanceId, InstanceView, ProposalHeight),
-    Commit(InstanceId, InstanceView, ProposalHeight),
+    Batch(Height),
+    Proposal(InstanceId, InstanceView, Height),
+    Prepare(InstanceId, InstanceView, Height),
+    Commit(InstanceId, InstanceView, Height),
     NewView(InstanceId, InstanceView),
 }
 
@@ -29,7 +28,7 @@ pub struct SignedMessages {
     /// Set after a loss of data that no peer has shown the node. It may then sign a second batch for
     /// a height.
     pub may_fork_lane: bool,
-    newest_vote_vector: Option<Arc<SignedVoteVector>>,
+    newest_statement: Option<Arc<SignedStatement>>,
     /// The highest commit vote in each instance. Later view changes must report a lock this high.
     commit_ranks: BTreeMap<InstanceId, Rank>,
     /// The highest view that a view change has promised in each instance.
@@ -39,8 +38,8 @@ pub struct SignedMessages {
 impl SignedMessages {
     pub fn check_message(&mut self, node: NodeId, message: &PeerMessage) -> CheckResult {
         match message {
-            PeerMessage::VoteVector(vote_vector) if vote_vector.signer() == node => {
-                self.check_vote_vector(node, vote_vector)
+            PeerMessage::Statement(statement) if statement.signer() == node => {
+                self.check_statement(node, statement)
             }
             PeerMessage::Batch(batch) if batch.signer() == node && !self.may_fork_lane => {
                 self.claim_slot(node, Slot::Batch(batch.height()), batch.digest())
@@ -77,37 +76,33 @@ impl SignedMessages {
     /// Describes the node's newest acks, each as a height and the start of a digest.
     pub fn format_acks(&self) -> String {
         let acks = self
-            .newest_vote_vector
+            .newest_statement
             .iter()
-            .flat_map(|vote_vector| &vote_vector.acks);
+            .flat_map(|statement| &statement.acks);
         let acks = acks.map(|ack| format!(" {}:{:02x}", ack.stored.height, ack.stored.digest.0[0]));
         acks.collect()
     }
 
-    fn check_vote_vector(
-        &mut self,
-        node: NodeId,
-        vote_vector: &Arc<SignedVoteVector>,
-    ) -> CheckResult {
-        let previous = self.newest_vote_vector.clone();
+    fn check_statement(&mut self, node: NodeId, statement: &Arc<SignedStatement>) -> CheckResult {
+        let previous = self.newest_statement.clone();
         if let Some(previous) = previous
             .as_ref()
-            .filter(|old| old.sequence >= vote_vector.sequence)
+            .filter(|old| old.sequence >= statement.sequence)
         {
-            let is_conflict = previous.sequence == vote_vector.sequence && previous != vote_vector;
+            let is_conflict = previous.sequence == statement.sequence && previous != statement;
             require!(
                 CorrectMessages,
                 !is_conflict,
                 "node {node} reused sequence {}",
                 previous.sequence
             );
-            if previous == vote_vector {
+            if previous == statement {
                 return Ok(());
             }
         } else {
-            self.newest_vote_vector = Some(vote_vector.clone());
+            self.newest_statement = Some(statement.clone());
         }
-        for (instance, votes) in (0..).map(InstanceId).zip(&vote_vector.votes) {
+        for (instance, votes) in (0..).map(InstanceId).zip(&statement.votes) {
             let old_votes = previous
                 .as_ref()
                 .map(|previous| previous.votes[instance.index()]);
@@ -118,7 +113,7 @@ impl SignedMessages {
             let prepare_slot = Slot::Prepare(instance, votes.view, votes.prepare.height);
             let commit_slot = Slot::Commit(instance, votes.view, votes.commit.height);
             for (slot, tip) in [(prepare_slot, votes.prepare), (commit_slot, votes.commit)] {
-                is_new_vote |= tip.height > ProposalHeight(0) && !self.values.contains_key(&slot);
+                is_new_vote |= tip.height > 0 && !self.values.contains_key(&slot);
                 self.claim_slot(node, slot, tip.digest)?;
             }
             let promised = self
@@ -131,7 +126,7 @@ impl SignedMessages {
                 !is_new_vote || votes.view >= promised,
                 "node {node} promised {promised:?} in instance {instance}, and then cast {votes:?}"
             );
-            if votes.commit.height > ProposalHeight(0) {
+            if votes.commit.height > 0 {
                 let rank = self.commit_ranks.entry(instance).or_default();
                 *rank = (votes.view, votes.commit.height).max(*rank);
             }

@@ -37,7 +37,7 @@ pub fn check_table_sizes(
     // A node whose log is behind keeps the lanes of the blocks in between.
     let backlog_count = (sample.state.certified_heights.iter())
         .zip(&sample.state.logged_lane_heights)
-        .map(|(certified, logged)| certified.count_above(*logged) as usize)
+        .map(|(certified, logged)| certified.saturating_sub(*logged) as usize)
         .fold(0, usize::max);
     let lane_limit = ACKED_WINDOW_COUNT * lane_window + backlog_count.min(2 * KEPT_DIGEST_COUNT);
     let tables = [

@@ -19,7 +19,6 @@ struct State {
     /// The number of modifying operations that still succeed, if a failure is scheduled.
     remaining_operation_count: Option<u64>,
     has_failed: bool,
-    sync_count: u64,
 }
 
 /// A handle to one disk. Clones share the content.
@@ -35,11 +34,6 @@ impl SimulatedDisk {
 
     pub fn has_failed(&self) -> bool {
         self.lock_state().has_failed
-    }
-
-    /// Returns the number of syncs of files and of the directory so far.
-    pub fn get_sync_count(&self) -> u64 {
-        self.lock_state().sync_count
     }
 
     /// Cancels a scheduled failure and ends a present one.
@@ -166,7 +160,6 @@ impl Disk for SimulatedDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.lock_state().sync_count += 1;
         self.modify_image(|image| {
             image.sync_entries();
             Ok(())
@@ -219,7 +212,6 @@ impl DiskFile for SimulatedFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.disk.lock_state().sync_count += 1;
         self.modify_inode(Inode::sync_content)
     }
 }

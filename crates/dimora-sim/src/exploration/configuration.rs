@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use dimora_consensus::VerificationPolicy;
 
-use crate::{Costs, Random, SimulationConfig, Topology, Transport};
+use crate::{Random, SimulationConfig, Topology};
 
 pub fn draw_config(random: &mut Random) -> SimulationConfig {
     let (node_count, intervals_ms): (usize, &[u64]) = match random.draw_index(100) {
@@ -22,8 +22,6 @@ pub fn draw_config(random: &mut Random) -> SimulationConfig {
     if random.draw_bool(0.3) {
         config.id_window = Duration::from_secs(random.draw_range(2..=10));
     }
-    config.transport = random.choose_value(&[Transport::Tcp, Transport::Quic]);
-    config.costs = Costs::REFERENCE;
     vary_topology(&mut config.topology, random);
 
     let consensus = &mut config.consensus;
@@ -33,15 +31,10 @@ pub fn draw_config(random: &mut Random) -> SimulationConfig {
     let small_budget_bytes = (8 << 10) + 512 * consensus.lane_window as usize;
     consensus.lane_budget_bytes =
         random.choose_value(&[small_budget_bytes, consensus.lane_budget_bytes]);
-    consensus.journal_compaction_bytes =
-        random.choose_value(&[8 << 10, 64 << 10, consensus.journal_compaction_bytes]);
+    consensus.checkpoint_bytes =
+        random.choose_value(&[8 << 10, 64 << 10, consensus.checkpoint_bytes]);
     consensus.verification =
         random.choose_value(&[VerificationPolicy::All, VerificationPolicy::Designated]);
-    consensus.max_proposal_interval =
-        (consensus.max_proposal_interval).max(2 * consensus.proposal_interval);
-    if config.seed.is_multiple_of(2) {
-        config = config.with_full_pace();
-    }
 
     let store = &mut config.store;
     store.segment_bytes = random.choose_value(&[4 << 10, 32 << 10, store.segment_bytes]);

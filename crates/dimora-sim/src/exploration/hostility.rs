@@ -4,7 +4,7 @@ use clap::ValueEnum;
 use dimora_types::{BankId, Committee, NodeId};
 
 use crate::adversary::coalition::{Attack, Strategy, Tactic};
-use crate::adversary::{BehaviorSpec, Collusion, ResponseFault, Targets};
+use crate::adversary::{BehaviorSpec, Collusion, Targets};
 use crate::search::draw_strategy;
 use crate::{Fault, Random};
 
@@ -14,11 +14,7 @@ pub fn draw_hostile_fault(node: NodeId, committee: &Committee, random: &mut Rand
     let behavior = match random.draw_index(17) {
         0..=1 => return Fault::Twin { node, side: peers },
         2..=4 => BehaviorSpec::Equivocate,
-        5 => BehaviorSpec::Withhold { to: peers },
-        6 if random.draw_bool(0.5) => BehaviorSpec::Withhold { to: peers },
-        6 => BehaviorSpec::Misserve {
-            fault: random.choose_value(&ResponseFault::ALL),
-        },
+        5..=6 => BehaviorSpec::Withhold { to: peers },
         7 => BehaviorSpec::Forge,
         8 => BehaviorSpec::Flood {
             messages_per_s: random.draw_range(5..=50),

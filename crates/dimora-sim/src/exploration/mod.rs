@@ -12,7 +12,6 @@ mod procedures;
 
 use std::time::Duration;
 
-use dimora_consensus::compute_min_lane_rate;
 use dimora_types::Role;
 
 use self::injector::Injector;
@@ -22,12 +21,6 @@ use crate::{CrashKind, DiskDamage, Load, Mix, Random, Simulation, Violation};
 
 /// The simulated time within which a healed cluster must make progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Covers a message that a fault has delayed by 8 s, and then hostile primaries for 5.8 s.
-const MAX_WAIT_AFTER_HEALING: Duration = Duration::from_secs(15);
-
-/// A seed that needs more steps fails. The mean is about 50,000.
-const MAX_STEP_COUNT: u64 = 10_000_000;
 
 /// The share of the seeds in which the hostile nodes return as correct ones. Their recovery is long.
 const REINSTALL_PROBABILITY: f64 = 0.3;
@@ -45,15 +38,12 @@ pub fn run_seed(seed: u64, is_traced: bool) -> SeedRun {
     let mut random = Random::new(seed);
     let mut config = configuration::draw_config(&mut random.fork_stream());
     config.is_traced = is_traced;
-    config.max_step_count = MAX_STEP_COUNT;
     if is_traced {
         eprintln!("{:?}\n{:?}", config.topology, config.consensus);
     }
-    let lane_rate = compute_min_lane_rate(config.consensus.lane_budget_bytes);
-    let granted_per_s = lane_rate * config.node_count() as f64;
     let mut simulation = Simulation::new(config);
     let result = catch_panic(&mut simulation, |simulation| {
-        run_stages(simulation, granted_per_s, &mut random)
+        run_stages(simulation, &mut random)
     });
     SeedRun { simulation, result }
 }
@@ -81,22 +71,11 @@ fn run_procedure(simulation: &mut Simulation, random: &mut Random) -> Result<(),
     }
 }
 
-/// `granted_per_s` is the number of transfers that the lanes together may always carry.
-fn run_stages(
-    simulation: &mut Simulation,
-    granted_per_s: f64,
-    random: &mut Random,
-) -> Result<(), Violation> {
+fn run_stages(simulation: &mut Simulation, random: &mut Random) -> Result<(), Violation> {
     let load = Load {
         mix: Mix::AllOperations,
         size: 1..=random.choose_value(&[1, 4, 4, 16]),
         ..Load::new(random.choose_value(&[0.5, 3.0, 8.0, 8.0, 20.0, 50.0]))
-    };
-    // Twice that rate can be an overload, in which a bank is refused for as long as it lasts.
-    let offered_per_s = load.requests_per_s * (1 + load.size.end()) as f64 / 2.0;
-    let max_wait = match offered_per_s > 2.0 * granted_per_s {
-        true => PROGRESS_TIMEOUT,
-        false => MAX_WAIT_AFTER_HEALING,
     };
     let load_id = simulation.start_load(load);
     let mut injector = Injector::new(simulation, random.fork_stream());
@@ -106,7 +85,6 @@ fn run_stages(
     if random.draw_bool(0.3) {
         simulation.stop_load(load_id);
     }
-    simulation.check_client_waits(max_wait)?;
     simulation.check_progress(PROGRESS_TIMEOUT)?;
 
     if injector.steps_all_clocks() {

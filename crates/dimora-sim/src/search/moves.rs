@@ -2,7 +2,7 @@
 
 use crate::Random;
 use crate::adversary::coalition::{
-    Bases, FalseClaim, HeldLanes, Ordering, Receivers, Step, Strategy, Tactic, Term, Voting,
+    Bases, HeldLanes, Lie, Ordering, Receivers, Step, Strategy, Tactic, Term, Voting,
 };
 
 const MAX_TERM_COUNT: usize = 4;
@@ -20,7 +20,7 @@ fn draw_tactic(random: &mut Random) -> Tactic {
         8 => Tactic::FillLane,
         9 => Tactic::StallBackups,
         10 => Tactic::DropRequests,
-        _ => Tactic::FalseClaim(random.choose_value(&FalseClaim::ALL)),
+        _ => Tactic::Lie(random.choose_value(&Lie::ALL)),
     }
 }
 
@@ -32,7 +32,7 @@ fn draw_duration_ms(random: &mut Random) -> u64 {
 /// Half of the waits end near the timeout of a new view.
 fn draw_wait_ms(random: &mut Random) -> u64 {
     match random.draw_bool(0.5) {
-        true => random.draw_range(8..=23) * 20,
+        true => random.draw_range(15..=30) * 20,
         false => draw_duration_ms(random),
     }
 }
@@ -51,7 +51,7 @@ fn mutate_ordering(ordering: &mut Ordering, random: &mut Random) {
         }
         6 => {
             ordering.receivers =
-                random.choose_value(&[Receivers::All, Receivers::Target, Receivers::Preparers])
+                random.choose_value(&[Receivers::All, Receivers::Victim, Receivers::Preparers])
         }
         _ => {
             let interval_ms = draw_duration_ms(random);
@@ -66,7 +66,7 @@ fn mutate_ordering(ordering: &mut Ordering, random: &mut Random) {
 }
 
 fn draw_step(random: &mut Random) -> Step {
-    match random.draw_index(16) {
+    match random.draw_index(15) {
         0..=2 => Step::Burst {
             window_percent: random.choose_value(&[2, 10, 45, 100]),
         },
@@ -74,7 +74,6 @@ fn draw_step(random: &mut Random) -> Step {
         5 => Step::Fork,
         6 => Step::HideTip,
         7 => Step::Resign,
-        10 => Step::PartialCut,
         8..=9 => Step::Wait {
             duration_ms: draw_wait_ms(random),
         },

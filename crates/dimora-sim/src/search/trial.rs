@@ -30,7 +30,7 @@ const MAX_WAITS: [Duration; 4] = [
 pub struct Trial {
     pub seed: u64,
     pub node_count: usize,
-    /// If set, the windows are a quarter of production's, and vote vectors and proposals as much rarer.
+    /// If set, the windows are a quarter of production's, and statements and proposals as much rarer.
     pub is_scaled: bool,
     pub starts_in_cooldown: bool,
     /// The members, by their distance from the master's primary in the succession.
@@ -97,7 +97,7 @@ impl Trial {
     }
 
     fn build_config(&self) -> SimulationConfig {
-        let mut config = SimulationConfig::new(self.seed, self.node_count).with_full_pace();
+        let mut config = SimulationConfig::new(self.seed, self.node_count);
         if self.is_scaled {
             config = config.with_interval(Duration::from_millis(20));
             config.consensus.proposal_interval *= 4;

@@ -1,7 +1,7 @@
 //! Compares what each correct node serves from its disk with the reference ledger.
 
 use dimora_storage::{HistoryPage, StorageError};
-use dimora_types::{Height, HistoryRange, MAX_PAGE_ENTRY_COUNT, NodeId};
+use dimora_types::{HistoryRange, MAX_PAGE_ENTRY_COUNT, NodeId};
 
 use super::Simulation;
 use crate::violation::{CheckResult, Property, Violation, require};
@@ -32,9 +32,9 @@ impl Simulation {
         let first_height = if host.has_lost_data && self.record.has_snapshot {
             process.reader.get_first_height()
         } else {
-            Height(1)
+            1
         };
-        for height in Height::iter_range(first_height..=host.durable_height) {
+        for height in first_height..=host.durable_height {
             let block = process.reader.read_block(height).map_err(describe)?;
             let block = block.ok_or_else(|| {
                 (

@@ -1,213 +1,287 @@
-//! Drives one production dispatcher per bank key, as `dimora-client` does.
+//! The path of a request: from a bank through an entry node, and back as a verified receipt.
+//!
+//! Like the client library, a bank resends through a second node after a timeout or a refusal, and
+//! through f+1 soon after. It moves to the node whose lane carried its request.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_dispatch::{ClientError, Dispatcher, Effect, Link, NodeFailure};
-use dimora_service::ConnectionId;
-use dimora_types::{BankId, Digest, NodeId, NodeMessage, PublicKey, Receipt, SignedRequest};
+use dimora_consensus::{Admission, Core};
+use dimora_types::{
+    AdminAction, BankId, BlockCertificate, Digest, NodeId, Operation, Query, Receipt,
+    SignedRequest, Submitter,
+};
 
-use super::connections::{BankEvent, Connection};
-use super::links::Payload;
+use super::host::Task;
 use super::{Simulation, Step};
-use crate::violation::CheckResult;
+use crate::banks::{Load, LoadId, PendingRequest};
+use crate::record::Completion;
+use crate::violation::{CheckResult, require};
 
-/// The resolution of a client's timer.
-const MIN_TICK_INTERVAL: Duration = Duration::from_millis(1);
-
-type CallResult = (Digest, Result<Receipt, ClientError>);
-
-struct Client {
-    bank: Option<BankId>,
-    dispatcher: Dispatcher,
-    connections: BTreeMap<Link, ConnectionId>,
-    /// The time of the earliest scheduled [`Step::TickClient`].
-    next_tick: Duration,
-}
-
-pub struct Clients {
-    by_key: BTreeMap<PublicKey, Client>,
-    pub connections: BTreeMap<ConnectionId, Connection>,
-    pub is_cut_off: bool,
-    /// What TCP retransmits until `is_cut_off` ends.
-    pub held_payloads: Vec<Payload>,
-    /// The dispatchers' callbacks write to it.
-    results: (mpsc::Sender<CallResult>, mpsc::Receiver<CallResult>),
-}
-
-impl Default for Clients {
-    fn default() -> Self {
-        Self {
-            by_key: BTreeMap::new(),
-            connections: BTreeMap::new(),
-            is_cut_off: false,
-            held_payloads: Vec::new(),
-            results: mpsc::channel(),
-        }
-    }
-}
+const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+/// The time from the first resend until f+1 nodes have the request.
+const SPREAD_DELAY: Duration = Duration::from_millis(300);
+/// The interval once every node has been tried.
+const BACKOFF_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Simulation {
+    pub fn start_load(&mut self, load: Load) -> LoadId {
+        self.last_id += 1;
+        let id = LoadId(self.last_id);
+        let time = self.now + self.random.draw_interval(load.requests_per_s);
+        self.queue.push(time, Step::GenerateRequest(id));
+        self.loads.insert(id, load);
+        id
+    }
+
+    pub fn stop_load(&mut self, id: LoadId) {
+        self.loads.remove(&id);
+    }
+
+    /// Sends one request, with failover, and returns its digest.
+    pub fn submit_operation(&mut self, bank: BankId, operation: &Operation) -> Digest {
+        let request = self.workload.sign_request(Submitter::Bank(bank), operation);
+        self.submit_request(request, None)
+    }
+
+    /// Has the operators execute `action` after their pending command.
+    pub(super) fn submit_action(&mut self, action: AdminAction) {
+        self.workload.queue_action(action);
+        self.submit_queued_action();
+    }
+
+    fn submit_queued_action(&mut self) {
+        if let Some(request) = self.workload.sign_queued_action() {
+            self.submit_request(request, None);
+        }
+    }
+
+    /// Sends one read through `node` alone, and returns its digest.
+    pub fn submit_probe(&mut self, node: NodeId) -> Digest {
+        let operation = self.workload.build_query(Query::Accounts);
+        let request = self
+            .workload
+            .sign_request(Submitter::Bank(BankId(1)), &operation);
+        self.submit_request(request, Some(node))
+    }
+
+    pub fn is_pending(&self, request: &Digest) -> bool {
+        self.pending_requests.contains_key(request)
+    }
+
+    pub fn pending_request_count(&self) -> usize {
+        self.pending_requests.len()
+    }
+
+    /// Returns the longest wait of any request, answered or not.
+    pub fn get_longest_wait(&self) -> Duration {
+        self.get_longest_wait_since(Duration::ZERO)
+    }
+
+    /// Like [`Self::get_longest_wait`], for the requests that were first sent at `start` or later.
+    pub fn get_longest_wait_since(&self, start: Duration) -> Duration {
+        let pending = (self.pending_requests.values()).map(|it| (it.submitted_at, self.now));
+        let answered =
+            (self.record.completions.iter()).map(|it| (it.submitted_at, it.completed_at));
+        let periods = answered.chain(pending).filter(|period| period.0 >= start);
+        let waits = periods.map(|(submitted_at, end)| end - submitted_at);
+        waits.max().unwrap_or_default()
+    }
+
+    pub(super) fn generate_request(&mut self, id: LoadId) {
+        let wall_time = self.wall_time();
+        if let Some(load) = self.loads.get(&id) {
+            let time = self.now + self.random.draw_interval(load.requests_per_s);
+            self.queue.push(time, Step::GenerateRequest(id));
+            let request = self.workload.draw_request(load, wall_time);
+            self.submit_request(request, None);
+        }
+    }
+
+    fn submit_request(&mut self, request: Arc<SignedRequest>, only_node: Option<NodeId>) -> Digest {
+        let (digest, bank) = (request.digest(), request.submitter().as_bank());
+        self.history.trust_signature(&request);
+        let entry_node = self.entry_nodes.get(&bank).copied();
+        let pending = PendingRequest {
+            request,
+            submitted_at: self.now,
+            saved_height: self.saved_height,
+            first_node: only_node.or(entry_node).unwrap_or(self.get_home_node(bank)),
+            fails_over: only_node.is_none(),
+            attempt_count: 0,
+        };
+        self.pending_requests.insert(digest, pending);
+        self.send_attempt(digest, 0);
+        digest
+    }
+
     /// A bank is in the region of its home node, which is also its first entry node.
-    pub(super) fn get_home_node(&self, bank: Option<BankId>) -> NodeId {
+    fn get_home_node(&self, bank: Option<BankId>) -> NodeId {
         NodeId((bank.map_or(0, |bank| bank.0 as usize) % self.committee.node_count()) as u8)
     }
 
-    pub(super) fn get_bank_delay(&self, bank: Option<BankId>, node: NodeId) -> Duration {
-        let topology = &self.config.topology;
-        let region = topology.node_regions[self.get_home_node(bank).index()];
-        topology.get_delay(region, node) + topology.bank_rtt / 2
+    fn get_bank_delay(&self, request: &SignedRequest, node: NodeId) -> Duration {
+        let (topology, home) = (
+            &self.config.topology,
+            self.get_home_node(request.submitter().as_bank()),
+        );
+        topology.get_delay(topology.node_regions[home.index()], node) + topology.bank_rtt / 2
     }
 
-    /// As in the library, the bank's region comes first, and ties differ between banks.
-    fn create_client(&mut self, bank: Option<BankId>) -> Client {
-        let (home, regions) = (self.get_home_node(bank), &self.config.topology.node_regions);
-        let mut ranking = self
-            .random
-            .choose_subset(self.committee.nodes(), usize::MAX);
-        ranking.sort_by_key(|node| {
-            (
-                *node != home,
-                regions[node.index()] != regions[home.index()],
-            )
-        });
-        let (config, seed) = (self.config.client.clone(), self.random.draw_u64());
-        Client {
-            bank,
-            dispatcher: Dispatcher::new(&self.committee, ranking, config, seed),
-            connections: BTreeMap::new(),
-            next_tick: Duration::MAX,
-        }
-    }
-
-    pub(super) fn call_client(&mut self, request: Arc<SignedRequest>) {
-        let (key, digest) = (request.public_key(), request.digest());
-        if !self.clients.by_key.contains_key(&key) {
-            let client = self.create_client(request.submitter().as_bank());
-            self.clients.by_key.insert(key, client);
-        }
-        let sender = self.clients.results.0.clone();
-        let callback = Box::new(move |result| _ = sender.send((digest, result)));
-        self.update_client(key, |dispatcher, now| {
-            dispatcher.submit(request, callback, now)
-        });
-    }
-
-    /// Ends the attempts that the dispatchers have completed.
-    pub(super) fn collect_results(&mut self) -> CheckResult {
-        while let Ok((digest, result)) = self.clients.results.1.try_recv() {
-            self.finish_attempt(digest, result)?;
-        }
-        Ok(())
-    }
-
-    pub(super) fn tick_client(&mut self, key: PublicKey) -> CheckResult {
-        // A tick is obsolete if an earlier one has replaced it.
-        if self.clients.by_key[&key].next_tick == self.now {
-            self.get_client(key).next_tick = Duration::MAX;
-            self.update_client(key, |dispatcher, now| {
-                dispatcher.handle_tick(Duration::ZERO, now)
-            });
-        }
-        self.collect_results()
-    }
-
-    pub(super) fn deliver_to_bank(
-        &mut self,
-        id: ConnectionId,
-        event: BankEvent<Box<NodeMessage>>,
-    ) -> CheckResult {
-        let Some(connection) = self.clients.connections.get_mut(&id) else {
-            return Ok(());
+    /// Makes the next attempt, unless the request has a receipt or has had more attempts than
+    /// `attempt_count` by now.
+    pub(super) fn send_attempt(&mut self, digest: Digest, attempt_count: usize) {
+        let (node_count, max_faulty) = (self.committee.node_count(), self.committee.max_faulty());
+        let pending = self.pending_requests.get_mut(&digest);
+        let Some(pending) = pending.filter(|pending| pending.attempt_count == attempt_count) else {
+            return;
         };
-        let (key, link) = (connection.client, connection.link);
-        match event {
-            BankEvent::Opened => {
-                for message in connection.unsent_messages.take().unwrap_or_default() {
-                    self.send_to_node(id, BankEvent::Message(Box::new(message)));
-                }
-                self.update_client(key, |dispatcher, now| {
-                    dispatcher.handle_connected(link, now)
-                });
-            }
-            BankEvent::Message(message) => self.handle_node_message(key, link, *message),
-            BankEvent::Closed => self.fail_link(
-                key,
-                link,
-                NodeFailure::Unreachable("connection reset".to_owned()),
-            ),
+        pending.attempt_count += 1;
+        let offset = if pending.fails_over { attempt_count } else { 0 };
+        let (host, request) = (
+            (pending.first_node.index() + offset) % node_count,
+            pending.request.clone(),
+        );
+        let timeout = match offset {
+            0 => RESEND_INTERVAL,
+            1 if offset < max_faulty => SPREAD_DELAY,
+            _ if offset < max_faulty => Duration::ZERO,
+            _ if offset < node_count => RESEND_INTERVAL,
+            _ => BACKOFF_INTERVAL,
+        };
+        let resend = Step::Resend {
+            request: digest,
+            attempt_count: attempt_count + 1,
+        };
+        self.queue.push(self.now + timeout, resend);
+        let arrival = self.now + self.get_bank_delay(&request, self.hosts[host].node);
+        if self.hosts[host].process.is_none() && self.now >= self.hosts[host].appears_alive_until {
+            return self.send_refusal(host, &request);
         }
-        self.collect_results()
-    }
-
-    fn handle_node_message(&mut self, key: PublicKey, link: Link, message: NodeMessage) {
-        let NodeMessage::Receipts {
-            certificate,
-            proofs,
-        } = message
-        else {
-            return self.update_client(key, |it, now| it.handle_message(link, message, now));
-        };
-        let build_receipt = |proof| Receipt {
-            certificate: certificate.clone(),
-            proof,
-        };
-        let receipts: Vec<_> = proofs.into_iter().map(build_receipt).collect();
-        if receipts.iter().all(|it| self.history.verify_receipt(it)) {
-            self.update_client(key, |it, now| it.handle_receipts(link, receipts, now));
+        let twins = (0..self.hosts.len()).filter(|other| self.hosts[*other].node.index() == host);
+        let running: Vec<_> = twins
+            .filter(|other| self.hosts[*other].process.is_some())
+            .collect();
+        let host = if running.len() > 1 {
+            self.random.choose_value(&running)
         } else {
-            self.record.invalid_receipt_count += 1;
-            self.fail_link(
-                key,
-                link,
-                NodeFailure::Misbehaving("invalid receipt".to_owned()),
+            host
+        };
+        let task = Task::Submit {
+            request,
+            is_resend: attempt_count > 0,
+        };
+        self.queue.push(
+            arrival,
+            Step::Task {
+                host,
+                incarnation: None,
+                task,
+            },
+        );
+    }
+
+    /// A refusal makes the bank fail over at once, until f+1 nodes have refused.
+    fn send_refusal(&mut self, host: usize, request: &SignedRequest) {
+        let pending = self.pending_requests.get(&request.digest());
+        let pending = pending.filter(|pending| pending.fails_over);
+        let attempt_count = pending.map_or(usize::MAX, |pending| pending.attempt_count);
+        if attempt_count <= self.committee.max_faulty() {
+            let time = self.now + self.get_bank_delay(request, self.hosts[host].node);
+            self.queue.push(
+                time,
+                Step::Resend {
+                    request: request.digest(),
+                    attempt_count,
+                },
             );
         }
     }
 
-    fn get_client(&mut self, key: PublicKey) -> &mut Client {
-        (self.clients.by_key.get_mut(&key)).expect("a client is never removed")
-    }
-
-    fn close_link(&mut self, key: PublicKey, link: Link) {
-        if let Some(id) = self.get_client(key).connections.remove(&link) {
-            self.close_connection(id);
-        }
-    }
-
-    fn fail_link(&mut self, key: PublicKey, link: Link, failure: NodeFailure) {
-        self.close_link(key, link);
-        self.update_client(key, |it, now| it.handle_disconnected(link, failure, now));
-    }
-
-    fn update_client(&mut self, key: PublicKey, input: impl FnOnce(&mut Dispatcher, Duration)) {
-        let now = self.now;
-        let client = self.get_client(key);
-        input(&mut client.dispatcher, now);
-        let (bank, effects) = (client.bank, client.dispatcher.take_effects());
-        let deadline = client.dispatcher.get_deadline().unwrap_or(Duration::MAX);
-        let deadline = deadline.max(now + MIN_TICK_INTERVAL);
-        if deadline < client.next_tick {
-            client.next_tick = deadline;
-            self.queue.push(deadline, Step::TickClient(key));
-        }
-        for effect in effects {
-            match effect {
-                Effect::Connect(link) => {
-                    self.close_link(key, link);
-                    let id = self.open_connection(key, link, self.get_bank_delay(bank, link.node));
-                    self.get_client(key).connections.insert(link, id);
-                }
-                Effect::Send(link, message) => {
-                    if let Some(&id) = self.get_client(key).connections.get(&link) {
-                        self.send_to_node(id, BankEvent::Message(Box::new(message)));
-                    }
-                }
-                Effect::Close(link) => self.close_link(key, link),
-                Effect::Complete(callback, result) => callback(result),
-                _ => {}
+    pub(super) fn admit_request(
+        &mut self,
+        host: usize,
+        request: Arc<SignedRequest>,
+        is_resend: bool,
+    ) {
+        let now = self.hosts[host].read_clocks(self.now);
+        let process = self.get_process(host);
+        match process.core.submit_request(request.clone(), is_resend, now) {
+            Admission::Accepted | Admission::AlreadyCertified => {
+                process.waiting_requests.insert(request.digest());
+            }
+            Admission::Overloaded | Admission::Unavailable { .. } => {
+                self.record.refusal_count += 1;
+                self.send_refusal(host, &request);
             }
         }
+    }
+
+    pub(super) fn send_receipts(&mut self, host: usize, certificate: &Arc<BlockCertificate>) {
+        let height = certificate.header.height;
+        let Some((block, executed)) = self.get_process(host).uncertified_blocks.remove(&height)
+        else {
+            return;
+        };
+        for (index, request) in block.requests().enumerate() {
+            if self
+                .get_process(host)
+                .waiting_requests
+                .remove(&request.digest())
+                && let Some(proof) = executed.build_proof(index)
+            {
+                let time = self.now + self.get_bank_delay(request, self.hosts[host].node);
+                let receipt = Receipt {
+                    certificate: certificate.clone(),
+                    proof,
+                };
+                self.queue
+                    .push(time, Step::DeliverReceipt(Box::new(receipt)));
+            }
+        }
+    }
+
+    pub(super) fn accept_receipt(&mut self, receipt: &Receipt) -> CheckResult {
+        let digest = receipt.request_digest();
+        if !self.is_pending(&digest) {
+            return Ok(());
+        }
+        if !self.history.verify_receipt(receipt) {
+            self.record.invalid_receipt_count += 1;
+            return Ok(());
+        }
+        let view = self.history.check_receipt(receipt)?;
+        let Some(pending) = self.pending_requests.remove(&digest) else {
+            return Ok(());
+        };
+        let (height, lane, bank) = (
+            receipt.height(),
+            receipt.lane(),
+            pending.request.submitter().as_bank(),
+        );
+        require!(
+            Receipt,
+            height > pending.saved_height,
+            "{:?} was sent after block {} was saved, and is answered from block {height}",
+            pending.request,
+            pending.saved_height
+        );
+        self.saved_height = self.saved_height.max(height);
+        if pending.fails_over && lane != pending.first_node {
+            self.entry_nodes.insert(bank, lane);
+        }
+        self.workload
+            .record_outcome(&pending.request, receipt.outcome());
+        self.submit_queued_action();
+        let (submitted_at, completed_at) = (pending.submitted_at, self.now);
+        self.record.completions.push(Completion {
+            bank,
+            submitted_at,
+            completed_at,
+            height,
+            view,
+            lane,
+        });
+        Ok(())
     }
 }

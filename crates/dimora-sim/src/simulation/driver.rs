@@ -4,13 +4,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_consensus::{Core, Effect, Envelope, Event, Input};
-use dimora_service::ServiceInput;
+use dimora_consensus::{Core, Effect, Envelope, Input, Recipient, build_block_messages};
 use dimora_storage::StorageError;
-use dimora_types::{Block, GroupCommit, ProposalTip, SignedBatch};
+use dimora_types::{
+    BatchFilter, Block, FetchId, GroupCommit, Height, NodeId, PeerMessage, SignedBatch, Tip,
+};
 
 use super::host::{Host, Process, Task};
-use super::processor::Worker;
 use super::{Simulation, Step};
 use crate::violation::{CheckResult, Property, require};
 
@@ -18,8 +18,7 @@ use crate::violation::{CheckResult, Property, require};
 const MAX_DEFERRED_TASK_COUNT: usize = 4096;
 /// A core that emits more effects than this without any input is in an endless loop.
 const MAX_EFFECT_COUNT: usize = 100_000;
-/// A node runs this many syncs of one group commit at the same time.
-const CONCURRENT_SYNC_COUNT: u64 = 4;
+const MAX_SERVED_BLOCK_COUNT: u16 = 256;
 /// The resolution of a timer.
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(250);
 
@@ -61,7 +60,7 @@ impl Simulation {
             return Ok(());
         };
         if is_paused {
-            let is_message = matches!(task, Task::Receive { .. } | Task::DirectRead { .. });
+            let is_message = matches!(task, Task::Receive { .. } | Task::Submit { .. });
             if !is_message || process.deferred_tasks.len() < MAX_DEFERRED_TASK_COUNT {
                 process.deferred_tasks.push(task);
             }
@@ -88,16 +87,7 @@ impl Simulation {
                 process.unexecuted_blocks.push_back(block);
                 self.execute_blocks(host)?;
             }
-            Task::Durable(then_send) => self.finish_commit(host, then_send)?,
-            Task::Charged(block) => self.schedule_execution(host, block),
-            Task::VerifyBatch(batch) => self.verify_batch(host, batch),
-            Task::ServeProcessor => {
-                self.serve_processor(host);
-                return Ok(());
-            }
-            Task::Session(connection, event) => self.handle_session_event(host, connection, event),
-            Task::Verified(submission) => self.submit_verified(host, *submission),
-            Task::DirectRead { request } => self.admit_direct_read(host, request),
+            Task::Submit { request, is_resend } => self.admit_request(host, request, is_resend),
         }
         self.schedule_poll(host, now + self.config.poll_delay);
         Ok(())
@@ -127,9 +117,9 @@ impl Simulation {
             let Some(effect) = process.core.poll_effect(now) else {
                 process.next_poll = Duration::MAX;
                 process.senders_under_old_keys.clear();
-                let (started_at, core_deadline) = (process.started_at, process.core.get_deadline());
-                let deadline =
-                    started_at.saturating_add(self.poll_service(host).min(core_deadline));
+                let deadline = process
+                    .started_at
+                    .saturating_add(process.core.get_deadline());
                 self.schedule_poll(host, deadline.max(self.now + MIN_POLL_INTERVAL));
                 return Ok(());
             };
@@ -143,15 +133,6 @@ impl Simulation {
 
     fn apply_effect(&mut self, host: usize, effect: Effect) -> CheckResult {
         let (node, is_correct) = (self.hosts[host].node, !self.hosts[host].is_faulty);
-        if let Some(input) = ServiceInput::from_core_effect(&effect) {
-            self.notify_service(host, input);
-        }
-        if let Effect::Event(
-            Event::RoleChanged(_) | Event::QuorumChanged { .. } | Event::ViewEntered { .. },
-        ) = effect
-        {
-            self.get_process(host).status_deadline = Duration::ZERO;
-        }
         match effect {
             Effect::Send(envelope) => self.send_envelope(host, envelope)?,
             Effect::Persist { writes, then_send } => {
@@ -172,30 +153,30 @@ impl Simulation {
                     },
                 );
             }
-            Effect::VerifyBatch(batch) => {
-                let cost = self.config.costs.signature * batch.requests().len() as u32;
-                self.charge_task(
-                    host,
-                    Worker::Lane(batch.lane()),
-                    cost,
-                    Task::VerifyBatch(batch),
-                );
-            }
+            Effect::VerifyBatch(batch) => self.verify_batch(host, batch),
             Effect::Execute(block) => {
-                let costs = self.config.costs;
-                let cost = costs.request * block.requests().count() as u32
-                    + costs.transfer * block.transfer_count() as u32;
-                self.charge_task(host, Worker::Executor, cost, Task::Charged(block));
+                let finish_time = self.draw_finish_time(host);
+                let cost = self.config.execution_time_per_transfer * block.transfer_count() as u32;
+                let process = self.get_process(host);
+                process.executor_busy_until = process.executor_busy_until.max(finish_time) + cost;
+                let time = process.executor_busy_until;
+                self.schedule_task(host, time, Task::Execute(block));
             }
             Effect::Certified(certificate) => {
                 if is_correct && !self.hosts[host].has_forged_block {
                     self.history.check_header(node, &certificate.header)?;
                 }
-                self.send_direct_read_receipts(host, &certificate);
+                self.send_receipts(host, &certificate);
             }
-            Effect::ServeBlocks { peer, fetch } => self.serve_blocks(host, peer, &fetch)?,
-            // The simulator repairs a segment from the disk of a peer directly.
-            Effect::SegmentItems { .. } | Effect::Lanes(_) => {}
+            Effect::ServeBlocks {
+                peer,
+                id,
+                first_height,
+                count,
+                filter,
+            } => {
+                self.serve_blocks(host, peer, id, first_height, count, &filter)?;
+            }
             Effect::CompareBlock(tip) => self.compare_block(host, tip)?,
             Effect::Event(event) if is_correct => self.record_event(node, event)?,
             Effect::Event(_) => {}
@@ -226,10 +207,10 @@ impl Simulation {
         self.history.check_block(block, latest_clock, true_time)
     }
 
-    fn compare_block(&mut self, host: usize, tip: ProposalTip) -> CheckResult {
-        match self.get_process(host).reader.read_block(tip.block_height()) {
+    fn compare_block(&mut self, host: usize, tip: Tip) -> CheckResult {
+        match self.get_process(host).reader.read_block(tip.height) {
             Ok(Some(block)) if block.proposal.tip() != tip => {
-                let input = Input::BlockMismatch(tip.block_height());
+                let input = Input::BlockMismatch(tip.height);
                 self.schedule_task(host, self.now, Task::Input(input));
             }
             Ok(_) => {}
@@ -241,15 +222,6 @@ impl Simulation {
     fn draw_finish_time(&mut self, host: usize) -> Duration {
         let latency = self.random.draw_up_to(self.config.processing_latency);
         self.now + latency + self.hosts[host].conditions.cpu_delay
-    }
-
-    fn schedule_execution(&mut self, host: usize, block: Arc<Block>) {
-        let finish_time = self.draw_finish_time(host);
-        let cost = self.config.execution_time_per_transfer * block.transfer_count() as u32;
-        let process = self.get_process(host);
-        process.executor_busy_until = process.executor_busy_until.max(finish_time) + cost;
-        let time = process.executor_busy_until;
-        self.schedule_task(host, time, Task::Execute(block));
     }
 
     fn verify_batch(&mut self, host: usize, batch: Arc<SignedBatch>) {
@@ -271,37 +243,16 @@ impl Simulation {
         writes: &GroupCommit,
         then_send: Vec<Envelope>,
     ) -> CheckResult {
-        let old_sync_count = self.hosts[host].disk.get_sync_count();
         if let Err(error) = self.get_process(host).writer.commit(writes) {
             return self.handle_storage_error(host, &error);
         }
         if let Some(block) = writes.blocks.last() {
             self.hosts[host].durable_height = block.height();
         }
-        let sync_count = self.hosts[host].disk.get_sync_count() - old_sync_count;
-        let sync_count = sync_count.min(1) + sync_count.saturating_sub(CONCURRENT_SYNC_COUNT);
-        let sync_time = self.config.costs.sync + self.hosts[host].conditions.sync_delay;
-        if sync_time.is_zero() {
-            return self.finish_commit(host, then_send);
-        }
-        self.schedule_task(
-            host,
-            self.now + sync_time * sync_count as u32,
-            Task::Durable(then_send),
-        );
-        Ok(())
-    }
-
-    fn finish_commit(&mut self, host: usize, then_send: Vec<Envelope>) -> CheckResult {
         for envelope in then_send {
             self.send_envelope(host, envelope)?;
         }
-        self.deliver_input(
-            host,
-            Input::Durable {
-                input_delay: Duration::ZERO,
-            },
-        );
+        self.deliver_input(host, Input::Durable);
         Ok(())
     }
 
@@ -332,28 +283,56 @@ impl Simulation {
             Err(error) => return self.handle_storage_error(host, &error),
         };
         let header = executed.header;
-        let outcomes = executed.outcomes.iter().enumerate();
-        let direct_reads =
-            outcomes.filter(|(_, it)| process.waiting_direct_reads.contains(&it.request_digest));
-        let proofs: Vec<_> = direct_reads
-            .filter_map(|(index, _)| executed.build_proof(index))
-            .collect();
-        if !proofs.is_empty() {
-            process.direct_read_proofs.insert(header.height, proofs);
+        if block
+            .requests()
+            .any(|request| process.waiting_requests.contains(&request.digest()))
+        {
+            process
+                .uncertified_blocks
+                .insert(header.height, (block, executed));
         }
-        let directory = process.executor.ledger().directory().clone();
-        if !Arc::ptr_eq(&directory, &process.directory) {
-            process.directory = directory.clone();
-            self.notify_service(host, ServiceInput::Directory(directory));
-        }
-        self.notify_service(host, ServiceInput::Executed(executed));
         if !self.hosts[host].is_faulty && !self.hosts[host].has_forged_block {
             self.history.check_header(self.hosts[host].node, &header)?;
         }
         if self.refresh_keys(host) {
-            self.report_barred_nodes(host);
             self.deliver_input(host, Input::Executed(header));
         }
         Ok(())
+    }
+
+    fn serve_blocks(
+        &mut self,
+        host: usize,
+        peer: NodeId,
+        id: FetchId,
+        first: Height,
+        count: u16,
+        filter: &BatchFilter,
+    ) -> CheckResult {
+        let recipient = Recipient::Node(peer);
+        let end = first.saturating_add(count.min(MAX_SERVED_BLOCK_COUNT).into());
+        for height in (first..end.min(self.hosts[host].durable_height + 1)).rev() {
+            let reader = &self.get_process(host).reader;
+            let (block, certificate) =
+                match (reader.read_block(height), reader.read_certificate(height)) {
+                    (Ok(Some(block)), Ok(certificate)) => (block, certificate),
+                    (Ok(None), _) => continue,
+                    (Err(error), _) | (_, Err(error)) => {
+                        return self.handle_storage_error(host, &error);
+                    }
+                };
+            if !self.hosts[host].is_faulty && !self.hosts[host].has_forged_block {
+                self.history.check_served_block(
+                    self.hosts[host].node,
+                    &block,
+                    certificate.as_deref(),
+                )?;
+            }
+            for message in build_block_messages(&block, certificate, filter) {
+                self.send_envelope(host, Envelope { recipient, message })?;
+            }
+        }
+        let message = PeerMessage::EndOfAnswer(id);
+        self.send_envelope(host, Envelope { recipient, message })
     }
 }

@@ -6,9 +6,9 @@ use dimora_consensus::Input;
 use dimora_ledger::testing::derive_test_key;
 use dimora_types::{BankId, NodeId, Submitter, Timestamp};
 
+use super::Simulation;
 use super::host::{Host, HostConditions, Task};
 use super::messaging::CONNECTION_TIMEOUT;
-use super::{Simulation, Step};
 use crate::adversary::coalition::{CoalitionSpec, Strategy};
 use crate::adversary::{BehaviorId, BehaviorSpec, Collusion};
 use crate::fault::{CrashKind, Fault, FaultId};
@@ -51,7 +51,6 @@ impl Simulation {
                 }
             }
             Fault::Twin { node, .. } => twin_host = Some(self.add_twin(*node)),
-            Fault::Stalls { .. } => self.queue.push(self.now, Step::StallNode(id)),
             _ => {}
         }
         self.faults.insert(
@@ -64,24 +63,6 @@ impl Simulation {
         );
         self.update_conditions();
         id
-    }
-
-    /// Starts the next pause of the [`Fault::Stalls`] with `id`, unless that has stopped.
-    pub(super) fn stall_node(&mut self, id: FaultId) {
-        let Some(Fault::Stalls {
-            nodes,
-            stalls_per_s,
-            max_duration,
-        }) = self.faults.get(&id).map(|it| &it.fault)
-        else {
-            return;
-        };
-        let node = self.random.choose_value(nodes);
-        let end = self.now + self.random.draw_up_to(*max_duration);
-        let next_start = self.now + self.random.draw_interval(*stalls_per_s);
-        let pause = self.start_fault(Fault::Pause { node });
-        self.queue.push(end, Step::StopFault(pause));
-        self.queue.push(next_start, Step::StallNode(id));
     }
 
     /// Starts `collusion` on `members`, which share their present keys.
@@ -187,16 +168,12 @@ impl Simulation {
         self.latest_clock = self.get_latest_clock();
         let were_silent = self.list_silent_nodes();
         self.network.clear_conditions();
-        self.clients.is_cut_off = false;
         self.hosts
             .iter_mut()
             .for_each(|host| host.conditions = HostConditions::default());
         let faults = std::mem::take(&mut self.faults);
         faults.values().for_each(|active| self.apply_fault(active));
         self.faults = faults;
-        for payload in std::mem::take(&mut self.clients.held_payloads) {
-            self.queue.push(self.now, Step::Deliver(payload));
-        }
         for node in self
             .list_silent_nodes()
             .into_iter()
@@ -232,25 +209,6 @@ impl Simulation {
             Fault::SlowDownlink { node, bytes_per_s } => {
                 self.network.limit_downlink(*node, *bytes_per_s);
             }
-            Fault::LinkLimit { nodes, mbit_per_s } => {
-                for node in nodes {
-                    let limit = &mut hosts[node.index()].conditions.link_bytes_per_s;
-                    *limit = Some(limit.unwrap_or(f64::INFINITY).min(mbit_per_s * 1e6 / 8.0));
-                }
-            }
-            Fault::PacketLoss { nodes, probability } => {
-                for node in nodes {
-                    let current = &mut hosts[node.index()].conditions.packet_loss_probability;
-                    *current = current.max(*probability);
-                }
-            }
-            Fault::CoreLimit { nodes, core_count } => {
-                for node in nodes {
-                    hosts[node.index()].conditions.core_count = Some(*core_count);
-                }
-            }
-            Fault::SlowSync { node, delay } => hosts[node.index()].conditions.sync_delay += *delay,
-            Fault::BanksCutOff => self.clients.is_cut_off = true,
             Fault::ClockStep { node, step_ms } => {
                 hosts[node.index()].conditions.clock_offset_ms += step_ms;
             }
@@ -280,10 +238,7 @@ impl Simulation {
                     hosts[twin].conditions.twin_side = Some(side.clone());
                 }
             }
-            Fault::Stalls { .. }
-            | Fault::Hostile { .. }
-            | Fault::Coalition { .. }
-            | Fault::Collusion { .. } => {}
+            Fault::Hostile { .. } | Fault::Coalition { .. } | Fault::Collusion { .. } => {}
         }
     }
 

@@ -5,19 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::{Envelope, Input, Now, Replica};
-use dimora_service::{BankService, ConnectionId, Submission};
-use dimora_storage::{Executor, LogWriter, Maintenance, Reader};
+use dimora_storage::{ExecutedBlock, Executor, LogWriter, Maintenance, Reader};
 use dimora_types::{
-    Block, ClientMessage, ClusterFile, Committee, Digest, Directory, GroupCommit, Height, NodeId,
-    OutcomeProof, PeerMessage, PublicKey, SignedBatch, SignedRequest, Timestamp, View,
+    Block, ClusterFile, Committee, Digest, GroupCommit, Height, NodeId, PeerMessage, PublicKey,
+    SignedRequest, Timestamp, View,
 };
 
-use super::connections::BankEvent;
-use super::processor::Worker;
 use crate::adversary::{Adversary, AdversaryHandle};
 use crate::checker::{SignedMessages, UnnoticedLoss};
 use crate::disk::{DiskImage, SimulatedDisk};
-use crate::fair_queue::FairQueue;
 use crate::fault::CrashKind;
 
 /// The wall clock at the start of every simulation: 2027-01-15.
@@ -42,18 +38,10 @@ pub enum Task {
         writes: Box<GroupCommit>,
         then_send: Vec<Envelope>,
     },
-    /// The syncs of a group commit have ended.
-    Durable(Vec<Envelope>),
-    /// The processor has served this block, which now waits for the executor's other delays.
-    Charged(Arc<Block>),
     Execute(Arc<Block>),
-    ServeProcessor,
-    Session(ConnectionId, BankEvent<Box<ClientMessage>>),
-    Verified(Box<Submission>),
-    /// The processor has served the signature checks of this batch.
-    VerifyBatch(Arc<SignedBatch>),
-    DirectRead {
+    Submit {
         request: Arc<SignedRequest>,
+        is_resend: bool,
     },
 }
 
@@ -62,11 +50,7 @@ pub enum Task {
 pub struct HostConditions {
     pub is_paused: bool,
     pub disk_delay: Duration,
-    pub sync_delay: Duration,
     pub cpu_delay: Duration,
-    pub core_count: Option<f64>,
-    pub link_bytes_per_s: Option<f64>,
-    pub packet_loss_probability: f64,
     pub clock_offset_ms: i64,
     /// For a twin, the peers that it exchanges data and votes with.
     pub twin_side: Option<Vec<NodeId>>,
@@ -92,8 +76,6 @@ pub struct Host {
     pub planned_crash: Option<(CrashKind, Duration)>,
     /// Until this time the peers have not noticed that the process is gone.
     pub appears_alive_until: Duration,
-    /// A host without power does not reset the connections of banks.
-    pub is_powered_off: bool,
     /// Set for good once synced data has been damaged.
     pub has_lost_data: bool,
     /// Present from the damage until the node reports it, or votes without having noticed.
@@ -107,12 +89,6 @@ pub struct Host {
 
 pub struct Process {
     pub core: Adversary<Replica>,
-    pub service: BankService,
-    /// The members that the service knows.
-    pub directory: Arc<Directory>,
-    /// The uptime at which the service gets the core's status again.
-    pub status_deadline: Duration,
-    pub processor: FairQueue<Worker, Task>,
     /// The keys that the process knows.
     pub committee: Arc<Committee>,
     /// The senders of the messages that the core has read under old keys since its last poll.
@@ -135,9 +111,9 @@ pub struct Process {
     pub deferred_tasks: Vec<Task>,
     /// Blocks that are due. They stay here while execution waits for the repair of an earlier one.
     pub unexecuted_blocks: std::collections::VecDeque<Arc<Block>>,
-    /// The outcomes of `waiting_direct_reads` in the executed blocks that lack a certificate.
-    pub direct_read_proofs: BTreeMap<Height, Vec<OutcomeProof>>,
-    pub waiting_direct_reads: HashSet<Digest>,
+    /// Executed blocks that hold a request of `waiting_requests` and lack a certificate.
+    pub uncertified_blocks: BTreeMap<Height, (Arc<Block>, ExecutedBlock)>,
+    pub waiting_requests: HashSet<Digest>,
 }
 
 impl Host {

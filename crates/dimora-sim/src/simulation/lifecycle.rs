@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::{Input, Replica, ReplicaOptions};
-use dimora_service::{BankService, WorkLimits};
+
 use dimora_storage::{Maintenance, Retention, StorageError, Store};
 use dimora_types::{Height, NodeId, RecoveredState};
 
@@ -67,7 +67,7 @@ impl Simulation {
         let host = &mut self.hosts[node.index()];
         host.has_lost_data = true;
         host.unnoticed_loss = Some(UnnoticedLoss::default());
-        host.durable_height = Height(0);
+        host.durable_height = 0;
         host.has_forged_block &= matches!(damage, DiskDamage::FlipBits { .. });
 
         match damage {
@@ -119,11 +119,6 @@ impl Simulation {
                 CONNECTION_TIMEOUT
             };
             host.appears_alive_until = self.now + timeout;
-            host.is_powered_off = kind == CrashKind::PowerLoss;
-            self.links.clear_send_queues(host.node);
-            if kind == CrashKind::Kill {
-                self.reset_connections(index);
-            }
             self.schedule_connection_update();
         }
     }
@@ -232,7 +227,6 @@ impl Simulation {
             )
         })?;
         host.incarnation += 1;
-        host.is_powered_off = false;
         let proposal_counts = replica.inspect_state().proposal_counts;
         host.process = Some(Process {
             restored_proposal_count: proposal_counts.into_iter().max().unwrap_or(0),
@@ -243,15 +237,6 @@ impl Simulation {
                 self.random.draw_u64(),
                 now,
             ),
-            service: BankService::new(
-                self.config.bank_limits,
-                WorkLimits::default().divide_work(self.config.scale),
-                &self.config.consensus,
-                executor.ledger().directory().clone(),
-            ),
-            directory: executor.ledger().directory().clone(),
-            status_deadline: Duration::ZERO,
-            processor: Default::default(),
             committee,
             trusts_stolen_key,
             writer,
@@ -265,10 +250,10 @@ impl Simulation {
             connected_peers: vec![false; self.committee.node_count()],
             deferred_tasks: Vec::new(),
             unexecuted_blocks: Default::default(),
-            direct_read_proofs: BTreeMap::new(),
-            waiting_direct_reads: HashSet::new(),
+            uncertified_blocks: BTreeMap::new(),
+            waiting_requests: HashSet::new(),
         });
-        if first_height > Height(1) {
+        if first_height > 1 {
             self.deliver_input(index, Input::FirstBlockHeight(first_height));
         }
         self.schedule_poll(index, self.now);
@@ -281,7 +266,7 @@ impl Simulation {
         let height = recovered
             .last_proposal
             .as_ref()
-            .map_or(Height(0), |proposal| proposal.block_height());
+            .map_or(0, |proposal| proposal.height());
         let (node, is_damaged) = (self.hosts[index].node, recovered.is_damaged);
         self.print_trace(format_args!(
             "node {node}: starts at block {height}, damaged: {is_damaged}"

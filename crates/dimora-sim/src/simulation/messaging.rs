@@ -6,24 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::{Envelope, Input, Recipient};
-use dimora_types::{
-    MAX_PEER_MESSAGE_BYTES, NodeId, PeerMessage, decode, encode, measure_encoded_len,
-};
+use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, PeerMessage, decode, encode};
 
 use super::host::Task;
-use super::links::{Flow, Packet, Payload, Priority};
 use super::{Simulation, Step};
-use crate::config::Transport;
 use crate::violation::{CheckResult, require};
 
 /// How long a silent connection stays open.
 pub(super) const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The share of the messages of correct nodes that are encoded and decoded on the way.
 const ENCODING_PROBABILITY: f64 = 0.02;
-/// Over TCP, a new batch up to this size travels on the control connection.
-const MAX_INLINE_BATCH_BYTES: u64 = 8 << 10;
-/// A message's share of the headers of the frame, TLS, TCP and IP.
-const MESSAGE_OVERHEAD_BYTES: usize = 40;
 
 fn is_transmittable(message: &PeerMessage) -> bool {
     let bytes = encode(message);
@@ -34,13 +26,9 @@ impl Simulation {
     pub(super) fn send_envelope(&mut self, host: usize, envelope: Envelope) -> CheckResult {
         let (node, Envelope { recipient, message }) = (self.hosts[host].node, envelope);
         if !self.hosts[host].is_faulty {
-            let items = match &message {
-                PeerMessage::FetchResponse(response) => response.items.as_slice(),
-                message => std::slice::from_ref(message),
-            };
-            for item in items {
-                self.hosts[host].signed_messages.check_message(node, item)?;
-            }
+            self.hosts[host]
+                .signed_messages
+                .check_message(node, &message)?;
             match &message {
                 PeerMessage::Reply(reply) => self.history.check_header(node, reply)?,
                 PeerMessage::Evidence(evidence) => self.view_endings.record_relayed_proof(evidence),
@@ -57,56 +45,17 @@ impl Simulation {
         if let PeerMessage::Complaint { complaint, .. } = &message {
             self.hosts[host].last_complaint = Some((complaint.view, self.now));
         }
-        let priority = match &message {
-            PeerMessage::Batch(_) if !matches!(recipient, Recipient::Node(_)) => {
-                Priority::LiveBatch
-            }
-            _ if message.is_bulk() => Priority::CatchUp,
-            _ => Priority::Control,
-        };
-        let byte_count = self.measure_message(&message);
         for target in 0..self.hosts.len() {
             let peer = self.hosts[target].node;
-            if recipient.includes(peer) && peer != node {
-                self.transmit_message((host, target), &message, priority, byte_count);
+            let is_addressed = recipient == Recipient::All || recipient == Recipient::Node(peer);
+            if is_addressed && peer != node {
+                self.transmit_message(host, target, &message);
             }
         }
         Ok(())
     }
 
-    /// Returns the bytes that `message` stands for.
-    fn measure_message(&self, message: &PeerMessage) -> u64 {
-        let byte_count = (measure_encoded_len(message) + MESSAGE_OVERHEAD_BYTES) as u64;
-        let metadata_scale = u64::from(self.config.metadata_scale);
-        match message {
-            PeerMessage::Batch(batch) => {
-                let request_bytes: u64 = batch
-                    .requests()
-                    .iter()
-                    .map(|it| it.encoded_len() as u64)
-                    .sum();
-                request_bytes * u64::from(self.config.scale)
-                    + byte_count.saturating_sub(request_bytes) * metadata_scale
-            }
-            PeerMessage::FetchResponse(response) if response.is_bulk => {
-                let item_bytes = response.items.iter().map(|it| self.measure_message(it));
-                byte_count.max(item_bytes.sum())
-            }
-            PeerMessage::VoteVector(_)
-            | PeerMessage::Proposal(_)
-            | PeerMessage::Reply(_)
-            | PeerMessage::Block { .. } => byte_count * metadata_scale,
-            _ => byte_count,
-        }
-    }
-
-    fn transmit_message(
-        &mut self,
-        (source, target): (usize, usize),
-        message: &PeerMessage,
-        priority: Priority,
-        byte_count: u64,
-    ) {
+    fn transmit_message(&mut self, source: usize, target: usize, message: &PeerMessage) {
         let (from, to) = (self.hosts[source].node, self.hosts[target].node);
         let sender = self.hosts[source].process.as_ref();
         let key = sender.and_then(|process| process.committee.get_key(from).copied());
@@ -122,44 +71,36 @@ impl Simulation {
         };
         let message = match message {
             // A twin must not learn that its key is in use elsewhere, or it would stop voting.
-            PeerMessage::RecoveryResponse(response)
+            PeerMessage::ProbeResponse(response)
                 if self.hosts[target].conditions.twin_side.is_some() =>
             {
                 let mut response = response.clone();
-                Arc::make_mut(&mut response).newest_vote_vector = None;
-                &PeerMessage::RecoveryResponse(response)
+                Arc::make_mut(&mut response).newest_statement = None;
+                &PeerMessage::ProbeResponse(response)
             }
-            PeerMessage::RecoveryRequest { .. }
-            | PeerMessage::RecoveryResponse(_)
+            PeerMessage::Probe { .. }
+            | PeerMessage::ProbeResponse(_)
             | PeerMessage::Progress(_) => message,
             _ if is_hidden(source, to) || is_hidden(target, from) => return,
             _ => message,
         };
-        let max_inline_bytes = MAX_INLINE_BATCH_BYTES * u64::from(self.config.metadata_scale);
-        let (is_bulk, priority) = match (self.config.transport, priority) {
-            (Transport::Quic, _) => (false, priority),
-            (Transport::Tcp, Priority::Control) => (false, Priority::Control),
-            (Transport::Tcp, Priority::LiveBatch) if byte_count <= max_inline_bytes => {
-                (false, Priority::Control)
-            }
-            (Transport::Tcp, _) => (true, Priority::CatchUp),
-        };
-        self.send_packet(Packet {
-            flow: Flow::Peer {
-                source: from,
-                target: to,
-                is_bulk,
-            },
-            priority,
-            byte_count,
-            retransmission_delay: Duration::ZERO,
-            payload: Payload::Peer {
+        let arrivals = self.network.draw_arrivals((from, to), message, self.now);
+        for arrival in arrivals.into_iter().flatten() {
+            let task = Task::Receive {
                 from,
-                host: target,
                 key,
                 message: message.clone(),
-            },
-        });
+            };
+            let time = arrival + self.hosts[target].conditions.cpu_delay;
+            self.queue.push(
+                time,
+                Step::Task {
+                    host: target,
+                    incarnation: None,
+                    task,
+                },
+            );
+        }
     }
 
     /// Schedules the two moments at which a change can show: after a handshake or a reset, and

@@ -6,25 +6,16 @@
 
 mod audit;
 mod backups;
-mod bars;
-mod block_server;
 mod clients;
-mod connections;
-mod direct_reads;
 mod driver;
-mod eras;
 mod events;
 mod faults;
 mod host;
 mod keys;
 mod lifecycle;
-mod links;
 mod maintenance;
 mod messaging;
-mod processor;
 mod progress;
-mod requests;
-mod service;
 mod ticks;
 
 use std::collections::BTreeMap;
@@ -35,13 +26,11 @@ use std::time::Duration;
 use dimora_consensus::Core;
 use dimora_ledger::testing::TestCluster;
 use dimora_types::{
-    ClusterFile, Committee, Digest, Height, InstanceId, NodeId, PublicKey, Receipt, ReplicaStatus,
+    BankId, ClusterFile, Committee, Digest, InstanceId, NodeId, PublicKey, Receipt, ReplicaStatus,
     Rule, SecretKey, Timestamp, View,
 };
 
-use self::clients::Clients;
 use self::host::{Host, Task, convert_to_wall_time};
-use self::links::{Links, Packet, Payload, Stage};
 use crate::adversary::{AdversaryHandle, Identity};
 use crate::banks::{Load, LoadId, PendingRequest, Workload};
 use crate::checker::{History, ViewEndings};
@@ -51,7 +40,7 @@ use crate::network::Network;
 use crate::queue::EventQueue;
 use crate::random::Random;
 use crate::record::Record;
-use crate::violation::{CheckResult, Property, Violation, require};
+use crate::violation::{CheckResult, Property, Violation};
 
 /// How often [`Simulation::run_until`] evaluates its condition.
 const CONDITION_INTERVAL: Duration = Duration::from_millis(10);
@@ -70,21 +59,17 @@ enum Step {
     UpdateConnections,
     CheckTick,
     GenerateRequest(LoadId),
-    StartAttempt(Digest),
-    TickClient(PublicKey),
-    DeliverDirectReadReceipt(Box<Receipt>),
-    ServeStage(Stage),
-    EnterUplink(Packet),
-    EnterDownlink(Packet),
-    Deliver(Payload),
-    StallNode(FaultId),
-    StopFault(FaultId),
+    /// The bank's attempt number `attempt_count` has timed out or was refused.
+    Resend {
+        request: Digest,
+        attempt_count: usize,
+    },
+    DeliverReceipt(Box<Receipt>),
     /// Reports what a call that does not advance time has found.
     Fail(Property, String),
 }
 
 pub struct Simulation {
-    has_submitted_bar: bool,
     config: SimulationConfig,
     cluster: ClusterFile,
     committee: Arc<Committee>,
@@ -99,14 +84,14 @@ pub struct Simulation {
     last_id: u64,
     workload: Workload,
     pending_requests: BTreeMap<Digest, PendingRequest>,
-    clients: Clients,
-    links: Links,
+    /// The entry node of each bank that has moved away from its initial one.
+    entry_nodes: BTreeMap<Option<BankId>, NodeId>,
     /// The highest block for which a bank holds a receipt.
-    saved_height: Height,
+    saved_height: u64,
     /// The highest reading that the wall clock of a correct node had before a clock step.
     latest_clock: Timestamp,
     /// The highest master commit that any process has known of.
-    committed_height: Height,
+    committed_height: u64,
     attack_checks: Option<ticks::AttackChecks>,
     replacement_rules: BTreeMap<View, Rule>,
     view_endings: ViewEndings,
@@ -128,7 +113,6 @@ impl Simulation {
         let committee = Arc::new(cluster.committee().clone());
         let mut random = Random::new(config.seed);
         let mut simulation = Self {
-            has_submitted_bar: false,
             now: Duration::ZERO,
             queue: EventQueue::default(),
             network: Network::new(config.topology.clone(), random.fork_stream()),
@@ -144,11 +128,10 @@ impl Simulation {
             last_id: 0,
             workload: Workload::new(&cluster, random.fork_stream()),
             pending_requests: BTreeMap::new(),
-            clients: Clients::default(),
-            links: Links::default(),
-            saved_height: Height(0),
+            entry_nodes: BTreeMap::new(),
+            saved_height: 0,
             latest_clock: Timestamp::default(),
-            committed_height: Height(0),
+            committed_height: 0,
             attack_checks: None,
             replacement_rules: BTreeMap::new(),
             view_endings: ViewEndings::default(),
@@ -201,12 +184,6 @@ impl Simulation {
     }
 
     fn run_step(&mut self, step: Step) -> CheckResult {
-        let max_step_count = self.config.max_step_count;
-        require!(
-            Progress,
-            self.record.step_count <= max_step_count,
-            "the run exceeds {max_step_count} steps"
-        );
         match step {
             Step::Task {
                 host,
@@ -225,36 +202,14 @@ impl Simulation {
             Step::Fail(property, detail) => return Err((property, detail)),
             Step::UpdateConnections => self.update_connections(),
             Step::CheckTick => self.check_tick()?,
-            Step::GenerateRequest(load) => {
-                self.generate_request(load);
-                self.collect_results()?;
-            }
-            Step::StartAttempt(request) => {
-                self.start_attempt(request);
-                self.collect_results()?;
-            }
-            Step::TickClient(key) => self.tick_client(key)?,
-            Step::DeliverDirectReadReceipt(receipt) => self.accept_direct_read_receipt(&receipt)?,
-            Step::ServeStage(stage) => self.serve_stage(stage),
-            Step::EnterUplink(packet) => self.enter_uplink(packet),
-            Step::EnterDownlink(packet) => self.enter_downlink(packet)?,
-            Step::Deliver(payload) => self.deliver_payload(payload)?,
-            Step::StallNode(id) => self.stall_node(id),
-            Step::StopFault(id) => self.stop_fault(id),
+            Step::GenerateRequest(load) => self.generate_request(load),
+            Step::Resend {
+                request,
+                attempt_count,
+            } => self.send_attempt(request, attempt_count),
+            Step::DeliverReceipt(receipt) => self.accept_receipt(&receipt)?,
         }
         Ok(())
-    }
-
-    /// Returns the host that a bank reaches at the address of `node`, which may have a twin.
-    fn choose_host(&mut self, node: NodeId) -> usize {
-        let is_running = |host: &Host| host.node == node && host.process.is_some();
-        let running: Vec<_> = (0..self.hosts.len())
-            .filter(|index| is_running(&self.hosts[*index]))
-            .collect();
-        match running.len() {
-            0 | 1 => node.index(),
-            _ => self.random.choose_value(&running),
-        }
     }
 
     fn convert_result<T>(&self, result: CheckResult<T>) -> Result<T, Violation> {
@@ -320,7 +275,8 @@ impl Simulation {
         self.record
             .replacements
             .last()
-            .map_or(self.committee.era().record.first_view, |it| it.view)
+            .map(|replacement| replacement.view)
+            .unwrap_or_default()
     }
 
     pub fn get_master_primary(&self) -> NodeId {

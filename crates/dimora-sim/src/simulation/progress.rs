@@ -18,7 +18,7 @@ impl Simulation {
         self.run_for(Duration::ZERO)?;
         let started_at = self.now;
         for node in self.list_running_correct_nodes() {
-            self.submit_direct_read(node);
+            self.submit_probe(node);
         }
         let mut requests: Vec<_> = self.pending_requests.keys().copied().collect();
         let are_answered = self.run_until(timeout, |simulation| {
@@ -26,11 +26,13 @@ impl Simulation {
             requests.is_empty()
         })?;
         if !are_answered {
-            let pending = requests.iter().map(|it| &self.pending_requests[it]);
-            let direct_nodes: Vec<_> = pending.filter_map(|it| it.direct_node).collect();
+            let entry_nodes = requests
+                .iter()
+                .map(|request| self.pending_requests[request].first_node);
+            let entry_nodes: std::collections::BTreeSet<_> = entry_nodes.collect();
             let count = requests.len();
             return Err(self.describe_stall(format!(
-                "{count} requests lack a receipt, with the direct reads of {direct_nodes:?}"
+                "{count} requests via {entry_nodes:?} lack a receipt"
             )));
         }
         // This includes the nodes that have started meanwhile.
@@ -60,25 +62,6 @@ impl Simulation {
         Ok(())
     }
 
-    /// Requires that every pending request, other than a direct read, gets a receipt within `max_wait`.
-    pub fn check_client_waits(&mut self, max_wait: Duration) -> Result<(), Violation> {
-        let mut requests: Vec<_> = self.pending_requests.keys().copied().collect();
-        requests.retain(|request| self.pending_requests[request].direct_node.is_none());
-        self.run_until(max_wait, |simulation| {
-            requests.retain(|request| simulation.is_pending(request));
-            requests.is_empty()
-        })?;
-        match requests.len() {
-            0 => Ok(()),
-            count => Err(Violation {
-                property: Property::Wait,
-                ..self.describe_stall(format!(
-                    "{count} requests lack a receipt after {max_wait:?}"
-                ))
-            }),
-        }
-    }
-
     /// Requires that `node` has `role` within `timeout`.
     pub fn await_role(
         &mut self,
@@ -101,21 +84,11 @@ impl Simulation {
         let (now, id) = (self.wall_time(), TransferId(self.random.draw_bytes()));
         let mut transfer = Transfer::new(id, BankId(2), Amount(1), Currency::EUR, now);
         transfer.expires_at = Some(now.saturating_add(timeout));
-        let (operation, deadline) = (Operation::Transfers(vec![transfer]), self.now + timeout);
-        // The nodes refuse a request whose key the workload has just replaced, so the bank signs it again.
-        let outcome = loop {
-            let request = self.submit_operation(BankId(1), &operation);
-            self.run_until(deadline.saturating_sub(self.now), |it| {
-                !it.is_pending(&request)
-            })?;
-            let requests = self.history.blocks().flat_map(|block| block.requests());
-            let outcome = (requests.zip(self.history.outcomes()))
-                .find_map(|(it, outcome)| (it.digest() == request).then(|| outcome.clone()));
-            if outcome.is_some() || self.now >= deadline {
-                break outcome;
-            }
-            self.run_for(Duration::from_millis(100))?;
-        };
+        let request = self.submit_operation(BankId(1), &Operation::Transfers(vec![transfer]));
+        self.run_until(timeout, |it| !it.is_pending(&request))?;
+        let requests = self.history.blocks().flat_map(|block| block.requests());
+        let outcome = (requests.zip(self.history.outcomes()))
+            .find_map(|(it, outcome)| (it.digest() == request).then_some(outcome));
         let reason = match outcome {
             Some(Outcome::Transfers(results)) => results[0].status.reason(),
             Some(_) => None,
@@ -139,7 +112,7 @@ impl Simulation {
     }
 
     /// Waits until each of `lanes` has carried a request that was first sent at `start` or later. A
-    /// receipt of a direct read does not show that, since another lane may have copied the direct read.
+    /// receipt of a probe does not show that, since another lane may have copied the probe.
     fn await_lanes(
         &mut self,
         mut lanes: Vec<NodeId>,
@@ -159,14 +132,9 @@ impl Simulation {
                     self.describe_stall(format!("the lanes {lanes:?} order no new request"))
                 );
             }
-            let direct_reads: Vec<_> = lanes
-                .iter()
-                .map(|lane| self.submit_direct_read(*lane))
-                .collect();
+            let probes: Vec<_> = lanes.iter().map(|lane| self.submit_probe(*lane)).collect();
             self.run_until(deadline - self.now, |simulation| {
-                !direct_reads
-                    .iter()
-                    .any(|direct_read| simulation.is_pending(direct_read))
+                !probes.iter().any(|probe| simulation.is_pending(probe))
             })?;
         }
     }

@@ -26,9 +26,7 @@ impl Host {
     /// Returns the greatest master height that the running process knows to be committed.
     pub fn get_committed_height(&self) -> Height {
         let process = self.process.as_ref();
-        process.map_or(Height(0), |it| {
-            it.core.core().inspect_state().committed_height
-        })
+        process.map_or(0, |it| it.core.core().inspect_state().committed_height)
     }
 }
 
@@ -42,6 +40,10 @@ impl Simulation {
             started_at: self.now,
             checked_completion_count: self.record.completions.len(),
         });
+    }
+
+    pub fn stop_attack_checks(&mut self) {
+        self.attack_checks = None;
     }
 
     pub(super) fn check_tick(&mut self) -> CheckResult {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use dimora_consensus::{Effect, Input, JournalRecord, Recipient};
-use dimora_sim::adversary::{Behavior, Context, Verdict, build_largest_fetch};
+use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{Simulation, SimulationConfig};
 use dimora_types::*;
 
@@ -14,7 +14,7 @@ const BACKUP: InstanceId = InstanceId(1);
 
 /// As the backup's primary, sends a full window of proposals on each of two branches.
 struct SplitBackup {
-    window: u64,
+    window: Height,
     last_view: Option<InstanceView>,
 }
 
@@ -50,10 +50,10 @@ impl Behavior for SplitBackup {
     }
 }
 
-/// Records the most proposals of the backup that one compaction holds.
-struct MeasureCompactions(Arc<AtomicUsize>);
+/// Records the most proposals of the backup that one checkpoint holds.
+struct MeasureCheckpoints(Arc<AtomicUsize>);
 
-impl Behavior for MeasureCompactions {
+impl Behavior for MeasureCheckpoints {
     fn filter_effect(&mut self, effect: Effect, _: &mut Context) -> Option<Effect> {
         if let Effect::Persist { writes, .. } = &effect {
             let is_proposal = |bytes: &&Vec<u8>| matches!(decode(bytes), Ok(JournalRecord::Proposal(it)) if it.instance == BACKUP);
@@ -91,7 +91,7 @@ fn backup_that_never_commits_keeps_one_window_of_proposals() -> TestResult {
     add_behavior(
         &simulation,
         NodeId(0),
-        MeasureCompactions(max_count.clone()),
+        MeasureCheckpoints(max_count.clone()),
     );
     simulation.start_load(dimora_sim::Load::new(30.0));
     simulation.run_for(from_s(12))?;
@@ -101,7 +101,7 @@ fn backup_that_never_commits_keeps_one_window_of_proposals() -> TestResult {
         .instances
         .remove(BACKUP.index());
     assert!(
-        backup.view.rotation >= 4 && backup.committed_height == ProposalHeight(0),
+        backup.view.rotation >= 4 && backup.committed_height == 0,
         "{backup:?}"
     );
     assert_eq!(max_count.load(Ordering::Relaxed), window as usize);
@@ -118,7 +118,7 @@ impl Behavior for MeasureMessages {
     }
 }
 
-fn build_chain(mut tip: LaneTip, length: usize) -> Vec<Link<LaneHeight>> {
+fn build_chain(mut tip: Tip, length: usize) -> Vec<Link> {
     let build_link = |_| {
         let link = Link {
             parent: tip,
@@ -130,7 +130,7 @@ fn build_chain(mut tip: LaneTip, length: usize) -> Vec<Link<LaneHeight>> {
     (0..length).map(build_link).collect()
 }
 
-/// Returns a certificate of `lane` with a vote vector of every node and the most links that a node accepts.
+/// Returns a certificate of `lane` with a statement of every node and the most links that a node accepts.
 fn build_longest_certificate(simulation: &Simulation, lane: NodeId) -> Arc<CutCertificate> {
     let (committee, links) = (
         simulation.committee(),
@@ -140,9 +140,9 @@ fn build_longest_certificate(simulation: &Simulation, lane: NodeId) -> Arc<CutCe
         links[MAX_LINK_COUNT / 3].parent,
         links[MAX_LINK_COUNT - 1].compute_tip(),
     );
-    let sign_vote_vector = |signer: NodeId| {
+    let sign_statement = |signer: NodeId| {
         let stored = if signer == NodeId(1) { last_tip } else { tip };
-        simulation.get_identity(signer).sign(VoteVector {
+        simulation.get_identity(signer).sign(Statement {
             sequence: lane.0.into(),
             acks: vec![
                 Ack {
@@ -154,13 +154,13 @@ fn build_longest_certificate(simulation: &Simulation, lane: NodeId) -> Arc<CutCe
             votes: vec![Votes::default(); committee.instance_count()],
         })
     };
-    let vote_vector_indices = (0..committee.node_count() as u16).collect();
+    let statement_indices = (0..committee.node_count() as u16).collect();
     Arc::new(CutCertificate {
-        vote_vectors: committee.nodes().map(sign_vote_vector).collect(),
+        statements: committee.nodes().map(sign_statement).collect(),
         lanes: vec![LaneProof {
             lane,
             tip,
-            vote_vector_indices,
+            statement_indices,
             links,
         }],
     })
@@ -179,10 +179,10 @@ fn long_certificates_take_no_answer_of_31_nodes_past_the_message_limit() -> Test
             PeerMessage::CutCertificate(build_longest_certificate(&simulation, lane)),
         )
     });
-    let above_heights = vec![LaneHeight(0); MAX_NODE_COUNT];
+    let above_heights = vec![0; MAX_NODE_COUNT];
     let requests = [
-        (2, PeerMessage::RecoveryRequest { nonce: 1 }),
-        (3, build_largest_fetch(Need::Certified { above_heights })),
+        (2, PeerMessage::Probe { nonce: 1 }),
+        (3, PeerMessage::Fetch(Fetch::Certified { above_heights })),
     ];
     let inputs = (certificates.chain(requests)).map(|(from, message)| Input::Message {
         from: NodeId(from),

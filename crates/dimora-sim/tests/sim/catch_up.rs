@@ -6,7 +6,7 @@ use std::time::Duration;
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, Context};
 use dimora_sim::{CrashKind, Load, Simulation, SimulationConfig};
-use dimora_types::{Fetch, Height, Need, NodeId, PeerMessage};
+use dimora_types::{Fetch, Height, NodeId, PeerMessage};
 
 use crate::support::*;
 
@@ -30,11 +30,8 @@ impl Behavior for ServeBlocksSlowly {
             return Some(input);
         };
         match message {
-            PeerMessage::Fetch(Fetch {
-                need: Need::Proposals { heights } | Need::BlockBatches { heights, .. },
-                ..
-            }) => {
-                self.fetches.push_back((heights.start, input));
+            PeerMessage::Fetch(Fetch::Blocks { first_height, .. }) => {
+                self.fetches.push_back((*first_height, input));
                 return None;
             }
             PeerMessage::Progress(progress) if progress.block_height > self.position.0 => {
@@ -73,7 +70,7 @@ fn peers_that_answer_just_within_the_timeout_are_avoided() -> TestResult {
 }
 
 #[test]
-fn lost_ranges_are_fetched_again() -> TestResult {
+fn lost_ends_of_ranges_are_requested_again() -> TestResult {
     let (mut simulation, node) = (Simulation::new(SimulationConfig::new(1, 4)), NodeId(3));
     simulation.start_load(Load::new(200.0));
     simulation.run_for(from_s(1))?;
@@ -96,16 +93,16 @@ struct QueueRanges {
 impl Behavior for QueueRanges {
     fn filter_input(&mut self, input: Input, context: &mut Context) -> Option<Input> {
         let Input::Message {
-            message: PeerMessage::Fetch(fetch),
+            message: PeerMessage::Fetch(Fetch::Blocks { count, .. }),
             ..
-        } = &input
+        } = input
         else {
             return Some(input);
         };
-        let (capacity, duration) = match fetch.need {
-            Need::Nothing { is_bulk: true } => (2, Duration::ZERO),
-            Need::Proposals { .. } | Need::BlockBatches { .. } => (5, self.service_time),
-            _ => return Some(input),
+        let (capacity, duration) = if count == 0 {
+            (2, Duration::ZERO)
+        } else {
+            (5, self.service_time)
         };
         if self.queue.len() < capacity {
             let start = self.queue.back().map_or(context.now.uptime, |it| it.1);
@@ -124,9 +121,7 @@ impl Behavior for QueueRanges {
 #[test]
 fn repeated_ranges_do_not_fill_the_queues_of_slow_peers() -> TestResult {
     for service_time in [from_ms(1500), from_s(3)] {
-        let config = SimulationConfig::new(1, 4)
-            .with_full_pace()
-            .with_interval(from_ms(20));
+        let config = SimulationConfig::new(1, 4).with_interval(from_ms(20));
         let (mut simulation, node) = (Simulation::new(config), NodeId(3));
         let load = simulation.start_load(Load::new(100.0));
         simulation.run_for(from_s(1))?;
@@ -146,7 +141,7 @@ fn repeated_ranges_do_not_fill_the_queues_of_slow_peers() -> TestResult {
         let target_height = get_block_height(&simulation, NodeId(0));
         simulation.start_node(node);
         // Three peers serve 32 blocks each per `service_time`.
-        let min_duration = service_time * target_height.0.div_ceil(3 * 32) as u32;
+        let min_duration = service_time * target_height.div_ceil(3 * 32) as u32;
         let has_caught_up = |it: &Simulation| get_block_height(it, node) >= target_height;
         assert!(
             simulation.run_until(2 * min_duration, has_caught_up)?,

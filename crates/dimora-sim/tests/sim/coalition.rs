@@ -2,7 +2,7 @@
 
 use dimora_sim::adversary::coalition::Attack;
 use dimora_sim::{Checks, Fault, Property, Search, Trial, TrialRun};
-use dimora_types::{LaneHeight, NodeId, Rule};
+use dimora_types::{NodeId, Rule};
 
 use crate::support::{TestResult, build_small_config, from_ms, from_s, start_cluster};
 
@@ -66,8 +66,9 @@ fn four_even_forks_in_a_row_are_each_proof_of_misbehavior() {
 fn tip_that_one_node_accepts_is_committed_without_the_hostile_votes() {
     let run = run_attack(Attack::HideCertificates, 7, 1);
     let mut blocks = run.simulation.history().blocks();
-    assert!(blocks.any(|block| block.proposal.cut.0[0].is_epoch_origin()
-        && block.proposal.cut.0[0].height > LaneHeight(0)));
+    assert!(blocks.any(
+        |block| block.proposal.cut.0[0].is_epoch_origin() && block.proposal.cut.0[0].height > 0
+    ));
 }
 
 #[test]

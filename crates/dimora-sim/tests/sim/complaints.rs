@@ -3,7 +3,7 @@
 use dimora_consensus::Event;
 use dimora_sim::adversary::BehaviorSpec;
 use dimora_sim::{CrashKind, Fault, Simulation};
-use dimora_types::{HeldBatch, InstanceId, LaneHeight, NodeId, PeerMessage};
+use dimora_types::{Height, HeldBatch, InstanceId, NodeId, PeerMessage};
 
 use crate::support::*;
 
@@ -55,7 +55,7 @@ fn node_times_a_batch_once_f_plus_one_complaints_name_it() -> TestResult {
         let (witness, committee) = (NodeId(6), simulation.committee().clone());
         let held_batches = committee.nodes().map(|lane| HeldBatch {
             lane,
-            height: LaneHeight::MAX,
+            height: Height::MAX,
             delay_ms: 1000,
         });
         let signers = committee.nodes().take(signer_count);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dimora_consensus::{Effect, Event, Input};
 use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{CrashKind, DiskDamage, Fault, Property, Simulation};
-use dimora_types::{Height, Need, NodeId, PeerMessage, Problem, Progress};
+use dimora_types::{Height, NodeId, PeerMessage, Problem, Progress};
 
 use crate::support::*;
 
@@ -62,14 +62,9 @@ struct PruneBlocks(Height);
 
 impl Behavior for PruneBlocks {
     fn filter_effect(&mut self, effect: Effect, _: &mut Context) -> Option<Effect> {
-        let mut effect = effect;
-        if let Effect::ServeBlocks { fetch, .. } = &mut effect
-            && let Need::Proposals { heights } | Need::BlockBatches { heights, .. } =
-                &mut fetch.need
-        {
-            heights.start = heights.start.max(self.0);
-        }
-        Some(effect)
+        let is_pruned =
+            matches!(effect, Effect::ServeBlocks { first_height, .. } if first_height < self.0);
+        (!is_pruned).then_some(effect)
     }
 
     fn handle_tick(&mut self, context: &mut Context) {
@@ -84,7 +79,7 @@ fn node_names_the_block_that_all_peers_have_pruned_and_uses_the_one_peer_that_ha
         let (mut simulation, _) = start_cluster(build_small_config(2, 4))?;
         simulation.run_for(from_s(20))?;
         for peer in (0..pruning_count).map(NodeId) {
-            add_behavior(&simulation, peer, PruneBlocks(Height(50)));
+            add_behavior(&simulation, peer, PruneBlocks(50));
         }
         simulation.damage_disk(NodeId(3), DiskDamage::Wipe);
         simulation.start_node(NodeId(3));
@@ -92,7 +87,7 @@ fn node_names_the_block_that_all_peers_have_pruned_and_uses_the_one_peer_that_ha
         if pruning_count == 3 {
             assert_eq!(
                 list_problems(&simulation, 3),
-                [Problem::BlockUnavailable { height: Height(1) }]
+                [Problem::BlockUnavailable { height: 1 }]
             );
         } else {
             simulation.check_progress(from_s(20))?;

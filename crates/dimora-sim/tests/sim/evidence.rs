@@ -15,7 +15,7 @@ use dimora_watchdog::verify_evidence;
 use crate::support::*;
 
 /// Returns a handover and one resignation per reason, signed by the primary of view 0.
-fn sign_vote_vectors(simulation: &Simulation) -> [Proof; 4] {
+fn sign_statements(simulation: &Simulation) -> [Proof; 4] {
     let (view, primary) = (View(0), simulation.get_master_primary());
     let identity = simulation.get_identity(primary);
     let resign = |reason| Proof::Resignation(identity.sign(ForcedResignation { view, reason }));
@@ -53,15 +53,15 @@ fn list_endorsed_causes(simulation: &Simulation, node: NodeId) -> Vec<Cause> {
 }
 
 #[test]
-fn primary_that_sends_each_node_another_vote_vector_leaves_evidence() -> TestResult {
-    for vote_vector_count in [1, 4] {
+fn primary_that_sends_each_node_another_statement_leaves_evidence() -> TestResult {
+    for statement_count in [1, 4] {
         let (mut simulation, _) = start_cluster(SimulationConfig::new(1, 13))?;
-        let (vote_vectors, primary) = (
-            sign_vote_vectors(&simulation),
+        let (statements, primary) = (
+            sign_statements(&simulation),
             simulation.get_master_primary(),
         );
         simulation.mark_faulty(primary);
-        let proofs = vote_vectors[..vote_vector_count].iter().cloned().cycle();
+        let proofs = statements[..statement_count].iter().cloned().cycle();
         let receivers = simulation.get_correct_nodes().into_iter();
         add_behavior(
             &simulation,
@@ -72,7 +72,7 @@ fn primary_that_sends_each_node_another_vote_vector_leaves_evidence() -> TestRes
         assert_eq!(simulation.get_view(), View(1));
         assert!(
             simulation.history().evidence().contains_key(&View(0)),
-            "{vote_vector_count} vote vectors"
+            "{statement_count} statements"
         );
     }
     Ok(())
@@ -141,8 +141,7 @@ fn handover_completes_although_every_node_has_kept_the_proof_and_lost_its_vote()
         };
         let filters: Vec<_> = (nodes.iter())
             .map(|node| {
-                let filter =
-                    DropInputs(|message| matches!(message, PeerMessage::RecoveryResponse(_)));
+                let filter = DropInputs(|message| matches!(message, PeerMessage::ProbeResponse(_)));
                 let handle = simulation.get_adversary(*node).clone();
                 (handle.start_custom(Box::new(filter)), handle)
             })
@@ -157,32 +156,6 @@ fn handover_completes_although_every_node_has_kept_the_proof_and_lost_its_vote()
         filters.iter().for_each(|(id, handle)| handle.stop(*id));
         simulation.run_for(from_s(4))?;
         assert_eq!(simulation.get_view(), View(1), "{crash_count} crashes");
-    }
-    Ok(())
-}
-
-/// Hostile nodes once completed 2f+1 complaints at one node. Seconds later that node follows the votes
-/// for a handover before the proof reaches it. The f hostile nodes could complete its endorsement.
-/// In the control the complaints are repeated until the view ends.
-#[test]
-fn node_that_follows_a_handover_does_not_endorse_its_old_vote_on_complaints() -> TestResult {
-    for (is_repeated, expected) in [(false, 0), (true, 1)] {
-        let (mut simulation, _) = start_cluster(build_small_config(1, 4))?;
-        let witness = NodeId(3);
-        let filter = DropInputs(|message| matches!(message, PeerMessage::Evidence(_)));
-        add_behavior(&simulation, witness, filter);
-        for round in 0..10 {
-            if is_repeated || round == 0 {
-                deliver_complaints(&simulation, witness, (0..3).map(NodeId), &[]);
-            }
-            simulation.run_for(from_ms(300))?;
-        }
-        assert_eq!(simulation.get_view(), View(0));
-        simulation.resign_primary(simulation.get_master_primary());
-        simulation.run_for(from_s(3))?;
-        assert_eq!(simulation.get_view(), View(1));
-        let causes = list_endorsed_causes(&simulation, witness);
-        assert_eq!(causes, vec![Cause::Complaints; expected]);
     }
     Ok(())
 }

@@ -7,18 +7,18 @@ use std::time::Duration;
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{Fault, LinkConditions, Simulation, SimulationConfig, Violation};
-use dimora_types::{Batch, Fetch, LaneHeight, Need, NodeId, PeerMessage};
+use dimora_types::{Batch, Fetch, Height, NodeId, PeerMessage};
 
 use crate::repair_traffic::CountBatches;
 use crate::support::*;
 
 const OWNER: NodeId = NodeId(2);
-const TARGET: NodeId = NodeId(3);
+const VICTIM: NodeId = NodeId(3);
 
 /// The timeout of a fetch that yields nothing.
 const RETRY_INTERVAL: Duration = from_ms(100);
 
-/// Sends the target a fork of one batch. Only the target gets the certificate of the other branch.
+/// Sends the victim a fork of one batch. Only the victim gets the certificate of the other branch.
 #[derive(Default)]
 struct ForkLane {
     has_forked: bool,
@@ -32,13 +32,13 @@ impl Behavior for ForkLane {
         context: &mut Context,
     ) -> Verdict {
         match message {
-            PeerMessage::Batch(_) if peer != TARGET => Verdict::Pass,
+            PeerMessage::Batch(_) if peer != VICTIM => Verdict::Pass,
             PeerMessage::Batch(batch) if !self.has_forked => {
                 self.has_forked = true;
                 let fork = Batch::new(OWNER, batch.parent(), batch.timestamp(), Vec::new());
                 Verdict::Replace(PeerMessage::Batch(context.identity.sign(fork)))
             }
-            PeerMessage::CutCertificate(_) if peer == TARGET => Verdict::Pass,
+            PeerMessage::CutCertificate(_) if peer == VICTIM => Verdict::Pass,
             PeerMessage::Progress(_) => Verdict::Pass,
             _ => Verdict::Drop,
         }
@@ -48,21 +48,20 @@ impl Behavior for ForkLane {
 fn fork_lane(simulation: &mut Simulation) -> TestResult {
     simulation.mark_faulty(OWNER);
     add_behavior(simulation, OWNER, ForkLane::default());
-    // The second batch puts the peers' acks above the target's fork.
+    // The second batch puts the peers' acks above the victim's fork.
     for _ in 0..2 {
-        simulation.submit_direct_read(OWNER);
+        simulation.submit_probe(OWNER);
         simulation.run_for(from_ms(50))?;
     }
     Ok(())
 }
 
-/// Delays the owner's certificate until this node's next fetch for the owner's lane. Until then it
-/// drops the relayed batches of that lane, so that the node keeps fetching on the fork.
+/// Delays the owner's certificate until this node's next fetch for the owner's lane.
 #[derive(Default)]
 struct DelayCertificateUntilFetch {
     certificate: Option<Input>,
     /// The uptime and the `above_height` of that fetch and of each later one.
-    fetches: Arc<Mutex<Vec<(Duration, LaneHeight)>>>,
+    fetches: Arc<Mutex<Vec<(Duration, Height)>>>,
 }
 
 impl Behavior for DelayCertificateUntilFetch {
@@ -76,18 +75,13 @@ impl Behavior for DelayCertificateUntilFetch {
             self.certificate = Some(input);
             return None;
         }
-        let is_relayed = matches!(&input, Input::Message { from, message: PeerMessage::Batch(batch) } if *from != OWNER && batch.lane() == OWNER);
-        (!is_relayed || !self.fetches.lock().unwrap().is_empty()).then_some(input)
+        Some(input)
     }
 
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
-        if let PeerMessage::Fetch(Fetch {
-            need:
-                Need::Batches {
-                    lane: OWNER,
-                    above_height,
-                    ..
-                },
+        if let PeerMessage::Fetch(Fetch::Batches {
+            lane: OWNER,
+            above_height,
             ..
         }) = message
         {
@@ -109,12 +103,12 @@ fn certified_batch_preempts_a_fetch_on_a_fork() -> TestResult {
     simulation.check_progress(from_s(5))?;
     let behavior = DelayCertificateUntilFetch::default();
     let fetches = behavior.fetches.clone();
-    add_behavior(&simulation, TARGET, behavior);
+    add_behavior(&simulation, VICTIM, behavior);
     fork_lane(&mut simulation)?;
     assert!(simulation.run_until(from_s(1), |_| fetches.lock().unwrap().len() >= 2)?);
     let (speculative_at, fork_height) = fetches.lock().unwrap()[0];
     let (certified_at, above_height) = fetches.lock().unwrap()[1];
-    assert_eq!(above_height, fork_height.saturating_sub(1));
+    assert_eq!(above_height, fork_height - 1);
     let delay = certified_at - speculative_at;
     assert!(
         delay < RETRY_INTERVAL,
@@ -128,36 +122,17 @@ fn stored_batch_of_another_branch_is_not_fetched_again() -> TestResult {
     let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
     simulation.check_progress(from_s(5))?;
     let filter = DropInputs(|message| matches!(message, PeerMessage::CutCertificate(_)));
-    add_behavior(&simulation, TARGET, filter);
+    add_behavior(&simulation, VICTIM, filter);
     let counts = CountBatches::default();
-    add_behavior(&simulation, TARGET, counts.clone());
+    add_behavior(&simulation, VICTIM, counts.clone());
     fork_lane(&mut simulation)?;
     simulation.run_for(from_s(3))?;
     assert_eq!(counts.relayed_count.load(Ordering::Relaxed), 1);
     Ok(())
 }
 
-#[test]
-fn each_batch_of_a_growing_branch_is_fetched_once() -> TestResult {
-    let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
-    simulation.check_progress(from_s(5))?;
-    let filter = DropInputs(|message| matches!(message, PeerMessage::CutCertificate(_)));
-    add_behavior(&simulation, TARGET, filter);
-    let counts = CountBatches::default();
-    add_behavior(&simulation, TARGET, counts.clone());
-    fork_lane(&mut simulation)?;
-    let mut relayed_counts = Vec::new();
-    for _ in 0..6 {
-        simulation.run_for(from_ms(500))?;
-        relayed_counts.push(counts.relayed_count.load(Ordering::Relaxed));
-        simulation.submit_direct_read(OWNER);
-    }
-    assert_eq!(relayed_counts, [1, 2, 3, 4, 5, 6]);
-    Ok(())
-}
-
-/// Forks its lane at the target, and shows only the target its acks of the other lanes. It answers each
-/// fetch at once, without a batch.
+/// Forks its lane at the victim, and shows only the victim its acks of the other lanes. It ends each
+/// answer at once, without a batch.
 #[derive(Default)]
 struct SendEmptyAnswers(ForkLane);
 
@@ -169,19 +144,19 @@ impl Behavior for SendEmptyAnswers {
         context: &mut Context,
     ) -> Verdict {
         match message {
-            PeerMessage::VoteVector(vote_vector) if peer == TARGET => {
-                let mut content = vote_vector.content().clone();
+            PeerMessage::Statement(statement) if peer == VICTIM => {
+                let mut content = statement.content().clone();
                 content.acks[OWNER.index()] = Default::default();
-                Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
+                Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
             }
-            PeerMessage::FetchResponse(_) => Verdict::Pass,
+            PeerMessage::EndOfAnswer(_) => Verdict::Pass,
             PeerMessage::CutCertificate(_) => Verdict::Drop,
             _ => self.0.filter_send(peer, message, context),
         }
     }
 }
 
-/// Returns the latency, up to 20 s, of a request whose batch the target must fetch from a correct peer.
+/// Returns the latency, up to 20 s, of a request whose batch the victim must fetch from a correct peer.
 fn measure_repair_latency(delay: Duration) -> Result<Duration, Violation> {
     let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
     simulation.check_progress(from_s(5))?;
@@ -189,21 +164,21 @@ fn measure_repair_latency(delay: Duration) -> Result<Duration, Violation> {
     add_behavior(&simulation, OWNER, SendEmptyAnswers::default());
     simulation.start_fault(Fault::Link {
         sources: vec![NodeId(0), NodeId(1)],
-        targets: vec![TARGET],
+        targets: vec![VICTIM],
         conditions: LinkConditions {
             bulk_delay: delay,
             ..Default::default()
         },
     });
     for _ in 0..2 {
-        simulation.submit_direct_read(OWNER);
+        simulation.submit_probe(OWNER);
         simulation.run_for(from_ms(500))?;
     }
-    let handle = simulation.get_adversary(TARGET).clone();
+    let handle = simulation.get_adversary(VICTIM).clone();
     let behavior = handle.start_custom(Box::new(DropInputs(
         |message| matches!(message, PeerMessage::Batch(batch) if batch.lane() == NodeId(1)),
     )));
-    let request = simulation.submit_direct_read(NodeId(1));
+    let request = simulation.submit_probe(NodeId(1));
     let mut latency = delay + from_ms(100);
     simulation.run_for(latency)?;
     handle.stop(behavior);

@@ -21,7 +21,7 @@ pub fn append_forged_blocks(simulation: &mut Simulation, config: &SimulationConf
     let mut proposal = store.recovered.last_proposal.clone().unwrap();
     let primary = simulation.get_identity(proposal.signer());
     let mut content = proposal.content().clone();
-    content.cut.0[0] = get_next_epoch_origin(LaneHeight(0)).unwrap();
+    content.cut.0[0] = get_next_epoch_origin(0).unwrap();
     let mut writes = GroupCommit::default();
     for _ in 0..2000 {
         content.parent = proposal.tip();
@@ -73,7 +73,7 @@ impl Behavior for ClaimGreatestHeight {
         };
         let mut progress = Progress::clone(progress);
         progress.block_height = Height::MAX;
-        progress.instances[0].accepted_height = ProposalHeight::MAX;
+        progress.instances[0].accepted_height = Height::MAX;
         Verdict::Replace(PeerMessage::Progress(Arc::new(progress)))
     }
 }
@@ -98,7 +98,7 @@ fn forged_log_beside_f_hostile_claims_stops_no_voter() -> TestResult {
 }
 
 /// Gives the node a block with f+1 replies, `distance` blocks above the true chain.
-fn send_forged_block(distance: u64) -> Result<Simulation, dimora_sim::Violation> {
+fn send_forged_block(distance: Height) -> Result<Simulation, dimora_sim::Violation> {
     let (mut simulation, _) = start_cluster(build_small_config(3, 4))?;
     simulation.mark_faulty(NODE);
     let last = simulation.history().blocks().last().unwrap();
@@ -108,7 +108,7 @@ fn send_forged_block(distance: u64) -> Result<Simulation, dimora_sim::Violation>
         .get_identity(last.proposal.signer())
         .sign(content);
     let header = BlockHeader {
-        height: proposal.block_height(),
+        height: proposal.height(),
         time: simulation.wall_time(),
         chain_hash: proposal.digest(),
         state_hash: Digest::default(),

@@ -1,9 +1,10 @@
-//! Each lane's share and rate limit: they slow hostile lanes, and spare a busy correct one.
+//! The limit on each lane's rate: it slows lanes that fill the disks, and spares a busy correct lane.
 
 use std::time::Duration;
 
 use dimora_sim::adversary::coalition::{Strategy, Tactic};
 use dimora_sim::{Fault, Load, Simulation, SimulationConfig};
+use dimora_types::NodeId;
 
 use crate::held_lanes::DropResends;
 use crate::support::*;
@@ -12,8 +13,8 @@ use crate::support::*;
 const SCALE: u32 = 50;
 const TRANSFERS_PER_REQUEST: u64 = 10;
 
-fn build_config(node_count: usize) -> SimulationConfig {
-    let mut config = SimulationConfig::new(1, node_count);
+fn build_config() -> SimulationConfig {
+    let mut config = SimulationConfig::new(1, 7);
     config.consensus.lane_budget_bytes /= SCALE as usize;
     config
 }
@@ -26,10 +27,8 @@ fn build_load(transfers_per_s: u32) -> Load {
 }
 
 fn start_coalition(simulation: &mut Simulation, tactic: Tactic) {
-    let committee = simulation.committee();
-    let members = committee.nodes().skip(committee.quorum()).collect();
     simulation.start_fault(Fault::Coalition {
-        members,
+        members: vec![NodeId(5), NodeId(6)],
         strategy: Strategy {
             tactics: vec![tactic],
             terms: Vec::new(),
@@ -41,13 +40,17 @@ fn start_coalition(simulation: &mut Simulation, tactic: Tactic) {
     }
 }
 
-fn check_full_lanes(config: SimulationConfig, duration: Duration) -> TestResult {
+/// The disks write 5 MB/s, of which the banks need about half. The executor has no queue.
+#[test]
+fn hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound() -> TestResult {
+    let mut config = build_config();
+    config.disk_time_per_byte = from_s(1) * SCALE / 5_000_000;
     let mut simulation = Simulation::new(config);
     simulation.start_load(build_load(40_000));
     simulation.run_for(from_s(2))?;
     start_coalition(&mut simulation, Tactic::FillLane);
     simulation.start_attack_checks(from_ms(4200));
-    simulation.run_for(duration)?;
+    simulation.run_for(from_s(20))?;
     let blocks = simulation.history().blocks();
     let transfer_count: u64 = blocks.map(|block| block.transfer_count() as u64).sum();
     let record = simulation.record();
@@ -56,46 +59,10 @@ fn check_full_lanes(config: SimulationConfig, duration: Duration) -> TestResult 
     Ok(())
 }
 
-/// The disks write 5 MB/s, of which the banks need about half. The executor has no queue.
-#[test]
-fn hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound() -> TestResult {
-    let mut config = build_config(7);
-    config.disk_time_per_byte = from_s(1) * SCALE / 5_000_000;
-    check_full_lanes(config, from_s(20))
-}
-
-/// The executor does 125,000 transfers/s, so four of the greatest shares would occupy it for over 3 s.
-#[test]
-fn four_hostile_lanes_that_fill_the_executor_delay_no_bank_beyond_the_bound() -> TestResult {
-    let mut config = build_config(13);
-    config.execution_time_per_transfer = Duration::from_micros(8) * SCALE;
-    check_full_lanes(config, from_s(10))
-}
-
-/// One bank offers 160,000 transfers/s to an executor that does 125,000.
-#[test]
-fn bulk_load_of_one_bank_keeps_the_executor_busy() -> TestResult {
-    let mut config = build_config(7);
-    config.execution_time_per_transfer = Duration::from_micros(8) * SCALE;
-    let mut simulation = Simulation::new(config);
-    simulation.start_load(Load {
-        payers: Some(1..=1),
-        ..build_load(160_000)
-    });
-    simulation.run_for(from_s(10))?;
-    let request_count = simulation.record().completions.len() as u64;
-    let transfers_per_s = request_count * TRANSFERS_PER_REQUEST * u64::from(SCALE) / 10;
-    assert!(
-        transfers_per_s > 100_000,
-        "transfers_per_s={transfers_per_s}"
-    );
-    Ok(())
-}
-
 /// One bank sends 100,000 transfers/s, six times the least limit, to an executor that does 125,000.
 #[test]
 fn withheld_acks_do_not_throttle_a_correct_lane_that_has_most_of_the_capacity() -> TestResult {
-    let mut config = build_config(7);
+    let mut config = build_config();
     config.execution_time_per_transfer = Duration::from_micros(8) * SCALE;
     let mut simulation = Simulation::new(config);
     simulation.start_load(Load {

@@ -7,9 +7,8 @@ use dimora_consensus::{CutContext, Input, Recipient};
 use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{Load, Simulation, SimulationConfig, Violation};
 use dimora_types::{
-    Ack, Batch, CutCertificate, Fetch, LaneHeight, LaneProof, LaneTip, Need, NodeId, PeerMessage,
-    Proposal, ProposalHeight, ProposalTip, SignedBatch, SignedVoteVector, Tip,
-    get_next_epoch_origin,
+    Ack, Batch, CutCertificate, Fetch, Height, LaneProof, NodeId, PeerMessage, Proposal,
+    SignedBatch, SignedStatement, Tip, get_next_epoch_origin,
 };
 
 use crate::support::*;
@@ -20,11 +19,11 @@ const WITNESS: NodeId = NodeId(3);
 const TIP_COUNT: usize = 100;
 const START: Duration = from_s(1);
 
-fn get_origin() -> LaneTip {
-    get_next_epoch_origin(LaneHeight(0)).expect("a second epoch exists")
+fn get_origin() -> Tip {
+    get_next_epoch_origin(0).expect("a second epoch exists")
 }
 
-fn build_ack(tip: LaneTip) -> Ack {
+fn build_ack(tip: Tip) -> Ack {
     Ack {
         stored: tip,
         verified_height: tip.height,
@@ -38,34 +37,31 @@ struct HideTips {
     is_answering: bool,
     batches: Vec<Arc<SignedBatch>>,
     /// The holders' acks of the last batch.
-    vote_vectors: Vec<Arc<SignedVoteVector>>,
+    statements: Vec<Arc<SignedStatement>>,
     is_origin_certified: bool,
     /// The last of the core's proposals that was replaced, and the tip of the chain that was sent.
-    substitute: Option<(ProposalHeight, ProposalTip)>,
+    substitute: Option<(Height, Tip)>,
 }
 
 impl HideTips {
     fn has_acks(&self) -> bool {
-        self.vote_vectors.len() == HOLDERS.len()
+        self.statements.len() == HOLDERS.len()
     }
 
-    fn send_certificate(&self, peer: NodeId, height: LaneHeight, context: &mut Context) {
+    fn send_certificate(&self, peer: NodeId, height: Height, context: &mut Context) {
         let Some(batch) = self.batches.iter().find(|batch| batch.height() == height) else {
             return;
         };
-        let mut vote_vectors = self.vote_vectors.clone();
-        vote_vectors.push(context.identity.sign(vote_vectors[0].content().clone()));
-        let descendants = self.batches[height.0 as usize..].iter();
+        let mut statements = self.statements.clone();
+        statements.push(context.identity.sign(statements[0].content().clone()));
+        let descendants = self.batches[height as usize..].iter();
         let lanes = vec![LaneProof {
             lane: PRIMARY,
             tip: batch.tip(),
-            vote_vector_indices: vec![0, 1, 2],
+            statement_indices: vec![0, 1, 2],
             links: descendants.map(|batch| batch.link()).collect(),
         }];
-        let certificate = Arc::new(CutCertificate {
-            vote_vectors,
-            lanes,
-        });
+        let certificate = Arc::new(CutCertificate { statements, lanes });
         context.send_message(
             Recipient::Node(peer),
             PeerMessage::CutCertificate(certificate),
@@ -113,22 +109,19 @@ impl Behavior for HideTips {
             return Some(input);
         };
         match message {
-            PeerMessage::VoteVector(vote_vector) => {
-                let tip = vote_vector.acks[PRIMARY.index()].stored;
+            PeerMessage::Statement(statement) => {
+                let tip = statement.acks[PRIMARY.index()].stored;
                 if self.batches.last().is_some_and(|batch| batch.tip() == tip)
-                    && self.vote_vectors.iter().all(|it| it.signer() != *from)
+                    && self.statements.iter().all(|it| it.signer() != *from)
                 {
-                    self.vote_vectors.push(vote_vector.clone());
+                    self.statements.push(statement.clone());
                 }
             }
             PeerMessage::Progress(progress) if *from == WITNESS => {
                 self.is_origin_certified |=
                     progress.certified_heights[PRIMARY.index()] == get_origin().height;
             }
-            PeerMessage::Fetch(Fetch {
-                need: Need::Tips(tips),
-                ..
-            }) if self.is_answering => {
+            PeerMessage::Fetch(Fetch::Tips(tips)) if self.is_answering => {
                 self.send_certificate(*from, tips[0].1, context);
                 return None;
             }
@@ -140,8 +133,8 @@ impl Behavior for HideTips {
         Some(input)
     }
 
-    fn limit_heights(&mut self, _: &CutContext<'_>, heights: &mut [LaneHeight]) {
-        heights[PRIMARY.index()] = LaneHeight(0);
+    fn limit_heights(&mut self, _: &CutContext<'_>, heights: &mut [Height]) {
+        heights[PRIMARY.index()] = 0;
     }
 
     fn filter_send(
@@ -151,7 +144,7 @@ impl Behavior for HideTips {
         context: &mut Context,
     ) -> Verdict {
         match message {
-            PeerMessage::VoteVector(vote_vector) => {
+            PeerMessage::Statement(statement) => {
                 let is_ending =
                     self.has_acks() || (peer == WITNESS && context.now.uptime > START / 2);
                 let tip = if is_ending {
@@ -159,9 +152,9 @@ impl Behavior for HideTips {
                 } else {
                     Tip::GENESIS
                 };
-                let mut content = vote_vector.content().clone();
+                let mut content = statement.content().clone();
                 content.acks[PRIMARY.index()] = build_ack(tip);
-                Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
+                Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
             }
             PeerMessage::Proposal(proposal)
                 if proposal.instance.is_master() && self.is_origin_certified =>
@@ -188,10 +181,10 @@ fn measure_wait(is_answering: bool) -> Result<Duration, Violation> {
     simulation.run_for(from_ms(500))?;
     simulation.start_load(Load::new(50.0));
     simulation.run_for(START)?;
-    let (request, sent_at) = (simulation.submit_direct_read(WITNESS), simulation.now());
+    let (request, sent_at) = (simulation.submit_probe(WITNESS), simulation.now());
     assert!(simulation.run_until(from_s(10), |s| !s.is_pending(&request))?);
     let mut blocks = simulation.history().blocks();
-    assert!(blocks.any(|block| block.proposal.cut.0[PRIMARY.index()].height == LaneHeight(1)));
+    assert!(blocks.any(|block| block.proposal.cut.0[PRIMARY.index()].height == 1));
     Ok(simulation.now() - sent_at)
 }
 

@@ -2,7 +2,7 @@
 
 use dimora_sim::adversary::BehaviorSpec;
 use dimora_sim::{CrashKind, Fault, Simulation, Violation};
-use dimora_types::{Height, NodeId, Proof, View};
+use dimora_types::{NodeId, Proof, View};
 
 use crate::support::*;
 
@@ -135,7 +135,7 @@ fn lagging_node_catches_up_under_load_while_peers_serve_false_blocks() -> TestRe
     let height = simulation.history().height();
     simulation.start_node(lagging);
     simulation.run_for(from_s(2))?;
-    assert!(get_block_height(&simulation, lagging) < Height(height.0 / 2));
+    assert!(get_block_height(&simulation, lagging) < height / 2);
     simulation.stop_fault(partition);
     let is_current = |s: &Simulation| get_block_height(s, lagging) + 10 > s.history().height();
     assert!(

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use dimora_consensus::{Config, Core, Effect, Input, JournalRecord, Now, Replica, ReplicaOptions};
 use dimora_types::{
-    Committee, Digest, NodeId, PeerMessage, RecoveredState, RecoveryResponse, SecretKey, Signed,
-    SignedVoteVector, Timestamp, View, VoteVector, encode,
+    Committee, Digest, NodeId, PeerMessage, ProbeResponse, RecoveredState, SecretKey, Signed,
+    SignedStatement, Statement, Timestamp, View, encode,
 };
 
 const PEER: NodeId = NodeId(1);
@@ -20,14 +20,14 @@ fn build_committee(peer_key_seed: u8) -> Arc<Committee> {
     Arc::new(Committee::new(Digest::default(), &nodes).unwrap())
 }
 
-fn sign_vote_vector(key_seed: u8, sequence: u64) -> Arc<SignedVoteVector> {
-    let vote_vector = VoteVector {
+fn sign_statement(key_seed: u8, sequence: u64) -> Arc<SignedStatement> {
+    let statement = Statement {
         sequence,
         acks: vec![Default::default(); 4],
         votes: vec![Default::default(); 2],
     };
     let key = derive_key(key_seed);
-    Arc::new(Signed::sign(vote_vector, PEER, &key, &Digest::default()))
+    Arc::new(Signed::sign(statement, PEER, &key, &Digest::default()))
 }
 
 struct Driver {
@@ -53,8 +53,8 @@ impl Driver {
         Self { replica, now }
     }
 
-    /// Delivers `message` from `PEER`, and returns the recovery response that follows, if any.
-    fn deliver_message(&mut self, message: PeerMessage) -> Option<Arc<RecoveryResponse>> {
+    /// Delivers `message` from `PEER`, and returns the probe response that follows, if any.
+    fn deliver_message(&mut self, message: PeerMessage) -> Option<Arc<ProbeResponse>> {
         let from = PEER;
         self.replica
             .handle_input(Input::Message { from, message }, self.now);
@@ -64,14 +64,9 @@ impl Driver {
             let Effect::Persist { then_send, .. } = effect else {
                 continue;
             };
-            self.replica.handle_input(
-                Input::Durable {
-                    input_delay: Duration::ZERO,
-                },
-                self.now,
-            );
+            self.replica.handle_input(Input::Durable, self.now);
             for envelope in then_send {
-                if let PeerMessage::RecoveryResponse(sent) = envelope.message {
+                if let PeerMessage::ProbeResponse(sent) = envelope.message {
                     response = Some(sent);
                 }
             }
@@ -79,45 +74,45 @@ impl Driver {
         response
     }
 
-    /// Delivers `vote_vector`, and returns whether the core then holds it as the peer's newest.
-    fn offer_vote_vector(&mut self, vote_vector: Arc<SignedVoteVector>) -> bool {
-        self.deliver_message(PeerMessage::VoteVector(vote_vector.clone()));
-        let response = self.deliver_message(PeerMessage::RecoveryRequest { nonce: 1 });
-        response.unwrap().newest_vote_vector == Some(vote_vector)
+    /// Delivers `statement`, and returns whether the core then holds it as the peer's newest.
+    fn offer_statement(&mut self, statement: Arc<SignedStatement>) -> bool {
+        self.deliver_message(PeerMessage::Statement(statement.clone()));
+        let response = self.deliver_message(PeerMessage::Probe { nonce: 1 });
+        response.unwrap().newest_statement == Some(statement)
     }
 }
 
 #[test]
-fn vote_vector_under_a_new_key_supersedes_any_sequence_number_of_a_stolen_key() {
+fn statement_under_a_new_key_supersedes_any_sequence_number_of_a_stolen_key() {
     let mut driver = Driver::new(RecoveredState::default());
-    assert!(driver.offer_vote_vector(sign_vote_vector(1, u64::MAX)));
+    assert!(driver.offer_statement(sign_statement(1, u64::MAX)));
     let input = Input::KeysChanged(build_committee(9));
     driver.replica.handle_input(input, driver.now);
-    assert!(driver.offer_vote_vector(sign_vote_vector(9, 5)));
-    assert!(!driver.offer_vote_vector(sign_vote_vector(9, 4)));
+    assert!(driver.offer_statement(sign_statement(9, 5)));
+    assert!(!driver.offer_statement(sign_statement(9, 4)));
 }
 
-/// The orphan vote vector may have been sent, so the older one could give a recovering peer too low a floor.
+/// The orphan statement may have been sent, so the older one could give a recovering peer too low a floor.
 /// The orphan without a new vote is the control.
 #[test]
-fn recovery_response_shows_no_vote_vector_whose_votes_are_outdated() {
+fn probe_response_shows_no_statement_whose_votes_are_outdated() {
     for voted_view in [View(0), View(1)] {
-        let encode_own = |vote_vector| {
-            let own = Signed::sign(vote_vector, NodeId(0), &derive_key(0), &Digest::default());
-            vec![encode(&JournalRecord::VoteVector(Arc::new(own)))]
+        let encode_own = |statement| {
+            let own = Signed::sign(statement, NodeId(0), &derive_key(0), &Digest::default());
+            vec![encode(&JournalRecord::Statement(Arc::new(own)))]
         };
-        let [whole, mut orphan] = [1, 2].map(|it| sign_vote_vector(0, it).content().clone());
+        let [whole, mut orphan] = [1, 2].map(|it| sign_statement(0, it).content().clone());
         orphan.votes[0].voted_view = voted_view.into();
         let mut driver = Driver::new(RecoveredState {
             journal_records: encode_own(whole),
             orphan_records: encode_own(orphan),
             ..RecoveredState::default()
         });
-        // The first response waits for the start's compaction.
-        let recovery_request = PeerMessage::RecoveryRequest { nonce: 1 };
-        let response = (0..2).find_map(|_| driver.deliver_message(recovery_request.clone()));
+        // The first response waits for the start's checkpoint.
+        let probe = PeerMessage::Probe { nonce: 1 };
+        let response = (0..2).find_map(|_| driver.deliver_message(probe.clone()));
         assert_eq!(
-            response.unwrap().own_vote_vector.is_some(),
+            response.unwrap().own_statement.is_some(),
             voted_view == View(0)
         );
     }

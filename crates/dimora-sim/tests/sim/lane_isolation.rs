@@ -7,19 +7,19 @@ use dimora_consensus::Effect;
 use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{Load, Simulation, SimulationConfig};
 use dimora_types::{
-    Ack, Height, LaneHeight, NodeId, PeerMessage, Progress, SignedRequest, get_epoch_origin,
+    Ack, Height, NodeId, PeerMessage, Progress, SignedRequest, get_epoch_origin,
     get_next_epoch_origin,
 };
 
 use crate::lane_epochs::count_epoch_changes;
 use crate::support::*;
 
-/// Keeps its lane busy, withholds the batches from `targets`, and ends each epoch early.
+/// Keeps its lane busy, withholds the batches from `victims`, and ends each epoch early.
 struct WithholdAcrossEpochs {
-    targets: Vec<NodeId>,
+    victims: Vec<NodeId>,
     replayed_request: Option<Arc<SignedRequest>>,
     /// The height of its lane in the last executed block.
-    executed_height: LaneHeight,
+    executed_height: Height,
 }
 
 impl Behavior for WithholdAcrossEpochs {
@@ -49,23 +49,23 @@ impl Behavior for WithholdAcrossEpochs {
     ) -> Verdict {
         let batch_count = self.executed_height - get_epoch_origin(self.executed_height).height;
         match message {
-            PeerMessage::Batch(_) if self.targets.contains(&peer) => Verdict::Drop,
+            PeerMessage::Batch(_) if self.victims.contains(&peer) => Verdict::Drop,
             PeerMessage::Reply(_) => Verdict::Drop,
-            // Otherwise the targets would see f+1 peers far ahead, and fetch ranges of blocks.
+            // Otherwise the victims would see f+1 peers far ahead, and fetch ranges of blocks.
             PeerMessage::Progress(progress) => {
                 Verdict::Replace(PeerMessage::Progress(Arc::new(Progress {
-                    block_height: Height(0),
+                    block_height: 0,
                     ..Progress::clone(progress)
                 })))
             }
-            PeerMessage::VoteVector(vote_vector) if batch_count >= 10 => {
-                let mut content = vote_vector.content().clone();
+            PeerMessage::Statement(statement) if batch_count >= 10 => {
+                let mut content = statement.content().clone();
                 let stored = get_next_epoch_origin(self.executed_height).expect("epochs remain");
                 content.acks[context.identity.node.index()] = Ack {
                     stored,
                     verified_height: stored.height,
                 };
-                Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
+                Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
             }
             _ => Verdict::Pass,
         }
@@ -79,20 +79,20 @@ fn batches_withheld_in_many_epochs_delay_no_bank_for_long() -> TestResult {
     let master = simulation.get_master_primary();
     let mut nodes: Vec<_> = simulation.committee().nodes().collect();
     nodes.retain(|node| *node != master);
-    let (owners, targets) = nodes.split_at(2);
-    for (owner, targets) in owners.iter().zip(targets.chunks(2)) {
+    let (owners, victims) = nodes.split_at(2);
+    for (owner, victims) in owners.iter().zip(victims.chunks(2)) {
         simulation.mark_faulty(*owner);
         let behavior = WithholdAcrossEpochs {
-            targets: targets.to_vec(),
+            victims: victims.to_vec(),
             replayed_request: None,
-            executed_height: LaneHeight(0),
+            executed_height: 0,
         };
         add_behavior(&simulation, *owner, behavior);
     }
     let mut longest_wait = from_ms(0);
     simulation.start_load(Load::new(20.0));
-    for target in targets.iter().cycle().take(24) {
-        let (start, request) = (simulation.now(), simulation.submit_direct_read(*target));
+    for victim in victims.iter().cycle().take(24) {
+        let (start, request) = (simulation.now(), simulation.submit_probe(*victim));
         simulation.run_until(from_s(5), |s| !s.is_pending(&request))?;
         longest_wait = longest_wait.max(simulation.now() - start);
     }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::{Input, Recipient};
-use dimora_sim::adversary::{Behavior, Context, Verdict, build_largest_fetch};
+use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{Load, Simulation, SimulationConfig, Violation};
 use dimora_types::{
-    InstanceId, InstanceProgress, Need, NodeId, PeerMessage, Progress, Proposal, ProposalHeight,
-    SignedProposal, View, Votes,
+    Fetch, InstanceId, InstanceProgress, NodeId, PeerMessage, Progress, Proposal, SignedProposal,
+    View, Votes,
 };
 
 use crate::support::*;
@@ -42,7 +42,7 @@ impl Behavior for ProposeLate {
             &input,
             Input::Message {
                 from: NodeId(12),
-                message: PeerMessage::VoteVector(_)
+                message: PeerMessage::Statement(_)
             }
         );
         (!is_ignored || context.now.uptime < STALL_END).then_some(input)
@@ -74,10 +74,10 @@ impl Behavior for ProposeLate {
             {
                 Verdict::Drop
             }
-            PeerMessage::VoteVector(vote_vector) if is_stalling => {
-                let mut content = vote_vector.content().clone();
+            PeerMessage::Statement(statement) if is_stalling => {
+                let mut content = statement.content().clone();
                 content.votes[InstanceId::MASTER.index()] = Votes::default();
-                Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
+                Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
             }
             PeerMessage::Progress(progress) => {
                 let mut progress = Progress::clone(progress);
@@ -85,10 +85,8 @@ impl Behavior for ProposeLate {
                 let master = &mut progress.instances[InstanceId::MASTER.index()];
                 *master = InstanceProgress::default();
                 if context.now.uptime >= STALL_END {
-                    (master.view, master.proposed_height) =
-                        (View(1).into(), Some(ProposalHeight(1000)));
-                    (master.prepared_height, master.committed_height) =
-                        (ProposalHeight(1000), ProposalHeight(1000));
+                    (master.view, master.proposed_height) = (View(1).into(), Some(1000));
+                    (master.prepared_height, master.committed_height) = (1000, 1000);
                 }
                 Verdict::Replace(PeerMessage::Progress(Arc::new(progress)))
             }
@@ -120,13 +118,13 @@ impl Behavior for ProposeLate {
         if uptime >= STALL_END && context.identity.node == NodeId(1) {
             let progress = InstanceProgress {
                 view: View(1).into(),
-                proposed_height: Some(ProposalHeight(0)),
+                proposed_height: Some(0),
                 ..InstanceProgress::default()
             };
             let instance = InstanceId::MASTER;
             context.inject_input(Input::Message {
                 from: STARVED_NODE,
-                message: build_largest_fetch(Need::Instance { instance, progress }),
+                message: PeerMessage::Fetch(Fetch::Instance { instance, progress }),
             });
         }
         if let Some(proposal) = self.unsent.pop_front_if(|_| uptime >= self.trickle_at) {
@@ -149,9 +147,9 @@ fn measure_wait(is_answering: bool) -> Result<Duration, Violation> {
         add_behavior(&simulation, node, behavior);
     }
     simulation.run_for(from_ms(500))?;
-    simulation.submit_direct_read(NodeId(7));
+    simulation.submit_probe(NodeId(7));
     simulation.run_for(STALL_START - simulation.now())?;
-    let (request, sent_at) = (simulation.submit_direct_read(NodeId(7)), simulation.now());
+    let (request, sent_at) = (simulation.submit_probe(NodeId(7)), simulation.now());
     simulation.start_load(Load::new(10.0));
     assert!(simulation.run_until(from_s(10), |s| !s.is_pending(&request))?);
     assert_eq!(simulation.get_view(), View(1));

@@ -68,16 +68,12 @@ fn request_that_waits_through_a_pause_of_two_nodes_gets_the_time_after_it() -> T
         })
     });
     simulation.run_for(from_ms(300))?;
-    let direct_read = simulation.submit_direct_read(NodeId(0));
+    let probe = simulation.submit_probe(NodeId(0));
     simulation.run_for(from_s(30))?;
     pauses.into_iter().for_each(|id| simulation.stop_fault(id));
-    assert!(simulation.run_until(from_s(5), |simulation| !simulation.is_pending(&direct_read))?);
+    assert!(simulation.run_until(from_s(5), |simulation| !simulation.is_pending(&probe))?);
     let mut blocks = simulation.history().blocks();
-    let block = blocks.find(|block| {
-        block
-            .requests()
-            .any(|request| request.digest() == direct_read)
-    });
+    let block = blocks.find(|block| block.requests().any(|request| request.digest() == probe));
     let time = block.unwrap().proposal.time.unwrap();
     assert!(simulation.wall_time().duration_since(time) < from_s(1));
     Ok(())

@@ -6,7 +6,7 @@ use dimora_consensus::{Effect, Input};
 use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{CrashKind, DiskDamage, Simulation};
 use dimora_storage::Disk;
-use dimora_types::{Batch, LaneTip, NodeId, PeerMessage, Tip};
+use dimora_types::{Batch, NodeId, PeerMessage, Tip};
 
 use crate::support::*;
 
@@ -15,8 +15,11 @@ fn damage_newest_segment(simulation: &Simulation, node: NodeId, percent: u64) {
     let disk = simulation.get_disk(node);
     let names = disk.list_files().unwrap().into_iter();
     let name = names.filter(|name| name.ends_with(".log")).max().unwrap();
-    let size = disk.open_file(&name).unwrap().get_size().unwrap();
-    flip_file_bit(simulation, node, &name, (size - 1) * percent / 100);
+    let file = disk.open_file(&name).unwrap();
+    let (offset, mut byte) = ((file.get_size().unwrap() - 1) * percent / 100, [0]);
+    file.read_at(offset, &mut byte).unwrap();
+    file.write_at(offset, &[byte[0] ^ 1]).unwrap();
+    file.sync().unwrap();
 }
 
 #[test]
@@ -46,7 +49,7 @@ fn flipped_bits_in_the_last_commits_of_crashed_nodes_heal() -> TestResult {
     for seed in 0..24 {
         let mut config = build_small_config(seed, 4);
         config.store.segment_bytes = 1 << 20;
-        config.consensus.journal_compaction_bytes = usize::MAX;
+        config.consensus.checkpoint_bytes = usize::MAX;
         let (mut simulation, _) = start_cluster(config)?;
         simulation.run_for(from_ms(1000 + 7 * seed))?;
         let nodes = [seed, seed + 1].map(|index| NodeId((index % 4) as u8));
@@ -72,19 +75,19 @@ const OWNER: NodeId = NodeId(3);
 
 #[derive(Default)]
 struct LaneRecord {
-    sent_acks: Vec<LaneTip>,
-    written_batches: Vec<LaneTip>,
+    sent_acks: Vec<Tip>,
+    written_batches: Vec<Tip>,
 }
 
-/// Records the node's acks and writes in the lane of `OWNER`, and keeps its vote vectors from its peers.
+/// Records the node's acks and writes in the lane of `OWNER`, and keeps its statements from its peers.
 struct RecordLane(Arc<Mutex<LaneRecord>>);
 
 impl Behavior for RecordLane {
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
-        let PeerMessage::VoteVector(vote_vector) = message else {
+        let PeerMessage::Statement(statement) = message else {
             return Verdict::Pass;
         };
-        let ack = vote_vector.acks[OWNER.index()].stored;
+        let ack = statement.acks[OWNER.index()].stored;
         self.0.lock().unwrap().sent_acks.push(ack);
         Verdict::Drop
     }
@@ -104,7 +107,7 @@ impl Behavior for RecordLane {
 #[test]
 fn ack_of_a_lost_last_commit_binds_the_node_and_waits_for_the_batch() -> TestResult {
     let (node, mut config) = (NodeId(2), build_small_config(1, 4));
-    config.consensus.journal_compaction_bytes = usize::MAX;
+    config.consensus.checkpoint_bytes = usize::MAX;
     let mut simulation = Simulation::new(config);
     simulation.crash_node(OWNER, CrashKind::Kill);
     simulation.mark_faulty(OWNER);
@@ -112,7 +115,7 @@ fn ack_of_a_lost_last_commit_binds_the_node_and_waits_for_the_batch() -> TestRes
     let record = Arc::new(Mutex::new(LaneRecord::default()));
     add_behavior(&simulation, node, RecordLane(record.clone()));
     simulation.run_for(from_s(2))?;
-    let [batch, conflicting] = [0, 1].map(|offset_ms| {
+    let [batch, rival] = [0, 1].map(|offset_ms| {
         let time = simulation.wall_time().saturating_add(from_ms(offset_ms));
         let batch = Batch::new(OWNER, Tip::GENESIS, time, Vec::new());
         simulation.get_identity(OWNER).sign(batch)
@@ -131,10 +134,10 @@ fn ack_of_a_lost_last_commit_binds_the_node_and_waits_for_the_batch() -> TestRes
     for _ in 0..2 {
         simulation.restart_node(node, CrashKind::PowerLoss, from_ms(10));
         simulation.run_for(from_s(2))?;
-        offer_batch(&mut simulation, &conflicting);
+        offer_batch(&mut simulation, &rival);
         simulation.run_for(from_s(1))?;
     }
-    assert!(has_acked(Tip::GENESIS) && !has_acked(batch.tip()) && !has_acked(conflicting.tip()));
+    assert!(has_acked(Tip::GENESIS) && !has_acked(batch.tip()) && !has_acked(rival.tip()));
 
     simulation.restart_node(node, CrashKind::PowerLoss, from_ms(10));
     simulation.run_for(from_s(2))?;

@@ -3,14 +3,14 @@
 use dimora_consensus::CutContext;
 use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{CrashKind, Simulation, Violation};
-use dimora_types::{Batch, InstanceId, LaneHeight, NodeId, PeerMessage, Rule};
+use dimora_types::{Batch, InstanceId, NodeId, PeerMessage, Rule};
 
 use crate::lane_epochs::EndFirstEpoch;
 use crate::support::*;
 
-/// Sends `target` another batch than the others, and nothing that could correct it.
+/// Sends `victim` another batch than the others, and nothing that could correct it.
 struct ForkLane {
-    target: NodeId,
+    victim: NodeId,
 }
 
 impl Behavior for ForkLane {
@@ -21,7 +21,7 @@ impl Behavior for ForkLane {
         context: &mut Context,
     ) -> Verdict {
         match message {
-            PeerMessage::Batch(batch) if peer == self.target => {
+            PeerMessage::Batch(batch) if peer == self.victim => {
                 let fork = Batch::new(batch.lane(), batch.parent(), batch.timestamp(), Vec::new());
                 Verdict::Replace(PeerMessage::Batch(context.identity.sign(fork)))
             }
@@ -35,29 +35,29 @@ struct ForkedCluster {
     master: NodeId,
     backup: NodeId,
     owner: NodeId,
-    target: NodeId,
+    victim: NodeId,
 }
 
 impl ForkedCluster {
     fn start(seed: u64) -> Result<Self, Violation> {
-        // A compaction would save the owner's ack.
+        // A checkpoint would save the owner's ack.
         let mut config = build_small_config(seed, 4);
-        config.consensus.journal_compaction_bytes = usize::MAX;
+        config.consensus.checkpoint_bytes = usize::MAX;
         let mut simulation = Simulation::new(config);
         simulation.check_progress(from_s(5))?;
         let [master, backup] = [0, 1].map(|index| simulation.get_primary(InstanceId(index)));
         let mut others =
             (simulation.committee().nodes()).filter(|node| ![master, backup].contains(node));
-        let (owner, target) = others.next().zip(others.next()).expect("4 nodes run");
+        let (owner, victim) = others.next().zip(others.next()).expect("4 nodes run");
         simulation.mark_faulty(owner);
-        let behavior = Box::new(ForkLane { target });
+        let behavior = Box::new(ForkLane { victim });
         simulation.get_adversary(owner).start_custom(behavior);
         Ok(Self {
             simulation,
             master,
             backup,
             owner,
-            target,
+            victim,
         })
     }
 
@@ -73,11 +73,11 @@ impl ForkedCluster {
             )
         };
         let filters: Vec<_> = nodes.iter().map(start_filter).collect();
-        let request = simulation.submit_direct_read(self.owner);
+        let request = simulation.submit_probe(self.owner);
         simulation.run_for(from_ms(450))?;
         assert!(simulation.is_pending(&request));
         simulation.crash_node(self.owner, CrashKind::PowerLoss);
-        for node in [self.master, self.backup, self.target] {
+        for node in [self.master, self.backup, self.victim] {
             simulation.restart_node(node, CrashKind::PowerLoss, from_ms(500));
         }
         filters.iter().for_each(|(id, handle)| handle.stop(*id));
@@ -87,7 +87,7 @@ impl ForkedCluster {
     fn check_replacements(&mut self, expected_rules: &[Option<Rule>]) -> TestResult {
         let simulation = &mut self.simulation;
         simulation.run_for(from_s(2))?;
-        let request = simulation.submit_direct_read(self.master);
+        let request = simulation.submit_probe(self.master);
         let is_answered = simulation.run_until(from_s(1), |s| !s.is_pending(&request))?;
         simulation.run_for(from_s(15))?;
         let replacements = &simulation.record().replacements;
@@ -122,7 +122,7 @@ fn primary_resigns_although_the_lane_of_its_unproven_proposal_starts_a_new_epoch
     let (simulation, owner) = (&mut cluster.simulation, cluster.owner);
     add_behavior(simulation, owner, EndFirstEpoch);
     // Without its peers' acks the owner cannot form the certificate again.
-    let is_ack = |message: &PeerMessage| matches!(message, PeerMessage::VoteVector(_));
+    let is_ack = |message: &PeerMessage| matches!(message, PeerMessage::Statement(_));
     add_behavior(simulation, owner, DropInputs(is_ack));
     simulation.run_for(from_ms(500))?;
     simulation.start_node(owner);
@@ -133,7 +133,7 @@ fn primary_resigns_although_the_lane_of_its_unproven_proposal_starts_a_new_epoch
 struct ProposeNothing;
 
 impl Behavior for ProposeNothing {
-    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [LaneHeight]) {
+    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [u64]) {
         heights.copy_from_slice(&context.parent.heights());
     }
 }
@@ -144,7 +144,7 @@ fn master_stays_although_a_backup_has_committed_a_batch_that_has_lost_its_certif
     let mut cluster = ForkedCluster::start(2)?;
     let handle = cluster.simulation.get_adversary(cluster.master).clone();
     let behavior = handle.start_custom(Box::new(ProposeNothing));
-    cluster.cut_power(&[cluster.target], |message| {
+    cluster.cut_power(&[cluster.victim], |message| {
         matches!(message, PeerMessage::CutCertificate(_))
     })?;
     handle.stop(behavior);

@@ -4,8 +4,8 @@ use dimora_sim::{
     CrashKind, Fault, Random, Simulation, Violation, repair_nodes_in_turn, revoke_key_during_outage,
 };
 use dimora_types::{
-    Amount, BankId, Currency, DEFAULT_ID_WINDOW, Height, NodeId, Operation, Outcome, Transfer,
-    TransferId, convert_to_ms,
+    Amount, BankId, Currency, DEFAULT_ID_WINDOW, NodeId, Operation, Outcome, Transfer, TransferId,
+    convert_to_ms,
 };
 
 use crate::support::*;
@@ -26,7 +26,7 @@ fn revoke_keys(has_old_cluster_file: bool) -> Result<u64, Violation> {
                 .cluster()
                 .committee()
                 .last_revoked_height()
-                > Height(0)
+                > 0
         );
         simulation.audit_stores()?;
         forged_block_count += simulation.record().forged_block_count;
@@ -46,9 +46,9 @@ fn node_that_missed_a_revocation_signs_no_block_from_the_revoked_key() -> TestRe
     Ok(())
 }
 
-/// Its journal holds a vote vector under the revoked key, which it must not send again.
+/// Its journal holds a statement under the revoked key, which it must not send again.
 #[test]
-fn node_whose_key_was_revoked_while_it_was_down_repeats_no_old_vote_vector() -> TestResult {
+fn node_whose_key_was_revoked_while_it_was_down_repeats_no_old_statement() -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(4, 4))?;
     let node = NodeId(3);
     simulation.crash_node(node, CrashKind::Kill);

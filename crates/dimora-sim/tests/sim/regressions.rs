@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use dimora_consensus::{Event, Input};
-use dimora_sim::adversary::{Behavior, Context, Verdict};
-use dimora_sim::{CrashKind, DiskDamage, Fault, LinkConditions, Simulation, Violation};
-use dimora_types::{Height, NodeId, PeerMessage, Role, View};
+use dimora_sim::adversary::{Behavior, Context};
+use dimora_sim::{CrashKind, DiskDamage, Fault, Simulation, Violation};
+use dimora_types::{NodeId, PeerMessage, Role, View};
 
 use crate::support::*;
 
@@ -33,11 +33,11 @@ fn recovered_node_acks_a_lane_whose_owner_returns_late() -> TestResult {
     check_bare_quorum(&mut simulation, NODE, from_s(5))
 }
 
-/// The peers save the newest vote vectors only at a compaction, and here they reach none.
+/// The peers save the newest statements only at a checkpoint, and here they reach none.
 #[test]
 fn empty_disk_is_noticed_after_a_power_loss_on_all_nodes() -> TestResult {
     let mut config = build_small_config(2, 4);
-    config.consensus.journal_compaction_bytes = usize::MAX;
+    config.consensus.checkpoint_bytes = usize::MAX;
     let (mut simulation, _) = start_cluster(config)?;
     simulation.crash_node(NodeId(3), CrashKind::Kill);
     simulation.run_for(from_s(1))?;
@@ -90,7 +90,7 @@ fn build_gap_without_certificates() -> Result<Simulation, Violation> {
         .zip(behaviors)
         .for_each(|(handle, behavior)| handle.stop(behavior));
     // Far more blocks follow than a node keeps proposals of.
-    assert!(simulation.run_until(from_s(200), |s| s.history().height() > Height(3000))?);
+    assert!(simulation.run_until(from_s(200), |s| s.history().height() > 3000)?);
     Ok(simulation)
 }
 
@@ -152,7 +152,7 @@ fn lane_resumes_although_its_lost_batch_reaches_all_peers_late() -> TestResult {
             .get_adversary(peer)
             .start_custom(Box::new(behavior));
     }
-    simulation.submit_direct_read(NODE);
+    simulation.submit_probe(NODE);
     simulation.run_for(from_ms(200))?;
     wipe_node(&mut simulation);
     simulation.run_for(from_s(10))?;
@@ -198,73 +198,4 @@ fn resignation_is_repeated_after_a_restart() -> TestResult {
     simulation.run_for(from_s(2))?;
     assert_eq!(simulation.get_view(), View(1));
     Ok(())
-}
-
-/// Signs each vote vector with the greatest sequence number.
-struct ExhaustSequence;
-
-impl Behavior for ExhaustSequence {
-    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
-        let PeerMessage::VoteVector(vote_vector) = message else {
-            return Verdict::Pass;
-        };
-        let mut content = vote_vector.content().clone();
-        content.sequence = u64::MAX;
-        Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
-    }
-}
-
-/// Returns a cluster in which `NODE` has signed the greatest sequence number, and has then rejoined
-/// with correct code and an empty disk.
-fn reinstall_with_exhausted_sequence() -> Result<Simulation, Violation> {
-    let (mut simulation, _) = start_cluster(build_small_config(1, 4))?;
-    simulation.mark_faulty(NODE);
-    let handle = simulation.get_adversary(NODE).clone();
-    let behavior = handle.start_custom(Box::new(ExhaustSequence));
-    simulation.run_for(from_ms(500))?;
-    handle.stop(behavior);
-    wipe_node(&mut simulation);
-    simulation.await_role(NODE, Role::Voting, from_s(30))?;
-    Ok(simulation)
-}
-
-#[test]
-fn votes_count_after_a_node_has_signed_the_greatest_sequence_number() -> TestResult {
-    let mut simulation = reinstall_with_exhausted_sequence()?;
-    simulation.check_all_lanes(from_s(10))?;
-    check_bare_quorum(&mut simulation, NODE, from_s(10))
-}
-
-#[test]
-fn old_disk_is_noticed_although_it_has_the_greatest_sequence_number() -> TestResult {
-    let mut simulation = reinstall_with_exhausted_sequence()?;
-    simulation.run_for(from_s(1))?;
-    simulation.copy_disk(NODE);
-    // The node's own lane stays as it is on the copy, so only its votes can show the loss.
-    simulation.run_for(from_ms(20))?;
-    simulation.damage_disk(NODE, DiskDamage::Rollback);
-    simulation.start_node(NODE);
-    simulation.await_role(NODE, Role::Recovering, from_s(2))
-}
-
-/// The simulator fixes the retransmissions of a packet when it is sent.
-#[test]
-fn packet_loss_on_delayed_links_ends_with_its_faults() -> TestResult {
-    let (mut simulation, _) = start_cluster(build_small_config(1, 4))?;
-    let nodes: Vec<_> = simulation.committee().nodes().collect();
-    simulation.start_fault(Fault::Link {
-        sources: nodes.clone(),
-        targets: nodes.clone(),
-        conditions: LinkConditions {
-            delay: from_s(3),
-            ..Default::default()
-        },
-    });
-    simulation.start_fault(Fault::PacketLoss {
-        nodes,
-        probability: 0.2,
-    });
-    simulation.run_for(from_s(5))?;
-    simulation.heal_benign_faults();
-    simulation.check_client_waits(from_s(10))
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{CrashKind, Fault, LinkConditions, Load, Simulation, SimulationConfig, Violation};
-use dimora_types::{Batch, Fetch, Need, NodeId, PeerMessage, Signature, Signed, View};
+use dimora_types::{Batch, Fetch, NodeId, PeerMessage, Signature, Signed, View};
 
 use crate::support::*;
 
@@ -129,11 +129,7 @@ impl Behavior for RecordFetches {
         message: &PeerMessage,
         context: &mut Context,
     ) -> Verdict {
-        if let PeerMessage::Fetch(Fetch {
-            need: Need::Batches { .. },
-            ..
-        }) = message
-        {
+        if let PeerMessage::Fetch(Fetch::Batches { .. }) = message {
             self.0.lock().unwrap().insert((peer, context.now.uptime));
         }
         Verdict::Pass
@@ -165,13 +161,13 @@ fn peer_is_asked_for_batches_once_however_long_its_answer_takes() -> TestResult 
 
 /// Nothing is certified without node 1.
 #[test]
-fn lost_responses_are_fetched_again() -> TestResult {
+fn lost_ends_of_answers_are_requested_again() -> TestResult {
     let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
     simulation.check_progress(from_s(5))?;
     simulation.crash_node(NodeId(3), CrashKind::Kill);
     let handle = simulation.get_adversary(NodeId(1)).clone();
     let behavior = handle.start_custom(Box::new(DropInputs(PeerMessage::is_bulk)));
-    let request = simulation.submit_direct_read(NodeId(2));
+    let request = simulation.submit_probe(NodeId(2));
     simulation.run_for(from_ms(1500))?;
     assert!(simulation.is_pending(&request));
     handle.stop(behavior);
@@ -196,10 +192,7 @@ impl Behavior for DropPrimaryBatches {
 
 #[test]
 fn ranges_of_blocks_omit_the_batches_that_a_node_holds() -> TestResult {
-    let (mut simulation, node) = (
-        Simulation::new(SimulationConfig::new(1, 4).with_full_pace()),
-        NodeId(3),
-    );
+    let (mut simulation, node) = (Simulation::new(SimulationConfig::new(1, 4)), NodeId(3));
     simulation.start_load(Load::new(500.0));
     simulation.run_for(from_s(1))?;
     let counts = CountBatches::default();
@@ -246,12 +239,11 @@ fn build_bulk_load(entry_node: NodeId) -> Load {
     Load {
         payers: Some(entry_node.0.into()..=entry_node.0.into()),
         size: 8000..=8000,
-        injected_node: Some(entry_node),
         ..Load::new(200.0)
     }
 }
 
-/// One response holds a few MB at most, from the highest batch down. Nothing is certified without node 1.
+/// One answer holds at most 8 MB, from the highest batch down. Nothing is certified without node 1.
 #[test]
 fn uncertified_gap_larger_than_one_answer_is_repaired() -> TestResult {
     const OWNER: NodeId = NodeId(2);
@@ -295,22 +287,12 @@ impl Behavior for SendUnsignedBatches {
 
 #[test]
 fn unusable_batches_are_not_fetched_repeatedly() -> TestResult {
-    [false, true]
-        .into_iter()
-        .try_for_each(check_unusable_batches)
-}
-
-/// If `is_injected`, the load bypasses the bank service's byte window.
-fn check_unusable_batches(is_injected: bool) -> TestResult {
     let (owner, excluded_node) = (NodeId(2), NodeId(3));
     let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
     simulation.check_progress(from_s(5))?;
     simulation.mark_faulty(owner);
     add_behavior(&simulation, owner, SendUnsignedBatches { excluded_node });
-    let load = simulation.start_load(Load {
-        injected_node: is_injected.then_some(owner),
-        ..build_bulk_load(owner)
-    });
+    let load = simulation.start_load(build_bulk_load(owner));
     simulation.run_for(from_ms(100))?;
     simulation.stop_load(load);
     simulation.run_for(from_s(3))?;

@@ -67,7 +67,7 @@ fn node_catches_up_across_a_revocation_and_takes_no_block_from_the_revoked_key()
             ..block.proposal.content().clone()
         });
         let header = BlockHeader {
-            height: proposal.block_height(),
+            height: proposal.height(),
             time: simulation.wall_time(),
             chain_hash: proposal.digest(),
             state_hash: Digest::default(),
@@ -100,7 +100,7 @@ fn stop_and_revoke_primary(simulation: &mut Simulation) {
     let primary = simulation.get_master_primary();
     simulation.crash_node(primary, CrashKind::Kill);
     simulation.mark_faulty(primary);
-    let committee = revoke_key(simulation.committee(), primary, Height(0));
+    let committee = revoke_key(simulation.committee(), primary, 0);
     for node in simulation.get_correct_nodes() {
         add_behavior(
             simulation,
@@ -140,32 +140,32 @@ fn base_with_a_revoked_key_counts_only_on_the_chain_of_the_own_lock() -> TestRes
         .proposal
         .clone();
     let mut fork = first.content().clone();
-    fork.parent.height = ProposalHeight::from_block_height(simulation.history().height() + 20);
+    fork.parent.height = simulation.history().height() + 20;
     let proposal = simulation.get_identity(NodeId(0)).sign(fork);
     let votes = Votes {
         prepare: proposal.tip(),
         ..Votes::default()
     };
-    let vote_vector = VoteVector {
+    let statement = Statement {
         sequence: 1,
         acks: vec![Ack::default(); 4],
         votes: vec![votes; 2],
     };
-    let sign_vote_vector = |index| {
+    let sign_statement = |index| {
         simulation
             .get_identity(NodeId(index))
-            .sign(vote_vector.clone())
+            .sign(statement.clone())
     };
     let base = ProposalCertificate {
         proposal,
-        vote_vectors: (0..3).map(sign_vote_vector).collect(),
+        statements: (0..3).map(sign_statement).collect(),
         links: Vec::new(),
     };
     let view_change = ViewChange {
         instance: InstanceId::MASTER,
         view,
         lock_rank: Rank::default(),
-        certified_heights: vec![LaneHeight(0); 4],
+        certified_heights: vec![0; 4],
     };
     let sign_view_change = |index| {
         simulation
@@ -180,7 +180,7 @@ fn base_with_a_revoked_key_counts_only_on_the_chain_of_the_own_lock() -> TestRes
         base: Some(Arc::new(base)),
     }));
     // The second committee, which has revoked nothing, shows that the message is otherwise valid.
-    let revoked = revoke_key(simulation.committee(), NodeId(0), Height(0));
+    let revoked = revoke_key(simulation.committee(), NodeId(0), 0);
     for (committee, expected_view) in [
         (revoked, View(0)),
         (Arc::new(simulation.committee().clone()), View(1)),
@@ -201,7 +201,7 @@ fn base_with_a_revoked_key_counts_only_on_the_chain_of_the_own_lock() -> TestRes
 
 /// The peers' locks of the idle backup and their certificates of the idle lane hold the revoked key.
 #[test]
-fn node_starts_when_the_recovery_responses_hold_a_revoked_key() -> TestResult {
+fn node_starts_when_the_probe_responses_hold_a_revoked_key() -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(10, 7))?;
     let (revoked, node) = (simulation.get_primary(InstanceId(1)), NodeId(6));
     simulation.crash_node(node, CrashKind::Kill);
@@ -213,7 +213,7 @@ fn node_starts_when_the_recovery_responses_hold_a_revoked_key() -> TestResult {
         add_behavior(&simulation, peer, DropInputs(is_backup_proposal));
     }
     simulation.run_for(from_ms(400))?;
-    let committee = revoke_key(simulation.committee(), revoked, Height(0));
+    let committee = revoke_key(simulation.committee(), revoked, 0);
     add_behavior(
         &simulation,
         node,

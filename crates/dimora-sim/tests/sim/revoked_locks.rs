@@ -1,7 +1,6 @@
 //! Locks and commit certificates that need a revoked key prove nothing and stop no view change (T2).
 
 mod missed_replacement;
-mod relayed_messages;
 
 use std::sync::{Arc, Mutex};
 
@@ -57,15 +56,15 @@ fn build_certificate(
         prepare: proposal.tip(),
         commit: proposal.tip(),
     };
-    let vote_vector = VoteVector {
+    let statement = Statement {
         sequence: 1,
         acks: vec![Ack::default(); committee.node_count()],
         votes: vec![votes; committee.instance_count()],
     };
-    let vote_vectors = signers.iter().map(|it| it.sign(vote_vector.clone()));
+    let statements = signers.iter().map(|it| it.sign(statement.clone()));
     Arc::new(ProposalCertificate {
         proposal: proposal.clone(),
-        vote_vectors: vote_vectors.collect(),
+        statements: statements.collect(),
         links: Vec::new(),
     })
 }
@@ -104,11 +103,11 @@ fn lock_that_a_revoked_key_has_forged_does_not_stop_the_view_changes() -> TestRe
         assert!(![primary.node, successor].contains(&stolen.node));
         let time = simulation.wall_time();
         let branch = build_branch(&primary, &last, time);
-        let [conflicting, ..] = build_branch(&primary, &last, time.saturating_add(from_ms(1)));
+        let [rival, ..] = build_branch(&primary, &last, time.saturating_add(from_ms(1)));
         for node in simulation.get_correct_nodes() {
             let proposals = match node == successor {
                 true => branch.to_vec(),
-                false => vec![conflicting.clone()],
+                false => vec![rival.clone()],
             };
             let messages = proposals.into_iter().map(PeerMessage::Proposal);
             let inputs = build_inputs(primary.node, messages);
@@ -132,7 +131,7 @@ fn voter_that_lacks_the_ancestors_of_a_base_with_a_revoked_key_obtains_them() ->
         let (primary, last) = stop_primary(&mut simulation);
         let branch = build_branch(&primary, &last, simulation.wall_time());
         let signers = [0, 1, 2].map(|index| simulation.get_identity(NodeId(index)));
-        let committee = revoke_key(simulation.committee(), primary.node, Height(0));
+        let committee = revoke_key(simulation.committee(), primary.node, 0);
         add_behavior(&simulation, NodeId(3), DropInputs(is_of_first_view));
         for node in simulation.get_correct_nodes() {
             let proposals = branch.iter().cloned().map(PeerMessage::Proposal);
@@ -151,7 +150,7 @@ fn voter_that_lacks_the_ancestors_of_a_base_with_a_revoked_key_obtains_them() ->
 /// The last `lagging_count` correct nodes have not executed the key change when they receive that lock.
 fn hide_locks_in_two_views(
     is_revoked: bool,
-    sends_vote_vectors: bool,
+    sends_statements: bool,
     lagging_count: usize,
 ) -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(14, 7))?;
@@ -188,7 +187,7 @@ fn hide_locks_in_two_views(
         instance: InstanceId::MASTER,
         view,
         lock_rank: Rank::default(),
-        certified_heights: vec![LaneHeight(0); 7],
+        certified_heights: vec![0; 7],
     };
     let new_view = successor.sign(NewView {
         instance: InstanceId::MASTER,
@@ -216,12 +215,12 @@ fn hide_locks_in_two_views(
                 PeerMessage::Proposal(second.clone()),
             ];
             inputs.extend(build_inputs(successor.node, start));
-            if sends_vote_vectors {
+            if sends_statements {
                 for signer in &hostile {
-                    let mut vote_vector = second_lock.vote_vectors[0].content().clone();
-                    vote_vector.sequence = u64::MAX / 2;
-                    vote_vector.votes[0].commit = Tip::GENESIS;
-                    let message = PeerMessage::VoteVector(signer.sign(vote_vector));
+                    let mut statement = second_lock.statements[0].content().clone();
+                    statement.sequence = u64::MAX / 2;
+                    statement.votes[0].commit = Tip::GENESIS;
+                    let message = PeerMessage::Statement(signer.sign(statement));
                     inputs.extend(build_inputs(signer.node, [message]));
                 }
             } else {
@@ -237,7 +236,7 @@ fn hide_locks_in_two_views(
     }
     simulation.run_for(from_ms(200))?;
     for node in correct_nodes.iter().filter(|_| is_revoked) {
-        let input = Input::KeysChanged(revoke_key(&committee, primary.node, Height(0)));
+        let input = Input::KeysChanged(revoke_key(&committee, primary.node, 0));
         add_behavior(&simulation, *node, InjectInputs(vec![input]));
     }
     simulation.run_for(from_ms(50))?;
@@ -308,13 +307,13 @@ fn commit_certificate_stops_counting_when_one_of_its_keys_is_revoked() -> TestRe
         };
         let mut inputs = build_commit(&first, [0, 1, 2]);
         let later_inputs = build_commit(&second, [0, 2, 3]);
-        let committee = revoke_key(simulation.committee(), NodeId(1), last.block_height());
+        let committee = revoke_key(simulation.committee(), NodeId(1), last.height());
         inputs.extend(is_revoked.then_some(Input::KeysChanged(committee)));
         for (inputs, is_reply_expected) in [(inputs, !is_revoked), (later_inputs, true)] {
             add_behavior(&simulation, node, InjectInputs(inputs));
             simulation.run_for(from_ms(200))?;
             let has_replied =
-                (replies.lock().unwrap().iter()).any(|it| it.height == first.block_height());
+                (replies.lock().unwrap().iter()).any(|it| it.height == first.height());
             assert_eq!(has_replied, is_reply_expected, "is_revoked: {is_revoked}");
         }
     }

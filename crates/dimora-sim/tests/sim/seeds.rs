@@ -3,10 +3,18 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use dimora_sim::{Load, Mix, Property, Simulation, run_seed};
+use dimora_sim::{Load, Mix, Simulation, run_seed};
 use dimora_types::{Operation, Outcome};
 
 use crate::support::{TestResult, build_small_config, from_s};
+
+/// Seeds that have failed. A change to the core shifts what a seed does, so each cause also has a
+/// scripted test in `regressions`.
+const FAILED_SEEDS: &[u64] = &[
+    10, 23, 89, 90, 109, 170, 171, 287, 436, 1162, 1589, 2205, 3221, 5627, 13749, 14844, 38622,
+    39817, 56621, 66197, 83953, 99284, 100_530, 103_662, 104_209, 107_764, 116_465, 126_261,
+    369_541, 778_251, 793_769, 3_091_925,
+];
 
 fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
@@ -28,6 +36,11 @@ fn first_half_of_quick_set_passes() {
 #[test]
 fn second_half_of_quick_set_passes() {
     check_seeds(get_quick_seeds(1));
+}
+
+#[test]
+fn seeds_that_have_failed_pass() {
+    check_seeds(FAILED_SEEDS.iter().copied());
 }
 
 #[test]
@@ -97,14 +110,4 @@ fn workload_covers_every_ledger_operation() -> TestResult {
         "the workload never produced {missing:?}"
     );
     Ok(())
-}
-
-#[test]
-fn run_that_exceeds_its_step_count_fails() {
-    let mut config = build_small_config(1, 4);
-    config.max_step_count = 100;
-    let mut simulation = Simulation::new(config);
-    let violation = simulation.run_for(from_s(10)).unwrap_err();
-    assert_eq!(violation.property, Property::Progress);
-    assert_eq!(simulation.record().step_count, 101);
 }

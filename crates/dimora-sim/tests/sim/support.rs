@@ -5,10 +5,7 @@ use std::time::Duration;
 
 use dimora_consensus::{Event, Input};
 use dimora_sim::adversary::{Behavior, Context};
-use dimora_sim::{
-    CrashKind, Fault, LinkConditions, Load, LoadId, Mix, Simulation, SimulationConfig, Violation,
-};
-use dimora_storage::Disk as _;
+use dimora_sim::{CrashKind, Load, LoadId, Mix, Simulation, SimulationConfig, Violation};
 use dimora_types::{
     Complaint, Finding, Height, HeldBatch, NodeId, PeerMessage, Rule, Signed, convert_to_ms,
 };
@@ -29,7 +26,7 @@ pub fn build_small_config(seed: u64, node_count: usize) -> SimulationConfig {
     let mut config = SimulationConfig::new(seed, node_count).with_interval(from_ms(20));
     config.consensus.lane_window = 16;
     config.consensus.proposal_window = 32;
-    config.consensus.journal_compaction_bytes = 16 << 10;
+    config.consensus.checkpoint_bytes = 16 << 10;
     config.store.segment_bytes = 16 << 10;
     config.store.checkpoint_block_count = 32;
     config
@@ -71,39 +68,11 @@ pub fn has_reported_loss(simulation: &Simulation, node: NodeId) -> bool {
     events.any(|(_, source, event)| *source == node && matches!(event, Event::DiskOutdated { .. }))
 }
 
-pub fn flip_file_bit(simulation: &Simulation, node: NodeId, name: &str, offset: u64) {
-    let file = simulation.get_disk(node).open_file(name).unwrap();
-    let mut byte = [0];
-    file.read_at(offset, &mut byte).unwrap();
-    file.write_at(offset, &[byte[0] ^ 1]).unwrap();
-    file.sync().unwrap();
-}
-
 /// Returns 0 for a node that is down.
 pub fn get_block_height(simulation: &Simulation, node: NodeId) -> Height {
     simulation
         .get_status(node)
-        .map_or(Height(0), |status| status.block_height)
-}
-
-pub fn list_rules(simulation: &Simulation) -> Vec<Option<Rule>> {
-    let replacements = simulation.record().replacements.iter();
-    replacements.map(|replacement| replacement.rule).collect()
-}
-
-/// Adds `delay` to each direction of every link between `node` and a peer.
-pub fn delay_links(simulation: &mut Simulation, node: NodeId, delay: Duration) {
-    let nodes: Vec<_> = simulation.committee().nodes().collect();
-    for (sources, targets) in [(nodes.clone(), vec![node]), (vec![node], nodes)] {
-        simulation.start_fault(Fault::Link {
-            sources,
-            targets,
-            conditions: LinkConditions {
-                delay,
-                ..LinkConditions::default()
-            },
-        });
-    }
+        .map_or(0, |status| status.block_height)
 }
 
 pub fn add_behavior(simulation: &Simulation, node: NodeId, behavior: impl Behavior + 'static) {
@@ -154,7 +123,6 @@ pub fn deliver_complaints(
             transfers_per_s: Vec::new(),
             held_batches: held_batches.to_vec(),
             banks: Vec::new(),
-            details: None,
         },
     };
     let complaints = signers.map(|node| simulation.get_identity(node).sign(complaint.clone()));

@@ -1,25 +1,25 @@
-//! A crash before the recovery request completes must not hide a loss of data from the next start.
+//! A crash before the probe completes must not hide a loss of data from the next start.
 
 use std::sync::{Arc, Mutex};
 
-use dimora_consensus::{Effect, Input};
-use dimora_sim::adversary::{Behavior, Context, build_block_messages};
+use dimora_consensus::{Effect, Input, build_block_messages};
+use dimora_sim::adversary::{Behavior, Context};
 use dimora_sim::{CrashKind, DiskDamage, Simulation};
-use dimora_types::{Block, BlockCertificate, NodeId};
+use dimora_types::{BatchFilter, Block, BlockCertificate, NodeId};
 
 use crate::support::*;
 
 const NODE: NodeId = NodeId(2);
 
-/// The node's lane is idle, and the peers forget its vote vectors in the second crash.
+/// The node's lane is idle, and the peers forget its statements in the second crash.
 #[test]
 fn loss_that_a_peer_has_shown_survives_a_power_loss_on_all_nodes() -> TestResult {
     let mut config = build_small_config(1, 4);
-    config.consensus.journal_compaction_bytes = usize::MAX;
+    config.consensus.checkpoint_bytes = usize::MAX;
     let mut simulation = Simulation::new(config);
     simulation.check_progress(from_s(2))?;
     simulation.copy_disk(NODE);
-    simulation.submit_direct_read(NodeId(0));
+    simulation.submit_probe(NodeId(0));
     simulation.run_for(from_ms(500))?;
     simulation.damage_disk(NODE, DiskDamage::Rollback);
     simulation.run_for(from_s(3))?;
@@ -63,7 +63,9 @@ impl Behavior for OfferFirstBlock {
     fn handle_tick(&mut self, context: &mut Context) {
         let Some(block) = &self.block else { return };
         let from = NodeId(0);
-        for message in build_block_messages(block, self.certificate.clone()) {
+        for message in
+            build_block_messages(block, self.certificate.clone(), &BatchFilter::default())
+        {
             context.inject_input(Input::Message { from, message });
         }
     }

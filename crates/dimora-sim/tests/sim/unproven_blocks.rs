@@ -58,7 +58,7 @@ fn block_with_replies_alone_is_executed_but_neither_signed_nor_acked() -> TestRe
             use PeerMessage::*;
             !matches!(
                 message,
-                Progress(_) | Block { .. } | Batch(_) | FetchResponse(_)
+                Progress(_) | Block { .. } | Batch(_) | EndOfAnswer(_)
             )
         })));
     simulation.run_for(from_s(3))?;
@@ -71,7 +71,7 @@ fn block_with_replies_alone_is_executed_but_neither_signed_nor_acked() -> TestRe
     assert!(get_block_height(&simulation, node) > first_height + 20);
     let is_reply = |message: &PeerMessage| matches!(message, PeerMessage::Reply(_));
     assert_eq!(sends.count_messages(is_reply), 0);
-    let has_new_ack = |message: &PeerMessage| matches!(message, PeerMessage::VoteVector(it) if it.acks[0].stored.height > cut.0[0].height);
+    let has_new_ack = |message: &PeerMessage| matches!(message, PeerMessage::Statement(it) if it.acks[0].stored.height > cut.0[0].height);
     assert_eq!(sends.count_messages(has_new_ack), 0);
 
     simulation.get_adversary(node).stop(filter);
@@ -83,7 +83,7 @@ fn block_with_replies_alone_is_executed_but_neither_signed_nor_acked() -> TestRe
 /// Sends `target` a master proposal whose tip in lane 0 names no batch, and nothing after it.
 struct ProposeUncertifiedTip {
     target: NodeId,
-    sent: Arc<Mutex<Option<ProposalTip>>>,
+    sent: Arc<Mutex<Option<Tip>>>,
 }
 
 impl Behavior for ProposeUncertifiedTip {
@@ -135,7 +135,7 @@ fn forged_tail_in_the_log_certifies_no_tip() -> TestResult {
     add_behavior(&simulation, primary, behavior);
     simulation.run_for(from_s(1))?;
     let tip = sent.lock().unwrap().unwrap();
-    let is_prepare = |message: &PeerMessage| matches!(message, PeerMessage::VoteVector(it) if it.votes[0].prepare == tip);
+    let is_prepare = |message: &PeerMessage| matches!(message, PeerMessage::Statement(it) if it.votes[0].prepare == tip);
     assert_eq!(sends.count_messages(is_prepare), 0);
     Ok(())
 }
@@ -165,7 +165,7 @@ fn node_crosses_thousands_of_blocks_without_a_certificate() -> TestResult {
     simulation.stop_load(load);
     simulation.crash_node(node, CrashKind::Kill);
     simulation.start_load(Load::new(150.0));
-    assert!(simulation.run_until(from_s(120), |it| it.history().height() > Height(3000))?);
+    assert!(simulation.run_until(from_s(120), |it| it.history().height() > 3000)?);
     add_behavior(&simulation, node, StripCertificates);
     simulation.start_node(node);
     simulation.check_progress(from_s(30))

@@ -24,26 +24,26 @@ fn start_with_old_proposal(config: SimulationConfig, voter_count: u8) -> Simulat
         prepare: proposal.tip(),
         ..Votes::default()
     };
-    let vote_vector = VoteVector {
+    let statement = Statement {
         sequence: 1,
         acks: vec![Ack::default(); 4],
         votes: vec![votes, Votes::default()],
     };
-    let sign_vote_vector = |index| {
+    let sign_statement = |index| {
         simulation
             .get_identity(NodeId(index))
-            .sign(vote_vector.clone())
+            .sign(statement.clone())
     };
-    let vote_vectors: Vec<_> = (0..voter_count).map(sign_vote_vector).collect();
-    for own in &vote_vectors {
+    let statements: Vec<_> = (0..voter_count).map(sign_statement).collect();
+    for own in &statements {
         let mut records = vec![
             JournalRecord::Proposal(proposal.clone()),
-            JournalRecord::VoteVector(own.clone()),
+            JournalRecord::Statement(own.clone()),
         ];
-        if vote_vectors.len() >= simulation.committee().quorum() {
+        if statements.len() >= simulation.committee().quorum() {
             records.push(JournalRecord::Lock(Arc::new(ProposalCertificate {
                 proposal: proposal.clone(),
-                vote_vectors: vote_vectors.clone(),
+                statements: statements.clone(),
                 links: Vec::new(),
             })));
         }
@@ -86,7 +86,7 @@ fn version_1_lock_becomes_a_block_in_its_own_view_and_as_a_base() -> TestResult 
         if is_primary_down {
             simulation.crash_node(NodeId(0), dimora_sim::CrashKind::Kill);
             // Without commits of view 0, the lock reaches a block only through the next view.
-            let is_commit = |message: &PeerMessage| matches!(message, PeerMessage::VoteVector(it) if it.votes[0].voted_view.master == View(0));
+            let is_commit = |message: &PeerMessage| matches!(message, PeerMessage::Statement(it) if it.votes[0].voted_view.master == View(0));
             (1..4)
                 .for_each(|index| add_behavior(&simulation, NodeId(index), DropInputs(is_commit)));
         }

@@ -122,9 +122,9 @@ fn vote_for_a_nearly_stale_proposal_does_not_stop_the_backups() -> TestResult {
         };
         add_behavior(&simulation, primary, behavior);
         simulation.run_for(STALL_START - from_ms(200))?;
-        simulation.submit_direct_read(NodeId(1));
+        simulation.submit_probe(NodeId(1));
         simulation.run_for(from_ms(1250))?;
-        let (request, sent_at) = (simulation.submit_direct_read(NodeId(1)), simulation.now());
+        let (request, sent_at) = (simulation.submit_probe(NodeId(1)), simulation.now());
         assert!(simulation.run_until(from_s(5), |s| !s.is_pending(&request))?);
         waits.push(simulation.now() - sent_at);
     }
@@ -138,10 +138,10 @@ struct LoseCommitVotes;
 impl Behavior for LoseCommitVotes {
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
         match message {
-            PeerMessage::VoteVector(vote_vector) if context.view == View(0) => {
-                let mut content = vote_vector.content().clone();
+            PeerMessage::Statement(statement) if context.view == View(0) => {
+                let mut content = statement.content().clone();
                 content.votes[InstanceId::MASTER.index()].commit = Tip::GENESIS;
-                Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
+                Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
             }
             _ => Verdict::Pass,
         }
@@ -170,7 +170,7 @@ fn successor_has_not_taken_over_although_its_base_covers_the_backlog() -> TestRe
     }
     simulation.mark_faulty(successor);
     add_behavior(&simulation, successor, WithholdProposals);
-    let request = simulation.submit_direct_read(primary);
+    let request = simulation.submit_probe(primary);
     simulation.run_for(from_ms(500))?;
     assert!(simulation.is_pending(&request));
     simulation.resign_primary(primary);
@@ -232,7 +232,6 @@ fn stored_complaints_end_no_view_when_they_are_relayed_with_endorsements() -> Te
             transfers_per_s: Vec::new(),
             held_batches: Vec::new(),
             banks: Vec::new(),
-            details: None,
         },
     };
     let identities = [1, 2, 3].map(|node| simulation.get_identity(NodeId(node)));

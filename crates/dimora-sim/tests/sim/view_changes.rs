@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use dimora_sim::{CrashKind, Fault, LinkConditions, Simulation};
-use dimora_types::{Height, NodeId, View};
+use dimora_types::{NodeId, View};
 
 use crate::support::*;
 
@@ -79,7 +79,7 @@ fn view_change_succeeds_among_nodes_at_distant_checkpoints() -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(2, 4))?;
     simulation.crash_node(NodeId(1), CrashKind::Kill);
     simulation.run_for(from_s(15))?;
-    assert!(simulation.history().height() > Height(200));
+    assert!(simulation.history().height() > 200);
     simulation.crash_node(NodeId(0), CrashKind::Kill);
     simulation.restart_node(NodeId(2), CrashKind::PowerLoss, from_ms(0));
     simulation.start_node(NodeId(1));
@@ -100,12 +100,12 @@ fn ledger_refuses_without_a_quorum_and_resumes_after_ten_minutes() -> TestResult
         simulation.history().height(),
         simulation.record().refusal_count,
     );
-    let direct_read = simulation.submit_direct_read(NodeId(2));
+    let probe = simulation.submit_probe(NodeId(2));
     simulation.run_for(from_ms(100))?;
     assert!(simulation.record().refusal_count > refusal_count);
 
     simulation.run_for(from_s(600))?;
-    assert!(simulation.is_pending(&direct_read));
+    assert!(simulation.is_pending(&probe));
     assert_eq!(simulation.history().height(), height);
     simulation.start_node(NodeId(1));
     simulation.check_progress(from_s(5))?;

@@ -10,17 +10,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{ClusterFile, Height, Timestamp};
 
-use super::earlier::{EarlierFiles, check_same_chain};
 use super::manifest::{MANIFEST_NAME, Manifest, check_completeness, read_manifest};
-use super::source::Source;
+use super::source::{Source, has_copy};
 use super::space::check_space;
 use crate::directory::DataDirectory;
-use crate::disk::{Disk, run_paced};
+use crate::disk::Disk;
 use crate::error::{IoContext, Result, StorageError};
 use crate::identity::IDENTITY_NAME;
-use crate::ids::PAGE_FILE_NAMES;
-use crate::log::{LogReader, SEGMENT_NAMES};
-use crate::progress::ProgressReporter;
+use crate::log::SEGMENT_NAMES;
 use crate::reader::BACKUP_TIME_NAMES;
 use crate::staging::{RetiredFiles, Staging, is_uncommitted, open_committed};
 use crate::state::retry_read;
@@ -43,7 +40,6 @@ pub struct BackupOptions {
     pub seed: u128,
     /// Setting it ends the work with [`StorageError::Cancelled`].
     pub is_cancelled: Arc<AtomicBool>,
-    pub progress: ProgressReporter,
 }
 
 impl Default for BackupOptions {
@@ -53,7 +49,6 @@ impl Default for BackupOptions {
             archive: None,
             seed: rand::random(),
             is_cancelled: Arc::default(),
-            progress: ProgressReporter::new_silent(),
         }
     }
 }
@@ -71,17 +66,8 @@ pub struct BackupReport {
 }
 
 /// Makes `target`, which is empty or an earlier backup, a backup of `source`. On any failure it
-/// stays as it was. It is paced, because the node may be running.
+/// stays as it was.
 pub fn create_backup(
-    source: Arc<dyn Disk>,
-    target: Arc<dyn Disk>,
-    cluster: &ClusterFile,
-    options: &BackupOptions,
-) -> Result<BackupReport> {
-    run_paced(|| write_backup(source, target, cluster, options))
-}
-
-fn write_backup(
     source: Arc<dyn Disk>,
     target: Arc<dyn Disk>,
     cluster: &ClusterFile,
@@ -94,16 +80,15 @@ fn write_backup(
     check_completeness(&directory)?;
     let earlier = read_earlier_manifest(&open_committed(&target)?, options.scope)?;
     let staging = Staging::begin(&target)?;
-    let earlier_files = EarlierFiles::check(&target, cluster, options)?;
-    let earlier_end = earlier
-        .as_ref()
-        .map_or(Height(0), |manifest| manifest.last_height);
-    let mut source = retry_read(|| Source::open(&directory, cluster, options, &earlier_files))?;
-    source.check_history(&target, &earlier_files)?;
+    let earlier_heights = target.list_numbers(SEGMENT_NAMES)?;
+    let earlier_end = earlier.as_ref().map_or(0, |manifest| manifest.last_height);
+    let mut source = retry_read(|| Source::open(&directory, cluster, options, &earlier_heights))?;
+    source.check_id_log(&target)?;
+    source.check_history(&target)?;
 
     let mut manifest = Manifest {
         scope: options.scope,
-        last_height: Height(0),
+        last_height: 0,
         files: Vec::new(),
     };
     let mut new_files = Vec::new();
@@ -111,9 +96,7 @@ fn write_backup(
         .map(|height| SEGMENT_NAMES.format_name(*height))
         .collect();
     for (name, file) in source.list_state_files(&directory)? {
-        if earlier_files.has_copy(&file)
-            && target.open_file(&name).is_ok_and(|it| it.salt == file.salt)
-        {
+        if has_copy(&target, &name, &file) {
             kept_names.push(name);
         } else {
             new_files.push((name, file));
@@ -138,23 +121,12 @@ fn write_backup(
     check_space(&target, required_bytes, ledger_bytes)?;
 
     manifest.last_height = source.copy_segments(&staging.files, earlier_end, options)?;
-    if options.scope == BackupScope::Full {
-        check_same_chain(&target, &LogReader::open(staging.files.clone(), None)?)?;
-    } else {
-        // A snapshot keeps no earlier segment, so it is valid even if the source has pruned that block.
-        match check_same_chain(&target, &source.log) {
-            Err(error) if error.is_damage() => {}
-            result => result?,
-        }
-    }
-    source.copy_state_files(&new_files, &staging.files, options)?;
-    if source.state.is_none() {
-        manifest
-            .files
-            .retain(|(name, _)| PAGE_FILE_NAMES.parse_name(name).is_none());
+    for (name, file) in &new_files {
+        check_cancellation(&options.is_cancelled)?;
+        staging.files.copy_file_as(file, name)?;
     }
     source.write_checkpoints(&staging.files)?;
-    for name in staging.files.list_managed_files()? {
+    for name in staging.files.list_files()? {
         let size_bytes = staging.files.open_file(&name)?.get_size()?;
         manifest.files.push((name, size_bytes));
     }
@@ -167,13 +139,11 @@ fn write_backup(
         removed_names,
         ..RetiredFiles::default()
     })?;
-    let first_heights = target.list_heights(SEGMENT_NAMES)?;
+    let first_heights = target.list_numbers(SEGMENT_NAMES)?;
     Ok(BackupReport {
-        first_height: first_heights.first().copied().unwrap_or(Height(1)),
+        first_height: first_heights.first().copied().unwrap_or(1),
         last_height: manifest.last_height,
-        checkpoint_height: source
-            .state
-            .map_or(Height(0), |state| state.ledger.height()),
+        checkpoint_height: source.state.map_or(0, |state| state.ledger.height()),
         segment_count: first_heights.len() as u64,
         copied_bytes: manifest.files.iter().map(|(_, size)| size).sum::<u64>() - reused_bytes,
         reused_bytes,

@@ -1,4 +1,4 @@
-//! Executes the blocks of an untrusted copy, and compares the results with its certificates.
+//! Executes the blocks of a restore, and compares the results with the copy's certificates.
 //!
 //! A certified state hash proves what follows it, and not what led to it: a forged checkpoint can
 //! yield other outcomes and still reach the genuine state, once their id records have expired. So
@@ -7,22 +7,19 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    Block, BlockCertificate, BlockHeader, Committee, Height, RuleVersion, admit_certificate,
+    Block, BlockCertificate, BlockHeader, Committee, RuleVersion, admit_certificate,
 };
 
 use crate::error::Result;
 use crate::executor::Executor;
 use crate::headers::HeaderStore;
-use crate::log::LogReader;
 use crate::verify::VerifyError;
 
-pub(crate) struct CheckedExecution<'a> {
+pub(super) struct CheckedExecution<'a> {
     executor: &'a mut Executor,
     committee: &'a Committee,
     headers: &'a HeaderStore,
     is_state_proved: bool,
-    /// The kept certificates up to this height rest on their signers alone.
-    pub last_unconfirmed_height: Height,
 }
 
 impl<'a> CheckedExecution<'a> {
@@ -32,8 +29,7 @@ impl<'a> CheckedExecution<'a> {
         headers: &'a HeaderStore,
     ) -> Self {
         Self {
-            is_state_proved: executor.ledger().height() == Height(0),
-            last_unconfirmed_height: Height(0),
+            is_state_proved: executor.ledger().height() == 0,
             executor,
             committee,
             headers,
@@ -58,17 +54,6 @@ impl<'a> CheckedExecution<'a> {
         Ok(certificate)
     }
 
-    /// Like [`Self::execute_block`] for a caller that keeps no certificate and no header. It reads
-    /// certificates from `log` only until one has proved the state.
-    pub fn derive_entries(&mut self, block: &Block, log: &LogReader) -> Result<(), VerifyError> {
-        if self.is_state_proved {
-            self.executor.execute(block)?;
-        } else {
-            self.execute_block(block, log.read_certificate(block.height())?)?;
-        }
-        Ok(())
-    }
-
     /// One that needs a revoked key counts only if execution from a proved state has given its header.
     fn check_certificate(
         &mut self,
@@ -86,7 +71,6 @@ impl<'a> CheckedExecution<'a> {
         if header.is_some_and(|header| header != admitted.header) {
             return Err(VerifyError::WrongResult(block.height()));
         }
-        self.last_unconfirmed_height = block.height();
         self.is_state_proved |= self.executor.ledger().state_hash() == admitted.header.state_hash;
         Ok(Some(admitted))
     }

@@ -64,9 +64,9 @@ pub(crate) fn check_completeness(directory: &DataDirectory) -> Result<(Completen
     let is_node_file =
         |name: &String| name.starts_with(JOURNAL_NAME) || name.starts_with(IDENTITY_NAME);
     if names.iter().any(is_node_file) {
-        return Ok((Completeness::NotABackup, Height(0)));
+        return Ok((Completeness::NotABackup, 0));
     }
-    let has_segment = !directory.list_heights(SEGMENT_NAMES)?.is_empty();
+    let has_segment = !directory.list_numbers(SEGMENT_NAMES)?.is_empty();
     let is_unfinished = |name: &&String| match is_uncommitted(name) {
         true => !has_segment,
         false => name.ends_with(TEMPORARY_SUFFIX),
@@ -79,5 +79,5 @@ pub(crate) fn check_completeness(directory: &DataDirectory) -> Result<(Completen
         let cause = format!("the file {MANIFEST_NAME} is missing");
         return Err(StorageError::IncompleteBackup(cause));
     }
-    Ok((Completeness::Unknown, Height(0)))
+    Ok((Completeness::Unknown, 0))
 }

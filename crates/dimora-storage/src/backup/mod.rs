@@ -1,7 +1,6 @@
 //! Backups: their creation, the manifest that makes one complete, and the restore.
 
 mod create;
-mod earlier;
 mod execution;
 mod manifest;
 mod restore;
@@ -9,7 +8,6 @@ mod source;
 mod space;
 
 pub use create::{BackupOptions, BackupReport, BackupScope, create_backup, record_backup_time};
-pub(crate) use execution::CheckedExecution;
 pub use manifest::Completeness;
 pub(crate) use manifest::{MANIFEST_NAME, check_completeness};
 pub(crate) use restore::restore_in_place;

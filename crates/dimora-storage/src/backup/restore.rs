@@ -28,10 +28,7 @@ use crate::options::StoreOptions;
 use crate::recovery::DAMAGE_MARKER_NAME;
 use crate::staging::{RetiredFiles, Staging, is_uncommitted, open_committed};
 use crate::state::{StateSource, StoredHistory, StoredState, import_history};
-use crate::unconfirmed::UnconfirmedHeights;
-use crate::verify::{
-    BlockGroups, VerifyError, check_segments, find_certificate, install_checkpoint, open_log,
-};
+use crate::verify::{BlockGroups, VerifyError, find_certificate, install_checkpoint, open_log};
 
 #[derive(Clone)]
 pub struct RestoreOptions<'a> {
@@ -39,12 +36,9 @@ pub struct RestoreOptions<'a> {
     /// Executes from block 1 if the copy starts there, and checks the banks' signatures. Otherwise
     /// the restore relies on the certificate for both.
     pub checks_every_block: bool,
-    /// If the copy starts at block 1, leaves the account history to the node, which rebuilds it in the
-    /// background. Checking the stored one reads the log once per account (`journal/resumption.md`).
-    /// It is off by default, because the node serves no earlier entry until then.
-    pub defers_history: bool,
     /// Asks the nodes for a certificate of a block. It is called only if the copy's do not suffice.
     pub fetch_certificate: &'a dyn Fn(Height) -> Option<BlockCertificate>,
+    pub report_height: &'a dyn Fn(Height),
     /// Setting it ends the work with [`StorageError::Cancelled`].
     pub is_cancelled: Arc<AtomicBool>,
 }
@@ -54,8 +48,8 @@ impl Default for RestoreOptions<'_> {
         Self {
             store: StoreOptions::default(),
             checks_every_block: true,
-            defers_history: false,
             fetch_certificate: &|_| None,
+            report_height: &|_| {},
             is_cancelled: Arc::default(),
         }
     }
@@ -111,16 +105,14 @@ pub(crate) fn restore_in_place(
         ..RestoreOptions::default()
     };
     let report = build_directory(directory, &staging.files, cluster, &options)?;
-    let first_heights = directory.list_heights(SEGMENT_NAMES)?;
+    let first_heights = directory.list_numbers(SEGMENT_NAMES)?;
     let last_kept = first_heights
         .iter()
         .rfind(|it| **it <= report.last_height + 1);
-    let is_superseded = |name: &String| match SEGMENT_NAMES.parse_name(name).map(Height) {
+    let is_superseded = |name: &String| match SEGMENT_NAMES.parse_name(name) {
         Some(height) => report.cut_block_count == 0 || Some(&height) < last_kept,
         None if name == MANIFEST_NAME || name.starts_with(IDENTITY_NAME) => true,
-        None => {
-            report.checkpoint_height == Height(0) && !name.starts_with(crate::journal::JOURNAL_NAME)
-        }
+        None => report.checkpoint_height == 0 && !name.starts_with(crate::journal::JOURNAL_NAME),
     };
     let mut names = directory.list_files()?;
     names.retain(|name| is_store_file(name) || name.starts_with(IDENTITY_NAME));
@@ -142,22 +134,19 @@ fn build_directory(
     let log = LogReader::open(source.clone(), None)?;
     let first_height = log.get_first_height();
     let mut state = match StoredState::read(source, cluster) {
-        _ if first_height == Height(1) && options.checks_every_block => None,
+        _ if first_height == 1 && options.checks_every_block => None,
         result => result?,
     };
-    open_log(&log, 0, manifest_height)?;
-    check_segments(&log, &options.store.progress)?;
+    open_log(&log, 0, manifest_height, true)?;
     check_space(target, source.measure_files(is_store_file)?, None)?;
 
     let required_height = match &state {
-        _ if first_height == Height(1) => Height(0),
+        _ if first_height == 1 => 0,
         Some(state) => state.ledger.height().max(first_height),
-        None => return Err(StorageError::MissingBlock(Height(1)).into()),
+        None => return Err(StorageError::MissingBlock(1).into()),
     };
     let (anchor, is_certificate_from_peers) = find_anchor(&log, cluster, required_height, options)?;
-    let last_height = anchor
-        .as_ref()
-        .map_or(Height(0), |anchor| anchor.header.height);
+    let last_height = anchor.as_ref().map_or(0, |anchor| anchor.header.height);
     if last_height < required_height {
         return Err(VerifyError::UncertifiedCheckpoint(required_height));
     }
@@ -166,9 +155,7 @@ fn build_directory(
         first_height,
         last_height,
         cut_block_count: log.get_last_height() - last_height,
-        checkpoint_height: state
-            .as_ref()
-            .map_or(Height(0), |state| state.ledger.height()),
+        checkpoint_height: state.as_ref().map_or(0, |state| state.ledger.height()),
         is_certificate_from_peers,
         completeness,
         ..RestoreReport::default()
@@ -176,17 +163,11 @@ fn build_directory(
 
     let state_source = StateSource::open(target.clone(), cluster, &options.store)?;
     if let Some(state) = &state {
-        install_checkpoint(state, &log, target, &options.store)?;
-        let mut stored = tolerate_damage(StoredHistory::read(source))?.flatten();
-        stored.take_if(|_| options.defers_history && first_height == Height(1));
+        install_checkpoint(state, &log, target)?;
+        let stored = tolerate_damage(StoredHistory::read(source))?.flatten();
         let history = &state_source.readable;
-        report.forged_history_count = import_history(
-            stored.as_ref(),
-            &state.ledger,
-            &log,
-            history,
-            &state_source.options,
-        )?;
+        report.forged_history_count =
+            import_history(stored.as_ref(), &state.ledger, &log, history)?;
     }
     let target_log = Arc::new(LogReader::open(target.clone(), None)?);
     let mut executor = Executor::open(target_log, state_source)?;
@@ -209,7 +190,7 @@ fn build_directory(
     target.remove_temporary_files()?;
     target.write_value(DAMAGE_MARKER_NAME, &last_height)?;
     write_identity(target, Purpose::Data, cluster, None)?;
-    report.segment_count = target.list_heights(SEGMENT_NAMES)?.len() as u64;
+    report.segment_count = target.list_numbers(SEGMENT_NAMES)?.len() as u64;
     report.copied_bytes = target.measure_files(is_store_file)?;
     Ok(report)
 }
@@ -224,9 +205,7 @@ fn find_anchor(
     options: &RestoreOptions<'_>,
 ) -> Result<(Option<Arc<BlockCertificate>>, bool), VerifyError> {
     let (anchor, claimed_height) = find_certificate(log, cluster)?;
-    let anchor_height = anchor
-        .as_ref()
-        .map_or(Height(0), |anchor| anchor.header.height);
+    let anchor_height = anchor.as_ref().map_or(0, |anchor| anchor.header.height);
     let last_height = log.get_last_height();
     let mut heights = vec![last_height, claimed_height, required_height];
     heights.retain(|height| (anchor_height + 1..=last_height).contains(height));
@@ -244,9 +223,7 @@ fn find_anchor(
         }
     }
     // Such a block is certified once the cluster file's updates count, so it must not be cut.
-    for height in
-        Height::iter_range(anchor_height.max(log.get_first_height() - 1) + 1..=claimed_height)
-    {
+    for height in anchor_height.max(log.get_first_height() - 1) + 1..=claimed_height {
         let result = log
             .read_certificate(height)?
             .map(|it| it.verify(cluster.committee()));
@@ -272,11 +249,6 @@ fn copy_blocks(
     let mut appender = LogAppender::create(target, groups.parent().cloned())?;
     let headers = HeaderStore::new(target.clone());
     let mut execution = CheckedExecution::new(executor, cluster.committee(), &headers);
-    let block_count = (last_height + 1).count_above(log.get_first_height());
-    let progress = options
-        .store
-        .progress
-        .start_task("restoring blocks", block_count);
     while let Some(blocks) = groups.read_group()? {
         check_cancellation(&options.is_cancelled)?;
         for block in &blocks {
@@ -296,15 +268,11 @@ fn copy_blocks(
             }
             appender.sync_large_commit()?;
         }
-        progress.add_work(blocks.len() as u64);
+        (options.report_height)(appender.last_height());
     }
     if appender.last_proposal().map(|it| it.digest()) != Some(anchor.header.chain_hash) {
         return Err(VerifyError::WrongResult(last_height));
     }
     appender.publish(target, Sequences::default())?;
-    if execution.last_unconfirmed_height > Height(0) {
-        let heights = Height(1)..execution.last_unconfirmed_height + 1;
-        UnconfirmedHeights::open(target.clone(), last_height)?.insert(heights)?;
-    }
     Ok(headers.save(|_| Ok(false))?)
 }

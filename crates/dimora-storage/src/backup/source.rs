@@ -3,13 +3,12 @@
 use dimora_types::{ClusterFile, Evidence, Height};
 
 use super::create::check_cancellation;
-use super::earlier::EarlierFiles;
 use super::{BackupOptions, BackupScope};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
-use crate::ids::PAGE_FILE_NAMES;
+use crate::ids::PageFile;
 use crate::index::Run;
-use crate::log::{LogReader, SEGMENT_NAMES, SegmentScan};
+use crate::log::{LogReader, SegmentScan};
 use crate::record::RecordFile;
 use crate::state::{
     CHECKPOINT_NAME, Checkpoint, EVIDENCE_NAMES, HISTORY_NAME, HISTORY_RUN_NAMES, StoredHistory,
@@ -22,7 +21,7 @@ const MAX_OPEN_SEGMENT_COUNT: usize = 128;
 pub(super) struct Source {
     pub state: Option<StoredState>,
     history: Option<StoredHistory>,
-    pub log: LogReader,
+    log: LogReader,
     /// The first heights of the segments to copy, with the files that are open already.
     pub segments: Vec<(Height, Option<RecordFile>)>,
     /// The first heights of the earlier backup's segments that stay.
@@ -34,28 +33,20 @@ impl Source {
         directory: &DataDirectory,
         cluster: &ClusterFile,
         options: &BackupOptions,
-        earlier: &EarlierFiles,
+        earlier_heights: &[Height],
     ) -> Result<Self> {
         let state = StoredState::read(directory, cluster)?;
         // Damage to the history must not prevent a backup of the ledger.
         let history = tolerate_damage(StoredHistory::read(directory))?.flatten();
         let log = LogReader::open(directory.clone(), options.archive.clone())?;
         let mut heights = log.list_segments();
-        let checkpoint_height = state
-            .as_ref()
-            .map_or(Height(0), |state| state.ledger.height());
+        let checkpoint_height = state.as_ref().map_or(0, |state| state.ledger.height());
         if heights
             .first()
             .is_none_or(|first| *first > checkpoint_height + 1)
         {
             return Err(StorageError::MissingBlock(checkpoint_height + 1));
         }
-        if let Some(height) = earlier.damaged_height.filter(|it| *it < heights[0]) {
-            return Err(StorageError::DamagedBackup(
-                SEGMENT_NAMES.format_name(height),
-            ));
-        }
-        let earlier_heights = earlier.segment_heights.as_slice();
         let find_segment = |heights: &[Height], height| {
             (heights.partition_point(|first| *first <= height)).saturating_sub(1)
         };
@@ -66,7 +57,7 @@ impl Source {
         } else if let [earlier_first, .., earlier_last] | [earlier_first @ earlier_last] =
             earlier_heights
         {
-            // The earlier backup's last segment was still growing, or is damaged. It keeps what the source has pruned.
+            // The earlier backup's last segment was still growing. It keeps what the source has pruned.
             let new_heights = heights.split_off(find_segment(&heights, *earlier_last));
             kept_heights.extend(earlier_heights.iter().filter(|it| **it < new_heights[0]));
             heights.retain(|height| height < earlier_first);
@@ -120,9 +111,6 @@ impl Source {
         options: &BackupOptions,
     ) -> Result<Height> {
         let mut last_height = None;
-        let progress = options
-            .progress
-            .start_task("copying the log", self.segments.len() as u64);
         for (index, (first_height, _)) in self.segments.iter().enumerate() {
             check_cancellation(&options.is_cancelled)?;
             if self
@@ -132,29 +120,17 @@ impl Source {
             {
                 last_height = last_height.max(Some(earlier_last_height));
             }
-            if let Some(height) = last_height.filter(|height| *height + 1 < *first_height) {
+            if let Some(height) = last_height.filter(|height| height + 1 < *first_height) {
                 return Err(StorageError::BackupGap(height + 1));
             }
             let file = self.open_segment(index)?;
-            if index + 1 < self.segments.len() {
-                target.copy_file(&file)?;
-            } else {
-                // A running node overwrites the zeros behind its last commit during the copy.
-                let scan = SegmentScan::scan_file(file.clone(), *first_height)?;
-                scan.check_damage()?;
-                target.copy_prefix(&file, &file.name, scan.valid_bytes)?;
-            }
+            target.copy_file(&file)?;
             let scan = SegmentScan::scan_file(target.open_file(&file.name)?, *first_height)?;
             scan.check_damage()?;
             scan.segment.file.release_cache();
-            // The node still reads its last segment.
-            if index + 1 < self.segments.len() {
-                file.release_cache();
-            }
             last_height = Some(scan.last_height());
-            progress.add_work(1);
         }
-        let last_height = last_height.unwrap_or(Height(0));
+        let last_height = last_height.unwrap_or(0);
         if last_height < earlier_last_height {
             return Err(StorageError::OlderSource {
                 last_height,
@@ -172,22 +148,20 @@ impl Source {
     /// The first block of the backup.
     fn get_first_height(&self) -> Height {
         let heights = self.segments.iter().map(|(height, _)| height);
-        heights
-            .chain(&self.kept_heights)
-            .min()
-            .map_or(Height(1), |it| *it)
+        heights.chain(&self.kept_heights).min().map_or(1, |it| *it)
     }
 
     /// Checks the history's runs that `earlier` lacks. From block 1 a restore derives the history, so
     /// a damaged one is left out. Otherwise it may not replace the intact one of an earlier backup.
-    pub fn check_history(&mut self, earlier: &DataDirectory, files: &EarlierFiles) -> Result<()> {
+    pub fn check_history(&mut self, earlier: &DataDirectory) -> Result<()> {
         let first_height = self.get_first_height();
         let earlier = tolerate_damage(StoredHistory::read(earlier))?.flatten();
-        let is_new = |run: &&Run| !files.has_copy(&run.file);
+        let earlier_runs = earlier.as_ref().map_or(&[][..], |history| &history.runs);
+        let is_new = |run: &&Run| earlier_runs.iter().all(|it| it.file.salt != run.file.salt);
         let runs = self.history.iter().flat_map(|history| history.runs.iter());
         let checked = runs.filter(is_new).try_for_each(Run::verify_checksums);
         let has_damaged_run = tolerate_damage(checked)?.is_none();
-        if first_height == Height(1) {
+        if first_height == 1 {
             self.history.take_if(|_| has_damaged_run);
             return Ok(());
         }
@@ -199,36 +173,18 @@ impl Source {
         Ok(())
     }
 
-    /// Copies `files`, and checks those of the id log while the page cache has them. From block 1 a
-    /// restore derives the state, so a checkpoint with a damaged id log is left out.
-    pub fn copy_state_files(
-        &mut self,
-        files: &[(String, RecordFile)],
-        target: &DataDirectory,
-        options: &BackupOptions,
-    ) -> Result<()> {
-        let progress = options
-            .progress
-            .start_task("copying the state", files.len() as u64);
-        for (name, file) in files {
-            check_cancellation(&options.is_cancelled)?;
-            let mut page_files = self.state.iter().flat_map(|state| &state.page_files);
-            let pages = page_files.find(|pages| pages.file.name == *name);
-            let checked = match pages {
-                Some(pages) => pages.copy_file(target)?,
-                None => target.copy_file_as(file, name).map(|_| Ok(()))?,
-            };
-            if self.get_first_height() > Height(1) {
-                checked?;
-            } else if tolerate_damage(checked)?.is_none() {
-                self.state = None;
-            }
-            progress.add_work(1);
+    /// Checks the files of the id log that `earlier` lacks. From block 1 a restore derives the state, so
+    /// a checkpoint with a damaged id log is left out.
+    pub fn check_id_log(&mut self, earlier: &DataDirectory) -> Result<()> {
+        let page_files = self.state.iter().flat_map(|state| &state.page_files);
+        let checked = page_files
+            .filter(|pages| !has_copy(earlier, &pages.file.name, &pages.file))
+            .try_for_each(PageFile::verify_digest);
+        if self.get_first_height() > 1 {
+            return checked;
         }
-        if self.state.is_none() {
-            for number in target.list_numbers(PAGE_FILE_NAMES)? {
-                target.remove_file(&PAGE_FILE_NAMES.format_name(number))?;
-            }
+        if tolerate_damage(checked)?.is_none() {
+            self.state = None;
         }
         Ok(())
     }
@@ -243,4 +199,10 @@ impl Source {
         }
         Ok(())
     }
+}
+
+/// Returns true if the file `name` in `backup` is a whole copy of `file`.
+pub(super) fn has_copy(backup: &DataDirectory, name: &str, file: &RecordFile) -> bool {
+    let copy = backup.open_file(name);
+    copy.is_ok_and(|it| it.salt == file.salt && it.get_size().ok() == file.get_size().ok())
 }

@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use super::pacing::pace_operation;
 use super::{Disk, DiskFile, DiskSpace};
 
 /// Payments are stored in clear, so only the owner may read them.
@@ -19,7 +18,7 @@ pub struct FileDisk {
     directory: PathBuf,
     is_writable: bool,
     /// Holds the lock of the directory until the last user drops the disk.
-    lock: Option<File>,
+    _lock: Option<File>,
 }
 
 impl FileDisk {
@@ -30,7 +29,7 @@ impl FileDisk {
         Ok(Self {
             directory,
             is_writable: true,
-            lock: None,
+            _lock: None,
         })
     }
 
@@ -40,7 +39,7 @@ impl FileDisk {
         let lock = File::open(directory)?;
         match lock.try_lock() {
             Ok(()) => Ok(Self {
-                lock: Some(lock),
+                _lock: Some(lock),
                 ..disk
             }),
             Err(TryLockError::Error(error)) => Err(error),
@@ -57,23 +56,8 @@ impl FileDisk {
         Ok(Self {
             directory: directory.to_owned(),
             is_writable: false,
-            lock: None,
+            _lock: None,
         })
-    }
-
-    /// Fails if the path no longer names the locked directory, as after a rename or a mount. The open
-    /// files are in the locked directory, so further writes would mix the two.
-    fn get_path(&self) -> io::Result<&Path> {
-        if let Some(lock) = &self.lock {
-            let (expected, actual) = (lock.metadata()?, fs::metadata(&self.directory)?);
-            if (actual.dev(), actual.ino()) != (expected.dev(), expected.ino()) {
-                return Err(io::Error::other(format!(
-                    "the directory {} was replaced while this process was using it",
-                    self.directory.display()
-                )));
-            }
-        }
-        Ok(&self.directory)
     }
 
     fn open_with(&self, name: &str, is_new: bool) -> io::Result<Arc<dyn DiskFile>> {
@@ -83,7 +67,7 @@ impl FileDisk {
             .write(self.is_writable)
             .create_new(is_new)
             .mode(FILE_MODE);
-        Ok(Arc::new(options.open(self.get_path()?.join(name))?))
+        Ok(Arc::new(options.open(self.directory.join(name))?))
     }
 }
 
@@ -110,7 +94,7 @@ impl Disk for FileDisk {
 
     fn list_files(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(self.get_path()?)? {
+        for entry in fs::read_dir(&self.directory)? {
             let entry = entry?;
             if !entry.file_type()?.is_dir() {
                 names.extend(entry.file_name().into_string());
@@ -120,16 +104,15 @@ impl Disk for FileDisk {
     }
 
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
-        let directory = self.get_path()?;
-        fs::rename(directory.join(source), directory.join(target))
+        fs::rename(self.directory.join(source), self.directory.join(target))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.get_path()?.join(name))
+        fs::remove_file(self.directory.join(name))
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        File::open(self.get_path()?)?.sync_all()
+        File::open(&self.directory)?.sync_all()
     }
 
     fn get_device_id(&self) -> io::Result<Option<u64>> {
@@ -147,11 +130,11 @@ impl Disk for FileDisk {
 
 impl DiskFile for File {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        pace_operation(|| self.read_exact_at(buffer, offset))
+        self.read_exact_at(buffer, offset)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        pace_operation(|| self.write_all_at(bytes, offset))
+        self.write_all_at(bytes, offset)
     }
 
     fn get_size(&self) -> io::Result<u64> {
@@ -163,7 +146,7 @@ impl DiskFile for File {
     }
 
     fn sync(&self) -> io::Result<()> {
-        pace_operation(|| self.sync_data())
+        self.sync_data()
     }
 
     /// The inode number and the birth time in nanoseconds. No copy or archive tool can set them.
@@ -178,14 +161,6 @@ impl DiskFile for File {
     fn release_cache(&self) {
         // Advice that fails leaves the pages to the kernel's own eviction.
         let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
-    }
-
-    #[cfg(target_os = "linux")]
-    fn prefetch(&self, offsets: std::ops::Range<u64>) {
-        // No length would mean the whole file.
-        if let length @ Some(_) = std::num::NonZeroU64::new(offsets.end - offsets.start) {
-            let _ = rustix::fs::fadvise(self, offsets.start, length, rustix::fs::Advice::WillNeed);
-        }
     }
 
     #[cfg(target_os = "linux")]

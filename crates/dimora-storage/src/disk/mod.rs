@@ -5,15 +5,12 @@
 //! unsynced changes may survive, and an unsynced write may be torn at any byte.
 
 mod file;
-mod pacing;
 mod prefixed;
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 pub use file::FileDisk;
-pub(crate) use pacing::run_paced;
 pub(crate) use prefixed::PrefixedDisk;
 
 /// One flat directory. File names contain no path separator.
@@ -72,9 +69,6 @@ pub trait DiskFile: Send + Sync {
 
     /// Advises that the synced content will not be read soon. It changes no content.
     fn release_cache(&self) {}
-
-    /// Starts reading `offsets` into the cache, and does not wait for them.
-    fn prefetch(&self, _offsets: Range<u64>) {}
 
     /// Advises that the reads through this handle are sparse. Other handles are not affected.
     fn disable_read_ahead(&self) {}

@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use dimora_types::Block;
+use dimora_types::{Block, TransferKey};
 
-use super::IdIndex;
-use super::prepared::{PreparedBatch, PreparedBlock};
+use super::prepared::PreparedBlock;
+use super::prober::Prober;
+use super::{IdIndex, exceeds_greatest_id};
 use crate::error::Result;
+use crate::index::Run;
 use crate::worker::{JobHandle, Worker};
 
 /// A smaller block is prepared faster than another thread wakes.
@@ -15,10 +17,13 @@ const MIN_TRANSFER_COUNT: usize = 1024;
 
 struct Preparation {
     block: Arc<Block>,
-    job: JobHandle<Vec<PreparedBatch>>,
+    /// The result says nothing about a run that was added later.
+    runs: Arc<Vec<Run>>,
+    job: JobHandle<PreparedBlock>,
 }
 
 pub(super) struct Lookahead {
+    prober: Arc<Prober>,
     worker: Worker,
     /// By ascending height.
     preparations: VecDeque<Preparation>,
@@ -27,6 +32,7 @@ pub(super) struct Lookahead {
 impl Lookahead {
     pub fn start(uses_threads: bool) -> Result<Self> {
         Ok(Self {
+            prober: Arc::new(Prober::new(uses_threads)),
             worker: Worker::start("storage-prepare", uses_threads)?,
             preparations: VecDeque::new(),
         })
@@ -38,28 +44,32 @@ impl IdIndex {
         if block.transfer_count() < MIN_TRANSFER_COUNT {
             return;
         }
-        let (block, job_block, view) = (block.clone(), block.clone(), self.view.clone());
-        let prepare_batches = move || PreparedBatch::prepare_batches(&job_block.batches, &view);
-        let job = self.lookahead.worker.submit(prepare_batches);
-        let preparation = Preparation { block, job };
+        let (block, runs) = (block.clone(), self.run_set.runs().clone());
+        let inputs = (block.clone(), runs.clone(), self.lookahead.prober.clone());
+        // An id above these is in none of `runs`, even if the current block stores it.
+        let (greatest_ids, hasher) = (self.greatest_ids.clone(), self.hasher);
+        let job = self.lookahead.worker.submit(move || {
+            let (block, runs, prober) = inputs;
+            let may_be_stored = |key: &TransferKey| !exceeds_greatest_id(&greatest_ids, key);
+            PreparedBlock::new(&block, &hasher, &prober, &runs, may_be_stored)
+        });
+        let preparation = Preparation { block, runs, job };
         self.lookahead.preparations.push_back(preparation);
     }
 
     /// Must precede the lookups of `block`.
     pub fn prepare_block(&mut self, block: &Block) -> Result<()> {
-        let batches = self.wait_for_batches(block)?;
-        self.prepared = PreparedBlock::new(batches, &self.view)?;
-        (block.batches.iter()).for_each(|batch| self.view.cache.record_execution(batch));
-        Ok(())
-    }
-
-    fn wait_for_batches(&mut self, block: &Block) -> Result<Vec<PreparedBatch>> {
+        let (lookahead, runs) = (&mut self.lookahead, self.run_set.runs());
         let is_due = |it: &mut Preparation| it.block.height() <= block.height();
-        while let Some(it) = self.lookahead.preparations.pop_front_if(is_due) {
-            if std::ptr::eq(&*it.block, block) {
-                return it.job.wait_for_result();
+        while let Some(preparation) = lookahead.preparations.pop_front_if(is_due) {
+            if std::ptr::eq(&*preparation.block, block) && Arc::ptr_eq(&preparation.runs, runs) {
+                self.prepared = preparation.job.wait_for_result()?;
+                return Ok(());
             }
         }
-        PreparedBatch::prepare_batches(&block.batches, &self.view)
+        let may_be_stored = |key: &TransferKey| !exceeds_greatest_id(&self.greatest_ids, key);
+        self.prepared =
+            PreparedBlock::new(block, &self.hasher, &lookahead.prober, runs, may_be_stored)?;
+        Ok(())
     }
 }

@@ -5,21 +5,18 @@
 //! the key's hash points at the page of its newest record. Other entries cost time only.
 //!
 //! The index is a function of the pages, so it is built again if it is damaged or not trusted.
-//! `journal/id-log.md` and `journal/large-id-window.md` have the measurements.
+//! `journal/id-log.md` has the measurements.
 
 mod checkpoint;
 mod entry;
 mod lookahead;
 mod memtable;
 mod merge;
-mod open;
 mod page_file;
 mod page_store;
-mod prefetcher;
 mod prepared;
-mod prepared_cache;
+mod prober;
 mod rebuild;
-mod view;
 
 use std::sync::Arc;
 
@@ -30,18 +27,12 @@ pub(crate) use entry::encode_id_key;
 use entry::{IdEntry, IdHash};
 use lookahead::Lookahead;
 use memtable::Memtable;
-use merge::{IdEntryFormat, SweepPolicy, is_recent};
 pub(crate) use page_file::{PAGE_FILE_NAMES, PageFile};
 use page_store::PageStore;
-pub(crate) use prefetcher::IdPrefetcher;
 use prepared::PreparedBlock;
-pub(crate) use rebuild::SPILL_NAMES;
-use view::IdView;
-pub use view::LookupCounts;
-pub(crate) use view::SharedIdView;
 
 use crate::error::Result;
-use crate::index::{KeyHasher, RunSet};
+use crate::index::{FilterMask, KeyHasher, MergeJob, RunSet};
 
 /// A key that is written again gets another entry, which needs no read. From this many on, an
 /// entry is reused, so that a bank cannot build a long cluster in the memtable.
@@ -58,13 +49,7 @@ pub(crate) struct IdIndex {
     spare: Option<Memtable>,
     /// A memtable becomes a run at the first checkpoint after this many records.
     memtable_record_count: u64,
-    policy: SweepPolicy,
     pub run_set: RunSet,
-    /// Set from a rebuild until the next checkpoint.
-    pub has_unlisted_runs: bool,
-    /// Has the runs of `run_set` whenever a lookup can happen.
-    view: Arc<IdView>,
-    shared_view: SharedIdView,
     /// By payer. A greater id is new, so a bank with time-ordered ids needs no lookup.
     greatest_ids: Vec<Option<TransferId>>,
     prepared: PreparedBlock,
@@ -89,18 +74,29 @@ impl IdIndex {
         if exceeds_greatest_id(&self.greatest_ids, key) {
             return Ok(None);
         }
-        let hasher = &self.hasher;
         for memtable in memtables {
-            let page_numbers = memtable.list_pages(hash);
-            if let Some(record) = search_pages(&mut self.pages, hasher, page_numbers, key)? {
+            if let Some(record) = search_pages(&mut self.pages, memtable.list_pages(hash), key)? {
                 return Ok(Some(record));
             }
         }
-        if !may_be_in_runs {
-            return Ok(None);
+        if may_be_in_runs {
+            self.search_runs(hash, key)
+        } else {
+            Ok(None)
         }
-        let page_numbers = self.view.list_pages(hash)?;
-        search_pages(&mut self.pages, hasher, page_numbers.into_iter(), key)
+    }
+
+    fn search_runs(&mut self, hash: IdHash, key: &TransferKey) -> Result<Option<TransferRecord>> {
+        let mask = FilterMask::new(hash.expand_bits());
+        for run in self.run_set.runs().iter().rev() {
+            let bytes = run.read_candidates(hash.expand_bits(), &mask)?;
+            let entries = IdEntry::decode_entries(&bytes).filter(|entry| entry.hash == hash);
+            let page_numbers = entries.map(|entry| entry.page_number);
+            if let Some(record) = search_pages(&mut self.pages, page_numbers, key)? {
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
     }
 
     #[inline]
@@ -112,7 +108,13 @@ impl IdIndex {
     /// `key.payer` must be a registered bank, since those have dense ids.
     #[inline]
     fn add_entry(&mut self, key: &TransferKey, page_number: u64) {
-        raise_greatest_id(&mut self.greatest_ids, key.payer.0 as usize, key.id);
+        let payer_index = key.payer.0 as usize;
+        if payer_index >= self.greatest_ids.len() {
+            self.greatest_ids.resize(payer_index + 1, None);
+        }
+        if exceeds_greatest_id(&self.greatest_ids, key) {
+            self.greatest_ids[payer_index] = Some(key.id);
+        }
         let hash = match &self.last_lookup {
             Some((last_key, hash)) if last_key == key => *hash,
             _ => IdHash::compute(&self.hasher, key),
@@ -149,35 +151,12 @@ impl IdIndex {
 
     /// Installs the finished merges and starts those that are due.
     pub fn advance_merges(&mut self) -> Result<()> {
-        if self.policy.is_sweep_overdue(self.run_set.runs()) {
-            self.run_set.wait_for_shard()?;
-        }
-        let memtables = [&self.active].into_iter().chain(self.frozen.as_deref());
-        let unflushed_count = memtables.map(|table| table.record_count).sum();
-        let result = self.run_set.advance_merges(|run_set| {
-            let plan = self.policy.plan_merge(run_set, unflushed_count)?;
+        self.run_set.advance_merges(|run_set| {
+            let (indexes, tier) = merge::select_inputs(run_set)?;
             let retained_pages = self.pages.list_retained_pages();
-            Some((plan, IdEntryFormat { retained_pages }))
-        });
-        let covers = self.policy.list_covers(self.run_set.runs());
-        let least_cover = covers.into_iter().min().unwrap_or(0);
-        (self.run_set)
-            .drop_runs(|run| is_recent(run) && run.descriptor.retain_until <= least_cover);
-        if !Arc::ptr_eq(&self.view.runs, self.run_set.runs()) {
-            self.update_view();
-        }
-        result
-    }
-
-    fn update_view(&mut self) {
-        self.view = Arc::new(IdView::new(
-            self.hasher,
-            self.run_set.runs().clone(),
-            self.pages.files().to_vec(),
-            self.greatest_ids.clone(),
-            self.view.cache.clone(),
-        ));
-        *self.shared_view.lock() = Some(self.view.clone());
+            let merge = move |job: &MergeJob| merge::merge_runs(job, tier, &retained_pages);
+            Some((indexes, merge))
+        })
     }
 
     pub fn read_page(&mut self, page_number: u64) -> Result<PageRecords> {
@@ -194,12 +173,10 @@ impl IdIndex {
     }
 }
 
-/// Returns the newest record of `key` in `page_numbers`, which the entries with its hash point at. A
-/// page with no key of that hash is not the one that was indexed, whatever its checksum says.
+/// Returns the newest record of `key` in `page_numbers`.
 #[inline]
 fn search_pages(
     pages: &mut PageStore,
-    hasher: &KeyHasher,
     mut page_numbers: impl Iterator<Item = u64>,
     key: &TransferKey,
 ) -> Result<Option<TransferRecord>> {
@@ -208,16 +185,9 @@ fn search_pages(
     };
     let mut page_numbers: Vec<_> = page_numbers.chain([first_number]).collect();
     page_numbers.sort_unstable();
-    page_numbers.dedup();
     for number in page_numbers.into_iter().rev() {
-        let records = pages.read_page(number)?;
-        if let Some((_, record)) = records.iter().rfind(|it| it.0 == *key) {
+        if let Some((_, record)) = pages.read_page(number)?.iter().rfind(|it| it.0 == *key) {
             return Ok(Some(*record));
-        }
-        let hash = IdHash::compute(hasher, key);
-        let has_hash = (records.iter()).any(|(other, _)| IdHash::compute(hasher, other) == hash);
-        if !has_hash && !records.is_empty() {
-            return Err(page_store::report_page_damage(number));
         }
     }
     Ok(None)
@@ -227,19 +197,4 @@ fn search_pages(
 fn exceeds_greatest_id(greatest_ids: &[Option<TransferId>], key: &TransferKey) -> bool {
     let greatest = greatest_ids.get(key.payer.0 as usize).copied().flatten();
     greatest.is_none_or(|greatest| u128::from_be_bytes(greatest.0) < u128::from_be_bytes(key.id.0))
-}
-
-#[inline]
-fn raise_greatest_id(
-    greatest_ids: &mut Vec<Option<TransferId>>,
-    payer_index: usize,
-    id: TransferId,
-) {
-    if payer_index >= greatest_ids.len() {
-        greatest_ids.resize(payer_index + 1, None);
-    }
-    let greatest = &mut greatest_ids[payer_index];
-    if greatest.is_none_or(|it| u128::from_be_bytes(it.0) < u128::from_be_bytes(id.0)) {
-        *greatest = Some(id);
-    }
 }

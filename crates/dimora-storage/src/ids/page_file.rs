@@ -45,15 +45,7 @@ impl PageFile {
         id_log.list_generations().map(open).collect()
     }
 
-    /// `files` is sorted.
-    pub(super) fn find_file(files: &[Self], page_number: u64) -> Option<&Self> {
-        let index = files.partition_point(|file| file.pages.end <= page_number);
-        files
-            .get(index)
-            .filter(|file| file.pages.start <= page_number)
-    }
-
-    pub(crate) fn new(file: RecordFile, generation: &Generation) -> Self {
+    pub(super) fn new(file: RecordFile, generation: &Generation) -> Self {
         Self {
             file,
             pages: generation.pages.clone(),
@@ -66,7 +58,7 @@ impl PageFile {
     }
 
     /// Writes the whole pages in `bytes`, of which the first has `first_number`.
-    pub(crate) fn write_pages(&self, first_number: u64, bytes: &[u8]) -> Result<()> {
+    pub(super) fn write_pages(&self, first_number: u64, bytes: &[u8]) -> Result<()> {
         let (mut offset, mut buffer) = (self.get_offset(first_number), Vec::new());
         for chunk in bytes.chunks(CHUNK_PAGE_COUNT * ID_PAGE_BYTES) {
             buffer.clear();
@@ -78,11 +70,6 @@ impl PageFile {
             offset += buffer.len() as u64;
         }
         Ok(())
-    }
-
-    pub(super) fn prefetch_pages(&self, numbers: Range<u64>) {
-        let offsets = self.get_offset(numbers.start)..self.get_offset(numbers.end);
-        self.file.prefetch(offsets);
     }
 
     /// Calls `visit` with the number and the content of each page in `numbers`.
@@ -107,57 +94,11 @@ impl PageFile {
 
     /// Checks all pages against the generation's digest, which the state hash covers.
     pub fn verify_digest(&self) -> Result<()> {
-        self.read_verified_pages(|_, _| Ok(()))
-    }
-
-    /// The same, and calls `visit` with each page before the result is known.
-    pub(super) fn read_verified_pages(
-        &self,
-        mut visit: impl FnMut(u64, &[u8]) -> Result<()>,
-    ) -> Result<()> {
         let mut digest = Digest::default();
-        self.read_pages(self.pages.clone(), |number, page| {
+        self.read_pages(self.pages.clone(), |_, page| {
             digest = hash_id_page(&digest, page);
-            visit(number, page)
+            Ok(())
         })?;
-        self.check_digest(digest)
-    }
-
-    /// Copies the file into `target`. The inner result is that of [`Self::verify_digest`], which runs
-    /// between the chunks, so that a paced copy hashes while it would otherwise sleep.
-    pub fn copy_file(&self, target: &DataDirectory) -> Result<Result<()>> {
-        let (mut digest, mut next_number, mut result) =
-            (Digest::default(), self.pages.start, Ok(()));
-        let hash_pages = |size: u64| {
-            let page_count = size.saturating_sub(FILE_HEADER_BYTES) / PAGE_RECORD_BYTES as u64;
-            let numbers = next_number..self.pages.end.min(self.pages.start + page_count);
-            next_number = numbers.end;
-            if result.is_ok() {
-                result = self.read_pages(numbers, |_, page| {
-                    digest = hash_id_page(&digest, page);
-                    Ok(())
-                });
-            }
-        };
-        let file = &self.file;
-        target
-            .copy_chunks(file, &file.name, file.get_size()?, hash_pages)?
-            .release_cache();
-        Ok(result.and_then(|()| self.check_digest(digest)))
-    }
-
-    /// Returns an unchecked copy in `target`, which stays cached until its digest is checked.
-    pub(super) fn create_cached_copy(&self, target: &DataDirectory) -> Result<Self> {
-        let file = &self.file;
-        target.copy_chunks(file, &file.name, file.get_size()?, |_| {})?;
-        Ok(Self {
-            file: target.open_file(&file.name)?,
-            ..self.clone()
-        })
-    }
-
-    fn check_digest(&self, digest: Digest) -> Result<()> {
-        self.file.release_cache();
         if digest != self.digest {
             return Err(self.file.report_damage(FILE_HEADER_BYTES));
         }

@@ -4,11 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use dimora_ledger::{
-    Generation, ID_PAGE_BYTES, IdLog, Ledger, PageRecords, RecordLocation, decode_id_page,
-    decode_id_page_keys,
+    Generation, ID_PAGE_BYTES, IdLog, PageRecords, RecordLocation, decode_id_page,
 };
-
-use dimora_types::TransferKey;
 
 use super::page_file::{PAGE_FILE_NAMES, PageFile};
 use crate::directory::DataDirectory;
@@ -23,9 +20,6 @@ struct PageBuffer {
 
 pub(super) struct PageStore {
     files: Vec<PageFile>,
-    /// The files before the last checkpoint. Closing a removed file frees its blocks, which is slow, so
-    /// the next checkpoint's thread drops them.
-    previous_files: Vec<PageFile>,
     /// The pages that a checkpoint is writing.
     frozen: Option<Arc<PageBuffer>>,
     active: PageBuffer,
@@ -40,7 +34,6 @@ pub(super) struct PageStore {
 /// Brings the files up to a checkpoint's ledger.
 pub(super) struct PageFlush {
     files: Vec<PageFile>,
-    _previous_files: Vec<PageFile>,
     generations: Vec<Generation>,
     buffer: Arc<PageBuffer>,
 }
@@ -56,25 +49,11 @@ impl PageBuffer {
     }
 }
 
-pub(super) fn report_page_damage(number: u64) -> StorageError {
-    StorageError::Damaged {
+pub(super) fn decode_page(number: u64, bytes: &[u8]) -> Result<PageRecords> {
+    decode_id_page(bytes).map_err(|_| StorageError::Damaged {
         file: format!("page {number} of the id log"),
         offset: 0,
-    }
-}
-
-fn decode_page(number: u64, bytes: &[u8]) -> Result<PageRecords> {
-    decode_id_page(bytes).map_err(|_| report_page_damage(number))
-}
-
-/// Returns the keys of a page, and fails unless each payer is registered in `ledger`.
-pub(super) fn decode_keys(number: u64, bytes: &[u8], ledger: &Ledger) -> Result<Vec<TransferKey>> {
-    let keys = decode_id_page_keys(bytes).map_err(|_| report_page_damage(number))?;
-    let directory = ledger.directory();
-    if !keys.iter().all(|it| directory.get_bank(it.payer).is_some()) {
-        return Err(report_page_damage(number));
-    }
-    Ok(keys)
+    })
 }
 
 impl PageStore {
@@ -84,7 +63,6 @@ impl PageStore {
         remove_other_files(directory, &files)?;
         Ok(Self {
             files,
-            previous_files: Vec::new(),
             frozen: None,
             spare_bytes: Vec::new(),
             active: PageBuffer {
@@ -148,7 +126,7 @@ impl PageStore {
             return decode_page(number, page);
         }
         let mut records = Vec::new();
-        if let Some(file) = PageFile::find_file(&self.files, number) {
+        if let Some(file) = self.files.iter().rfind(|it| it.pages.contains(&number)) {
             file.read_pages(number..number + 1, |_, page| {
                 decode_page(number, page).map(|decoded| records = decoded)
             })?;
@@ -172,14 +150,13 @@ impl PageStore {
         self.frozen = Some(buffer.clone());
         PageFlush {
             files: self.files.clone(),
-            _previous_files: std::mem::take(&mut self.previous_files),
             generations: id_log.list_generations().cloned().collect(),
             buffer,
         }
     }
 
     pub fn finish_flush(&mut self, files: Vec<PageFile>) {
-        self.previous_files = std::mem::replace(&mut self.files, files);
+        self.files = files;
         if let Some(buffer) = self.frozen.take().and_then(Arc::into_inner) {
             self.spare_bytes = buffer.bytes;
         }

@@ -1,267 +1,88 @@
-//! Builds the shards of the id index from the id log, in two parallel passes.
-//!
-//! The first checks each generation against its digest, and distributes its entries to one temporary
-//! file per shard. The second sorts each shard and removes its file. So the log is read once, and
-//! the build needs no more disk space than its result. A crash leaves only files that no checkpoint
-//! lists, and the next start builds again.
+//! Opens the id index, and indexes the pages that its runs do not cover.
 
 use dimora_ledger::Ledger;
-use dimora_types::TransferId;
-use parking_lot::Mutex;
 
-use super::entry::{IdEntry, IdHash};
-use super::merge::{BASE_TIER, DELTA_TIER, SweepPolicy};
-use super::page_store::{decode_keys, report_page_damage};
-use super::{IdCheckpoint, PageFile, raise_greatest_id};
-use crate::directory::{DataDirectory, NamePattern, TEMPORARY_SUFFIX};
-use crate::error::Result;
-use crate::index::{IndexContext, KeyHasher, Run, RunOutput, Shard};
-use crate::options::{SecretUse, StoreOptions};
-use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, RawBytes, RecordFile, RecordKind};
-use crate::worker::map_in_parallel;
+use super::lookahead::Lookahead;
+use super::memtable::Memtable;
+use super::page_store::{PageStore, decode_page};
+use super::prepared::PreparedBlock;
+use super::{IdCheckpoint, IdIndex, PageFile};
+use crate::error::{Result, StorageError};
+use crate::index::{IndexContext, KeyHasher, RunSet, remove_runs};
+use crate::options::StoreOptions;
 
-pub(crate) const SPILL_NAMES: NamePattern = NamePattern {
-    prefix: "index",
-    extension: "spill",
-};
-
-/// The entries whose hashes share these high bits are sorted at once: 47 MB at 1.5 billion ids.
-const PARTITION_BIT_COUNT: u8 = 8;
-
-const FILE_TABLE_STEP: usize = 256;
-
-const BUFFER_BYTES: usize = 32 << 10;
-
-/// A full page has at least this many records.
-const MIN_PAGE_RECORD_COUNT: u64 = 48;
-
-type GreatestIds = Vec<Option<TransferId>>;
-
-pub(super) struct Rebuild<'a> {
-    context: &'a IndexContext,
-    options: &'a StoreOptions,
-    policy: SweepPolicy,
-    hasher: KeyHasher,
-    ledger: &'a Ledger,
-    files: &'a [PageFile],
-    /// The pages of `files`. An entry is the low 32 bits of its hash and an index into them.
-    page_count: u64,
-    /// For each file, the index of its first page.
-    first_indexes: Vec<u64>,
-    /// For every `FILE_TABLE_STEP`th page, the index of its file.
-    file_table: Vec<usize>,
-}
-
-/// The entries of one shard, in records of one partition each.
-struct Spill {
-    file: RecordFile,
-    /// The end of the file, and each record's partition and offset.
-    records: Mutex<(u64, Vec<(usize, u64)>)>,
-}
-
-impl Spill {
-    fn append_entries(&self, partition: usize, entries: &[u8]) -> Result<()> {
-        let offset = {
-            let (end, records) = &mut *self.records.lock();
-            records.push((partition, *end));
-            std::mem::replace(end, *end + (RECORD_HEADER_BYTES + entries.len()) as u64)
-        };
-        let (mut buffer, kind) = (Vec::new(), RecordKind::IndexEntries);
-        (self.file).encode_record(&mut buffer, offset, kind, &RawBytes(entries));
-        self.file.write_at(offset, &buffer)
-    }
-
-    fn read_sorted_entries(&self, partition: usize) -> Result<Vec<u64>> {
-        let (end, records) = &*self.records.lock();
-        let partition_share = records.iter().filter(|it| it.0 == partition).count();
-        let mut entries =
-            Vec::with_capacity((partition_share * BUFFER_BYTES).min(*end as usize) / 8);
-        for (_, offset) in records.iter().filter(|it| it.0 == partition) {
-            let record = self.file.read_record(*offset, RecordKind::IndexEntries)?;
-            let (words, _) = record[RECORD_HEADER_BYTES..].as_chunks();
-            entries.extend(words.iter().copied().map(u64::from_le_bytes));
+impl IdIndex {
+    /// A checkpoint without runs may come from another owner. So its pages are checked against
+    /// the digests in `ledger`, and the index gets a new hash secret.
+    pub fn open(
+        context: IndexContext,
+        options: &StoreOptions,
+        mut checkpoint: IdCheckpoint,
+        ledger: &Ledger,
+    ) -> Result<Self> {
+        let (directory, id_log) = (context.directory.clone(), ledger.id_log());
+        let pages = PageStore::open(&directory, id_log)?;
+        let is_new = checkpoint.runs.is_empty();
+        if is_new {
+            pages.files().iter().try_for_each(PageFile::verify_digest)?;
+            checkpoint = IdCheckpoint {
+                hash_secret: options.seed,
+                ..IdCheckpoint::default()
+            };
         }
-        entries.sort_unstable();
-        Ok(entries)
-    }
-}
-
-impl<'a> Rebuild<'a> {
-    pub fn new(
-        context: &'a IndexContext,
-        options: &'a StoreOptions,
-        ledger: &'a Ledger,
-        files: &'a [PageFile],
-    ) -> Self {
-        let (mut first_indexes, mut page_count) = (Vec::new(), 0);
-        for file in files {
-            first_indexes.push(page_count);
-            page_count += file.pages.end - file.pages.start;
-        }
-        let find_file = |page_index| first_indexes.partition_point(|it| *it <= page_index) - 1;
-        let sampled_indexes = (0..page_count).step_by(FILE_TABLE_STEP);
-        Self {
-            context,
-            options,
-            policy: SweepPolicy::new(options),
-            hasher: KeyHasher::new(options.derive_secret(SecretUse::IdIndex)),
-            file_table: sampled_indexes.map(find_file).collect(),
-            ledger,
-            files,
-            page_count,
-            first_indexes,
-        }
-    }
-
-    /// Returns the runs of all complete pages and their checkpoint, or no run if a memtable can hold
-    /// the pages. It checks and reads what `fetch_file` returns for each file.
-    pub fn build_index(
-        &self,
-        fetch_file: impl Fn(&PageFile) -> Result<PageFile> + Sync,
-    ) -> Result<(Vec<Run>, IdCheckpoint)> {
-        let open_number = self.ledger.id_log().open_page_number();
-        let mut checkpoint = IdCheckpoint {
-            hash_secret: self.options.derive_secret(SecretUse::IdIndex),
-            indexed_page_count: self.files.first().map_or(open_number, |it| it.pages.start),
-            ..IdCheckpoint::default()
+        let first_number = checkpoint.indexed_page_count.min(id_log.open_page_number());
+        let mut index = Self {
+            hash_secret: checkpoint.hash_secret,
+            hasher: KeyHasher::new(checkpoint.hash_secret),
+            pages,
+            active: Memtable::new(first_number),
+            frozen: None,
+            spare: None,
+            memtable_record_count: options.id_memtable_record_count,
+            prepared: PreparedBlock::default(),
+            lookahead: Lookahead::start(context.uses_threads)?,
+            run_set: RunSet::open(context, options.id_filter_bytes, &checkpoint.runs)?,
+            greatest_ids: checkpoint.greatest_ids,
+            last_lookup: None,
         };
-        // A memtable must address the removed pages between two files too.
-        let spanned_page_count = open_number - checkpoint.indexed_page_count;
-        if spanned_page_count * MIN_PAGE_RECORD_COUNT <= self.options.id_memtable_record_count {
-            (self.files.iter()).try_for_each(|file| fetch_file(file)?.verify_digest())?;
-            return Ok((Vec::new(), checkpoint));
-        }
-        let (runs, greatest_ids) = self.build_runs(fetch_file)?;
-        checkpoint.runs = runs.iter().map(|run| run.descriptor).collect();
-        (checkpoint.indexed_page_count, checkpoint.greatest_ids) = (open_number, greatest_ids);
-        Ok((runs, checkpoint))
-    }
-
-    fn build_runs(
-        &self,
-        fetch_file: impl Fn(&PageFile) -> Result<PageFile> + Sync,
-    ) -> Result<(Vec<Run>, GreatestIds)> {
-        let bit_count = self.policy.select_bit_count(&[]);
-        let (directory, uses_threads) = (&self.context.directory, self.options.uses_threads);
-        let create_spill = |shard: Shard| {
-            Ok(Spill {
-                file: directory.create_file(&SPILL_NAMES.format_name(shard.index))?,
-                records: Mutex::new((FILE_HEADER_BYTES, Vec::new())),
-            })
-        };
-        let spills = Shard::list_all(bit_count).map(create_spill);
-        let spills = spills.collect::<Result<Vec<_>>>()?;
-
-        let reporter = &self.options.progress;
-        let progress = reporter.start_task("reading the id log", self.page_count);
-        let greatest_ids = Mutex::new(GreatestIds::new());
-        map_in_parallel(uses_threads, (0..self.files.len()).collect(), |index| {
-            let file_ids = self.spill_file(index, &fetch_file(&self.files[index])?, &spills)?;
-            let mut greatest_ids = greatest_ids.lock();
-            for (payer_index, id) in file_ids.into_iter().enumerate() {
-                id.inspect(|id| raise_greatest_id(&mut greatest_ids, payer_index, *id));
-            }
-            progress.add_work(self.files[index].pages.end - self.files[index].pages.start);
-            Ok(())
-        })?;
-
-        let progress = reporter.start_task("building the id index", spills.len() as u64);
-        let shards = Shard::list_all(bit_count).zip(spills).collect();
-        let runs = map_in_parallel(uses_threads, shards, |(shard, spill)| {
-            let runs = self.write_shard(shard, &spill)?;
-            remove_spill(directory, spill)?;
-            progress.add_work(1);
-            Ok(runs)
-        })?;
-        Ok((runs.concat(), greatest_ids.into_inner()))
-    }
-
-    fn spill_file(
-        &self,
-        file_index: usize,
-        file: &PageFile,
-        spills: &[Spill],
-    ) -> Result<GreatestIds> {
-        let mut buffers = vec![Vec::new(); 1 << PARTITION_BIT_COUNT];
-        let flush_buffer = |partition: usize, buffer: &mut Vec<u8>| {
-            let spill = &spills[(partition * spills.len()) >> PARTITION_BIT_COUNT];
-            let result = spill.append_entries(partition, buffer);
-            buffer.clear();
-            result
-        };
-        let mut greatest_ids = GreatestIds::new();
-        file.read_verified_pages(|number, page| {
-            let page_index = self.first_indexes[file_index] + (number - file.pages.start);
-            let page_index = u32::try_from(page_index).map_err(|_| report_page_damage(number))?;
-            for key in decode_keys(number, page, self.ledger)? {
-                raise_greatest_id(&mut greatest_ids, key.payer.0 as usize, key.id);
-                let hash = IdHash::compute(&self.hasher, &key).to_high_bits();
-                let partition = Shard::select_index(hash, PARTITION_BIT_COUNT);
-                let entry = (hash << PARTITION_BIT_COUNT) | u64::from(page_index);
-                let buffer = &mut buffers[partition];
-                buffer.extend_from_slice(&entry.to_le_bytes());
-                if buffer.len() >= BUFFER_BYTES {
-                    flush_buffer(partition, buffer)?;
+        let index_page = |number, page: &[u8], index: &mut Self| {
+            // After a normal restart the pages fit in one memtable, and opening writes nothing.
+            if (is_new && index.is_memtable_due(number)) || !index.active.can_address_page(number) {
+                index.write_memtable(number)?;
+                if is_new {
+                    // No checkpoint lists these runs, and a large rebuild replaces many.
+                    remove_runs(&directory, &index.run_set.take_obsolete_numbers())?;
                 }
             }
-            Ok(())
-        })?;
-        for (partition, buffer) in buffers.iter_mut().enumerate() {
-            if !buffer.is_empty() {
-                flush_buffer(partition, buffer)?;
-            }
+            index.index_page(number, page, ledger)
+        };
+        for file in index.pages.files().to_vec() {
+            let numbers = file.pages.start.max(first_number)..file.pages.end;
+            file.read_pages(numbers, |number, page| index_page(number, page, &mut index))?;
         }
-        Ok(greatest_ids)
+        index_page(id_log.open_page_number(), id_log.open_page(), &mut index)?;
+        Ok(index)
     }
 
-    /// The newest pages form the delta. Its size differs by shard as it does after many sweeps, so
-    /// that the bases do not all become due at once.
-    fn write_shard(&self, shard: Shard, spill: &Spill) -> Result<Vec<Run>> {
-        let phase = u64::from(shard.index / 8 % 16);
-        let entry_count = spill.records.lock().0 / 8;
-        let delta_count = self.policy.get_max_delta_count(shard, entry_count / 2) * phase / 16;
-        let delta_page_count = self.page_count * delta_count / entry_count;
-        let base_page_count = self.page_count - delta_page_count;
-        let mut outputs = Vec::new();
-        for (tier, page_count) in [(BASE_TIER, base_page_count), (DELTA_TIER, delta_page_count)] {
-            if page_count > 0 {
-                let output = RunOutput::allocate(self.context, u64::MAX);
-                let writer =
-                    output.create_writer(shard, entry_count * page_count / self.page_count);
-                outputs.push((tier, writer?, output));
+    fn index_page(&mut self, number: u64, page: &[u8], ledger: &Ledger) -> Result<()> {
+        for (key, _) in decode_page(number, page)? {
+            if ledger.directory().get_bank(key.payer).is_none() {
+                return Err(StorageError::Damaged {
+                    file: format!("page {number} of the id log"),
+                    offset: 0,
+                });
             }
+            self.add_entry(&key, number);
         }
-        let (first_hash, last_hash) = shard.get_hashes().into_inner();
-        let select_partition = |hash| Shard::select_index(hash, PARTITION_BIT_COUNT);
-        for partition in select_partition(first_hash)..=select_partition(last_hash) {
-            let mut entries = spill.read_sorted_entries(partition)?;
-            entries.dedup();
-            for entry in entries {
-                let page_index = u64::from(entry as u32);
-                let high_bits = (partition as u64).rotate_right(PARTITION_BIT_COUNT.into());
-                let entry = IdEntry {
-                    hash: IdHash::from_high_bits(high_bits | (entry >> PARTITION_BIT_COUNT)),
-                    page_number: self.get_page_number(page_index),
-                };
-                entry.write_to_run(&mut outputs[usize::from(page_index >= base_page_count)].1)?;
-            }
-        }
-        let retain_until = self.ledger.id_log().open_page_number();
-        (outputs.into_iter())
-            .map(|(tier, writer, output)| output.finish_run(writer, tier, retain_until))
-            .collect()
+        Ok(())
     }
 
-    #[inline]
-    fn get_page_number(&self, page_index: u64) -> u64 {
-        let mut index = self.file_table[page_index as usize / FILE_TABLE_STEP];
-        while (self.first_indexes.get(index + 1)).is_some_and(|it| *it <= page_index) {
-            index += 1;
-        }
-        self.files[index].pages.start + (page_index - self.first_indexes[index])
+    /// Turns the memtable into a run, and starts one at `next_page_number`.
+    fn write_memtable(&mut self, next_page_number: u64) -> Result<()> {
+        let successor = self.active.create_successor(next_page_number, None);
+        let memtable = std::mem::replace(&mut self.active, successor);
+        let run = memtable.write_run(&self.run_set.allocate_output(), next_page_number)?;
+        self.run_set.finish_flush(Some(run));
+        self.advance_merges()
     }
-}
-
-fn remove_spill(directory: &DataDirectory, spill: Spill) -> Result<()> {
-    directory.remove_file(&format!("{}{TEMPORARY_SUFFIX}", spill.file.name))
 }

@@ -1,24 +1,19 @@
-//! The merge tree of all indexes, and a key-value index on it: a memtable in front of immutable runs.
+//! A key-value index for point lookups: a memtable in front of immutable runs.
 //!
 //! The index has no log of its own. Replay restores the memtable, so the index always matches the
 //! ledger. An entry is read from disk only under a checksum: damage is an error, never an absent
-//! key. The id index has its own entry format, memtable and merge policy.
+//! key. The id index has a smaller entry and a memtable of its own, and shares the runs' code.
 //!
 //! `journal/id-index.md` has the measurements against a general-purpose engine.
 
 mod bucket;
 mod entry;
-mod filter_lookup;
 mod flush;
-mod mapping;
 mod memtable;
 mod merge;
-mod ribbon;
 mod run;
 mod run_set;
 mod run_writer;
-mod shard;
-mod summary;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -26,23 +21,16 @@ use std::sync::atomic::AtomicU64;
 pub(crate) use bucket::FilterMask;
 use entry::Entry;
 pub(crate) use entry::{Key, KeyHasher};
-pub(crate) use filter_lookup::FilterLookup;
 pub(crate) use flush::IndexFlush;
 use memtable::Memtable;
-pub(crate) use merge::{EntryFormat, MergePlan};
+pub(crate) use merge::select_tier_inputs;
+use merge::{Merge, select_inputs};
 pub(crate) use run::{RUN_NAMES, Run, RunDescriptor, remove_runs};
-pub(crate) use run_set::{RunFlush, RunOutput, RunSet};
+pub(crate) use run_set::{MergeJob, RunFlush, RunOutput, RunSet};
 pub(crate) use run_writer::RunWriter;
-pub(crate) use shard::{MAX_SHARD_BIT_COUNT, Shard};
 
 use crate::directory::DataDirectory;
 use crate::error::Result;
-
-/// More inputs rewrite an entry less often, and leave a lookup more runs to test.
-const MERGE_INPUT_COUNT: usize = 8;
-
-/// Runs of this tier hold 4,096 checkpoints. They are not merged, which bounds a merge's time.
-const MAX_TIER: u8 = 4;
 
 #[derive(Clone, Copy)]
 pub(crate) struct IndexPolicy {
@@ -130,46 +118,30 @@ impl Index {
 
     pub fn finish_flush(&mut self, run: Option<Run>) {
         self.frozen = None;
-        run.into_iter().for_each(|run| self.run_set.add_run(run));
+        self.run_set.finish_flush(run);
     }
 
     /// Installs the finished merges and starts those that are due.
     pub fn advance_merges(&mut self) -> Result<()> {
         let (hasher, policy) = (self.hasher, self.policy);
-        let is_allowed = |group: &[Run]| {
-            let (oldest, newest) = (group[0].descriptor, group[group.len() - 1].descriptor);
-            oldest.tier < MAX_TIER
-                && newest.retain_until.saturating_sub(oldest.retain_until) <= policy.max_merged_span
-        };
         self.run_set.advance_merges(|run_set| {
-            let plan = MergePlan::select_tier(run_set, MERGE_INPUT_COUNT, is_allowed)?;
-            Some((plan, KeyValueFormat { hasher, policy }))
+            let merge = move |job: &MergeJob| {
+                Merge {
+                    job,
+                    hasher,
+                    policy,
+                }
+                .write_output()
+            };
+            Some((select_inputs(run_set, &policy)?, merge))
         })
-    }
-}
-
-struct KeyValueFormat {
-    hasher: KeyHasher,
-    policy: IndexPolicy,
-}
-
-impl EntryFormat for KeyValueFormat {
-    const KEY_BYTES: usize = size_of::<Key>();
-
-    fn parse_entry(&self, bytes: &[u8]) -> Option<(u64, usize)> {
-        let entry = Entry::parse(bytes)?;
-        Some((self.hasher.hash_key(entry.key), entry.bytes.len()))
-    }
-
-    fn tolerates_loss(&self) -> bool {
-        self.policy.tolerates_loss
     }
 }
 
 fn search_runs(runs: &[Run], hash: u64, key: &Key) -> Result<Option<Vec<u8>>> {
     let mask = FilterMask::new(hash);
-    for run in runs.iter().rev().filter(|run| run.may_contain(hash, &mask)) {
-        let entries = run.read_candidates(hash)?;
+    for run in runs.iter().rev() {
+        let entries = run.read_candidates(hash, &mask)?;
         let mut rest = &entries[..];
         while let Some(entry) = Entry::parse(rest) {
             if entry.key == key {

@@ -3,17 +3,15 @@
 //! An index has no manifest of its own: the executor's checkpoint lists the runs. So a run's file
 //! is removed only after a checkpoint that does not list it.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::IndexContext;
-use super::merge::{EntryFormat, MergePlan};
-use super::run::{Filter, Run, RunDescriptor};
+use super::run::{READ_BUCKET_COUNT, Run, RunDescriptor};
 use super::run_writer::RunWriter;
-use super::shard::Shard;
-use crate::disk::run_paced;
-use crate::error::Result;
-use crate::worker::{JobHandle, Worker, map_in_parallel};
+use crate::error::{Result, StorageError};
+use crate::worker::{JobHandle, Worker};
 
 /// With two, small merges go on during a large one.
 const MERGE_WORKER_COUNT: usize = 2;
@@ -33,22 +31,24 @@ pub(crate) struct RunFlush {
     pub obsolete_numbers: Vec<u64>,
 }
 
-struct RunningMerge {
-    replaced_numbers: Vec<u64>,
-    shard: Shard,
-    output: JobHandle<Run>,
+pub(crate) struct MergeJob {
+    /// Adjacent, oldest first.
+    pub inputs: Vec<Run>,
+    pub output: RunOutput,
+    is_cancelled: Arc<AtomicBool>,
 }
 
 struct MergeSlot {
     worker: Worker,
-    running: Option<RunningMerge>,
+    /// The numbers of the inputs, and the output.
+    running: Option<(Vec<u64>, JobHandle<Run>)>,
 }
 
 pub(crate) struct RunSet {
     context: IndexContext,
     /// The limit on the buckets held in memory. The newest runs have priority.
     max_filter_bytes: u64,
-    /// Those of the shards, and then the others from the oldest to the newest.
+    /// Oldest first.
     runs: Arc<Vec<Run>>,
     /// Runs that are no longer read, but that the last checkpoint may list.
     obsolete_numbers: Vec<u64>,
@@ -56,25 +56,17 @@ pub(crate) struct RunSet {
     merge_slots: Vec<MergeSlot>,
 }
 
-/// Loads the filter of `run`, unless it would displace most others.
+/// Loads the buckets of `run`, unless they would displace most others.
 fn load_filter(mut run: Run, max_filter_bytes: u64) -> Result<Run> {
-    if run.descriptor.filter_bytes() <= max_filter_bytes / 3 {
-        run.load_filter()?;
+    if run.filter_bytes() <= max_filter_bytes / 3 {
+        run.load_buckets()?;
     }
     Ok(run)
 }
 
 impl RunOutput {
-    pub fn allocate(context: &IndexContext, max_filter_bytes: u64) -> Self {
-        Self {
-            context: context.clone(),
-            number: context.next_run_number.fetch_add(1, Ordering::Relaxed),
-            max_filter_bytes,
-        }
-    }
-
-    pub fn create_writer(&self, shard: Shard, entry_count: u64) -> Result<RunWriter> {
-        RunWriter::create(&self.context.directory, self.number, shard, entry_count)
+    pub fn create_writer(&self, max_entry_count: u64) -> Result<RunWriter> {
+        RunWriter::create(&self.context.directory, self.number, max_entry_count)
     }
 
     /// Makes the run durable.
@@ -84,26 +76,49 @@ impl RunOutput {
     }
 }
 
+impl MergeJob {
+    pub fn create_writer(&self) -> Result<RunWriter> {
+        let counts = self.inputs.iter().map(|run| run.descriptor.entry_count);
+        self.output.create_writer(counts.sum())
+    }
+
+    /// Appends the entries of the buckets from `next_index` to `entries`, and advances the index.
+    pub fn read_entries(
+        &self,
+        run: &Run,
+        next_index: &mut u64,
+        entries: &mut Vec<u8>,
+    ) -> Result<()> {
+        if self.is_cancelled.load(Ordering::Relaxed) {
+            return Err(StorageError::Stopped);
+        }
+        let index = std::mem::replace(next_index, *next_index + READ_BUCKET_COUNT);
+        run.read_entries(index, entries)
+    }
+
+    pub fn finish_run(&self, writer: RunWriter, tier: u8) -> Result<Run> {
+        let limits = self.inputs.iter().map(|run| run.descriptor.retain_until);
+        self.output
+            .finish_run(writer, tier, limits.max().unwrap_or(0))
+    }
+}
+
 impl RunSet {
     pub fn open(
         context: IndexContext,
         max_filter_bytes: u64,
         descriptors: &[RunDescriptor],
     ) -> Result<Self> {
-        let mut filter_bytes = 0u64;
-        let select_resident = |descriptor: &RunDescriptor| {
-            filter_bytes = filter_bytes.saturating_add(descriptor.filter_bytes());
-            (*descriptor, filter_bytes <= max_filter_bytes)
-        };
-        let selected = descriptors.iter().rev().map(select_resident).collect();
-        let mut runs = map_in_parallel(
-            context.uses_threads,
-            selected,
-            |(descriptor, is_resident)| {
-                let run = Run::open(&context.directory, descriptor)?;
-                load_filter(run, u64::from(is_resident) * max_filter_bytes)
-            },
-        )?;
+        let (mut runs, mut filter_bytes) = (Vec::new(), 0);
+        for descriptor in descriptors.iter().rev() {
+            let run = Run::open(&context.directory, *descriptor)?;
+            filter_bytes += run.filter_bytes();
+            runs.push(if filter_bytes <= max_filter_bytes {
+                load_filter(run, max_filter_bytes)?
+            } else {
+                run
+            });
+        }
         runs.reverse();
         let start_slot = |_| {
             let worker = Worker::start("storage-merge", context.uses_threads)?;
@@ -128,30 +143,23 @@ impl RunSet {
         &self.runs
     }
 
-    /// Returns true if the output of a running merge replaces `run`.
+    pub fn max_filter_bytes(&self) -> u64 {
+        self.max_filter_bytes
+    }
+
+    /// Returns true if `run` is an input of a running merge.
     pub fn is_busy(&self, run: &Run) -> bool {
-        let mut merges = self.list_running_merges();
-        merges.any(|merge| merge.replaced_numbers.contains(&run.descriptor.number))
-    }
-
-    pub fn is_merging_shard(&self) -> bool {
-        self.list_running_merges().any(|it| !it.shard.is_whole())
-    }
-
-    fn list_running_merges(&self) -> impl Iterator<Item = &RunningMerge> {
-        self.merge_slots.iter().filter_map(|it| it.running.as_ref())
-    }
-
-    /// Drops the runs that pass `is_obsolete` and are not busy.
-    pub fn drop_runs(&mut self, is_obsolete: impl Fn(&Run) -> bool) {
-        let runs = self.runs.iter();
-        let dropped = runs.filter(|run| is_obsolete(run) && !self.is_busy(run));
-        self.retire_runs(dropped.map(|run| run.descriptor.number).collect());
+        is_busy(&self.merge_slots, run)
     }
 
     /// Drops the runs that expired before `horizon`, and returns what a checkpoint must record.
     pub fn start_flush(&mut self, horizon: u64) -> RunFlush {
-        self.drop_runs(|run| run.descriptor.retain_until < horizon);
+        let slots = &self.merge_slots;
+        let is_expired =
+            |run: &mut Run| run.descriptor.retain_until < horizon && !is_busy(slots, run);
+        let expired = Arc::make_mut(&mut self.runs).extract_if(.., is_expired);
+        self.obsolete_numbers
+            .extend(expired.map(|run| run.descriptor.number));
         RunFlush {
             output: self.allocate_output(),
             descriptors: self.runs.iter().map(|run| run.descriptor).collect(),
@@ -159,51 +167,35 @@ impl RunSet {
         }
     }
 
-    /// `run` must be the newest, or belong to a shard.
-    pub fn add_run(&mut self, run: Run) {
-        let index = usize::from(run.descriptor.shard.is_whole()) * self.runs.len();
-        self.insert_run(index, run);
+    pub fn finish_flush(&mut self, run: Option<Run>) {
+        Arc::make_mut(&mut self.runs).extend(run);
+        self.limit_filters();
     }
 
-    /// Installs the finished merges. For each idle worker, `plan_merge` may return a merge that
-    /// replaces no busy run.
-    pub fn advance_merges<F: EntryFormat>(
+    /// Installs the finished merges. For each idle worker, `plan_merge` may return the indexes of
+    /// runs that are not busy, and the function that merges them.
+    pub fn advance_merges<F: FnOnce(&MergeJob) -> Result<Run> + Send + 'static>(
         &mut self,
-        plan_merge: impl Fn(&Self) -> Option<(MergePlan, F)>,
+        plan_merge: impl Fn(&Self) -> Option<(Range<usize>, F)>,
     ) -> Result<()> {
         for index in 0..self.merge_slots.len() {
-            if let Some(merge) = &self.merge_slots[index].running {
-                let Some(output) = merge.output.poll_result()? else {
+            if let Some((input_numbers, handle)) = &self.merge_slots[index].running {
+                let Some(output) = handle.poll_result()? else {
                     continue;
                 };
-                self.install_merge(merge.replaced_numbers.clone(), output);
-                self.merge_slots[index].running = None;
+                self.install_merge(input_numbers.clone(), output);
             }
-            self.merge_slots[index].running = plan_merge(self).map(|(plan, format)| {
-                let (output, is_cancelled) = (self.allocate_output(), self.is_cancelled.clone());
-                RunningMerge {
-                    replaced_numbers: plan.list_replaced_numbers(),
-                    shard: plan.shard,
-                    output: (self.merge_slots[index].worker).submit(move || {
-                        let merge = || plan.write_output(&format, &output, &is_cancelled);
-                        if plan.is_urgent {
-                            merge()
-                        } else {
-                            run_paced(merge)
-                        }
-                    }),
-                }
+            self.merge_slots[index].running = plan_merge(self).map(|(indexes, merge)| {
+                let inputs = self.runs[indexes].iter();
+                let numbers = inputs.clone().map(|run| run.descriptor.number).collect();
+                let job = MergeJob {
+                    inputs: inputs.map(Run::clone_without_filter).collect(),
+                    output: self.allocate_output(),
+                    is_cancelled: self.is_cancelled.clone(),
+                };
+                let worker = &self.merge_slots[index].worker;
+                (numbers, worker.submit(move || merge(&job)))
             });
-        }
-        Ok(())
-    }
-
-    /// Waits for the running merge of a shard, if there is one, and installs it.
-    pub fn wait_for_shard(&mut self) -> Result<()> {
-        let mut slots = self.merge_slots.iter_mut();
-        if let Some(merge) = slots.find_map(|slot| slot.running.take_if(|it| !it.shard.is_whole()))
-        {
-            self.install_merge(merge.replaced_numbers, merge.output.wait_for_result()?);
         }
         Ok(())
     }
@@ -227,34 +219,30 @@ impl RunSet {
     }
 
     pub fn allocate_output(&self) -> RunOutput {
-        RunOutput::allocate(&self.context, self.max_filter_bytes)
-    }
-
-    fn install_merge(&mut self, replaced_numbers: Vec<u64>, output: Run) {
-        let is_replaced = |run: &Run| replaced_numbers.contains(&run.descriptor.number);
-        let index = self.runs.iter().position(is_replaced).unwrap_or(0);
-        self.retire_runs(replaced_numbers);
-        self.insert_run(index, output);
-    }
-
-    fn retire_runs(&mut self, numbers: Vec<u64>) {
-        if !numbers.is_empty() {
-            Arc::make_mut(&mut self.runs).retain(|run| !numbers.contains(&run.descriptor.number));
-            self.obsolete_numbers.extend(numbers);
+        RunOutput {
+            context: self.context.clone(),
+            number: self.context.next_run_number.fetch_add(1, Ordering::Relaxed),
+            max_filter_bytes: self.max_filter_bytes,
         }
     }
 
-    fn insert_run(&mut self, index: usize, run: Run) {
+    fn install_merge(&mut self, input_numbers: Vec<u64>, output: Run) {
         let runs = Arc::make_mut(&mut self.runs);
-        runs.insert(index, run);
+        let start = runs
+            .iter()
+            .position(|run| run.descriptor.number == input_numbers[0]);
+        let start = start.expect("the inputs of a merge stay in the index");
+        runs.splice(start..start + input_numbers.len(), [output]);
+        self.obsolete_numbers.extend(input_numbers);
+        self.limit_filters();
+    }
+
+    fn limit_filters(&mut self) {
         let mut filter_bytes = 0;
-        for run in runs.iter_mut().rev() {
-            if let Filter::Buckets(_) = run.filter {
-                filter_bytes += run.descriptor.filter_bytes();
-                if filter_bytes > self.max_filter_bytes {
-                    run.filter = Filter::OnDisk;
-                }
-            }
+        for run in Arc::make_mut(&mut self.runs).iter_mut().rev() {
+            filter_bytes += run.buckets.as_ref().map_or(0, |_| run.filter_bytes());
+            run.buckets
+                .take_if(|_| filter_bytes > self.max_filter_bytes);
         }
     }
 }
@@ -263,4 +251,9 @@ impl Drop for RunSet {
     fn drop(&mut self) {
         self.stop_merges();
     }
+}
+
+fn is_busy(slots: &[MergeSlot], run: &Run) -> bool {
+    let mut running = slots.iter().filter_map(|slot| slot.running.as_ref());
+    running.any(|(input_numbers, _)| input_numbers.contains(&run.descriptor.number))
 }

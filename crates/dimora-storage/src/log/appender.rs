@@ -40,7 +40,7 @@ impl LogAppender {
     ) -> Result<Self> {
         let first_height = last_proposal
             .as_ref()
-            .map_or(Height(0), |proposal| proposal.block_height())
+            .map_or(0, |proposal| proposal.height())
             + 1;
         let file = directory.create_file(&SEGMENT_NAMES.format_name(first_height))?;
         let mut commits = CommitWriter::new(file);
@@ -112,7 +112,7 @@ impl LogAppender {
     pub fn last_height(&self) -> Height {
         self.last_proposal
             .as_ref()
-            .map_or(Height(0), |proposal| proposal.block_height())
+            .map_or(0, |proposal| proposal.height())
     }
 
     /// Returns the batches above the last cut, in the order of writing.

@@ -33,16 +33,8 @@ fn read_fingerprints(archive: &DataDirectory) -> Result<BTreeMap<Height, Option<
         let file = tolerate_damage(archive.open_file(&SEGMENT_NAMES.format_name(height)))?;
         Ok((height, file.as_ref().map(read_fingerprint).transpose()?))
     };
-    let heights = archive.list_heights(SEGMENT_NAMES)?;
+    let heights = archive.list_numbers(SEGMENT_NAMES)?;
     heights.into_iter().map(read).collect()
-}
-
-/// Returns an empty list if the file is absent or damaged.
-fn read_list(directory: &DataDirectory) -> Result<BTreeMap<Height, Fingerprint>> {
-    if !directory.contains_value(ARCHIVE_LIST_NAME)? {
-        return Ok(BTreeMap::new());
-    }
-    Ok(tolerate_damage(directory.read_value_or_copy(ARCHIVE_LIST_NAME))?.unwrap_or_default())
 }
 
 impl ArchiveList {
@@ -53,26 +45,12 @@ impl ArchiveList {
         directory.write_value_with_copy(ARCHIVE_LIST_NAME, &fingerprints)
     }
 
-    /// Returns the first heights of the segments in `archive` that have their listed fingerprint.
-    pub fn read_checked_heights(
-        directory: &DataDirectory,
-        archive: &DataDirectory,
-    ) -> Result<BTreeSet<Height>> {
-        let mut heights = BTreeSet::new();
-        for (height, expected) in read_list(directory)? {
-            let file = tolerate_damage(archive.open_file(&SEGMENT_NAMES.format_name(height)))?;
-            if file.as_ref().map(read_fingerprint).transpose()? == Some(expected) {
-                heights.insert(height);
-            }
-        }
-        Ok(heights)
-    }
-
     /// Refuses an `archive` without any listed segment. Writing to it would split the log over two
     /// directories, and its peers may have pruned both parts.
     pub fn check_archive(directory: &DataDirectory, archive: &DataDirectory) -> Result<()> {
-        let listed = read_list(directory)?;
-        let heights = archive.list_heights(SEGMENT_NAMES)?;
+        let stored = tolerate_damage(directory.read_value_or_copy(ARCHIVE_LIST_NAME))?;
+        let listed: BTreeMap<Height, Fingerprint> = stored.unwrap_or_default();
+        let heights = archive.list_numbers(SEGMENT_NAMES)?;
         if listed.is_empty() || heights.iter().any(|height| listed.contains_key(height)) {
             return Ok(());
         }

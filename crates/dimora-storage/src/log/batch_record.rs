@@ -7,8 +7,7 @@
 //! ```
 //!
 //! A sender record holds the start of a request's body, which is the public key and the
-//! submitter. So a segment stores a bank's key once. Without a table, the operation of a single
-//! transfer is in the form of `packed_transfer.rs`. A compacted segment omits a parent that its
+//! submitter. So a segment stores a bank's key once. A compacted segment omits a parent that its
 //! block implies, and the lane owner's signature, which has no use once a block holds the batch.
 
 use std::collections::hash_map::Entry;
@@ -17,12 +16,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::varint::{read_varint, write_varint};
-use dimora_types::{
-    Batch, LaneHeight, LaneTip, NodeId, Signature, SignedBatch, SignedRequest, Timestamp, Tip,
-};
+use dimora_types::{Batch, NodeId, Signature, SignedBatch, SignedRequest, Timestamp, Tip};
 use foldhash::HashMap;
 
-use super::packed_transfer::{is_packed, pack_request, unpack_request};
 use super::request_table::{TableEntry, compute_table_bytes, read_request_bytes, skip_table};
 use crate::commit::CommitWriter;
 use crate::error::Result;
@@ -43,7 +39,7 @@ pub(crate) enum BatchForm {
     Whole,
     /// With the parent that a reader derives from the block.
     Compact {
-        implied_parent: Option<LaneTip>,
+        implied_parent: Option<Tip>,
     },
 }
 
@@ -101,11 +97,7 @@ impl BorshSerialize for BatchRecord<'_> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.flags.serialize(writer)?;
         self.write_header(writer)?;
-        for (index, request) in self.batch.requests().iter().enumerate() {
-            let packed = pack_request(request, self.batch.timestamp());
-            self.write_request(index, packed.as_deref(), writer)?;
-        }
-        Ok(())
+        (0..self.sender_offsets.len()).try_for_each(|index| self.write_request(index, writer))
     }
 }
 
@@ -121,7 +113,7 @@ impl BatchRecord<'_> {
         let mut table = borsh::to_vec(&(self.sender_offsets.len() as u16))?;
         for index in 0..self.sender_offsets.len() {
             let start = payload.len();
-            self.write_request(index, None, &mut payload)?;
+            self.write_request(index, &mut payload)?;
             TableEntry::new(
                 &commits.file,
                 payload_offset,
@@ -140,7 +132,7 @@ impl BatchRecord<'_> {
         batch.lane().serialize(writer)?;
         write_varint(&batch.timestamp().0, writer)?;
         if self.flags & FLAG_PARENT != 0 {
-            write_varint(&batch.parent().height.0, writer)?;
+            write_varint(&batch.parent().height, writer)?;
             batch.parent().digest.serialize(writer)?;
         }
         if self.flags & FLAG_SIGNATURE != 0 {
@@ -149,14 +141,9 @@ impl BatchRecord<'_> {
         Ok(())
     }
 
-    fn write_request(
-        &self,
-        index: usize,
-        packed: Option<&[u8]>,
-        writer: &mut impl io::Write,
-    ) -> io::Result<()> {
+    fn write_request(&self, index: usize, writer: &mut impl io::Write) -> io::Result<()> {
         let request = &self.batch.requests()[index];
-        let operation = packed.unwrap_or(request.split_body().1);
+        let (_, operation) = request.split_body();
         write_varint(&self.sender_offsets[index], writer)?;
         write_varint(&(operation.len() as u64), writer)?;
         writer.write_all(operation)?;
@@ -169,7 +156,7 @@ pub(crate) struct StoredBatch {
     pub offset: u64,
     pub lane: NodeId,
     timestamp: Timestamp,
-    pub parent: Option<LaneTip>,
+    pub parent: Option<Tip>,
     signature: Option<(NodeId, Signature)>,
     bytes: Vec<u8>,
     first_request_index: usize,
@@ -205,7 +192,7 @@ impl StoredBatch {
         let parent = match flags & FLAG_PARENT {
             0 => None,
             _ => Some(Tip {
-                height: LaneHeight(read_varint(reader)?),
+                height: read_varint(reader)?,
                 digest: BorshDeserialize::deserialize(reader)?,
             }),
         };
@@ -245,15 +232,13 @@ impl BatchDecoder {
     pub fn decode_batch(
         &mut self,
         stored: &StoredBatch,
-        implied_parent: Option<LaneTip>,
+        implied_parent: Option<Tip>,
     ) -> Result<Arc<SignedBatch>> {
         let (mut reader, mut requests) = (&stored.bytes[stored.first_request_index..], Vec::new());
         while !reader.is_empty() {
-            requests.push(Arc::new(self.decode_next_request(
-                stored.offset,
-                Some(stored.timestamp),
-                &mut reader,
-            )?));
+            requests.push(Arc::new(
+                self.decode_next_request(stored.offset, &mut reader)?,
+            ));
         }
         let parent = stored.parent.or(implied_parent);
         let parent = parent.ok_or_else(|| self.file.report_damage(stored.offset))?;
@@ -275,14 +260,14 @@ impl BatchDecoder {
         if cached.is_none() && self.has_request_table(offset)? {
             let payload_offset = offset.saturating_add(RECORD_HEADER_BYTES as u64);
             let bytes = read_request_bytes(&self.file, payload_offset, index)?;
-            return self.decode_next_request(offset, None, &mut &bytes[..]);
+            return self.decode_next_request(offset, &mut &bytes[..]);
         }
         let stored = cached.map_or_else(|| self.read_record(offset), Ok)?;
         let mut reader = &stored.bytes[stored.first_request_index..];
         (0..index)
             .try_for_each(|_| parse_request(&mut reader).map(drop))
             .map_err(|_| self.file.report_damage(offset))?;
-        let request = self.decode_next_request(offset, Some(stored.timestamp), &mut reader);
+        let request = self.decode_next_request(offset, &mut reader);
         self.cached_batch = Some(stored);
         request
     }
@@ -290,7 +275,6 @@ impl BatchDecoder {
     fn decode_next_request(
         &mut self,
         batch_offset: u64,
-        batch_time: Option<Timestamp>,
         reader: &mut &[u8],
     ) -> Result<SignedRequest> {
         let report_damage = || self.file.report_damage(batch_offset);
@@ -301,12 +285,7 @@ impl BatchDecoder {
                 entry.insert(self.file.read_record(offset, RecordKind::Sender)?)
             }
         };
-        let sender = &sender[RECORD_HEADER_BYTES..];
-        if is_packed(operation) {
-            let request = batch_time.and_then(|time| unpack_request(sender, operation, time));
-            return Ok(request.ok_or_else(report_damage)?.with_signature(signature));
-        }
-        let body = [sender, operation].concat();
+        let body = [&sender[RECORD_HEADER_BYTES..], operation].concat();
         SignedRequest::from_parts(body.into(), signature).map_err(|_| report_damage())
     }
 }

@@ -8,7 +8,6 @@
 mod appender;
 mod archive_list;
 mod batch_record;
-mod packed_transfer;
 mod reader;
 mod request_table;
 mod segment;

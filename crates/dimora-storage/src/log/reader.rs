@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use dimora_types::{Block, BlockCertificate, BlockHeader, Height, SignedProposal};
+use dimora_types::{Block, BlockCertificate, Height, SignedProposal};
 use parking_lot::Mutex;
 
 use super::archive_list::{ARCHIVE_LIST_NAME, ArchiveList};
@@ -52,46 +52,21 @@ impl LogState {
 impl LogReader {
     pub fn open(directory: DataDirectory, archive: Option<Arc<dyn Disk>>) -> Result<Self> {
         let archive = archive.map(|disk| directory.with_disk(disk));
-        let mut heights = BTreeSet::from_iter(directory.list_heights(SEGMENT_NAMES)?);
+        let mut state = LogState::default();
+        let mut heights = directory.list_numbers(SEGMENT_NAMES)?;
         if let Some(archive) = &archive {
             // The active segment is never archived, so later ones are from another log.
             let end_height = heights.last().copied().unwrap_or(Height::MAX);
-            let checked_heights = ArchiveList::read_checked_heights(&directory, archive)?;
-            let (own_heights, other_heights): (Vec<_>, Vec<_>) =
-                (archive.list_heights(SEGMENT_NAMES)?.into_iter())
-                    .filter(|height| *height < end_height)
-                    .partition(|height| checked_heights.contains(height));
-            heights.extend(own_heights);
-            // A segment from before a restore has other boundaries than the node's own. If it starts
-            // inside one of those, it would hide the rest of that one.
-            let own_log = Self::new(directory.clone(), Some(archive.clone()), heights.clone());
-            let is_needed = |height: &Height| !own_log.has_complete_segment(*height);
-            heights.extend(other_heights.into_iter().filter(is_needed));
+            let archived_heights = archive.list_numbers(SEGMENT_NAMES)?.into_iter();
+            heights.extend(archived_heights.filter(|height| *height < end_height));
         }
-        Ok(Self::new(directory, archive, heights))
-    }
-
-    fn new(
-        directory: DataDirectory,
-        archive: Option<DataDirectory>,
-        mut first_heights: BTreeSet<Height>,
-    ) -> Self {
-        first_heights.remove(&Height(0));
-        Self {
+        (state.first_heights).extend(heights.into_iter().filter(|height| *height > 0));
+        Ok(Self {
             directory,
             archive,
             is_seal_requested: AtomicBool::new(false),
-            state: Mutex::new(LogState {
-                first_heights,
-                ..LogState::default()
-            }),
-        }
-    }
-
-    /// Returns true if a sealed segment holds `height` and every block up to the next segment.
-    fn has_complete_segment(&self, height: Height) -> bool {
-        let next_height = (self.state.lock().first_heights.range(height + 1..).next()).copied();
-        next_height.is_some_and(|next_height| self.find_block(next_height - 1).is_ok())
+            state: Mutex::new(state),
+        })
     }
 
     /// Leaves out the archived segments that this node has neither written nor checked.
@@ -103,12 +78,8 @@ impl LogReader {
         state.archive_list = ArchiveList::open(&self.directory, archive)?;
         let unchecked_heights = &state.archive_list.unchecked_heights;
         (state.first_heights).retain(|height| !unchecked_heights.contains(height));
-        let local_heights = self.directory.list_heights(SEGMENT_NAMES)?;
-        (state.first_heights).extend(
-            local_heights
-                .into_iter()
-                .filter(|height| *height > Height(0)),
-        );
+        let local_heights = self.directory.list_numbers(SEGMENT_NAMES)?;
+        (state.first_heights).extend(local_heights.into_iter().filter(|height| *height > 0));
         Ok(())
     }
 
@@ -146,21 +117,17 @@ impl LogReader {
             .first_heights
             .first()
             .copied()
-            .unwrap_or(Height(1))
+            .unwrap_or(1)
     }
 
     pub fn get_last_height(&self) -> Height {
-        self.state
-            .lock()
-            .active
-            .as_ref()
-            .map_or(Height(0), |active| {
-                active
-                    .table
-                    .blocks
-                    .last_key_value()
-                    .map_or(active.first_height - 1, |last| *last.0)
-            })
+        self.state.lock().active.as_ref().map_or(0, |active| {
+            active
+                .table
+                .blocks
+                .last_key_value()
+                .map_or(active.first_height - 1, |last| *last.0)
+        })
     }
 
     pub fn list_directories(&self) -> impl Iterator<Item = &DataDirectory> {
@@ -293,9 +260,8 @@ impl LogReader {
         tolerate_damage(file.read_value(offset, RecordKind::Certificate))
     }
 
-    pub fn has_durable_certificate(&self, header: &BlockHeader) -> Result<bool> {
-        Ok(self.locate_certificate(header.height)?.is_some()
-            && (self.read_certificate(header.height)?).is_some_and(|it| it.header == *header))
+    pub fn has_durable_certificate(&self, height: Height) -> Result<bool> {
+        Ok(self.locate_certificate(height)?.is_some())
     }
 
     fn locate_certificate(&self, height: Height) -> Result<Option<(RecordFile, u64)>> {
@@ -369,12 +335,7 @@ impl LogReader {
             self.find_unchecked_segment(height..Height::saturating_add(height, 1))
                 .is_some()
         };
-        let is_excluded = || {
-            SEGMENT_NAMES
-                .parse_name(name)
-                .map(Height)
-                .is_some_and(is_unchecked)
-        };
+        let is_excluded = || SEGMENT_NAMES.parse_name(name).is_some_and(is_unchecked);
         match (self.directory.open_file(name), &self.archive) {
             (Err(error), Some(archive)) if error.is_damage() && !is_excluded() => {
                 Ok((archive, archive.open_file(name)?))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::varint::{read_varint, write_varint};
 use dimora_types::{
-    Block, BlockCertificate, Height, LaneTip, NodeId, SignedBatch, SignedProposal, SignedRequest,
+    Block, BlockCertificate, Height, NodeId, SignedBatch, SignedProposal, SignedRequest, Tip,
 };
 
 use super::batch_record::BatchDecoder;
@@ -58,14 +58,14 @@ pub(crate) struct Segment {
 }
 
 /// The parent that each lane's next batch has, unless the lane starts a new epoch.
-pub(crate) struct LaneTips(Vec<LaneTip>);
+pub(crate) struct LaneTips(Vec<Tip>);
 
 impl LaneTips {
     pub fn new(previous: Option<&SignedProposal>) -> Self {
         Self(previous.map_or(Vec::new(), |proposal| proposal.cut.0.clone()))
     }
 
-    pub fn get_tip(&self, lane: NodeId) -> Option<LaneTip> {
+    pub fn get_tip(&self, lane: NodeId) -> Option<Tip> {
         self.0.get(lane.index()).copied()
     }
 
@@ -86,7 +86,7 @@ impl StoredBlock {
     pub fn read(file: RecordFile, offset: Option<u64>, height: Height) -> Result<Self> {
         let offset = offset.ok_or(StorageError::MissingBlock(height))?;
         let record: BlockRecord = file.read_value(offset, RecordKind::Block)?;
-        if record.proposal.block_height() != height {
+        if record.proposal.height() != height {
             return Err(file.report_damage(offset));
         }
         Ok(Self {
@@ -113,9 +113,7 @@ impl StoredBlock {
             }
             return self.decoder.read_request(reference.offset, index as usize);
         }
-        Err(StorageError::MissingBlock(
-            self.record.proposal.block_height(),
-        ))
+        Err(StorageError::MissingBlock(self.record.proposal.height()))
     }
 
     /// Returns true if [`Self::read_request`] finds each request of `block` at its index. No digest
@@ -175,15 +173,6 @@ pub(crate) struct SegmentScan {
 impl SegmentScan {
     /// Verifies every checksum. Damaged records are skipped.
     pub fn scan_file(file: RecordFile, first_height: Height) -> Result<Self> {
-        Self::scan_file_with(file, first_height, &|_| {})
-    }
-
-    /// The same, and calls `report_offset` with the end of each commit.
-    pub fn scan_file_with(
-        file: RecordFile,
-        first_height: Height,
-        report_offset: &dyn Fn(u64),
-    ) -> Result<Self> {
         let mut scanner = CommitScanner::new(&file)?;
         let mut scan = Self {
             segment: Segment {
@@ -204,16 +193,11 @@ impl SegmentScan {
                     .records
                     .into_iter()
                     .try_for_each(|record| scan.add_record(record))?;
-                report_offset(scanner.valid_bytes());
             }
             scan.valid_bytes = scanner.valid_bytes();
-            if !scanner.has_stopped_at_damage()? {
-                return Ok(scan);
+            if scanner.has_stopped_at_damage()? {
+                scan.damage_offset.get_or_insert(scan.valid_bytes);
             }
-            if scanner.has_completed_commit()? {
-                continue;
-            }
-            scan.damage_offset.get_or_insert(scan.valid_bytes);
             let Some(records) = scanner.skip_damage()? else {
                 return Ok(scan);
             };
@@ -232,7 +216,7 @@ impl SegmentScan {
             for reference in &block.batches {
                 self.unreferenced_batches.remove(&reference.offset);
             }
-            table.blocks.insert(block.proposal.block_height(), offset);
+            table.blocks.insert(block.proposal.height(), offset);
             self.last_proposal = Some(block.proposal);
         } else if record.has_kind(RecordKind::Certificate) {
             let certificate: BlockCertificate = file.decode_at(offset, record.payload)?;
@@ -254,7 +238,7 @@ impl SegmentScan {
     pub fn last_height(&self) -> Height {
         self.last_proposal
             .as_ref()
-            .map_or(Height(0), |proposal| proposal.block_height())
+            .map_or(0, |proposal| proposal.height())
     }
 
     /// Returns the intact batches above the last block's cut with their offsets, in the order of writing.

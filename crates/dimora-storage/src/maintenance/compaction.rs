@@ -21,7 +21,7 @@ impl Maintenance {
         let log = &self.reader.log;
         let segment = log.get_sealed_segment(heights.start)?;
         let mut saved_bytes = 0;
-        for height in Height::iter_range(heights.clone()) {
+        for height in heights.clone() {
             let offset = segment.table.blocks.get(&height).copied();
             let block = StoredBlock::read(segment.file.clone(), offset, height)?;
             if saved_bytes == 0 && block.is_compact()? {
@@ -34,7 +34,7 @@ impl Maintenance {
         }
         let (directory, _) = log.open_segment_file(heights.start)?;
         let mut appender = LogAppender::create(directory, log.read_segment_start(heights.start)?)?;
-        for height in Height::iter_range(heights) {
+        for height in heights {
             appender.add_compact_block(&log.read_block(height)?)?;
             appender.sync_large_commit()?;
         }

@@ -3,7 +3,6 @@
 //! The running history keeps serving what it has, and is replaced once the second execution has
 //! reached the end of the log. A restart begins again.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -21,25 +20,15 @@ use crate::state::{ReadableState, StateSource, load_evidence, write_history_chec
 /// Starts the names of the second execution's checkpoint, id log and id index.
 pub(crate) const REBUILD_PREFIX: &str = "rebuild-";
 
-const STEP_BLOCK_COUNT: u64 = 64;
-const SPACE_CHECK_BLOCK_COUNT: u64 = 1024;
+const STEP_BLOCK_COUNT: Height = 64;
+const SPACE_CHECK_BLOCK_COUNT: Height = 1024;
 
 pub(super) struct HistoryRebuild {
     executor: Executor,
     directory: DataDirectory,
-    /// The unconfirmed heights that were added during this execution, which may have passed them.
-    repaired_ranges: Vec<Range<Height>>,
 }
 
 impl Maintenance {
-    /// Must precede the installation of certificates that no execution has confirmed.
-    pub(super) fn mark_unconfirmed(&mut self, heights: Range<Height>) -> Result<()> {
-        if let Some(rebuild) = &mut self.history_rebuild {
-            rebuild.repaired_ranges.push(heights.clone());
-        }
-        self.reader.unconfirmed.insert(heights)
-    }
-
     /// Does one step of a rebuild if the history or the headers are incomplete and the log starts at block 1.
     /// Returns true if the next step can follow at once.
     pub fn rebuild_history(&mut self) -> Result<bool> {
@@ -49,7 +38,7 @@ impl Maintenance {
         // After an error the rebuild is dropped, and the next call starts another.
         let mut rebuild = match self.history_rebuild.take() {
             Some(rebuild) => rebuild,
-            None if is_incomplete && reader.get_first_height() == Height(1) => {
+            None if is_incomplete && reader.get_first_height() == 1 => {
                 HistoryRebuild::start(reader)?
             }
             None => return Ok(false),
@@ -59,7 +48,7 @@ impl Maintenance {
             rebuild.remove_files()?;
             return Ok(false);
         }
-        if height.0 % SPACE_CHECK_BLOCK_COUNT < STEP_BLOCK_COUNT && !rebuild.has_space()? {
+        if height % SPACE_CHECK_BLOCK_COUNT < STEP_BLOCK_COUNT && !rebuild.has_space()? {
             self.history_rebuild = Some(rebuild);
             return Ok(false);
         }
@@ -82,21 +71,19 @@ impl HistoryRebuild {
             "the account history or the headers are incomplete; rebuilding them from block 1"
         );
         let directory = reader.log.directory.with_prefix(REBUILD_PREFIX);
-        directory.remove_managed_files()?;
+        directory.remove_all_files()?;
         let history = reader.state.lock().history.create_replacement()?;
         let source = StateSource {
             readable: Arc::new(Mutex::new(ReadableState::new(&directory, history))),
             directory: directory.clone(),
             cluster: reader.settings.cluster.clone(),
             options: reader.settings.options.clone(),
-            id_view: Arc::default(),
         };
         let mut executor = Executor::open(reader.log.clone(), source)?;
         executor.headers = Some(reader.headers.clone());
         Ok(Self {
             executor,
             directory,
-            repaired_ranges: Vec::new(),
         })
     }
 
@@ -128,8 +115,7 @@ impl HistoryRebuild {
             state.evidence.insert(view, evidence);
         }
         drop((state, flush_guard));
-        (reader.headers).save(|header| reader.log.has_durable_certificate(header))?;
-        reader.unconfirmed.replace(self.repaired_ranges.clone())?;
+        (reader.headers).save(|height| reader.log.has_durable_certificate(height))?;
         reader
             .headers
             .has_lost_headers
@@ -140,6 +126,6 @@ impl HistoryRebuild {
 
     fn remove_files(self) -> Result<()> {
         drop(self.executor);
-        self.directory.remove_managed_files()
+        self.directory.remove_all_files()
     }
 }

@@ -8,7 +8,7 @@ mod history_rebuild;
 mod repair;
 mod scrub;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use dimora_types::{Height, Timestamp};
@@ -50,8 +50,6 @@ pub struct Maintenance {
     history_rebuild: Option<HistoryRebuild>,
     /// The first heights of unchecked archived segments that do not fit the hash chain.
     rejected_heights: BTreeSet<Height>,
-    /// The last height of each unchecked archived segment whose table was read, by its first height.
-    unchecked_last_heights: BTreeMap<Height, Height>,
 }
 
 impl Maintenance {
@@ -60,7 +58,7 @@ impl Maintenance {
         if matches!(retention, Retention::Archive { .. }) && reader.log.archive.is_none() {
             return Err(StorageError::MissingArchive);
         }
-        let processed_below = reader.log.list_segments().pop().unwrap_or(Height(0));
+        let processed_below = reader.log.list_segments().pop().unwrap_or(0);
         Ok(Self {
             reader,
             retention,
@@ -68,7 +66,6 @@ impl Maintenance {
             processed_below,
             history_rebuild: None,
             rejected_heights: BTreeSet::new(),
-            unchecked_last_heights: BTreeMap::new(),
         })
     }
 
@@ -116,7 +113,7 @@ impl Maintenance {
         else {
             return Ok(false);
         };
-        let local_heights = log.directory.list_heights(SEGMENT_NAMES)?;
+        let local_heights = log.directory.list_numbers(SEGMENT_NAMES)?;
         let is_local =
             |heights: &&Range<Height>| local_heights.binary_search(&heights.start).is_ok();
         let local_ranges: Vec<_> = ranges.iter().filter(is_local).collect();

@@ -1,14 +1,14 @@
 //! Rewrites a sealed segment from its intact blocks and those that a peer supplies.
 //!
-//! The peer is not trusted. No batch is fetched or written until the hash chain of the proposals has
-//! ended in the one with which the next segment starts (T4).
+//! The peer is not trusted. The new segment replaces the old one only if its hash chain ends in
+//! the proposal with which the next segment starts.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use dimora_types::{
     Block, BlockCertificate, ChainError, Committee, Digest, Height, SignedBatch, SignedProposal,
-    Tip, admit_block, admit_certificate, admit_proposal,
+    admit_block, admit_certificate, admit_proposal,
 };
 
 use super::{Maintenance, install_segment};
@@ -59,9 +59,9 @@ impl Maintenance {
         committee: &Committee,
         source: &mut dyn RepairSource,
     ) -> Result<(), RepairError> {
-        let log = &self.reader.log.clone();
+        let log = &self.reader.log;
+        let expected_last = log.read_segment_start(heights.end)?;
         let mut parent = self.find_parent(heights.start, committee, source)?;
-        let digests = self.prove_chain(heights.clone(), parent.as_deref(), source)?;
         let mut appender = LogAppender::create(directory, parent.clone())?;
         // The certificates of the previous segment's last blocks are in this one.
         if let Ok(segment) = log.get_sealed_segment(heights.start) {
@@ -69,62 +69,40 @@ impl Maintenance {
                 (log.read_certificate(*height)?).inspect(|it| appender.add_certificate(it));
             }
         }
-        let mut unconfirmed: Option<Range<Height>> = None;
-        for (height, digest) in Height::iter_range(heights.clone()).zip(digests) {
-            let stored_block = self.reader.read_block(height)?;
-            let (block, fetched) = match stored_block.filter(|it| it.proposal.digest() == digest) {
+        for height in heights.clone() {
+            let (block, fetched) = match self.reader.read_block(height)? {
                 Some(block) => (block, None),
-                None => fetch_block(height, digest, parent.as_deref(), committee, source)?,
+                None => fetch_block(height, parent.as_deref(), committee, source)?,
             };
+            if parent
+                .as_ref()
+                .is_some_and(|parent| parent.tip() != block.proposal.parent)
+            {
+                return Err(RepairError::Chain {
+                    height,
+                    cause: ChainError::WrongParent,
+                });
+            }
             // The compact form stores no field of a batch that its digest does not cover.
             appender.add_compact_block(&block)?;
             let stored = log.read_certificate(height)?;
             let stored = stored.filter(|it| it.header.chain_hash == block.proposal.digest());
-            if stored.is_none() && fetched.is_some() {
-                unconfirmed.get_or_insert(height..height).end = height + 1;
-            }
             stored
                 .or(fetched)
                 .inspect(|certificate| appender.add_certificate(certificate));
             parent = Some(block.proposal);
             appender.sync_large_commit()?;
         }
-        if let Some(heights) = unconfirmed {
-            self.mark_unconfirmed(heights)?;
+        if parent.map(|last| last.tip()) != expected_last.map(|last| last.tip()) {
+            return Err(RepairError::Chain {
+                height: heights.end - 1,
+                cause: ChainError::WrongParent,
+            });
         }
         install_segment(log, directory, appender)?;
-        self.reader.clear_damaged_ranges(&heights);
         // The pass continues here, so it checks the new segment and returns to the rest of a gap.
         self.scrubbed_from = heights.end;
         Ok(())
-    }
-
-    /// Returns the digests of the proposals that lead from `parent` to the next segment.
-    fn prove_chain(
-        &self,
-        heights: Range<Height>,
-        parent: Option<&SignedProposal>,
-        source: &mut dyn RepairSource,
-    ) -> Result<Vec<Digest>, RepairError> {
-        let log = &self.reader.log;
-        let expected_last = log.read_segment_start(heights.end)?;
-        let (mut tip, mut digests) = (parent.map_or(Tip::GENESIS, |it| it.tip()), Vec::new());
-        for height in Height::iter_range(heights.clone()) {
-            let stored = log.find_block(height).map(|block| block.record.proposal);
-            let proposal = (stored
-                .ok()
-                .or_else(|| Some(source.fetch_proposal(height)?.0)))
-            .ok_or(RepairError::Unavailable(height))?;
-            if proposal.parent != tip {
-                return Err(build_fork_error(height));
-            }
-            tip = proposal.tip();
-            digests.push(tip.digest);
-        }
-        if Some(tip) != expected_last.map(|last| last.tip()) {
-            return Err(build_fork_error(heights.end - 1));
-        }
-        Ok(digests)
     }
 
     fn find_parent(
@@ -134,7 +112,7 @@ impl Maintenance {
         source: &mut dyn RepairSource,
     ) -> Result<Option<Arc<SignedProposal>>, RepairError> {
         let (log, height) = (&self.reader.log, first_height.saturating_sub(1));
-        if height == Height(0) {
+        if height == 0 {
             return Ok(None);
         }
         if let Ok(Some(proposal)) = log.read_segment_start(first_height) {
@@ -143,22 +121,15 @@ impl Maintenance {
         if let Ok(block) = log.find_block(height) {
             return Ok(Some(block.record.proposal));
         }
-        let (proposal, _) =
-            (source.fetch_proposal(height)).ok_or(RepairError::Unavailable(height))?;
-        admit_proposal(committee, &proposal)
-            .map_err(|cause| RepairError::Chain { height, cause })?;
-        Ok(Some(proposal))
+        let fetched = source.fetch_proposal(height).map(|(proposal, _)| proposal);
+        let proposal =
+            fetched.filter(|p| p.height() == height && admit_proposal(committee, p).is_ok());
+        proposal.map(Some).ok_or(RepairError::Unavailable(height))
     }
-}
-
-fn build_fork_error(height: Height) -> RepairError {
-    let cause = ChainError::WrongParent;
-    RepairError::Chain { height, cause }
 }
 
 fn fetch_block(
     height: Height,
-    digest: Digest,
     parent: Option<&SignedProposal>,
     committee: &Committee,
     source: &mut dyn RepairSource,
@@ -166,9 +137,6 @@ fn fetch_block(
     let (proposal, certificate) = source
         .fetch_proposal(height)
         .ok_or(RepairError::Unavailable(height))?;
-    if proposal.digest() != digest {
-        return Err(build_fork_error(height));
-    }
     let block = admit_block(committee, parent, proposal, |digest| {
         source.fetch_batch(digest)
     });

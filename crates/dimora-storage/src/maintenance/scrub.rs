@@ -6,9 +6,8 @@ use std::sync::atomic::Ordering;
 use dimora_types::Height;
 
 use super::{Maintenance, Retention, save_table};
-use crate::disk::run_paced;
 use crate::error::{Result, tolerate_damage};
-use crate::log::{SegmentScan, read_table};
+use crate::log::read_table;
 
 /// A gap in the log is fetched from its end in segments of this many blocks.
 const MAX_FETCHED_BLOCK_COUNT: u64 = 1024;
@@ -42,25 +41,11 @@ impl Maintenance {
     /// Verifies every checksum of the next segment. Unless the store prunes, blocks before
     /// the first segment count as damaged, so a node that joined from a snapshot fetches them.
     pub fn scrub_next_segment(&mut self) -> Result<ScrubStep> {
-        self.scrub_next_segment_with(&|_| {})
-    }
-
-    /// The same, and calls `report_offset` with the bytes read so far. It may sleep to limit the rate.
-    pub fn scrub_next_segment_with(&mut self, report_offset: &dyn Fn(u64)) -> Result<ScrubStep> {
-        let step = self.check_next_segment(report_offset)?;
-        if let ScrubStep::Damaged(heights) = &step {
-            self.reader.clear_damaged_ranges(heights);
-            self.reader.damaged_ranges.lock().push(heights.clone());
-        }
-        Ok(step)
-    }
-
-    fn check_next_segment(&mut self, report_offset: &dyn Fn(u64)) -> Result<ScrubStep> {
         let log = &self.reader.log;
         if self.scrubbed_from == Height::MAX
             && let Some(first_height) = log.list_segments().pop()
         {
-            return self.scrub_active_segment(first_height, report_offset);
+            return self.scrub_active_segment(first_height);
         }
         let ranges = log.list_sealed_ranges();
         let Some(heights) = ranges
@@ -69,18 +54,17 @@ impl Maintenance {
         else {
             let first_height = log.get_first_height();
             let keeps_history = !matches!(self.retention, Retention::Prune { .. });
-            if keeps_history && first_height > Height(1) && self.scrubbed_from >= first_height {
-                return self.report_gap(Height(1)..first_height);
+            if keeps_history && first_height > 1 && self.scrubbed_from >= first_height {
+                return self.report_gap(1..first_height);
             }
             self.reader.headers.scrub_files()?;
             self.scrubbed_from = Height::MAX;
             return Ok(ScrubStep::PassComplete);
         };
         self.scrubbed_from = heights.start;
-        let Some(scan) = self.scan_paced(heights.start, report_offset)? else {
+        let Some(scan) = tolerate_damage(log.scan_segment(heights.start))? else {
             return Ok(ScrubStep::Damaged(heights));
         };
-        scan.segment.file.release_cache();
         let (size_bytes, blocks) = (scan.segment.file.get_size()?, &scan.segment.table.blocks);
         let stored_end = blocks
             .last_key_value()
@@ -97,7 +81,6 @@ impl Maintenance {
         {
             return Ok(ScrubStep::Damaged(heights));
         }
-        self.reader.clear_damaged_ranges(&heights);
         let (directory, file) = log.open_segment_file(heights.start)?;
         if read_table(directory, &file, heights.start)?.as_ref() != Some(&scan.segment.table) {
             save_table(directory, &scan.segment)?;
@@ -105,26 +88,10 @@ impl Maintenance {
         Ok(ScrubStep::Intact { size_bytes })
     }
 
-    /// Returns `None` if the file is missing or its header is damaged.
-    fn scan_paced(
-        &self,
-        first_height: Height,
-        report_offset: &dyn Fn(u64),
-    ) -> Result<Option<SegmentScan>> {
-        tolerate_damage(run_paced(|| {
-            let (_, file) = self.reader.log.open_segment_file(first_height)?;
-            SegmentScan::scan_file_with(file, first_height, report_offset)
-        }))
-    }
-
     /// A commit that is being written looks like a torn tail, which is no damage.
-    fn scrub_active_segment(
-        &mut self,
-        first_height: Height,
-        report_offset: &dyn Fn(u64),
-    ) -> Result<ScrubStep> {
+    fn scrub_active_segment(&mut self, first_height: Height) -> Result<ScrubStep> {
         let log = &self.reader.log;
-        let scan = self.scan_paced(first_height, report_offset)?;
+        let scan = tolerate_damage(log.scan_segment(first_height))?;
         let Some(scan) = scan.filter(|scan| scan.damage_offset.is_none()) else {
             log.is_seal_requested.store(true, Ordering::Relaxed);
             return Ok(ScrubStep::AwaitingSeal);
@@ -137,7 +104,10 @@ impl Maintenance {
 
     /// Reports the end of `gap`. The pass returns to the rest only if the repair succeeds.
     fn report_gap(&mut self, gap: Range<Height>) -> Result<ScrubStep> {
-        if let Some(size_bytes) = self.adopt_segment(gap.clone())? {
+        let unchecked_height = self.reader.log.find_unchecked_segment(gap.clone());
+        if let Some(first_height) = unchecked_height
+            && let Some(size_bytes) = self.adopt_segment(first_height..gap.end)?
+        {
             return Ok(ScrubStep::Intact { size_bytes });
         }
         let start = gap

@@ -44,7 +44,7 @@ impl Checkpoint {
     pub fn height(&self) -> Height {
         self.last_proposal
             .as_ref()
-            .map_or(Height(0), |proposal| proposal.block_height())
+            .map_or(0, |proposal| proposal.height())
     }
 }
 

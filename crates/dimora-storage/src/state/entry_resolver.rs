@@ -1,7 +1,7 @@
 //! Turns stored history entries into whole ones.
 
 use dimora_ledger::TransferSource;
-use dimora_types::{AccountEntry, BankId, Direction, EntryExtras, Height, Transfer};
+use dimora_types::{AccountEntry, BankId, Direction, Height, Transfer};
 
 use super::history_chunk::{ChunkEntry, EntryContent};
 use crate::error::{Result, StorageError};
@@ -73,7 +73,6 @@ impl<'a> EntryResolver<'a> {
         } else {
             payer
         });
-        let extras = EntryExtras::new(kind, &transfer, Some(source.to_position(height)));
         let Transfer {
             id,
             amount,
@@ -93,11 +92,10 @@ impl<'a> EntryResolver<'a> {
             currency,
             balance,
             reference,
-            extras,
         })
     }
 
-    pub fn read_transfer(
+    fn read_transfer(
         &mut self,
         height: Height,
         source: TransferSource,
@@ -105,7 +103,7 @@ impl<'a> EntryResolver<'a> {
         let position = (height, source.request_index);
         if self.request_position != Some(position) {
             let block = match &mut self.block {
-                Some(block) if block.record.proposal.block_height() == height => block,
+                Some(block) if block.record.proposal.height() == height => block,
                 slot => slot.insert(
                     self.log
                         .find_block_sparsely(height, &mut self.sparse_file)?,

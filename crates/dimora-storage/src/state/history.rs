@@ -78,7 +78,7 @@ impl History {
         std::mem::swap(&mut self.index, &mut replacement.index);
         std::mem::swap(&mut self.tails, &mut replacement.tails);
         self.index.run_set.supersede(&mut replacement.index.run_set);
-        self.lost_height = Height(0);
+        self.lost_height = 0;
     }
 
     /// Returns the checkpoint without its runs, which the index's flush lists.
@@ -178,7 +178,7 @@ impl History {
         append_entry(tail);
         if tail.entry_count.is_multiple_of(CHUNK_ENTRY_COUNT) {
             let key = encode_key(bank, currency, tail.entry_count / CHUNK_ENTRY_COUNT - 1);
-            self.index.insert(&key, &tail.bytes, height.0);
+            self.index.insert(&key, &tail.bytes, height);
             tail.start_chunk();
         }
     }
@@ -189,7 +189,7 @@ impl History {
         let tail = ensure_tail(&mut self.tails, bank, currency);
         if let Some((chunk_number, bytes)) = tail.skip_entries(count) {
             let key = encode_key(bank, currency, chunk_number);
-            self.index.insert(&key, &bytes, height.0);
+            self.index.insert(&key, &bytes, height);
         }
     }
 
@@ -201,7 +201,7 @@ impl History {
                 chunk.currency,
                 chunk.entry_count / CHUNK_ENTRY_COUNT - 1,
             );
-            self.index.insert(&key, &chunk.bytes, height.0);
+            self.index.insert(&key, &chunk.bytes, height);
             chunk.start_chunk();
         }
         let tail = ensure_tail(&mut self.tails, bank, chunk.currency);
@@ -213,13 +213,6 @@ impl History {
     pub fn get_entry_count(&self, bank: BankId, currency: Currency) -> u64 {
         self.get_tail(bank, currency)
             .map_or(0, |tail| tail.entry_count)
-    }
-
-    pub fn list_entry_counts(&self, bank: BankId) -> Vec<(Currency, u64)> {
-        let tails = self.tails.get(bank.0 as usize).into_iter().flatten();
-        tails
-            .map(|tail| (tail.currency, tail.entry_count))
-            .collect()
     }
 
     pub fn start_chunk_lookup(

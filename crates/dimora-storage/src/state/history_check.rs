@@ -11,8 +11,6 @@ use super::{EntryResolver, History, ReadableState, StoredHistory, write_history_
 use crate::error::{Result, tolerate_damage};
 use crate::index::{KeyHasher, Lookup};
 use crate::log::LogReader;
-use crate::options::StoreOptions;
-use crate::worker::map_in_parallel;
 
 /// An import writes a run after this many chunks, which bounds its memory.
 const FLUSH_CHUNK_COUNT: u64 = 1 << 16;
@@ -44,7 +42,7 @@ impl StoredHistory {
 
     /// Calls `visit` with the account's chunks, newest first, for as long as each leads to the
     /// running hash after it. Returns false if one that could be read does not.
-    fn check_running_hash(
+    pub fn check_running_hash(
         &self,
         account: &AccountHistory,
         log: &LogReader,
@@ -78,28 +76,6 @@ impl StoredHistory {
             visit(number, chunk)?;
         }
         Ok(true)
-    }
-
-    /// Checks all accounts of `ledger` in parallel, and returns those that contradict their running hash.
-    pub fn list_forged_accounts(
-        &self,
-        ledger: &Ledger,
-        log: &LogReader,
-        options: &StoreOptions,
-        visit: impl Fn(&AccountHistory, u64, Chunk) -> Result<()> + Sync,
-    ) -> Result<Vec<(BankId, Currency)>> {
-        let accounts: Vec<_> = ledger.list_histories().collect();
-        let entry_count =
-            (accounts.iter()).fold(0u64, |sum, it| sum.saturating_add(it.entry_count));
-        let progress = (options.progress).start_task("checking the history", entry_count);
-        let results = map_in_parallel(options.uses_threads, accounts, |account| {
-            let is_genuine = self.check_running_hash(&account, log, |number, chunk| {
-                visit(&account, number, chunk)
-            })?;
-            progress.add_work(account.entry_count);
-            Ok((!is_genuine).then_some((account.bank, account.currency)))
-        })?;
-        Ok(results.into_iter().flatten().collect())
     }
 
     /// Returns an account with an entry that `derived` lacks or contradicts.
@@ -137,24 +113,24 @@ pub(crate) fn import_history(
     ledger: &Ledger,
     log: &LogReader,
     readable: &Mutex<ReadableState>,
-    options: &StoreOptions,
 ) -> Result<u64> {
     // The evidence up to the checkpoint is missing in any case.
     readable.lock().history.record_loss(ledger.height());
     let Some(stored) = stored else {
         return Ok(0);
     };
-    // Its lock also keeps two checkpoints from running at once.
-    let chunk_count = Mutex::new(0);
-    let forged = stored.list_forged_accounts(ledger, log, options, |account, number, chunk| {
-        let tail = AccountTail::from_chunk(account.currency, number, &chunk);
-        let mut chunk_count = chunk_count.lock();
-        (readable.lock().history).insert_chunk(account.bank, tail, ledger.height());
-        *chunk_count += 1;
-        if *chunk_count % FLUSH_CHUNK_COUNT == 0 {
-            write_history_checkpoint(readable)?;
-        }
-        Ok(())
-    })?;
-    Ok(forged.len() as u64)
+    let (mut forged_count, mut chunk_count) = (0, 0);
+    for account in ledger.list_histories() {
+        let is_genuine = stored.check_running_hash(&account, log, |number, chunk| {
+            let tail = AccountTail::from_chunk(account.currency, number, &chunk);
+            (readable.lock().history).insert_chunk(account.bank, tail, ledger.height());
+            chunk_count += 1;
+            if chunk_count % FLUSH_CHUNK_COUNT == 0 {
+                write_history_checkpoint(readable)?;
+            }
+            Ok(())
+        })?;
+        forged_count += u64::from(!is_genuine);
+    }
+    Ok(forged_count)
 }

@@ -42,7 +42,7 @@ pub(crate) fn write_history_checkpoint(readable: &Mutex<ReadableState>) -> Resul
         let state = &mut *readable.lock();
         state.history.apply_queue();
         (
-            state.history.index.start_flush(state.pruned_below.0),
+            state.history.index.start_flush(state.pruned_below),
             state
                 .history
                 .capture_checkpoint(state.evidence.count_files()),

@@ -172,7 +172,7 @@ impl AccountTail {
                 | ((content.kind as u8) << KIND_SHIFT),
         );
         if !is_same_block {
-            let height_change = next.height.0.wrapping_sub(previous.height.0);
+            let height_change = next.height.wrapping_sub(previous.height);
             push_varints(
                 [height_change, next.time.wrapping_sub(previous.time)],
                 bytes,
@@ -205,7 +205,7 @@ pub(crate) fn decode_chunk(mut bytes: &[u8]) -> io::Result<Chunk> {
             continue;
         }
         if flags & FLAG_SAME_BLOCK == 0 {
-            baseline.height = Height(baseline.height.0.wrapping_add(read_varint(reader)?));
+            baseline.height = baseline.height.wrapping_add(read_varint(reader)?);
             baseline.time = baseline.time.wrapping_add(read_varint(reader)?);
         }
         baseline.balance = decode_zigzag(read_varint(reader)?, baseline.balance);

@@ -68,14 +68,8 @@ impl State {
             next_run_number: Arc::new(AtomicU64::new(checkpoint.next_run_number)),
             uses_threads: options.uses_threads,
         };
-        let ledger = Ledger::decode_own_snapshot(&source.cluster, &checkpoint.ledger)?;
-        let ids = IdIndex::open(
-            context.clone(),
-            options,
-            checkpoint.ids,
-            &ledger,
-            source.id_view.clone(),
-        )?;
+        let ledger = Ledger::decode_snapshot(&source.cluster, &checkpoint.ledger)?;
+        let ids = IdIndex::open(context.clone(), options, checkpoint.ids, &ledger)?;
         let readable = &mut *source.readable.lock();
         readable.checkpoint_height = ledger.height();
         readable.history.skip_to_ledger(&ledger);

@@ -11,7 +11,7 @@ use super::{EvidenceSet, History};
 use crate::directory::DataDirectory;
 use crate::error::{Result, tolerate_damage};
 use crate::index::Run;
-use crate::options::{SecretUse, StoreOptions};
+use crate::options::StoreOptions;
 
 /// Marks a loss until the log is open and its end can take this place.
 const UNKNOWN_HEIGHT: Height = Height::MAX;
@@ -37,8 +37,8 @@ impl ReadableState {
             directory: directory.clone(),
             history,
             evidence: EvidenceSet::default(),
-            checkpoint_height: Height(0),
-            pruned_below: Height(0),
+            checkpoint_height: 0,
+            pruned_below: 0,
             awaited_height: None,
             flush_lock: Arc::default(),
         }
@@ -56,7 +56,7 @@ impl ReadableState {
         let run_directory = directory.with_run_names(HISTORY_RUN_NAMES);
         let mut unlisted_numbers = directory.list_numbers(HISTORY_RUN_NAMES)?;
         let mut checkpoint = HistoryCheckpoint {
-            hash_secret: options.derive_secret(SecretUse::History),
+            hash_secret: options.seed,
             ..HistoryCheckpoint::default()
         };
         if directory.contains_value(HISTORY_NAME)? {

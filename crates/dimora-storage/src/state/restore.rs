@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use super::{CHECKPOINT_NAME, Checkpoint, ReadableState, State};
 use crate::directory::{COPY_SUFFIX, DataDirectory};
 use crate::error::{Result, tolerate_damage};
-use crate::ids::{IdCheckpoint, PAGE_FILE_NAMES, SharedIdView};
+use crate::ids::{IdCheckpoint, PAGE_FILE_NAMES};
 use crate::index::{RUN_NAMES, remove_runs};
 use crate::options::StoreOptions;
 
@@ -20,7 +20,6 @@ pub(crate) struct StateSource {
     pub cluster: ClusterFile,
     pub options: StoreOptions,
     pub readable: Arc<Mutex<ReadableState>>,
-    pub id_view: SharedIdView,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,7 +41,6 @@ impl StateSource {
             directory,
             cluster: cluster.clone(),
             options: options.clone(),
-            id_view: SharedIdView::default(),
         })
     }
 

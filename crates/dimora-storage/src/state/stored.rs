@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use dimora_ledger::Ledger;
-use dimora_types::{ClusterFile, Height, SignedProposal, TransferId};
+use dimora_types::{ClusterFile, SignedProposal};
 
 use super::history_checkpoint::{HISTORY_NAME, HISTORY_RUN_NAMES, HistoryCheckpoint};
 use super::history_chunk::AccountTail;
@@ -23,8 +23,7 @@ struct CheckpointVersion1 {
     ledger: Vec<u8>,
     hash_secret: u128,
     next_run_number: u64,
-    /// The hash secret, the runs, the page count and the greatest ids. The index is built again.
-    _ids: (u128, Vec<RunDescriptor>, u64, Vec<Option<TransferId>>),
+    ids: IdCheckpoint,
     history_runs: Vec<RunDescriptor>,
     tails: Vec<Vec<AccountTail>>,
 }
@@ -61,7 +60,7 @@ fn read_version_1(directory: &DataDirectory) -> Result<Option<(Checkpoint, Histo
         last_proposal: old.last_proposal,
         ledger: old.ledger,
         next_run_number: old.next_run_number,
-        ids: IdCheckpoint::default(),
+        ids: old.ids,
     };
     let history = HistoryCheckpoint {
         hash_secret: old.hash_secret,
@@ -69,7 +68,7 @@ fn read_version_1(directory: &DataDirectory) -> Result<Option<(Checkpoint, Histo
         runs: old.history_runs,
         tails: old.tails,
         evidence_count: 0,
-        lost_height: Height(0),
+        lost_height: 0,
     };
     Ok(Some((checkpoint, history)))
 }

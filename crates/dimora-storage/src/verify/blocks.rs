@@ -36,7 +36,7 @@ impl<'a> BlockGroups<'a> {
         let next_height = log.get_first_height();
         let parent = log.read_segment_start(next_height)?;
         if let Some(parent) = &parent {
-            let height = parent.block_height();
+            let height = parent.height();
             admit_proposal(cluster.committee(), parent)
                 .map_err(|cause| VerifyError::Chain { height, cause })?;
         }
@@ -50,15 +50,6 @@ impl<'a> BlockGroups<'a> {
         })
     }
 
-    /// Continues at `height` if that is ahead. Its parent is checked only through its digest.
-    pub fn skip_to(&mut self, height: Height) -> Result<()> {
-        if height > self.next_height {
-            self.parent = Some(self.log.find_block(height - 1)?.record.proposal);
-            self.next_height = height;
-        }
-        Ok(())
-    }
-
     /// The proposal before the next group.
     pub fn parent(&self) -> Option<&Arc<SignedProposal>> {
         self.parent.as_ref()
@@ -67,9 +58,7 @@ impl<'a> BlockGroups<'a> {
     /// Returns the next blocks, each of which is the one that its proposal and its parent determine.
     pub fn read_group(&mut self) -> Result<Option<Vec<Block>>, VerifyError> {
         let (mut blocks, mut bytes) = (Vec::new(), 0);
-        for height in
-            Height::iter_range(self.next_height..=self.last_height).take(MAX_GROUP_BLOCK_COUNT)
-        {
+        for height in (self.next_height..=self.last_height).take(MAX_GROUP_BLOCK_COUNT) {
             let block = self.log.read_block(height)?;
             let batches = block.batches.iter();
             bytes += batches.map(|batch| batch.payload_bytes()).sum::<usize>();
@@ -116,9 +105,7 @@ impl<'a> BlockGroups<'a> {
             return Err(VerifyError::WrongRequestIndex(height));
         }
         let batches = block.batches.par_iter();
-        if self.checks_requests
-            && !batches.all(|it| it.verify_requests(&committee.get_era(height).id))
-        {
+        if self.checks_requests && !batches.all(|it| it.verify_requests(committee.cluster_id())) {
             return Err(VerifyError::ForgedRequest(height));
         }
         Ok(())
@@ -131,8 +118,8 @@ pub(crate) fn find_certificate(
     log: &LogReader,
     cluster: &ClusterFile,
 ) -> Result<(Option<Arc<BlockCertificate>>, Height)> {
-    let mut claimed_height = Height(0);
-    for height in Height::iter_range(log.get_first_height()..=log.get_last_height()).rev() {
+    let mut claimed_height = 0;
+    for height in (log.get_first_height()..=log.get_last_height()).rev() {
         let proposal = log.find_block(height)?.record.proposal;
         let Some(certificate) = log.read_certificate(height)? else {
             continue;

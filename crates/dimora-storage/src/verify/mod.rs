@@ -15,7 +15,7 @@ use dimora_types::{
     BankId, Block, BlockCertificateError, BlockHeader, ChainError, ClusterFile, Currency, Digest,
     Height, TransferKey, View, admit_certificate,
 };
-pub(crate) use files::{check_segments, open_log};
+pub(crate) use files::open_log;
 use records::{check_running_hashes, compare_records};
 pub(crate) use replay::{Replay, install_checkpoint};
 
@@ -25,7 +25,6 @@ use crate::disk::{Disk, FileDisk};
 use crate::error::{IoContext, StorageError};
 use crate::executed_block::ExecutedBlock;
 use crate::log::LogReader;
-use crate::progress::ProgressReporter;
 use crate::staging::open_committed;
 use crate::state::{EVIDENCE_NAMES, StoredHistory, StoredState};
 
@@ -83,7 +82,6 @@ pub struct VerifyOptions {
     pub checks_signatures: bool,
     /// Checks every checksum of every file, also where replay does not read.
     pub checks_files: bool,
-    pub progress: ProgressReporter,
 }
 
 impl Default for VerifyOptions {
@@ -94,7 +92,6 @@ impl Default for VerifyOptions {
             scratch_disk: None,
             checks_signatures: true,
             checks_files: true,
-            progress: ProgressReporter::new_silent(),
         }
     }
 }
@@ -157,36 +154,30 @@ pub fn verify_ledger(
     if options.checks_files {
         history = StoredHistory::read(&directory)?;
         evidence_views = directory.list_numbers(EVIDENCE_NAMES)?;
-        files::check_derived_files(
-            &directory,
-            state.as_ref(),
-            history.as_ref(),
-            &options.progress,
-        )?;
+        files::check_derived_files(&directory, state.as_ref(), history.as_ref())?;
         durable_sequence = files::check_journal(&directory)?;
     }
     let log = Arc::new(LogReader::open(directory.clone(), options.archive.clone())?);
-    let torn_tail_bytes = open_log(&log, durable_sequence, manifest_height)?;
-    if options.checks_files {
-        check_segments(&log, &options.progress)?;
-    }
+    let torn_tail_bytes = open_log(
+        &log,
+        durable_sequence,
+        manifest_height,
+        options.checks_files,
+    )?;
     let certified_header = find_certificate(&log, cluster)?.0.map(|it| it.header);
-    let certified_height = certified_header.map_or(Height(0), |header| header.height);
+    let certified_height = certified_header.map_or(0, |header| header.height);
     let (first_height, last_height) = (log.get_first_height(), log.get_last_height());
     // A node's own first blocks may still wait for their certificate.
-    if certified_header.is_none()
-        && last_height > Height(0)
-        && completeness != Completeness::NotABackup
-    {
+    if certified_header.is_none() && last_height > 0 && completeness != Completeness::NotABackup {
         return Err(VerifyError::NoCertificate);
     }
     let snapshot = state.as_ref().map(|state| &state.ledger);
-    let checkpoint_height = snapshot.map_or(Height(0), Ledger::height);
+    let checkpoint_height = snapshot.map_or(0, Ledger::height);
     if !(first_height - 1..=last_height).contains(&checkpoint_height) {
         let missing_height = checkpoint_height.min(last_height) + 1;
         return Err(StorageError::MissingBlock(missing_height).into());
     }
-    let is_whole = first_height == Height(1);
+    let is_whole = first_height == 1;
     let mut report = LedgerReport {
         first_height,
         last_height,
@@ -208,11 +199,7 @@ pub fn verify_ledger(
         Some(Replay::start(&log, state.as_ref(), cluster, &options)?)
     };
     let mut groups = BlockGroups::new(&log, cluster, last_height, options.checks_signatures)?;
-    let progress = options
-        .progress
-        .start_task("verifying blocks", last_height + 1 - first_height);
     while let Some(blocks) = groups.read_group()? {
-        progress.add_work(blocks.len() as u64);
         for block in &blocks {
             let is_due = is_whole || block.height() > checkpoint_height;
             let executed = replay
@@ -236,9 +223,7 @@ pub fn verify_ledger(
         (Some(replay), ..) if is_whole => {
             compare_records(replay, &directory, history.as_ref(), &evidence_views)?;
         }
-        (_, Some(ledger), Some(history)) => {
-            check_running_hashes(history, ledger, &log, &options.progress)?
-        }
+        (_, Some(ledger), Some(history)) => check_running_hashes(history, ledger, &log)?,
         _ => {}
     }
     Ok(report)

@@ -7,8 +7,6 @@ use super::VerifyError;
 use super::replay::Replay;
 use crate::directory::DataDirectory;
 use crate::log::LogReader;
-use crate::options::StoreOptions;
-use crate::progress::ProgressReporter;
 use crate::state::{StoredHistory, load_evidence};
 
 /// Compares the stored history and evidence with those of a replay from block 1.
@@ -40,15 +38,12 @@ pub(super) fn check_running_hashes(
     history: &StoredHistory,
     ledger: &Ledger,
     log: &LogReader,
-    progress: &ProgressReporter,
 ) -> Result<(), VerifyError> {
-    let options = StoreOptions {
-        progress: progress.clone(),
-        ..StoreOptions::default()
-    };
-    let forged = history.list_forged_accounts(ledger, log, &options, |_, _, _| Ok(()))?;
-    match forged.first() {
-        Some(&(bank, currency)) => Err(VerifyError::WrongHistory { bank, currency }),
-        None => Ok(()),
+    for account in ledger.list_histories() {
+        if !history.check_running_hash(&account, log, |_, _| Ok(()))? {
+            let (bank, currency) = (account.bank, account.currency);
+            return Err(VerifyError::WrongHistory { bank, currency });
+        }
     }
+    Ok(())
 }

@@ -1,7 +1,6 @@
 //! Executes a log from block 1 or from its checkpoint, with derived files in a scratch directory.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use dimora_types::{Block, ClusterFile};
 
@@ -12,18 +11,12 @@ use crate::disk::FileDisk;
 use crate::error::IoContext;
 use crate::executed_block::ExecutedBlock;
 use crate::executor::Executor;
-use crate::ids::IdCheckpoint;
-use crate::index::IndexContext;
 use crate::log::LogReader;
 use crate::options::StoreOptions;
-use crate::state::{
-    CHECKPOINT_NAME, Checkpoint, StateSource, StoredHistory, StoredState, import_history,
-};
+use crate::state::{CHECKPOINT_NAME, Checkpoint, StateSource, StoredState};
 
 pub(crate) struct Replay {
     pub executor: Executor,
-    /// Holds the derived files.
-    pub directory: DataDirectory,
     unique_ids: UniqueIdChecker,
     /// Last, so that it is removed after the others have stopped writing.
     _scratch_directory: Option<tempfile::TempDir>,
@@ -35,7 +28,6 @@ pub(crate) fn install_checkpoint(
     state: &StoredState,
     log: &LogReader,
     target: &DataDirectory,
-    options: &StoreOptions,
 ) -> Result<(), VerifyError> {
     let height = state.ledger.height();
     let invariants = state.ledger.check_invariants();
@@ -45,15 +37,11 @@ pub(crate) fn install_checkpoint(
     } else {
         Some(log.find_block(height)?.record.proposal)
     };
-    let mut checkpoint = Checkpoint::new(last_proposal, &state.ledger);
-    let context = IndexContext {
-        directory: target.clone(),
-        next_run_number: Arc::new(AtomicU64::new(checkpoint.next_run_number)),
-        uses_threads: options.uses_threads,
-    };
-    checkpoint.ids =
-        IdCheckpoint::import_id_log(&context, options, &state.ledger, &state.page_files)?;
-    checkpoint.next_run_number = context.next_run_number.load(Ordering::Relaxed);
+    for pages in &state.page_files {
+        pages.verify_digest()?;
+        target.copy_file(&pages.file)?;
+    }
+    let checkpoint = Checkpoint::new(last_proposal, &state.ledger);
     Ok(target.write_value(CHECKPOINT_NAME, &checkpoint)?)
 }
 
@@ -62,17 +50,6 @@ impl Replay {
     pub fn start(
         log: &Arc<LogReader>,
         base: Option<&StoredState>,
-        cluster: &ClusterFile,
-        options: &VerifyOptions,
-    ) -> Result<Self, VerifyError> {
-        Self::start_with_history(log, base, None, cluster, options)
-    }
-
-    /// Also takes the entries of `history` that the running hashes of `base` cover.
-    pub fn start_with_history(
-        log: &Arc<LogReader>,
-        base: Option<&StoredState>,
-        history: Option<&StoredHistory>,
         cluster: &ClusterFile,
         options: &VerifyOptions,
     ) -> Result<Self, VerifyError> {
@@ -91,20 +68,15 @@ impl Replay {
         };
         let options = StoreOptions {
             uses_threads: options.scratch_disk.is_none(),
-            progress: options.progress.clone(),
             ..StoreOptions::default()
         };
         let scratch = DataDirectory::new(disk, *cluster.cluster_id(), options.seed);
         let directory = scratch.with_prefix("state-");
         if let Some(base) = base {
-            install_checkpoint(base, log, &directory, &options)?;
+            install_checkpoint(base, log, &directory)?;
         }
-        let source = StateSource::open(directory.clone(), cluster, &options)?;
-        if let (Some(base), Some(_)) = (base, history) {
-            import_history(history, &base.ledger, log, &source.readable, &options)?;
-        }
+        let source = StateSource::open(directory, cluster, &options)?;
         Ok(Self {
-            directory,
             executor: Executor::open(log.clone(), source)?,
             unique_ids: UniqueIdChecker::new(scratch.with_prefix("ids-"), cluster, &options)?,
             _scratch_directory: temporary_directory,

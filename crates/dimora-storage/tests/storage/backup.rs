@@ -5,14 +5,11 @@ use std::sync::Arc;
 
 use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
-use dimora_types::{Height, Timestamp};
+use dimora_types::Timestamp;
 
 use crate::damage::prune_store;
-use crate::identity::{create_owner, open_as};
-use crate::restore::{restore_disk, restore_with};
-use crate::script::{
-    Script, create_options, flip_bit, forge_value, list_files, read_file, read_files,
-};
+use crate::restore::restore_disk;
+use crate::script::{Script, flip_bit, list_files, read_file, read_files};
 
 pub fn write_backup(
     script: &Script,
@@ -51,24 +48,21 @@ pub fn copy_disk(script: &Script, source: &SimulatedDisk, scope: BackupScope) ->
 #[test]
 fn a_repeated_backup_copies_only_what_is_new_and_keeps_pruned_blocks() {
     let (script, disk) = (Script::new(60), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, Height(50));
+    script.write_certified_blocks(&disk, 50);
     let backup = copy_disk(&script, &disk, BackupScope::Full);
     prune_store(&script.open_store(&disk).unwrap().reader, 2);
-    script.write_certified_blocks(&disk, Height(52));
+    script.write_certified_blocks(&disk, 52);
     let report = write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
     assert!(report.copied_bytes * 3 < report.reused_bytes, "{report:?}");
     let verified = script.verify_disk(&backup).unwrap();
-    assert_eq!(
-        (verified.first_height, verified.certified_height),
-        (Height(1), Height(52))
-    );
+    assert_eq!((verified.first_height, verified.certified_height), (1, 52));
 
-    script.write_certified_blocks(&disk, Height(60));
+    script.write_certified_blocks(&disk, 60);
     prune_store(&script.open_store(&disk).unwrap().reader, 0);
     let files = read_files(&backup);
     let result = write_backup(&script, &disk, &backup, BackupScope::Full);
     assert!(
-        matches!(result, Err(StorageError::BackupGap(Height(53)))),
+        matches!(result, Err(StorageError::BackupGap(53))),
         "{result:?}"
     );
     assert!(read_files(&backup) == files);
@@ -77,13 +71,13 @@ fn a_repeated_backup_copies_only_what_is_new_and_keeps_pruned_blocks() {
 #[test]
 fn a_backup_that_is_killed_at_any_step_is_the_old_one_or_the_new_one() {
     let (script, disk) = (Script::new(14), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, Height(8));
+    script.write_certified_blocks(&disk, 8);
     let earlier = copy_disk(&script, &disk, BackupScope::Full).copy_image();
-    script.write_certified_blocks(&disk, Height(14));
+    script.write_certified_blocks(&disk, 14);
     let expected_names = list_files(&copy_disk(&script, &disk, BackupScope::Full), "");
     for (image, old_height) in [
         (SimulatedDisk::default().copy_image(), None),
-        (earlier, Some(Height(8))),
+        (earlier, Some(8)),
     ] {
         for operation_count in 0.. {
             let backup = SimulatedDisk::default();
@@ -97,7 +91,7 @@ fn a_backup_that_is_killed_at_any_step_is_the_old_one_or_the_new_one() {
                 .ok()
                 .map(|it| it.certified_height);
             assert!(
-                height == Some(Height(14)) || (!is_done && height == old_height),
+                height == Some(14) || (!is_done && height == old_height),
                 "{height:?} after {operation_count} operations"
             );
             write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
@@ -136,8 +130,8 @@ fn a_refused_backup_changes_nothing() {
         SimulatedDisk::default(),
         SimulatedDisk::default(),
     );
-    script.write_certified_blocks(&older, Height(10));
-    script.write_certified_blocks(&newer, Height(20));
+    script.write_certified_blocks(&older, 10);
+    script.write_certified_blocks(&newer, 20);
     let (backup, empty) = (
         copy_disk(&script, &newer, BackupScope::Full),
         SimulatedDisk::default(),
@@ -166,60 +160,6 @@ fn a_refused_backup_changes_nothing() {
         assert!(message.contains(expected), "{message}");
         assert!(read_files(target) == files, "{message}");
     }
-}
-
-#[test]
-fn a_repeated_backup_refuses_another_chain_of_the_same_cluster() {
-    let (script, other_script) = (Script::new(20), Script::generate(20, 5, 3600));
-    let [same_chain, other_chain] = [&script, &other_script].map(|script| {
-        let disk = SimulatedDisk::default();
-        script.write_certified_blocks(&disk, Height(20));
-        disk
-    });
-    let disk = SimulatedDisk::default();
-    for height in Height::iter_range(Height(5)..=Height(20)) {
-        script.write_certified_blocks(&disk, height);
-        let backup = copy_disk(&script, &disk, BackupScope::Full);
-        let files = read_files(&backup);
-        let result = write_backup(&script, &other_chain, &backup, BackupScope::Full);
-        assert!(
-            matches!(result, Err(StorageError::DivergentSource(actual)) if actual == height),
-            "{result:?} at height {height}"
-        );
-        assert!(read_files(&backup) == files);
-
-        write_backup(&script, &same_chain, &backup, BackupScope::Full).unwrap();
-        assert_eq!(
-            script.verify_disk(&backup).unwrap().certified_height,
-            Height(20)
-        );
-    }
-}
-
-#[test]
-fn a_repeated_snapshot_refuses_another_chain_and_accepts_a_pruned_source() {
-    let (script, other_script) = (Script::new(60), Script::generate(60, 5, 3600));
-    let [earlier, same_chain, other_chain] = [(&script, 15), (&script, 20), (&other_script, 20)]
-        .map(|(script, height)| {
-            let disk = SimulatedDisk::default();
-            script.write_certified_blocks(&disk, Height(height));
-            disk
-        });
-    let snapshot = copy_disk(&script, &earlier, BackupScope::Snapshot);
-    let files = read_files(&snapshot);
-    let write_snapshot = |source| write_backup(&script, source, &snapshot, BackupScope::Snapshot);
-    let result = write_snapshot(&other_chain);
-    assert!(
-        matches!(result, Err(StorageError::DivergentSource(Height(15)))),
-        "{result:?}"
-    );
-    assert!(read_files(&snapshot) == files);
-    assert_eq!(write_snapshot(&same_chain).unwrap().last_height, Height(20));
-
-    script.write_certified_blocks(&same_chain, Height(60));
-    prune_store(&script.open_store(&same_chain).unwrap().reader, 2);
-    assert!(script.verify_disk(&same_chain).unwrap().first_height > Height(21));
-    assert_eq!(write_snapshot(&same_chain).unwrap().last_height, Height(60));
 }
 
 /// A simulated disk with a capacity and a device.
@@ -296,9 +236,9 @@ fn a_node_reads_the_time_of_its_last_backup() {
 #[test]
 fn a_damaged_id_log_never_replaces_that_of_an_earlier_snapshot() {
     let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, Height(20));
+    script.write_certified_blocks(&disk, 20);
     let snapshot = copy_disk(&script, &disk, BackupScope::Snapshot);
-    script.write_certified_blocks(&disk, Height(30));
+    script.write_certified_blocks(&disk, 30);
     let (name, files) = (list_files(&disk, ".pages").remove(0), read_files(&snapshot));
     flip_bit(&disk, &name, 100);
     let error = write_backup(&script, &disk, &snapshot, BackupScope::Snapshot).unwrap_err();
@@ -318,11 +258,11 @@ fn a_damaged_id_log_never_replaces_that_of_an_earlier_snapshot() {
 #[test]
 fn a_damaged_history_never_replaces_that_of_an_earlier_backup() {
     let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, Height(20));
+    script.write_certified_blocks(&disk, 20);
     let whole = copy_disk(&script, &disk, BackupScope::Full);
     prune_store(&script.open_store(&disk).unwrap().reader, 2);
     let pruned = copy_disk(&script, &disk, BackupScope::Full);
-    script.write_certified_blocks(&disk, Height(30));
+    script.write_certified_blocks(&disk, 30);
     let (image, files) = (disk.copy_image(), read_files(&pruned));
     let mut run_names = list_files(&disk, ".run");
     run_names.retain(|name| name.starts_with("history") && pruned.open_file(name).is_err());
@@ -360,184 +300,4 @@ fn a_start_removes_the_files_of_a_killed_restore_in_place() {
     disk.create_file("staged-checkpoint").unwrap();
     script.open_store(&disk).unwrap();
     assert!(disk.open_file("staged-checkpoint").is_err());
-}
-
-#[test]
-fn a_repeated_backup_replaces_a_damaged_file_or_names_it() {
-    let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, Height(30));
-    let intact = copy_disk(&script, &disk, BackupScope::Full);
-    let names = [".log", ".pages", ".run"].map(|suffix| list_files(&intact, suffix));
-    assert!(names.iter().all(|names| !names.is_empty()));
-    for name in names
-        .iter()
-        .flat_map(|names| [&names[0], &names[names.len() / 2]])
-    {
-        let size_bytes = read_file(&intact, name).len();
-        for offset in [size_bytes / 2, size_bytes - 1] {
-            let backup = intact.fork_disk();
-            flip_bit(&backup, name, offset);
-            write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
-            assert!(
-                read_file(&backup, name) == read_file(&intact, name),
-                "{name} at {offset}"
-            );
-            assert_eq!(
-                script.verify_disk(&backup).unwrap().certified_height,
-                Height(30)
-            );
-        }
-    }
-    prune_store(&script.open_store(&disk).unwrap().reader, 2);
-    flip_bit(&intact, &names[0][0], 200);
-    let files = read_files(&intact);
-    let error = write_backup(&script, &disk, &intact, BackupScope::Full).unwrap_err();
-    assert!(
-        matches!(&error, StorageError::DamagedBackup(name) if *name == names[0][0]),
-        "{error}"
-    );
-    assert!(read_files(&intact) == files);
-}
-
-#[test]
-fn cleanup_keeps_foreign_files_whose_names_resemble_unfinished_work() {
-    let script = Script::new(6);
-    let (disk, archive) = (SimulatedDisk::default(), SimulatedDisk::default());
-    let open_store = || open_as(&script, create_owner(1), &disk, Some(&archive)).unwrap();
-    script.advance_store(&mut open_store(), Height(6));
-    let backup = copy_disk(&script, &disk, BackupScope::Full);
-    for name in [
-        "staged-notes.txt",
-        "staged-journal-export.csv",
-        "staged.commit-notes",
-        "rebuild-plan.txt",
-        "payments.tmp",
-    ] {
-        let target = SimulatedDisk::default();
-        let directories = [&target, &backup, &disk, &archive];
-        for directory in directories {
-            directory.create_file(name).unwrap();
-        }
-        let create_error = write_backup(&script, &disk, &target, BackupScope::Full).unwrap_err();
-        let options = RestoreOptions::default();
-        let restore_error =
-            restore_with(&script.cluster.file, &backup, &target, options).unwrap_err();
-        for message in [create_error.to_string(), restore_error.to_string()] {
-            assert!(message.contains("must be empty"), "{message}");
-        }
-        write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
-        open_store();
-        for directory in directories {
-            assert!(directory.open_file(name).is_ok(), "{name}");
-        }
-    }
-    let own_files = [
-        (&disk, "staged.commit.tmp"),
-        (&disk, "staged-identity.copy.tmp"),
-        (&disk, "rebuild-index-000000000900.spill.tmp"),
-        (&archive, "segment-000000000900.log.tmp"),
-    ];
-    for (directory, name) in own_files {
-        directory.create_file(name).unwrap();
-        open_store();
-        assert!(directory.open_file(name).is_err(), "{name}");
-    }
-}
-
-/// The operator guide's repair after a restore from a backup that lacks the oldest blocks.
-#[test]
-fn backups_of_the_old_and_the_restored_directory_join_into_the_whole_log() {
-    let script = Script::new(60);
-    let [old_disk, outdated_disk, peer_disk] = [45, 5, 45].map(|height| {
-        let disk = SimulatedDisk::default();
-        script.write_certified_blocks(&disk, Height(height));
-        disk
-    });
-    let snapshot = copy_disk(&script, &peer_disk, BackupScope::Snapshot);
-    let (disk, _) = restore_disk(&script, &snapshot, true).unwrap();
-    script.write_certified_blocks(&disk, Height(60));
-    assert!(script.verify_disk(&disk).unwrap().first_height > Height(6));
-
-    let backup = copy_disk(&script, &old_disk, BackupScope::Full);
-    write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
-    let (repaired_disk, _) = restore_disk(&script, &backup, true).unwrap();
-    let report = script.verify_disk(&repaired_disk).unwrap();
-    assert_eq!(
-        (report.first_height, report.certified_height),
-        (Height(1), Height(60))
-    );
-    script.check_reads(&script.open_store(&repaired_disk).unwrap().reader);
-
-    let backup = copy_disk(&script, &outdated_disk, BackupScope::Full);
-    let expected_files = read_files(&backup);
-    let result = write_backup(&script, &disk, &backup, BackupScope::Full);
-    assert!(
-        matches!(result, Err(StorageError::BackupGap(Height(6)))),
-        "{result:?}"
-    );
-    assert!(read_files(&backup) == expected_files);
-}
-
-#[test]
-fn stale_archived_segments_do_not_hide_the_blocks_of_a_restored_node() {
-    let script = Script::new(50);
-    let (old_disk, archive) = (SimulatedDisk::default(), SimulatedDisk::default());
-    let archive = Some(Arc::new(archive) as Arc<dyn Disk>);
-    let open_store = |disk: &SimulatedDisk, segment_bytes| {
-        let options = StoreOptions {
-            archive: archive.clone(),
-            segment_bytes,
-            ..create_options()
-        };
-        Store::open(Arc::new(disk.clone()), &script.cluster.file, options).unwrap()
-    };
-    let archive_segments = |disk: &SimulatedDisk, local_segment_count| {
-        let retention = Retention::Archive {
-            local_segment_count,
-        };
-        let mut maintenance = Maintenance::new(open_store(disk, 4000).reader, retention).unwrap();
-        while maintenance.process_sealed_segments().unwrap() {}
-    };
-    script.write_certified_blocks(&old_disk, Height(10));
-    let backup = copy_disk(&script, &old_disk, BackupScope::Full);
-    script.write_certified_blocks(&old_disk, Height(30));
-    archive_segments(&old_disk, 0);
-
-    // One new segment starts before the last archived segment, and ends after it.
-    let (disk, _) = restore_disk(&script, &backup, true).unwrap();
-    script.advance_store(&mut open_store(&disk, 1 << 30), Height(40));
-    script.write_certified_blocks(&disk, Height(50));
-    for local_segment_count in [usize::MAX, 0] {
-        if local_segment_count == 0 {
-            // This list has the heights of the stale segments, with the fingerprints of other files.
-            let file = disk.create_file("archive-list").unwrap();
-            (file.write_at(0, &read_file(&old_disk, "archive-list"))).unwrap();
-            forge_value(&disk, "archive-list", |bytes| {
-                let mut entries: Vec<(Height, u64, Option<u128>)> =
-                    borsh::from_slice(bytes).unwrap();
-                entries.iter_mut().for_each(|(_, salt, _)| *salt ^= 1);
-                bytes.copy_from_slice(&dimora_types::encode(&entries));
-            });
-        }
-        archive_segments(&disk, local_segment_count);
-        let (source, cluster) = (Arc::new(disk.clone()), &script.cluster.file);
-        let options = BackupOptions {
-            archive: archive.clone(),
-            ..BackupOptions::default()
-        };
-        create_backup(source.clone(), Arc::new(backup.clone()), cluster, &options).unwrap();
-        let options = VerifyOptions {
-            archive: archive.clone(),
-            ..VerifyOptions::default()
-        };
-        for report in [
-            verify_ledger(source, cluster, options, |_, _| {}).unwrap(),
-            script.verify_disk(&backup).unwrap(),
-        ] {
-            assert_eq!(
-                (report.first_height, report.certified_height),
-                (Height(1), Height(50))
-            );
-        }
-    }
 }

@@ -2,7 +2,7 @@
 
 use dimora_sim::SimulatedDisk;
 use dimora_storage::{Disk, HistoryPage, Store, StoreOptions};
-use dimora_types::{BankId, Block, Currency, GroupCommit, Height, HistoryRange, SignedRequest};
+use dimora_types::{BankId, Block, Currency, GroupCommit, HistoryRange, SignedRequest};
 
 use crate::script::{Script, create_options, flip_bit, list_files, read_file};
 
@@ -13,12 +13,7 @@ const OFFSET_STEP: usize = 7;
 const FINAL_COMMIT_BYTES: usize = 46;
 
 /// Checks that the store reports any loss, and that it becomes whole again.
-fn check_healing(
-    script: &Script,
-    disk: &SimulatedDisk,
-    stored_height: Height,
-    context: &str,
-) -> bool {
+fn check_healing(script: &Script, disk: &SimulatedDisk, stored_height: u64, context: &str) -> bool {
     let mut store = script.open_store(disk).unwrap();
     let is_damaged = store.recovered.is_damaged;
     assert!(
@@ -31,7 +26,7 @@ fn check_healing(
     let is_reported = is_damaged || store.recovered.is_log_damaged;
     if !is_damaged {
         let last_record = store.recovered.journal_records.last().unwrap();
-        assert_eq!(last_record, &stored_height.0.to_le_bytes(), "{context}");
+        assert_eq!(last_record, &stored_height.to_le_bytes(), "{context}");
     }
     script.advance_store(&mut store, script.last_height());
     script.repair_store(&store.reader);
@@ -56,7 +51,7 @@ fn check_healing(
     is_reported
 }
 
-fn write_prefix(script: &Script, height: Height) -> SimulatedDisk {
+fn write_prefix(script: &Script, height: u64) -> SimulatedDisk {
     let disk = SimulatedDisk::default();
     let mut store = script.open_store(&disk).unwrap();
     script.advance_store(&mut store, height);
@@ -68,7 +63,7 @@ fn write_prefix(script: &Script, height: Height) -> SimulatedDisk {
 #[test]
 fn a_flipped_bit_anywhere_heals() {
     let (script, stored_height) = (Script::new(16), 13);
-    let disk = write_prefix(&script, Height(stored_height));
+    let disk = write_prefix(&script, stored_height);
     let (image, last_segment) = (disk.copy_image(), list_files(&disk, ".log").pop().unwrap());
     for name in list_files(&disk, "") {
         disk.restore_image(image.clone());
@@ -77,7 +72,7 @@ fn a_flipped_bit_anywhere_heals() {
             disk.restore_image(image.clone());
             flip_bit(&disk, &name, offset);
             let context = format!("{name} at offset {offset}");
-            let is_reported = check_healing(&script, &disk, Height(stored_height), &context);
+            let is_reported = check_healing(&script, &disk, stored_height, &context);
             let holds_votes = name == "journal" || name == last_segment;
             if holds_votes && offset < size - FINAL_COMMIT_BYTES {
                 assert!(is_reported, "{context} was not reported");
@@ -105,7 +100,7 @@ fn a_directory_verifies_again_once_it_has_healed() {
 #[test]
 fn a_missing_or_truncated_file_heals() {
     let (script, stored_height) = (Script::new(16), 13);
-    let disk = write_prefix(&script, Height(stored_height));
+    let disk = write_prefix(&script, stored_height);
     let image = disk.copy_image();
     for name in list_files(&disk, "") {
         disk.restore_image(image.clone());
@@ -119,7 +114,7 @@ fn a_missing_or_truncated_file_heals() {
             check_healing(
                 &script,
                 &disk,
-                Height(stored_height),
+                stored_height,
                 &format!("{name} with size {new_size:?}"),
             );
         }
@@ -162,11 +157,11 @@ fn id_runs_that_are_damaged_while_running_are_rebuilt() {
         options,
     )
     .unwrap();
-    script.advance_store(&mut store, Height(20));
+    script.advance_store(&mut store, 20);
     for name in list_files(&disk, ".run") {
         flip_bit(&disk, &name, 70);
     }
-    script.advance_store(&mut store, Height(40));
+    script.advance_store(&mut store, 40);
     for (&(bank, currency), entries) in &script.model.entries {
         let range = HistoryRange {
             bank,
@@ -207,7 +202,7 @@ fn a_flipped_bit_in_a_large_batch_spares_the_entries_of_its_other_requests() {
         flip_bit(&disk, &name, offset);
     }
     let has_entry = |request: &&_| SignedRequest::transfer_ids(request).any(|id| id == expected.id);
-    let mut batches = script.get_step(Height(1)).block.batches.iter();
+    let mut batches = script.get_step(1).block.batches.iter();
     let (batch, request) = batches
         .find_map(|it| Some((it, it.requests().iter().map(|it| &**it).find(has_entry)?)))
         .unwrap();

@@ -19,12 +19,12 @@ fn sign_as<T: Signable>(cluster: &TestCluster, node: NodeId, content: T) -> Arc<
 /// Lane `i` adds `i` batches of one request. Lane 2 starts a new epoch in every third block.
 fn build_block(cluster: &TestCluster, parent: Option<&SignedProposal>) -> Block {
     let committee = cluster.file.committee();
-    let height = parent.map_or(Height(0), |parent| parent.block_height()) + 1;
+    let height = parent.map_or(0, |parent| parent.height()) + 1;
     let mut cut = parent.map_or(Cut::genesis(4), |parent| parent.cut.clone());
-    if height.0.is_multiple_of(3) {
+    if height.is_multiple_of(3) {
         cut.0[2] = get_next_epoch_origin(cut.0[2].height).unwrap();
     }
-    let time = Timestamp(1_800_000_000_000 + height.0);
+    let time = Timestamp(1_800_000_000_000 + height);
     let mut build_batch = |lane: NodeId| {
         let id = TransferId::generate();
         let transfer = Transfer::new(id, BankId(2), Amount(1), Currency::EUR, time);

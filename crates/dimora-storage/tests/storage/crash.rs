@@ -14,9 +14,7 @@ fn run_until_failure(script: &Script, disk: &SimulatedDisk, mut acknowledged: He
     let mut run = || -> Result<(), StorageError> {
         let mut store = script.open_store(disk)?;
         let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll)?;
-        for height in
-            Height::iter_range(store.executor.ledger().height() + 1..=script.last_height())
-        {
+        for height in store.executor.ledger().height() + 1..=script.last_height() {
             store.writer.commit(&script.build_group(height))?;
             acknowledged = height;
             script.execute_block(&mut store, height)?;
@@ -42,18 +40,18 @@ fn check_recovery(script: &Script, store: &Store, acknowledged: Height) {
         recovered
             .last_proposal
             .as_ref()
-            .map_or(Height(0), |proposal| proposal.block_height()),
+            .map_or(0, |proposal| proposal.height()),
         height
     );
     let journal_height = recovered
         .journal_records
         .last()
-        .map_or(Height(0), |record| decode(record).unwrap());
+        .map_or(0, |record| decode(record).unwrap());
     assert!(
         (acknowledged..=height).contains(&journal_height),
         "journal {journal_height}, log {height}"
     );
-    if (Height(1)..script.last_height()).contains(&height) {
+    if (1..script.last_height()).contains(&height) {
         assert_eq!(
             recovered.pending_batches,
             script.get_step(height + 1).block.batches
@@ -67,7 +65,7 @@ fn every_crash_point_keeps_acknowledged_commits() {
     for operation_count in 0.. {
         let disk = SimulatedDisk::default();
         disk.schedule_failure(operation_count);
-        let acknowledged = run_until_failure(&script, &disk, Height(0));
+        let acknowledged = run_until_failure(&script, &disk, 0);
         if !disk.has_failed() {
             assert!(
                 operation_count > 300,
@@ -104,7 +102,7 @@ fn what_recovery_returns_survives_a_power_loss() {
     for operation_count in 0..60 {
         let disk = SimulatedDisk::default();
         disk.schedule_failure(operation_count);
-        run_until_failure(&script, &disk, Height(0));
+        run_until_failure(&script, &disk, 0);
         disk.clear_failure();
         let first = script.open_store(&disk).unwrap().recovered;
         disk.lose_power(&mut Random::new(operation_count));
@@ -144,47 +142,13 @@ fn the_writer_refuses_commits_after_a_failure() {
     let mut store = script.open_store(&disk).unwrap();
     disk.schedule_failure(2);
     assert!(matches!(
-        store.writer.commit(&script.build_group(Height(1))),
+        store.writer.commit(&script.build_group(1)),
         Err(StorageError::Io { .. })
     ));
-    assert!(store.reader.read_block(Height(1)).unwrap().is_none());
+    assert!(store.reader.read_block(1).unwrap().is_none());
     disk.clear_failure();
     assert!(matches!(
         store.writer.commit(&GroupCommit::default()),
         Err(StorageError::Stopped)
     ));
-}
-
-#[test]
-fn journal_compaction_counts_only_with_its_log_commit() {
-    let script = Script::new(7);
-    let decode_heights = |records: &[Vec<u8>]| -> Vec<u64> {
-        records.iter().map(|it| decode(it).unwrap()).collect()
-    };
-    let mut orphan_count = 0;
-    for operation_count in 0.. {
-        let disk = SimulatedDisk::default();
-        disk.schedule_failure(operation_count);
-        let acknowledged = run_until_failure(&script, &disk, Height(0));
-        if acknowledged == script.last_height() {
-            break;
-        }
-        let image = disk.copy_image();
-        for seed in (0..16).filter(|_| acknowledged >= Height(4)) {
-            disk.restore_image(image.clone());
-            disk.clear_failure();
-            disk.lose_power(&mut Random::new(seed));
-            let recovered = script.open_store(&disk).unwrap().recovered;
-            let heights = decode_heights(&recovered.journal_records);
-            if decode_heights(&recovered.orphan_records) == [5] {
-                assert_eq!(heights, [1, 2, 3, 4]);
-                orphan_count += 1;
-            }
-            assert!(
-                matches!(heights[..], [1, 2, 3, 4] | [5] | [5, 6] | [5, 6, 7]),
-                "{heights:?}"
-            );
-        }
-    }
-    assert!(orphan_count > 0);
 }

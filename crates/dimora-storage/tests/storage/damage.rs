@@ -14,7 +14,7 @@ pub fn prune_store(reader: &Reader, local_segment_count: usize) {
     };
     let mut maintenance = Maintenance::new(reader.clone(), retention).unwrap();
     while maintenance.process_sealed_segments().unwrap() {}
-    assert!(reader.get_first_height() > Height(1));
+    assert!(reader.get_first_height() > 1);
 }
 
 /// Opens a store with one segment and no checkpoint.
@@ -30,7 +30,7 @@ fn open_large_store(script: &Script, disk: &SimulatedDisk) -> Store {
 #[test]
 fn a_damaged_block_after_the_checkpoint_delays_execution_and_costs_no_later_block() {
     let (script, disk) = (Script::new(24), SimulatedDisk::default());
-    script.advance_store(&mut open_large_store(&script, &disk), Height(23));
+    script.advance_store(&mut open_large_store(&script, &disk), 23);
     for offset in [3000, 12_000] {
         flip_bit(&disk, "segment-000000000001.log", offset);
     }
@@ -40,25 +40,19 @@ fn a_damaged_block_after_the_checkpoint_delays_execution_and_costs_no_later_bloc
     assert_eq!(recovered.journal_records.last(), Some(&encode(&23u64)));
     assert_eq!(
         recovered.last_proposal.as_ref(),
-        Some(&script.get_step(Height(23)).block.proposal)
+        Some(&script.get_step(23).block.proposal)
     );
-    assert_eq!(
-        recovered.pending_batches,
-        script.get_step(Height(24)).block.batches
-    );
-    assert!(store.reader.read_block(Height(23)).unwrap().is_some());
+    assert_eq!(recovered.pending_batches, script.get_step(24).block.batches);
+    assert!(store.reader.read_block(23).unwrap().is_some());
 
-    store
-        .writer
-        .commit(&script.build_group(Height(24)))
-        .unwrap();
+    store.writer.commit(&script.build_group(24)).unwrap();
     let awaited_height = store.reader.get_awaited_height().unwrap();
-    let result = script.execute_block(&mut store, Height(24));
+    let result = script.execute_block(&mut store, 24);
     assert!(
         matches!(result, Err(StorageError::AwaitingRepair(height)) if height == awaited_height)
     );
     assert_eq!(script.repair_store(&store.reader), 1);
-    script.execute_block(&mut store, Height(24)).unwrap();
+    script.execute_block(&mut store, 24).unwrap();
     assert_eq!(store.reader.get_awaited_height(), None);
     script.check_reads(&store.reader);
 }
@@ -67,25 +61,19 @@ fn a_damaged_block_after_the_checkpoint_delays_execution_and_costs_no_later_bloc
 #[test]
 fn execution_that_meets_a_damaged_id_log_and_a_damaged_block_resumes_after_the_repair() {
     let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, Height(29));
+    script.write_certified_blocks(&disk, 29);
     let mut store = script.open_store(&disk).unwrap();
     for name in list_files(&disk, ".pages") {
         disk.open_file(&name).unwrap().set_size(100).unwrap();
     }
     flip_bit(&disk, "segment-000000000001.log", 1000);
-    store
-        .writer
-        .commit(&script.build_group(Height(30)))
-        .unwrap();
+    store.writer.commit(&script.build_group(30)).unwrap();
     for _ in 0..2 {
-        let result = script.execute_block(&mut store, Height(30));
-        assert!(matches!(
-            result,
-            Err(StorageError::AwaitingRepair(Height(1)))
-        ));
+        let result = script.execute_block(&mut store, 30);
+        assert!(matches!(result, Err(StorageError::AwaitingRepair(1))));
     }
     assert_eq!(script.repair_store(&store.reader), 1);
-    script.execute_block(&mut store, Height(30)).unwrap();
+    script.execute_block(&mut store, 30).unwrap();
     script.check_reads(&store.reader);
 }
 
@@ -93,22 +81,22 @@ fn execution_that_meets_a_damaged_id_log_and_a_damaged_block_resumes_after_the_r
 fn the_scrub_repairs_the_active_segment() {
     let (script, disk) = (Script::new(12), SimulatedDisk::default());
     let mut store = open_large_store(&script, &disk);
-    script.advance_store(&mut store, Height(10));
+    script.advance_store(&mut store, 10);
     flip_bit(&disk, "segment-000000000001.log", 3000);
     let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll).unwrap();
     assert_eq!(
         maintenance.scrub_next_segment().unwrap(),
         ScrubStep::AwaitingSeal
     );
-    script.advance_store(&mut store, Height(12));
+    script.advance_store(&mut store, 12);
     assert_eq!(script.repair_store(&store.reader), 1);
-    assert_eq!(script.verify_disk(&disk).unwrap().last_height, Height(12));
+    assert_eq!(script.verify_disk(&disk).unwrap().last_height, 12);
 }
 
 #[test]
 fn a_pruned_store_loses_no_balance_and_no_file_to_a_flipped_bit() {
     let (script, disk) = (Script::generate(31, 40, 3600), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, Height(30));
+    script.write_certified_blocks(&disk, 30);
     prune_store(&script.open_store(&disk).unwrap().reader, 0);
     let (image, names) = (disk.copy_image(), list_files(&disk, ""));
     for name in names.iter().filter(|name| !name.starts_with("segment")) {
@@ -117,8 +105,8 @@ fn a_pruned_store_loses_no_balance_and_no_file_to_a_flipped_bit() {
             let mut store = script.open_store(&disk).unwrap();
             // Only a peer can replace a page of the id log.
             if !name.ends_with(".pages") {
-                assert_eq!(store.executor.ledger().height(), Height(30), "{name}");
-                script.advance_store(&mut store, Height(31));
+                assert_eq!(store.executor.ledger().height(), 30, "{name}");
+                script.advance_store(&mut store, 31);
             }
             let kept_names = list_files(&disk, "");
             let is_kept = |old: &String| kept_names.iter().any(|new| new.starts_with(old));
@@ -160,55 +148,21 @@ fn a_repair_stores_no_altered_signer() {
     let reader = script.open_store(&disk).unwrap().reader;
     let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
     let (heights, mut source) = (
-        Height(1)..reader.get_first_height(),
+        1..reader.get_first_height(),
         AlteredSigners(ScriptSource(&script)),
     );
     maintenance
         .repair_blocks(heights, script.cluster.file.committee(), &mut source)
         .unwrap();
-    let batch = &reader.read_block(Height(1)).unwrap().unwrap().batches[0];
+    let batch = &reader.read_block(1).unwrap().unwrap().batches[0];
     assert_eq!(batch.signer(), batch.lane());
-}
-
-#[test]
-fn count_of_entries_through_a_height_is_exact_or_refused() {
-    let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, Height(30));
-    let reader = script.open_store(&disk).unwrap().reader;
-    let entries = &script.model.entries[&(BankId(1), Currency::EUR)];
-    let find_last_refused_height = || {
-        let is_refused = |height: &Height| {
-            let result = reader.count_entries_through(
-                BankId(1),
-                Currency::EUR,
-                entries.len() as u64,
-                *height,
-            );
-            let expected = entries.partition_point(|it| it.height <= *height) as u64;
-            (result
-                .unwrap()
-                .inspect(|count| assert_eq!(*count, expected)))
-            .is_none()
-        };
-        Height::iter_range(Height(0)..=Height(30))
-            .filter(is_refused)
-            .max()
-    };
-    assert_eq!(find_last_refused_height(), None);
-    prune_store(&reader, 2);
-    assert!(reader.get_first_height() > Height(1));
-    assert!(find_last_refused_height() < Some(reader.get_first_height() - 1));
-    for name in list_files(&disk, ".run") {
-        disk.open_file(&name).unwrap().set_size(100).unwrap();
-    }
-    assert!(find_last_refused_height().is_some());
 }
 
 /// A search by date may skip pruned entries, and must never skip damaged ones.
 #[test]
 fn only_entries_before_the_first_block_count_as_pruned() {
     let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, Height(30));
+    script.write_certified_blocks(&disk, 30);
     let reader = script.open_store(&disk).unwrap().reader;
     prune_store(&reader, 2);
     let entries = &script.model.entries[&(BankId(1), Currency::EUR)];
@@ -227,23 +181,4 @@ fn only_entries_before_the_first_block_count_as_pruned() {
         disk.open_file(&name).unwrap().set_size(100).unwrap();
     }
     assert!(count_pruned() < expected_count);
-}
-
-#[test]
-fn preallocated_zeros_are_no_damage_and_stay_out_of_backups() {
-    let (script, disk) = (Script::new(6), SimulatedDisk::default());
-    let get_size = |disk: &SimulatedDisk| read_file(disk, "segment-000000000001.log").len();
-    let mut store = open_large_store(&script, &disk);
-    script.advance_store(&mut store, Height(1));
-    let allocated_bytes = get_size(&disk);
-    script.advance_store(&mut store, Height(6));
-    assert_eq!(get_size(&disk), allocated_bytes);
-    assert_eq!(script.verify_disk(&disk).unwrap().torn_tail_bytes, 0);
-    let backup = crate::backup::copy_disk(&script, &disk, BackupScope::Full);
-    assert!(get_size(&backup) < allocated_bytes / 100);
-
-    drop(store);
-    let recovered = open_large_store(&script, &disk).recovered;
-    assert!(!recovered.is_damaged && !recovered.is_log_damaged);
-    assert_eq!(get_size(&disk), get_size(&backup));
 }

@@ -28,7 +28,7 @@ fn results_match_the_model_across_merges_and_restarts() {
         for last_height in [1, 90, 91, 200] {
             let mut store = open().unwrap();
             assert!(!store.recovered.is_damaged);
-            script.advance_store(&mut store, Height(last_height));
+            script.advance_store(&mut store, last_height);
         }
         script.check_reads(&open().unwrap().reader);
         let file_count = std::fs::read_dir(directory.path()).unwrap().count();
@@ -79,7 +79,7 @@ fn id_runs_are_dropped_after_the_window() {
     let mut store = script.open_store(&disk).unwrap();
     let mut run_counts = Vec::new();
     for last_height in [100, 300] {
-        script.advance_store(&mut store, Height(last_height));
+        script.advance_store(&mut store, last_height);
         run_counts.push(list_files(&disk, ".run").len());
     }
     assert!(run_counts.iter().all(|count| *count < 24), "{run_counts:?}");
@@ -111,7 +111,7 @@ fn a_history_range_beyond_the_account_is_not_ready() {
 fn a_batch_is_written_once() {
     let (script, disk) = (Script::new(2), SimulatedDisk::default());
     let mut store = script.open_store(&disk).unwrap();
-    script.advance_store(&mut store, Height(2));
+    script.advance_store(&mut store, 2);
     let batches = script
         .steps
         .iter()
@@ -139,9 +139,9 @@ fn a_batch_is_written_once() {
 fn certificates_are_found_before_and_after_they_are_written() {
     let (script, disk) = (Script::new(20), SimulatedDisk::default());
     let mut store = script.open_store(&disk).unwrap();
-    script.advance_store(&mut store, Height(20));
-    assert_eq!(store.reader.read_certificate(Height(20)).unwrap(), None);
-    let certificates = vec![script.get_step(Height(20)).certificate.clone()];
+    script.advance_store(&mut store, 20);
+    assert_eq!(store.reader.read_certificate(20).unwrap(), None);
+    let certificates = vec![script.get_step(20).certificate.clone()];
     store
         .writer
         .commit(&GroupCommit {
@@ -166,13 +166,11 @@ fn a_block_out_of_order_is_refused() {
         matches!(
             result,
             Err(StorageError::NonConsecutiveBlock {
-                height: Height(2),
-                last_height: Height(0)
+                height: 2,
+                last_height: 0
             })
         )
     };
-    assert!(is_refused(
-        store.writer.commit(&script.build_group(Height(2)))
-    ));
-    assert!(is_refused(script.execute_block(&mut store, Height(2))));
+    assert!(is_refused(store.writer.commit(&script.build_group(2))));
+    assert!(is_refused(script.execute_block(&mut store, 2)));
 }

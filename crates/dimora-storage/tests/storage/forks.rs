@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use dimora_sim::SimulatedDisk;
-use dimora_types::{Batch, GroupCommit, LaneTip, NodeId, SignedBatch, Timestamp, Tip};
+use dimora_types::{Batch, GroupCommit, NodeId, SignedBatch, Timestamp, Tip};
 
 use crate::script::{Script, sign_as_node};
 
-fn build_branch(script: &Script, lane: NodeId, mut parent: LaneTip) -> Vec<Arc<SignedBatch>> {
+fn build_branch(script: &Script, lane: NodeId, mut parent: Tip) -> Vec<Arc<SignedBatch>> {
     let build_batch = |_| {
         let batch = Batch::new(lane, parent, Timestamp(1), Vec::new());
         let batch = sign_as_node(&script.cluster, lane, batch);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use dimora_ledger::testing::TestCluster;
 use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
-use dimora_types::{ClusterFile, Height, NodeId};
+use dimora_types::{ClusterFile, NodeId};
 
 use crate::identity::{create_owner, open_as};
 use crate::script::{Script, create_options, list_files, read_file};
@@ -46,13 +46,12 @@ fn the_fixture_of_format_1_opens_and_continues() {
         VerifyOptions::default(),
         |_, _| {},
     );
-    assert_eq!(report.unwrap().certified_height, Height(FIXTURE_HEIGHT - 1));
+    assert_eq!(report.unwrap().certified_height, FIXTURE_HEIGHT - 1);
     let mut store = Store::open_directory(directory.path(), &cluster, create_options()).unwrap();
     assert!(!store.recovered.is_damaged && !store.recovered.is_log_damaged);
     assert!(!store.reader.is_history_incomplete());
-    assert_eq!(store.executor.ledger().height(), Height(FIXTURE_HEIGHT));
-    let script =
-        Script::generate_with_upgrade(FIXTURE_HEIGHT + 8, 4, 3600, Height(FIXTURE_HEIGHT + 4));
+    assert_eq!(store.executor.ledger().height(), FIXTURE_HEIGHT);
+    let script = Script::generate_with_upgrade(FIXTURE_HEIGHT + 8, 4, 3600, FIXTURE_HEIGHT + 4);
     script.advance_store(&mut store, script.last_height());
     script.check_reads(&store.reader);
     drop(store);
@@ -73,10 +72,10 @@ fn write_fixture() {
         Store::open_directory(&path.join("data"), &script.cluster.file, create_options()).unwrap();
     assert_eq!(
         store.executor.ledger().height(),
-        Height(0),
+        0,
         "the fixture exists already"
     );
-    script.advance_store(&mut store, Height(FIXTURE_HEIGHT));
+    script.advance_store(&mut store, FIXTURE_HEIGHT);
     script.repair_store(&store.reader);
     store.writer.close().unwrap();
     std::fs::write(path.join("cluster.toml"), script.cluster.file.to_toml()).unwrap();
@@ -131,7 +130,7 @@ fn a_directory_is_locked_while_it_is_open() {
 
 #[test]
 fn a_migration_of_format_1_that_loses_power_at_any_step_loses_nothing() {
-    let script = Script::generate_with_upgrade(FIXTURE_HEIGHT, 4, 3600, Height(FIXTURE_HEIGHT + 1));
+    let script = Script::generate_with_upgrade(FIXTURE_HEIGHT, 4, 3600, FIXTURE_HEIGHT + 1);
     let disk = load_fixture();
     let image = disk.copy_image();
     let open = || {
@@ -151,7 +150,7 @@ fn a_migration_of_format_1_that_loses_power_at_any_step_loses_nothing() {
         let store = open().unwrap();
         assert!(!store.recovered.is_damaged && !store.recovered.is_log_damaged);
         assert_eq!(store.recovered.journal_records, expected_records);
-        assert_eq!(store.executor.ledger().height(), Height(FIXTURE_HEIGHT));
+        assert_eq!(store.executor.ledger().height(), FIXTURE_HEIGHT);
         assert!(!store.reader.is_history_incomplete());
         script.check_reads(&store.reader);
         if is_done {

@@ -4,11 +4,8 @@ use std::sync::Arc;
 
 use dimora_ledger::testing::TestCluster;
 use dimora_ledger::{Ledger, MemoryStore};
-use dimora_sim::{Random, SimulatedDisk};
-use dimora_storage::{
-    BackupScope, Disk, RestoreOptions, StorageError, Store, StoreOptions, VerifyError,
-    restore_backup,
-};
+use dimora_sim::SimulatedDisk;
+use dimora_storage::{BackupScope, Disk, StorageError, Store, StoreOptions, VerifyError};
 use dimora_types::*;
 
 use crate::backup::{copy_disk, write_backup};
@@ -39,18 +36,18 @@ fn forge_first_id(disk: &SimulatedDisk, name: &str) {
 #[test]
 fn a_snapshot_has_no_id_index_and_still_finds_every_duplicate() {
     let script = Script::generate(60, 40, 3600);
-    let snapshot = create_snapshot(&script, Height(30));
+    let snapshot = create_snapshot(&script, 30);
     assert!(!list_files(&snapshot, ".pages").is_empty());
     let run_names = list_files(&snapshot, ".run");
     let mut store = script.open_store(&snapshot).unwrap();
     assert_ne!(list_files(&snapshot, ".run"), run_names);
-    script.advance_store(&mut store, Height(60));
+    script.advance_store(&mut store, 60);
 }
 
 #[test]
 fn a_forged_id_window_fails_verification_and_is_never_executed_on() {
     let script = Script::generate(30, 40, 3600);
-    let snapshot = create_snapshot(&script, Height(30));
+    let snapshot = create_snapshot(&script, 30);
     let name = list_files(&snapshot, ".pages").remove(0);
     forge_first_id(&snapshot, &name);
     let error = script.verify_disk(&snapshot).unwrap_err();
@@ -62,71 +59,11 @@ fn a_forged_id_window_fails_verification_and_is_never_executed_on() {
     assert!(matches!(result, Err(StorageError::RefusedCopy(_))));
 }
 
-/// The restore's checkpoint lists the runs, so no later start checks the pages again.
-#[test]
-fn a_restore_refuses_a_forgery_in_any_page_file_whether_or_not_it_builds_runs() {
-    let script = Script::generate(60, 40, 3600);
-    let snapshot = create_snapshot(&script, Height(30));
-    let mut names = list_files(&snapshot, ".pages");
-    names.retain(|name| read_file(&snapshot, name).len() > PAGE_RECORD_BYTES);
-    assert!(!names.is_empty());
-    for id_memtable_record_count in [12, 100_000] {
-        let restore_snapshot = |source: SimulatedDisk| {
-            let options = RestoreOptions {
-                store: StoreOptions {
-                    id_memtable_record_count,
-                    // The node starts with another seed, and must use the hash secret of the runs.
-                    seed: 2,
-                    ..create_options()
-                },
-                ..RestoreOptions::default()
-            };
-            let (target, cluster) = (SimulatedDisk::default(), &script.cluster.file);
-            restore_backup(
-                Arc::new(source),
-                Arc::new(target.clone()),
-                cluster,
-                &options,
-            )
-            .map(|_| target)
-        };
-        for name in &names {
-            let forged = snapshot.fork_disk();
-            forge_first_id(&forged, name);
-            assert!(matches!(
-                restore_snapshot(forged),
-                Err(VerifyError::Storage(StorageError::Damaged { file, .. })) if file == *name
-            ));
-        }
-        let target = restore_snapshot(snapshot.fork_disk()).unwrap();
-        target.lose_power(&mut Random::new(1));
-        script.advance_store(&mut script.open_store(&target).unwrap(), Height(60));
-    }
-}
-
-#[test]
-fn an_import_of_the_id_log_that_loses_power_at_any_step_finds_every_duplicate() {
-    let script = Script::generate(30, 40, 3600);
-    let snapshot = create_snapshot(&script, Height(20));
-    for operation_count in 0.. {
-        let disk = SimulatedDisk::default();
-        disk.restore_image(snapshot.copy_image());
-        disk.schedule_failure(operation_count);
-        let is_done = script.open_store(&disk).is_ok();
-        disk.clear_failure();
-        disk.lose_power(&mut Random::new(operation_count));
-        script.advance_store(&mut script.open_store(&disk).unwrap(), Height(30));
-        if is_done {
-            return;
-        }
-    }
-}
-
 #[test]
 fn only_a_certificate_of_its_block_confirms_a_snapshot() {
     let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
     let mut store = script.open_store(&disk).unwrap();
-    script.advance_store(&mut store, Height(30));
+    script.advance_store(&mut store, 30);
     let verify_snapshot = || {
         let snapshot = SimulatedDisk::default();
         write_backup(&script, &disk, &snapshot, BackupScope::Snapshot).unwrap();
@@ -137,7 +74,7 @@ fn only_a_certificate_of_its_block_confirms_a_snapshot() {
     crate::damage::prune_store(&store.reader, 1);
     assert!(script.verify_disk(&disk).unwrap().is_checkpoint_unconfirmed);
     let group = GroupCommit {
-        certificates: vec![script.get_step(Height(30)).certificate.clone()],
+        certificates: vec![script.get_step(30).certificate.clone()],
         ..GroupCommit::default()
     };
     store.writer.commit(&group).unwrap();
@@ -148,8 +85,8 @@ fn only_a_certificate_of_its_block_confirms_a_snapshot() {
 #[test]
 fn lost_id_runs_are_rebuilt_without_the_old_blocks() {
     let script = Script::generate(60, 40, 3600);
-    let snapshot = create_snapshot(&script, Height(30));
-    script.advance_store(&mut script.open_store(&snapshot).unwrap(), Height(31));
+    let snapshot = create_snapshot(&script, 30);
+    script.advance_store(&mut script.open_store(&snapshot).unwrap(), 31);
     let mut id_names = list_files(&snapshot, ".run");
     id_names.retain(|name| name.starts_with("index"));
     assert!(!id_names.is_empty());
@@ -157,8 +94,8 @@ fn lost_id_runs_are_rebuilt_without_the_old_blocks() {
         snapshot.remove_file(&name).unwrap();
     }
     let mut store = script.open_store(&snapshot).unwrap();
-    assert_eq!(store.executor.ledger().height(), Height(31));
-    script.advance_store(&mut store, Height(60));
+    assert_eq!(store.executor.ledger().height(), 31);
+    script.advance_store(&mut store, 60);
 }
 
 /// Each block retries 50 transfers with a later creation time, which rewrites their records, and

@@ -5,9 +5,8 @@ use std::sync::Arc;
 use dimora_ledger::testing::derive_test_key;
 use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
-use dimora_types::{AdminAction, ClusterFile, Height, NodeId, Operation, SecretKey, Submitter};
+use dimora_types::{AdminAction, ClusterFile, NodeId, Operation, SecretKey, Submitter};
 
-use crate::backup::copy_disk;
 use crate::script::{
     Script, create_options, flip_bit, forge_value, list_files, read_file, read_files,
 };
@@ -39,28 +38,11 @@ fn a_start_on_a_wrong_directory_is_refused_and_changes_nothing() {
     let script = Script::new(6);
     let [data, archive, empty, home] = std::array::from_fn(|_| SimulatedDisk::default());
     let open = |index, disk, archive| open_as(&script, create_owner(index), disk, archive);
-    script.advance_store(&mut open(1, &data, Some(&archive)).unwrap(), Height(6));
+    script.advance_store(&mut open(1, &data, Some(&archive)).unwrap(), 6);
     for disk in [&data, &home] {
         disk.create_file("notes.tmp").unwrap();
     }
-    let [backup, snapshot] = [BackupScope::Full, BackupScope::Snapshot].map(|scope| {
-        let source = SimulatedDisk::default();
-        script.write_certified_blocks(&source, Height(6));
-        copy_disk(&script, &source, scope)
-    });
-    let copied_data = data.fork_disk();
-    let read_all = || {
-        [
-            &data,
-            &archive,
-            &empty,
-            &home,
-            &backup,
-            &snapshot,
-            &copied_data,
-        ]
-        .map(|disk| read_files(disk))
-    };
+    let read_all = || [&data, &archive, &empty, &home].map(|disk| read_files(disk));
     let files = read_all();
     for (index, disk, archive, expected) in [
         (2, &data, None, "data directory belongs to node 1"),
@@ -70,9 +52,6 @@ fn a_start_on_a_wrong_directory_is_refused_and_changes_nothing() {
             Some(&archive),
             "archive directory belongs to node 1",
         ),
-        (2, &copied_data, None, "`dimora backup restore`"),
-        (1, &backup, None, "is a backup"),
-        (1, &snapshot, None, "is a backup"),
         (1, &archive, None, "is an archive directory"),
         (1, &empty, Some(&data), "is a data directory"),
         (1, &home, None, "holds no ledger but the file notes.tmp"),
@@ -103,7 +82,7 @@ fn only_a_start_with_a_listed_new_key_locks_out_the_old_cluster_file() {
     for (cluster, is_listed) in [(&newer_cluster, true), (&unproven, false)] {
         let disk = SimulatedDisk::default();
         let open_with_old_key = || open_as(&script, create_owner(1), &disk, None);
-        script.advance_store(&mut open_with_old_key().unwrap(), Height(2));
+        script.advance_store(&mut open_with_old_key().unwrap(), 2);
         let options = StoreOptions {
             owner: Some(Owner {
                 key: key.clone(),
@@ -145,7 +124,7 @@ fn an_archive_without_the_archived_segments_is_refused_until_the_list_is_deleted
     let [disk, archive, empty] = std::array::from_fn(|_| SimulatedDisk::default());
     let open = |archive| open_as(&script, create_owner(1), &disk, Some(archive));
     let mut store = open(&archive).unwrap();
-    script.advance_store(&mut store, Height(30));
+    script.advance_store(&mut store, 30);
     let retention = Retention::Archive {
         local_segment_count: 0,
     };
@@ -157,11 +136,11 @@ fn an_archive_without_the_archived_segments_is_refused_until_the_list_is_deleted
     let expected_files = read_files(&disk);
     assert!(matches!(open(&empty), Err(StorageError::AbsentArchive)));
     assert!(read_files(&disk) == expected_files && read_files(&empty).is_empty());
-    assert_eq!(open(&archive).unwrap().reader.get_first_height(), Height(1));
+    assert_eq!(open(&archive).unwrap().reader.get_first_height(), 1);
     for name in ["archive-list", "archive-list.copy"] {
         disk.remove_file(name).unwrap();
     }
-    assert!(open(&empty).unwrap().reader.get_first_height() > Height(1));
+    assert!(open(&empty).unwrap().reader.get_first_height() > 1);
 }
 
 /// Anyone can write a directory with a journal and an identity, but not the node's signature.
@@ -177,7 +156,7 @@ fn a_directory_without_the_nodes_proof_is_restored_like_a_backup() {
         assert!(store.recovered.is_damaged && store.recovered.journal_records.is_empty());
         assert_eq!(
             store.reader.get_last_height(),
-            Height(5),
+            5,
             "block 6 has no certificate"
         );
     }
@@ -190,7 +169,7 @@ fn segments_that_are_put_into_the_archive_count_only_if_they_fit_the_chain() {
         let (disk, archive) = (SimulatedDisk::default(), author.write_disk());
         let open = |archive| open_as(&script, create_owner(1), &disk, archive).unwrap();
         let mut store = open(None);
-        script.advance_store(&mut store, Height(30));
+        script.advance_store(&mut store, 30);
         crate::damage::prune_store(&store.reader, 0);
         let first_height = store.reader.get_first_height();
         drop(store);
@@ -201,7 +180,7 @@ fn segments_that_are_put_into_the_archive_count_only_if_they_fit_the_chain() {
         let reader = open(Some(&archive)).reader;
         assert_eq!(
             (reader.get_first_height(), reader.get_last_height()),
-            (first_height, Height(30))
+            (first_height, 30)
         );
         assert_eq!(script.repair_store(&reader) == 0, is_genuine);
         let reader = open(Some(&archive)).reader;
@@ -209,69 +188,5 @@ fn segments_that_are_put_into_the_archive_count_only_if_they_fit_the_chain() {
             let block = reader.read_block(step.block.height()).unwrap().unwrap();
             assert_eq!(block.proposal, step.block.proposal);
         }
-    }
-}
-
-#[test]
-fn a_locked_disk_changes_no_directory_that_replaces_its_own() {
-    let parent = tempfile::tempdir().unwrap();
-    let [path, moved_path] = ["data", "data.old"].map(|name| parent.path().join(name));
-    let disk = FileDisk::open_exclusive(&path).unwrap();
-    std::fs::rename(&path, &moved_path).unwrap();
-    let replacement = FileDisk::open(&path).unwrap();
-    replacement.create_file("journal").unwrap();
-    for result in [
-        disk.create_file("checkpoint").map(drop),
-        disk.open_file("journal").map(drop),
-        disk.rename_file("journal", "journal.previous"),
-        disk.remove_file("journal"),
-        disk.list_files().map(drop),
-        disk.sync_directory(),
-    ] {
-        let message = result.unwrap_err().to_string();
-        assert!(message.contains("was replaced"), "{message}");
-    }
-    assert_eq!(replacement.list_files().unwrap(), ["journal"]);
-
-    replacement.remove_file("journal").unwrap();
-    std::fs::rename(&moved_path, &path).unwrap();
-    disk.create_file("checkpoint").unwrap();
-}
-
-#[test]
-fn a_copied_archive_with_stale_segments_needs_no_peer() {
-    let script = Script::new(50);
-    let (disk, archive) = (SimulatedDisk::default(), SimulatedDisk::default());
-    script.write_certified_blocks(&archive, Height(30));
-    // One segment of the node starts before the last stale segment, and ends after it.
-    let options = StoreOptions {
-        segment_bytes: 1 << 30,
-        ..create_options()
-    };
-    let mut store = Store::open(Arc::new(disk.clone()), &script.cluster.file, options).unwrap();
-    script.advance_store(&mut store, Height(40));
-    drop(store);
-    script.write_certified_blocks(&disk, Height(50));
-    let first_name = "segment-000000000001.log";
-    for name in list_files(&archive, "") {
-        if name == first_name || !name.ends_with(".log") {
-            archive.remove_file(&name).unwrap();
-        }
-    }
-    assert!(!list_files(&archive, "").is_empty());
-    let bytes = crate::script::read_file(&disk, first_name);
-    (archive.create_file(first_name).unwrap().write_at(0, &bytes)).unwrap();
-    disk.remove_file(first_name).unwrap();
-
-    let options = StoreOptions {
-        archive: Some(Arc::new(archive)),
-        ..create_options()
-    };
-    let store = Store::open(Arc::new(disk), &script.cluster.file, options).unwrap();
-    assert!(store.reader.get_first_height() > Height(40));
-    assert_eq!(script.repair_store(&store.reader), 0);
-    for step in &script.steps {
-        let block = store.reader.read_block(step.block.height()).unwrap();
-        assert_eq!(block.unwrap().proposal, step.block.proposal);
     }
 }

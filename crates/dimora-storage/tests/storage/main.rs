@@ -9,7 +9,6 @@ mod format;
 mod headers;
 mod id_window;
 mod identity;
-mod large_window;
 mod maintenance;
 mod mutation;
 mod owner_key;

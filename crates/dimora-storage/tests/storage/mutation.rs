@@ -3,7 +3,7 @@
 
 use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::{Disk, Maintenance, Retention};
-use dimora_types::{BankId, Currency, Height, HistoryRange, View};
+use dimora_types::{BankId, Currency, HistoryRange, View};
 
 use crate::script::{Script, list_files, read_file};
 
@@ -69,7 +69,7 @@ fn use_store(script: &Script, disk: &SimulatedDisk) -> bool {
     let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll).unwrap();
     (0..8).for_each(|_| drop(maintenance.scrub_next_segment()));
     let next_height = store.executor.ledger().height().saturating_add(1);
-    Height::iter_range(next_height..=script.last_height()).all(|height| {
+    (next_height..=script.last_height()).all(|height| {
         store.writer.commit(&script.build_group(height)).is_ok()
             && store
                 .executor
@@ -82,7 +82,7 @@ fn use_store(script: &Script, disk: &SimulatedDisk) -> bool {
 fn records_with_valid_checksums_and_wrong_content_cause_no_panic() {
     let (script, disk) = (Script::new(32), SimulatedDisk::default());
     let mut store = script.open_store(&disk).unwrap();
-    script.advance_store(&mut store, Height(23));
+    script.advance_store(&mut store, 23);
     script.repair_store(&store.reader);
     let (image, mut names) = (disk.copy_image(), list_files(&disk, ""));
     let last_segment = list_files(&disk, ".log").pop().unwrap();

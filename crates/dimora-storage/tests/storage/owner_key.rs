@@ -6,6 +6,7 @@ use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
 use dimora_types::{AdminAction, GroupCommit, NodeId, SecretKey, Timestamp};
 
+use crate::backup::copy_disk;
 use crate::format::load_fixture;
 use crate::identity::{create_owner, open_as};
 use crate::script::{Script, read_files};
@@ -48,9 +49,8 @@ fn log_key_change(script: &Script, disk: &SimulatedDisk, sequence: u64) {
 #[test]
 fn an_unlisted_key_migrates_restores_and_creates_nothing() {
     let script = Script::new(6);
-    // No node has signed its identity, so a start would restore it.
-    let copy = script.write_disk();
-    for disk in [load_fixture(), copy, SimulatedDisk::default()] {
+    let backup = copy_disk(&script, &script.write_disk(), BackupScope::Full);
+    for disk in [load_fixture(), backup, SimulatedDisk::default()] {
         check_refusal(&script, create_new_owner(), &disk);
     }
 }

@@ -11,7 +11,7 @@ use crate::backup::{copy_disk, write_backup};
 use crate::damage::prune_store;
 use crate::script::{Script, create_options, forge_value, list_files, read_files, sign_as_node};
 
-pub fn restore_with(
+fn restore_with(
     cluster: &ClusterFile,
     source: &SimulatedDisk,
     target: &SimulatedDisk,
@@ -52,7 +52,7 @@ fn create_copy(script: &Script, height: Height, scope: BackupScope) -> Simulated
 }
 
 /// Returns how many entries `reader` serves, and checks each of them.
-pub fn count_served_entries(script: &Script, reader: &Reader) -> usize {
+fn count_served_entries(script: &Script, reader: &Reader) -> usize {
     let mut count = 0;
     for (&(bank, currency), entries) in &script.model.entries {
         for entry in entries {
@@ -76,24 +76,18 @@ fn a_restored_node_distrusts_its_votes_and_ends_with_every_record() {
     let script = Script::new(40);
     for scope in [BackupScope::Full, BackupScope::Snapshot] {
         for checks_every_block in [true, false] {
-            let copy = create_copy(&script, Height(30), scope);
+            let copy = create_copy(&script, 30, scope);
             let (disk, report) = restore_disk(&script, &copy, checks_every_block).unwrap();
-            assert_eq!(
-                (report.last_height, report.cut_block_count),
-                (Height(30), 0)
-            );
-            assert_eq!(
-                report.first_height > Height(20),
-                scope == BackupScope::Snapshot
-            );
+            assert_eq!((report.last_height, report.cut_block_count), (30, 0));
+            assert_eq!(report.first_height > 20, scope == BackupScope::Snapshot);
             let mut store = script.open_store(&disk).unwrap();
             assert!(store.recovered.is_damaged);
-            assert_eq!(store.executor.ledger().height(), Height(30));
-            script.advance_store(&mut store, Height(40));
+            assert_eq!(store.executor.ledger().height(), 30);
+            script.advance_store(&mut store, 40);
             count_served_entries(&script, &store.reader);
             script.repair_store(&store.reader);
             script.check_reads(&store.reader);
-            assert_eq!(script.verify_disk(&disk).unwrap().first_height, Height(1));
+            assert_eq!(script.verify_disk(&disk).unwrap().first_height, 1);
             drop(store);
             script.check_reads(&script.open_store(&disk).unwrap().reader);
         }
@@ -103,11 +97,11 @@ fn a_restored_node_distrusts_its_votes_and_ends_with_every_record() {
 #[test]
 fn blocks_without_a_certificate_are_cut_also_from_a_copy_that_is_put_in_place() {
     let (script, disk) = (Script::new(10), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, Height(10));
+    script.write_certified_blocks(&disk, 10);
     let mut store = script.open_store(&disk).unwrap();
-    let mut block = (*script.get_step(Height(10)).block).clone();
+    let mut block = (*script.get_step(10).block).clone();
     for _ in 0..20 {
-        let time = script.get_step(Height(10)).certificate.header.time;
+        let time = script.get_step(10).certificate.header.time;
         block = script.cluster.build_block(Some(&block), time, Vec::new());
         let blocks = vec![Arc::new(block.clone())];
         store
@@ -124,21 +118,18 @@ fn blocks_without_a_certificate_are_cut_also_from_a_copy_that_is_put_in_place() 
     let verified = script.verify_disk(&backup).unwrap();
     assert_eq!(
         (verified.certified_height, verified.uncertified_block_count),
-        (Height(10), 20)
+        (10, 20)
     );
     for checks_every_block in [true, false] {
         let (restored, report) = restore_disk(&script, &backup, checks_every_block).unwrap();
-        assert_eq!(
-            (report.last_height, report.cut_block_count),
-            (Height(10), 20)
-        );
+        assert_eq!((report.last_height, report.cut_block_count), (10, 20));
         assert_eq!(
             script
                 .open_store(&restored)
                 .unwrap()
                 .reader
                 .get_last_height(),
-            Height(10)
+            10
         );
     }
     let store = script.open_store(&backup).unwrap();
@@ -147,7 +138,7 @@ fn blocks_without_a_certificate_are_cut_also_from_a_copy_that_is_put_in_place() 
             store.reader.get_last_height(),
             store.executor.ledger().height()
         ),
-        (Height(10), Height(10))
+        (10, 10)
     );
     assert!(!list_files(&backup, ".log.damaged").is_empty());
 }
@@ -155,7 +146,7 @@ fn blocks_without_a_certificate_are_cut_also_from_a_copy_that_is_put_in_place() 
 #[test]
 fn a_snapshot_with_another_node_table_is_refused() {
     let script = Script::new(30);
-    let snapshot = create_copy(&script, Height(30), BackupScope::Snapshot);
+    let snapshot = create_copy(&script, 30, BackupScope::Snapshot);
     let key = derive_test_key(Submitter::Node(NodeId(2))).public_key().0;
     forge_value(&snapshot, "checkpoint", |bytes| {
         let offset = bytes.windows(32).position(|it| it == key).unwrap();
@@ -195,16 +186,10 @@ fn an_uncertified_snapshot_needs_a_matching_certificate_from_the_nodes() {
             options,
         ) {
             Ok(report) => {
-                assert!(
-                    is_restored
-                        && report.is_certificate_from_peers
-                        && report.last_height == Height(30)
-                )
+                assert!(is_restored && report.is_certificate_from_peers && report.last_height == 30)
             }
             Err(error) => {
-                assert!(
-                    !is_restored && matches!(error, VerifyError::UncertifiedCheckpoint(Height(30)))
-                )
+                assert!(!is_restored && matches!(error, VerifyError::UncertifiedCheckpoint(30)))
             }
         }
     }
@@ -213,12 +198,12 @@ fn an_uncertified_snapshot_needs_a_matching_certificate_from_the_nodes() {
 #[test]
 fn a_pruned_backup_keeps_the_history_that_the_running_hashes_prove() {
     let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, Height(30));
+    script.write_certified_blocks(&disk, 30);
     let reader = script.open_store(&disk).unwrap().reader;
     prune_store(&reader, 2);
     let backup = copy_disk(&script, &disk, BackupScope::Full);
     let (restored, report) = restore_disk(&script, &backup, true).unwrap();
-    assert!(report.first_height > Height(1) && report.forged_history_count == 0);
+    assert!(report.first_height > 1 && report.forged_history_count == 0);
     let restored_count =
         count_served_entries(&script, &script.open_store(&restored).unwrap().reader);
     // Each of the three accounts may lose the rest of the chunk in which its history starts.
@@ -231,7 +216,7 @@ fn a_pruned_backup_keeps_the_history_that_the_running_hashes_prove() {
 #[test]
 fn a_forged_history_is_never_served() {
     let (script, disk) = (Script::new(30), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, Height(30));
+    script.write_certified_blocks(&disk, 30);
     let mut store = script.open_store(&disk).unwrap();
     store.executor.write_checkpoint().unwrap();
     for is_pruned in [false, true] {
@@ -260,7 +245,7 @@ fn a_forged_history_is_never_served() {
 #[test]
 fn a_restore_that_is_killed_at_any_step_is_whole_or_refused() {
     let script = Script::new(12);
-    let backup = create_copy(&script, Height(12), BackupScope::Full);
+    let backup = create_copy(&script, 12, BackupScope::Full);
     for (operation_count, is_in_place) in (0..).step_by(3).flat_map(|it| [(it, false), (it, true)])
     {
         let disk = SimulatedDisk::default();
@@ -303,7 +288,7 @@ fn a_restore_that_is_killed_at_any_step_is_whole_or_refused() {
 }
 
 /// Nodes 0 and 1 have signed every certificate of the script. This revokes the key of node 1.
-pub fn revoke_node_key(script: &Script) -> ClusterFile {
+fn revoke_node_key(script: &Script) -> ClusterFile {
     let node = NodeId(1);
     let mut directory = Directory::clone(script.cluster.file.directory());
     let public_key = SecretKey::from_seed([9; 32]).public_key();
@@ -331,7 +316,7 @@ fn replace_signer(script: &Script, height: Height, node: NodeId) -> BlockCertifi
 #[test]
 fn a_certificate_under_a_revoked_key_covers_nothing() {
     let script = Script::new(10);
-    let backup = create_copy(&script, Height(10), BackupScope::Full);
+    let backup = create_copy(&script, 10, BackupScope::Full);
     let cluster = revoke_node_key(&script);
     let result = verify_ledger(
         Arc::new(backup.clone()),
@@ -352,7 +337,7 @@ fn a_certificate_under_a_revoked_key_covers_nothing() {
         let report = restore_with(&cluster, &backup, &SimulatedDisk::default(), options).unwrap();
         assert_eq!(
             (report.last_height, report.cut_block_count),
-            (Height(expected_height), 10 - expected_height)
+            (expected_height, 10 - expected_height)
         );
     }
 }
@@ -361,17 +346,14 @@ fn a_certificate_under_a_revoked_key_covers_nothing() {
 #[test]
 fn results_that_follow_an_unproved_checkpoint_are_not_kept() {
     let (script, disk) = (
-        Script::generate_with_upgrade(16, 4, 3600, Height(17)),
+        Script::generate_with_upgrade(16, 4, 3600, 17),
         SimulatedDisk::default(),
     );
-    script.write_certified_blocks(&disk, Height(10));
+    script.write_certified_blocks(&disk, 10);
     let mut store = script.open_store(&disk).unwrap();
     store.executor.write_checkpoint().unwrap();
     for height in 11..=16 {
-        store
-            .writer
-            .commit(&script.build_group(Height(height)))
-            .unwrap();
+        store.writer.commit(&script.build_group(height)).unwrap();
     }
     let (backup, cluster) = (
         copy_disk(&script, &disk, BackupScope::Full),
@@ -385,84 +367,18 @@ fn results_that_follow_an_unproved_checkpoint_are_not_kept() {
         };
         let restored = SimulatedDisk::default();
         let report = restore_with(&cluster, &backup, &restored, options).unwrap();
-        assert_eq!(report.last_height, Height(16));
+        assert_eq!(report.last_height, 16);
         let reader = script.open_store(&restored).unwrap().reader;
         assert_eq!(
-            reader.read_certificate(Height(13)).unwrap().is_some(),
+            reader.read_certificate(13).unwrap().is_some(),
             starts_at_genesis
         );
-        assert_eq!(
-            reader
-                .read_header(Height(13), cluster.committee())
-                .unwrap()
-                .is_some(),
-            starts_at_genesis
-        );
+        assert_eq!(reader.read_header(13).unwrap().is_some(), starts_at_genesis);
         assert_eq!(
             count_served_entries(&script, &reader) > 0,
             starts_at_genesis
         );
         script.repair_store(&reader);
         script.check_reads(&reader);
-    }
-}
-
-/// The checkpoint is at block 10 and the certificate at block 13. No state hash of rule version 1 covers
-/// the time of block 11. The unaltered snapshot is the control.
-#[test]
-fn offline_reader_refuses_a_forged_block_after_the_checkpoint() {
-    let script = Script::generate_with_upgrade(13, 4, 3600, Height(14));
-    for shift_ms in [0, 500] {
-        let disk = SimulatedDisk::default();
-        script.write_certified_blocks(&disk, Height(10));
-        let mut store = script.open_store(&disk).unwrap();
-        store.executor.write_checkpoint().unwrap();
-        let [parent, step, child, last] = [10, 11, 12, 13].map(|it| script.get_step(Height(it)));
-        let time = Timestamp(step.certificate.header.time.0 - shift_ms);
-        let requests = step.block.requests().cloned().collect();
-        let block = (script.cluster).build_block(Some(&parent.block), time, requests);
-        let group = GroupCommit {
-            blocks: vec![block.into(), child.block.clone(), last.block.clone()],
-            certificates: vec![last.certificate.clone()],
-            ..GroupCommit::default()
-        };
-        store.writer.commit(&group).unwrap();
-        let snapshot = SimulatedDisk::default();
-        let report = write_backup(&script, &disk, &snapshot, BackupScope::Snapshot).unwrap();
-        assert!(report.first_height > Height(1));
-        let (cluster, options) = (&script.cluster.file, VerifyOptions::default());
-        match LedgerCopy::open(
-            Arc::new(snapshot),
-            cluster,
-            &options,
-            CopyScope::History,
-            drop,
-        ) {
-            Ok(copy) => assert!(count_served_entries(&script, &copy.reader) > 0 && shift_ms == 0),
-            Err(error) => assert!(
-                shift_ms > 0 && matches!(error, VerifyError::Chain { .. }),
-                "shift_ms {shift_ms}: {error}"
-            ),
-        }
-    }
-}
-
-/// The snapshot with the certificate of its checkpoint's block is the control.
-#[test]
-fn offline_reader_withholds_version_1_entries_after_an_unproved_checkpoint() {
-    let script = Script::generate_with_upgrade(11, 4, 3600, Height(12));
-    for is_proved in [true, false] {
-        let disk = SimulatedDisk::default();
-        let mut store = script.open_store(&disk).unwrap();
-        script.advance_store(&mut store, Height(10));
-        store.executor.write_checkpoint().unwrap();
-        let mut group = script.build_group(Height(11));
-        group.certificates.retain(|_| is_proved);
-        (group.certificates).push(script.get_step(Height(11)).certificate.clone());
-        store.writer.commit(&group).unwrap();
-        let snapshot = Arc::new(copy_disk(&script, &disk, BackupScope::Snapshot));
-        let (cluster, options) = (&script.cluster.file, VerifyOptions::default());
-        let copy = LedgerCopy::open(snapshot, cluster, &options, CopyScope::History, drop).unwrap();
-        assert_eq!(count_served_entries(&script, &copy.reader) > 0, is_proved);
     }
 }

@@ -43,7 +43,7 @@ impl Script {
 
     /// Blocks 1 to 3, of which the last records evidence, have rule version 1.
     pub fn generate(block_count: u64, transfers_per_request: u64, id_window_s: u64) -> Self {
-        Self::generate_with_upgrade(block_count, transfers_per_request, id_window_s, Height(4))
+        Self::generate_with_upgrade(block_count, transfers_per_request, id_window_s, 4)
     }
 
     /// `upgrade_height` is the first block of rule version 2.
@@ -66,7 +66,7 @@ impl Script {
         let mut steps: Vec<Step> = Vec::new();
         for height in 1..=block_count {
             let time = Timestamp(1_800_000_000_000 + height * BLOCK_INTERVAL_MS);
-            cluster.rule_version = if height < upgrade_height.0 {
+            cluster.rule_version = if height < upgrade_height {
                 RuleVersion::V1
             } else {
                 RuleVersion::V2
@@ -94,7 +94,7 @@ impl Script {
             let leaves = leaves
                 .map(|(request, outcome)| hash_outcome(&request.digest(), NodeId(0), outcome));
             let header = BlockHeader {
-                height: Height(height),
+                height,
                 time,
                 chain_hash: block.proposal.digest(),
                 state_hash: ledger.state_hash(),
@@ -115,11 +115,11 @@ impl Script {
     }
 
     pub fn last_height(&self) -> Height {
-        Height(self.steps.len() as u64)
+        self.steps.len() as u64
     }
 
     pub fn get_step(&self, height: Height) -> &Step {
-        &self.steps[height.0 as usize - 1]
+        &self.steps[height as usize - 1]
     }
 
     pub fn open_store(&self, disk: &SimulatedDisk) -> Result<Store, StorageError> {
@@ -129,9 +129,8 @@ impl Script {
     /// Holds block `height`, the next block's batch, the previous block's certificate and one
     /// journal record, which is the height. Every fifth replaces the journal.
     pub fn build_group(&self, height: Height) -> GroupCommit {
-        let batches = self.steps[height.0 as usize - 1..].iter().take(2);
+        let batches = self.steps[height as usize - 1..].iter().take(2);
         let previous = height
-            .0
             .checked_sub(2)
             .map(|index| &self.steps[index as usize]);
         GroupCommit {
@@ -144,7 +143,7 @@ impl Script {
                 .into_iter()
                 .collect(),
             journal_records: vec![encode(&height)],
-            replaces_journal: height.0.is_multiple_of(5),
+            replaces_journal: height.is_multiple_of(5),
         }
     }
 
@@ -171,7 +170,7 @@ impl Script {
                     .unwrap()
             );
         }
-        for height in Height::iter_range(store.executor.ledger().height() + 1..=last_height) {
+        for height in store.executor.ledger().height() + 1..=last_height {
             store.writer.commit(&self.build_group(height)).unwrap();
             self.execute_block(store, height).unwrap();
         }

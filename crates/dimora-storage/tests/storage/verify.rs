@@ -13,7 +13,7 @@ use crate::script::{Script, certify_header, flip_bit, list_files, read_file};
 fn verify_group(script: &Script, group: GroupCommit) -> VerifyError {
     let disk = SimulatedDisk::default();
     let mut store = script.open_store(&disk).unwrap();
-    script.advance_store(&mut store, Height(1));
+    script.advance_store(&mut store, 1);
     store.writer.commit(&group).unwrap();
     store.writer.close().unwrap();
     script.verify_disk(&disk).unwrap_err()
@@ -33,14 +33,14 @@ fn verify_block(script: &Script, block: Block) -> VerifyError {
 fn a_correct_ledger_verifies() {
     let script = Script::new(20);
     let report = script.verify_disk(&script.write_disk()).unwrap();
-    let header = script.get_step(Height(20)).certificate.header;
+    let header = script.get_step(20).certificate.header;
     assert_eq!(
         (
             report.last_height,
             report.certified_height,
             report.request_count
         ),
-        (Height(20), Height(19), 42)
+        (20, 19, 42)
     );
     assert_eq!(
         (report.chain_hash, report.state_hash),
@@ -51,7 +51,7 @@ fn a_correct_ledger_verifies() {
 #[test]
 fn a_broken_chain_fails() {
     let (script, fork) = (Script::new(2), Script::generate(2, 3, 3600));
-    let block = &*script.get_step(Height(2)).block;
+    let block = &*script.get_step(2).block;
     let forged = Signed::from_parts(
         block.proposal.signer(),
         block.proposal.content().clone(),
@@ -59,14 +59,11 @@ fn a_broken_chain_fails() {
     );
     let extra = [
         block.batches.clone(),
-        fork.get_step(Height(2)).block.batches.clone(),
+        fork.get_step(2).block.batches.clone(),
     ]
     .concat();
     let cases = [
-        (
-            (*fork.get_step(Height(2)).block).clone(),
-            ChainError::WrongParent,
-        ),
+        ((*fork.get_step(2).block).clone(), ChainError::WrongParent),
         (
             Block {
                 proposal: Arc::new(forged),
@@ -92,7 +89,7 @@ fn a_broken_chain_fails() {
     for (block, expected) in cases {
         let error = verify_block(&script, block);
         assert!(
-            matches!(&error, VerifyError::Chain { height: Height(2), cause } if *cause == expected),
+            matches!(&error, VerifyError::Chain { height: 2, cause } if *cause == expected),
             "{error}"
         );
     }
@@ -111,14 +108,12 @@ fn a_forged_request_fails() {
     let request =
         UnsignedRequest::new(bank, derive_test_key(bank).public_key(), &operation).unwrap();
     let requests = vec![Arc::new(request.with_signature(Signature([1; 64])))];
-    let block = script.cluster.build_block(
-        Some(&script.get_step(Height(1)).block),
-        Timestamp(0),
-        requests,
-    );
+    let block = script
+        .cluster
+        .build_block(Some(&script.get_step(1).block), Timestamp(0), requests);
     assert!(matches!(
         verify_block(&script, block),
-        VerifyError::ForgedRequest(Height(2))
+        VerifyError::ForgedRequest(2)
     ));
 }
 
@@ -134,14 +129,14 @@ fn a_wrong_certificate_fails() {
             },
         )
     };
-    let certificate = &script.get_step(Height(1)).certificate;
+    let certificate = &script.get_step(1).certificate;
     let header = BlockHeader {
         outcome_root: Digest([9; 32]),
         ..certificate.header
     };
     assert!(matches!(
         verify(certify_header(&script.cluster, header)),
-        VerifyError::WrongResult(Height(1))
+        VerifyError::WrongResult(1)
     ));
     let replies = certificate.replies[..1].to_vec();
     let too_few = Arc::new(BlockCertificate {

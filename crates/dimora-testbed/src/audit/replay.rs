@@ -9,7 +9,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use dimora_ledger::testing::IdPreload;
 use dimora_ledger::{
     Ledger, LedgerStore, MemoryPages, PageRecords, Posting, RecordLocation, TransferSource,
 };
@@ -29,7 +28,6 @@ const READ_AHEAD_COUNT: usize = 64;
 #[derive(Default)]
 struct ReplayStore {
     records: foldhash::HashMap<TransferKey, TransferRecord>,
-    preload: Option<IdPreload>,
     pages: MemoryPages,
     accounts: Vec<Account>,
     evidence: Vec<Evidence>,
@@ -43,8 +41,7 @@ impl LedgerStore for ReplayStore {
         key: &TransferKey,
         _: Option<TransferSource>,
     ) -> Result<Option<TransferRecord>, Infallible> {
-        let record = self.records.get(key).copied();
-        Ok(record.or_else(|| self.preload?.find_record(key)))
+        Ok(self.records.get(key).copied())
     }
 
     fn put_record(
@@ -85,7 +82,7 @@ fn read_chain(deployment: &Deployment, node: usize) -> Result<(Reader, BTreeMap<
     };
     let reader = Store::open(disk, &deployment.cluster, options)?.reader;
     let mut chain = BTreeMap::new();
-    for height in Height::iter_range(reader.get_first_height()..=reader.get_last_height()) {
+    for height in reader.get_first_height()..=reader.get_last_height() {
         chain.extend(
             reader
                 .read_block(height)?
@@ -128,7 +125,6 @@ impl StoredLogs {
 
 pub fn replay_ledger(
     deployment: &Deployment,
-    mut ledger: Ledger,
     StoredLogs { readers, chains }: StoredLogs,
     openings: &[AccountSnapshot],
     views: &mut ViewLog,
@@ -140,30 +136,29 @@ pub fn replay_ledger(
     });
     let mut store = ReplayStore {
         accounts: accounts.collect(),
-        preload: deployment.preload,
         ..ReplayStore::default()
     };
+    let (mut ledger, mut view) = (Ledger::new(&deployment.cluster), View::default());
     let last_height = readers
         .iter()
         .map(Reader::get_last_height)
         .max()
-        .unwrap_or(Height(0));
+        .unwrap_or(0);
     let read_block = |height| {
         readers
             .iter()
             .find_map(|reader| reader.read_block(height).ok().flatten())
     };
-    let blocks = (1..=last_height.0)
+    let blocks = (1..=last_height)
         .step_by(READ_AHEAD_COUNT)
         .flat_map(|first| {
-            let heights = first..=last_height.0.min(first + READ_AHEAD_COUNT as u64 - 1);
+            let heights = first..=last_height.min(first + READ_AHEAD_COUNT as u64 - 1);
             heights
                 .into_par_iter()
-                .map(Height)
                 .map(read_block)
                 .collect::<Vec<Option<Block>>>()
         });
-    for (height, block) in Height::iter_range(Height(1)..).zip(blocks) {
+    for (height, block) in (1..).zip(blocks) {
         let Some(block) = block else {
             violations.add(
                 ViolationKind::LostTransfer,
@@ -184,14 +179,17 @@ pub fn replay_ledger(
                 format!("block {height} does not execute to its certified state hash");
             violations.add(ViolationKind::DivergedLedgers, description);
         }
-        views.add_block(height, block.proposal.view.master);
+        while view < block.proposal.view.master {
+            views.get_end(view).next_height = Some(height);
+            view = view.next();
+        }
     }
     for evidence in &store.evidence {
         apply_evidence(evidence, deployment.cluster.committee(), views, violations);
     }
     Ok(LedgerImage {
         accounts: store.accounts,
-        balance_changes: BTreeMap::new(),
+        balance_changes: Vec::new(),
         chains,
     })
 }

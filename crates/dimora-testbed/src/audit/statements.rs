@@ -1,13 +1,10 @@
 //! Reads accounts as a bank would: from a running cluster, through the client library.
 
-use std::time::Instant;
-
 use anyhow::{Context, Result};
 use dimora_client::{Client, ClientConfig, ClientError, ClusterContext};
 use dimora_types::{BankId, Currency, MAX_PAGE_ENTRY_COUNT};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::Semaphore;
-use tokio::time::error::Elapsed;
 
 use super::{apply_evidence, fetch_evidence};
 use crate::checker::{Account, BalanceChange, Entry, LedgerImage, Violations};
@@ -25,7 +22,6 @@ const TOTAL_CONCURRENT_PAGE_COUNT: usize = 32;
 fn query_banks<T>(
     deployment: &Deployment,
     banks: &[BankId],
-    deadline: Option<Instant>,
     query: impl AsyncFn(usize, Client) -> Result<T, ClientError>,
 ) -> Result<Vec<T>> {
     let context = ClusterContext::new(deployment.cluster.clone());
@@ -41,14 +37,7 @@ fn query_banks<T>(
     let answers = futures::stream::iter(banks)
         .map(query_bank)
         .buffered(CONCURRENT_BANK_COUNT);
-    tokio::runtime::Runtime::new()?.block_on(async {
-        match deadline {
-            Some(deadline) => (tokio::time::timeout_at(deadline.into(), answers.try_collect())
-                .await)
-                .context("the accounts are not read within --closing-s")?,
-            None => answers.try_collect().await,
-        }
-    })
+    tokio::runtime::Runtime::new()?.block_on(answers.try_collect())
 }
 
 /// Returns, for each of `banks`, the entries that follow its state in `openings`.
@@ -56,10 +45,9 @@ pub fn read_statements(
     deployment: &Deployment,
     banks: &[BankId],
     openings: &[AccountSnapshot],
-    deadline: Option<Instant>,
 ) -> Result<Vec<Account>> {
     let page_permits = Semaphore::new(TOTAL_CONCURRENT_PAGE_COUNT);
-    query_banks(deployment, banks, deadline, async |index, client| {
+    query_banks(deployment, banks, async |index, client| {
         let opening = openings[index];
         let mut statement = client.open_statement(Currency::EUR).await?;
         statement.seek_after(opening.entry_count)?;
@@ -84,46 +72,35 @@ pub fn read_statements(
     })
 }
 
-/// Reads the evidence and the statements of `banks`, or only their balances if the ledger is pruned.
-/// With a `deadline` the balances are read first, and remain if the statements take too long.
+/// Reads the evidence and every bank's statement, or only its balance if the ledger is pruned.
 pub fn query_ledger(
     deployment: &Deployment,
-    banks: &[BankId],
     openings: &[AccountSnapshot],
     is_pruned: bool,
-    deadline: Option<Instant>,
     views: &mut ViewLog,
     violations: &Violations,
 ) -> Result<LedgerImage> {
-    // Evidence can hold the signature of a key that the operators have installed during the run.
-    let fetch = async |_, client: Client| {
-        client.update_cluster().await?;
-        Ok((fetch_evidence(&client, views.first).await, client.cluster()))
-    };
-    for (items, cluster) in query_banks(deployment, &[BankId(1)], deadline, fetch)? {
-        for evidence in items {
-            apply_evidence(&evidence, cluster.committee(), views, violations);
-        }
-    }
+    let banks: Vec<_> = (1..=openings.len() as u32).map(BankId).collect();
     let mut ledger = LedgerImage::default();
-    if is_pruned || deadline.is_some() {
-        let changes = query_banks(deployment, banks, deadline, async |index, client| {
+    if is_pruned {
+        ledger.balance_changes = query_banks(deployment, &banks, async |index, client| {
             let closing = AccountSnapshot::find(&client.get_accounts().await?.value).balance;
             Ok(BalanceChange {
                 opening: openings[index].balance,
                 closing,
             })
         })?;
-        ledger.balance_changes = banks.iter().copied().zip(changes).collect();
+    } else {
+        ledger.accounts = read_statements(deployment, &banks, openings)?;
     }
-    if !is_pruned {
-        let accounts = match read_statements(deployment, banks, openings, deadline) {
-            Err(error) if error.is::<Elapsed>() => return Ok(ledger),
-            accounts => accounts?,
-        };
-        ledger.accounts = vec![Account::default(); openings.len()];
-        for (bank, account) in banks.iter().zip(accounts) {
-            ledger.accounts[bank.0 as usize - 1] = account;
+    // Evidence can hold the signature of a key that the operators have installed during the run.
+    let fetch = async |_, client: Client| {
+        client.update_cluster().await?;
+        Ok((fetch_evidence(&client, views.first).await, client.cluster()))
+    };
+    for (items, cluster) in query_banks(deployment, &banks[..1], fetch)? {
+        for evidence in items {
+            apply_evidence(&evidence, cluster.committee(), views, violations);
         }
     }
     Ok(ledger)

@@ -1,5 +1,6 @@
 //! Recomputes each account from its entries, and compares reads and rejections with the result.
 
+use std::hash::{BuildHasher, RandomState};
 use std::ops::RangeInclusive;
 
 use dimora_types::{BankId, Direction, EntryKind, Height, RejectReason, TransferStatus};
@@ -98,4 +99,32 @@ fn compute_states(
         states.push(state);
     }
     states
+}
+
+/// Checks that each bank's credits are exactly the debits that name it as their payee.
+pub(super) fn check_conservation(accounts: &[Account], violations: &Violations) {
+    let hasher = RandomState::new();
+    let mut differences = foldhash::HashMap::<BankId, u64>::default();
+    for (bank, account) in (1..).map(BankId).zip(accounts) {
+        for entry in account
+            .entries
+            .iter()
+            .filter(|entry| entry.kind.is_booked())
+        {
+            let hash = |payer| hasher.hash_one((payer, entry.id, entry.amount, entry.height));
+            let (payee, change) = match entry.direction {
+                Direction::Debit => (entry.counterparty, hash(bank)),
+                Direction::Credit => (bank, hash(entry.counterparty).wrapping_neg()),
+            };
+            let difference = differences.entry(payee).or_default();
+            *difference = difference.wrapping_add(change);
+        }
+    }
+    for (payee, _) in differences
+        .into_iter()
+        .filter(|(_, difference)| *difference != 0)
+    {
+        let description = format!("the credits of bank {payee} differ from the payers' debits");
+        violations.add(ViolationKind::WrongBalance, description);
+    }
 }

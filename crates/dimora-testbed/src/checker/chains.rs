@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::{LedgerImage, ViolationKind, Violations};
 use crate::history::History;
 
-pub fn check_chains(history: &History, ledger: &LedgerImage, violations: &Violations) {
+pub(super) fn check_chains(history: &History, ledger: &LedgerImage, violations: &Violations) {
     let mut known_hashes = BTreeMap::new();
     for (node, chain) in &ledger.chains {
         for (height, hash) in chain {

@@ -7,25 +7,20 @@ mod accounts;
 mod chains;
 mod liveness;
 mod ordering;
-mod split_transfers;
-mod sums;
 #[cfg(test)]
 mod tests;
+mod totals;
 mod transfers;
 mod violation;
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{AccountEntry, BankId, Digest, Direction, EntryKind, Height, TransferId};
 
-pub use chains::check_chains;
 pub use liveness::check_liveness;
-pub use sums::LedgerSums;
 pub use violation::{ViolationKind, Violations};
 
-use self::split_transfers::SplitTransfers;
-use crate::history::{AccountSnapshot, History, Purpose};
+use crate::history::{AccountSnapshot, History};
 
 /// The ledger as the nodes hold it after a run.
 #[derive(Clone, Debug, Default)]
@@ -33,12 +28,12 @@ pub struct LedgerImage {
     /// Indexed by the bank's id minus 1. Empty if the ledger is pruned.
     pub accounts: Vec<Account>,
     /// Takes the place of `accounts` if the ledger is pruned.
-    pub balance_changes: BTreeMap<BankId, BalanceChange>,
+    pub balance_changes: Vec<BalanceChange>,
     /// The chain hashes that each node stores, by node index. Empty for a remote cluster.
     pub chains: BTreeMap<usize, BTreeMap<Height, Digest>>,
 }
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct BalanceChange {
     pub opening: i64,
     pub closing: i64,
@@ -52,7 +47,7 @@ pub struct Account {
 }
 
 /// The fields of an [`AccountEntry`] that the checker needs, in a quarter of the memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub height: Height,
     pub kind: EntryKind,
@@ -79,44 +74,25 @@ impl From<&AccountEntry> for Entry {
 
 /// Checks P1, P2 and exactly-once execution.
 pub fn check_safety(history: &History, ledger: &LedgerImage, violations: &Violations) {
-    LedgerSums::check_all(&[check_own_banks(history, ledger, violations)], violations);
-}
-
-/// Runs the checks that need only the accounts of the banks in `history`. The other accounts in
-/// `ledger` may be empty. Returns the input of the remaining checks.
-pub fn check_own_banks(
-    history: &History,
-    ledger: &LedgerImage,
-    violations: &Violations,
-) -> LedgerSums {
-    let sums = LedgerSums::compute(history, ledger);
     rayon::scope(|scope| {
         scope.spawn(|_| ordering::check_real_time_order(history, violations));
         scope.spawn(|_| transfers::check_links(&history.transfers, violations));
-        scope.spawn(|_| transfers::check_old_ids(&history.transfers, violations));
-        scope.spawn(|_| check_chains(history, ledger, violations));
-        if !ledger.accounts.is_empty() {
-            scope.spawn(|_| {
-                check_entries(history, &ledger.accounts, &sums.split_transfers, violations)
-            });
+        scope.spawn(|_| chains::check_chains(history, ledger, violations));
+        scope.spawn(|_| accounts::check_conservation(&ledger.accounts, violations));
+        if ledger.accounts.is_empty() {
+            totals::check_totals(history, &ledger.balance_changes, violations);
+        } else {
+            check_entries(history, &ledger.accounts, violations);
         }
     });
-    sums
 }
 
-fn check_entries(
-    history: &History,
-    accounts: &[Account],
-    split_transfers: &SplitTransfers,
-    violations: &Violations,
-) {
+fn check_entries(history: &History, accounts: &[Account], violations: &Violations) {
     let mut calls = vec![Vec::new(); accounts.len()];
     let mut reads = vec![Vec::new(); accounts.len()];
     history
         .transfers
         .iter()
-        // An entry with a preloaded id then counts as one that no bank has signed.
-        .filter(|call| call.purpose != Purpose::OldId)
         .for_each(|call| calls[call.payer.0 as usize - 1].push(call));
     history
         .reads
@@ -124,13 +100,10 @@ fn check_entries(
         .for_each(|read| reads[read.bank.0 as usize - 1].push(read));
     rayon::scope(|scope| {
         let banks = (1..).map(BankId).zip(accounts);
-        for ((bank, account), (mut calls, reads)) in banks.zip(calls.into_iter().zip(reads)) {
+        for ((bank, account), (calls, reads)) in banks.zip(calls.into_iter().zip(reads)) {
             scope.spawn(move |_| {
                 accounts::check_account(bank, account, &calls, &reads, violations);
-                calls.retain(|call| !split_transfers.contains(bank, call.id));
-                let entries =
-                    (account.entries.iter()).filter(|it| !split_transfers.contains(bank, it.id));
-                transfers::check_transfers(bank, entries, calls, violations);
+                transfers::check_transfers(bank, account, calls, violations);
             });
         }
     });

@@ -20,7 +20,7 @@ struct Run {
 }
 
 fn build_exchange(height: Height) -> Exchange {
-    let (sent_us, ended_us) = (height.0 * SECOND_US - 1000, height.0 * SECOND_US);
+    let (sent_us, ended_us) = (height * SECOND_US - 1000, height * SECOND_US);
     Exchange {
         scheduled_us: sent_us,
         sent_us,
@@ -38,7 +38,7 @@ impl Run {
             entry_count: 0,
         };
         let chain: BTreeMap<_, _> = (1..=4)
-            .map(|height| (Height(height), Digest([height as u8; 32])))
+            .map(|height| (height, Digest([height as u8; 32])))
             .collect();
         let mut run = Self {
             history: History {
@@ -53,23 +53,18 @@ impl Run {
                     };
                     2
                 ],
-                balance_changes: Default::default(),
+                balance_changes: Vec::new(),
                 chains: (0..4).map(|node| (node, chain.clone())).collect(),
             },
             terms: Vec::new(),
             faults: FaultLog::default(),
         };
         for (height, amount) in [(1, 10), (2, 20)] {
-            run.add_call(
-                Height(height),
-                height.into(),
-                amount,
-                TransferStatus::Settled,
-            );
-            run.add_entries(Height(height), height.into(), amount, EntryKind::Transfer);
+            run.add_call(height, height.into(), amount, TransferStatus::Settled);
+            run.add_entries(height, height.into(), amount, EntryKind::Transfer);
         }
         run.history.reads.push(ReadCall {
-            exchange: build_exchange(Height(3)),
+            exchange: build_exchange(3),
             bank: BankId(1),
             nonce: TransferId::default(),
             result: Some(AccountSnapshot {
@@ -159,21 +154,21 @@ fn correct_run_has_no_violation() {
 #[test]
 fn lost_transfer_is_detected() {
     let mut run = Run::build_correct();
-    run.add_call(Height(4), 9, 5, TransferStatus::Settled);
+    run.add_call(4, 9, 5, TransferStatus::Settled);
     assert_eq!(run.list_violations(), [LostTransfer]);
 }
 
 #[test]
 fn lost_block_is_detected() {
     let mut run = Run::build_correct();
-    run.history.blocks.insert((Height(5), Digest([5; 32])));
+    run.history.blocks.insert((5, Digest([5; 32])));
     assert_eq!(run.list_violations(), [LostTransfer]);
 }
 
 #[test]
 fn doubled_transfer_is_detected() {
     let mut run = Run::build_correct();
-    run.add_entries(Height(4), 1, 10, EntryKind::Transfer);
+    run.add_entries(4, 1, 10, EntryKind::Transfer);
     assert_eq!(run.list_violations(), [DoubledTransfer]);
 }
 
@@ -192,7 +187,7 @@ fn read_of_an_old_balance_is_detected() {
 fn read_from_an_old_block_is_detected() {
     let mut run = Run::build_correct();
     run.history.reads[0].exchange.response = Response::Receipt {
-        height: Height(1),
+        height: 1,
         index: 1,
     };
     run.history.reads[0].result = Some(AccountSnapshot {
@@ -210,21 +205,21 @@ fn diverged_ledgers_are_detected() {
         .chains
         .get_mut(&3)
         .unwrap()
-        .insert(Height(2), Digest([9; 32]));
+        .insert(2, Digest([9; 32]));
     assert_eq!(run.list_violations(), [DivergedLedgers]);
 }
 
 #[test]
 fn receipt_from_another_chain_is_detected() {
     let mut run = Run::build_correct();
-    run.history.blocks.insert((Height(2), Digest([9; 32])));
+    run.history.blocks.insert((2, Digest([9; 32])));
     assert_eq!(run.list_violations(), [DivergedLedgers]);
 }
 
 #[test]
 fn transfer_that_nobody_signed_is_detected() {
     let mut run = Run::build_correct();
-    run.add_entries(Height(4), 9, 5, EntryKind::Transfer);
+    run.add_entries(4, 9, 5, EntryKind::Transfer);
     assert_eq!(run.list_violations(), [PhantomTransfer]);
 }
 
@@ -238,8 +233,8 @@ fn missing_credit_is_detected() {
 #[test]
 fn overdraft_is_detected() {
     let mut run = Run::build_correct();
-    run.add_call(Height(4), 9, 71, TransferStatus::Settled);
-    run.add_entries(Height(4), 9, 71, EntryKind::Transfer);
+    run.add_call(4, 9, 71, TransferStatus::Settled);
+    run.add_entries(4, 9, 71, EntryKind::Transfer);
     assert_eq!(run.list_violations(), [WrongBalance]);
 }
 
@@ -248,7 +243,7 @@ fn rejection_is_checked_against_the_balance() {
     for (amount, expected_kinds) in [(70, vec![WrongOutcome]), (71, vec![])] {
         let mut run = Run::build_correct();
         run.add_call(
-            Height(4),
+            4,
             9,
             amount,
             TransferStatus::Rejected(RejectReason::InsufficientFunds),
@@ -275,11 +270,11 @@ fn id_conflict_needs_different_details_and_the_first_outcome() {
         ),
     ] {
         let mut run = Run::build_correct();
-        run.add_call(Height(4), 1, amount, status)
+        run.add_call(4, 1, amount, status)
             .result
             .as_mut()
             .unwrap()
-            .height = Height(1);
+            .height = 1;
         assert_eq!(run.list_violations(), expected_kinds);
     }
 }
@@ -287,11 +282,10 @@ fn id_conflict_needs_different_details_and_the_first_outcome() {
 #[test]
 fn partly_settled_chain_is_detected() {
     let mut run = Run::build_correct();
-    run.add_call(Height(4), 8, 5, TransferStatus::Settled)
-        .is_linked = true;
-    run.add_entries(Height(4), 8, 5, EntryKind::Transfer);
+    run.add_call(4, 8, 5, TransferStatus::Settled).is_linked = true;
+    run.add_entries(4, 8, 5, EntryKind::Transfer);
     run.add_call(
-        Height(4),
+        4,
         9,
         500,
         TransferStatus::Rejected(RejectReason::InsufficientFunds),
@@ -302,78 +296,12 @@ fn partly_settled_chain_is_detected() {
 #[test]
 fn two_phase_transfer_settles_only_after_an_accept() {
     let mut run = Run::build_correct();
-    run.add_call(Height(4), 9, 5, TransferStatus::Pending)
-        .is_two_phase = true;
-    run.add_entries(Height(4), 9, 5, EntryKind::Reservation);
-    run.add_entries(Height(5), 9, 5, EntryKind::Transfer);
+    run.add_call(4, 9, 5, TransferStatus::Pending).is_two_phase = true;
+    run.add_entries(4, 9, 5, EntryKind::Reservation);
+    run.add_entries(5, 9, 5, EntryKind::Transfer);
     assert_eq!(run.list_violations(), [PhantomTransfer]);
-    run.add_call(Height(5), 9, 5, TransferStatus::Settled)
-        .purpose = Purpose::Accept;
+    run.add_call(5, 9, 5, TransferStatus::Settled).purpose = Purpose::Accept;
     assert_eq!(run.list_violations(), []);
-}
-
-/// Bank 1 reserves 5 in block 4, and bank 2 accepts in block 5 with the last call.
-fn build_accepted_run() -> Run {
-    let mut run = Run::build_correct();
-    run.add_call(Height(4), 9, 5, TransferStatus::Pending)
-        .is_two_phase = true;
-    run.add_entries(Height(4), 9, 5, EntryKind::Reservation);
-    run.add_call(Height(5), 9, 5, TransferStatus::Settled)
-        .purpose = Purpose::Accept;
-    run.add_entries(Height(5), 9, 5, EntryKind::Transfer);
-    run
-}
-
-/// Checks `run` with each bank on its own machine.
-fn list_merged_violations(run: &Run) -> Vec<ViolationKind> {
-    let violations = Violations::default();
-    let shares = [(BankId(1), 1), (BankId(2), 0)].map(|(bank, other_index)| {
-        let (mut history, mut ledger) = (run.history.clone(), run.ledger.clone());
-        history.transfers.retain(|call| call.sender() == bank);
-        history.reads.retain(|read| read.bank == bank);
-        ledger.balance_changes.retain(|owner, _| *owner == bank);
-        if let Some(account) = ledger.accounts.get_mut(other_index) {
-            *account = Account::default();
-        }
-        check_own_banks(&history, &ledger, &violations)
-    });
-    LedgerSums::check_all(&shares, &violations);
-    violations.list_kinds()
-}
-
-#[test]
-fn payment_between_machines_needs_its_accept_and_its_entry() {
-    assert_eq!(list_merged_violations(&build_accepted_run()), []);
-
-    let mut run = build_accepted_run();
-    run.history.transfers.pop();
-    assert_eq!(list_merged_violations(&run), [PhantomTransfer]);
-
-    let mut run = build_accepted_run();
-    for account in &mut run.ledger.accounts {
-        account.entries.pop();
-    }
-    assert_eq!(list_merged_violations(&run), [LostTransfer]);
-
-    let mut run = build_accepted_run();
-    run.add_entries(Height(6), 9, 5, EntryKind::Transfer);
-    assert_eq!(list_merged_violations(&run), [DoubledTransfer]);
-}
-
-#[test]
-fn payment_with_a_settled_receipt_on_two_machines_counts_once_in_closing_balances() {
-    for (closing, expected_kinds) in [(65, vec![]), (60, vec![WrongBalance])] {
-        let mut run = build_accepted_run();
-        run.add_call(Height(5), 9, 5, TransferStatus::Settled)
-            .is_two_phase = true;
-        run.ledger.accounts.clear();
-        let change = BalanceChange {
-            opening: 100,
-            closing,
-        };
-        run.ledger.balance_changes.insert(BankId(1), change);
-        assert_eq!(list_merged_violations(&run), expected_kinds);
-    }
 }
 
 #[test]
@@ -416,7 +344,7 @@ fn receipt_without_a_quorum_is_detected() {
 #[test]
 fn unanswered_request_is_a_violation_only_with_a_quorum() {
     let mut run = Run::build_correct();
-    let call = run.add_call(Height(4), 9, 5, TransferStatus::Settled);
+    let call = run.add_call(4, 9, 5, TransferStatus::Settled);
     (call.exchange.response, call.result) = (Response::Unanswered, None);
     assert_eq!(run.list_violations(), [Unanswered]);
     run.faults
@@ -434,14 +362,14 @@ fn pruned_ledger_is_checked_by_its_closing_balances() {
         (60, vec![WrongBalance]),
     ] {
         let mut run = Run::build_correct();
-        run.add_call(Height(4), 1, 10, TransferStatus::Settled)
-            .purpose = Purpose::Replay;
+        run.add_call(4, 1, 10, TransferStatus::Settled).purpose = Purpose::Replay;
         run.ledger.accounts.clear();
-        let changes = [closing, 200 - closing].map(|closing| BalanceChange {
-            opening: 100,
-            closing,
-        });
-        run.ledger.balance_changes = (1..).map(BankId).zip(changes).collect();
+        run.ledger.balance_changes = [closing, 200 - closing]
+            .map(|closing| BalanceChange {
+                opening: 100,
+                closing,
+            })
+            .into();
         assert_eq!(run.list_violations(), expected_kinds);
     }
 }

@@ -4,7 +4,7 @@ use dimora_types::{
     BankId, Direction, EntryKind, FirstStatus, Height, RejectReason, TransferId, TransferStatus,
 };
 
-use super::{Entry, ViolationKind, Violations};
+use super::{Account, Entry, ViolationKind, Violations};
 use crate::history::{Purpose, TransferCall};
 
 /// Everything that concerns one (payer, id).
@@ -17,14 +17,14 @@ struct KeyGroup<'a> {
     violations: &'a Violations,
 }
 
-pub(super) fn check_transfers<'a>(
+pub(super) fn check_transfers(
     payer: BankId,
-    entries: impl Iterator<Item = &'a Entry>,
+    account: &Account,
     mut calls: Vec<&TransferCall>,
     violations: &Violations,
 ) {
     let is_debit = |entry: &&Entry| entry.direction == Direction::Debit;
-    let mut entries: Vec<_> = entries.filter(is_debit).collect();
+    let mut entries: Vec<_> = account.entries.iter().filter(is_debit).collect();
     entries.sort_by_cached_key(|entry| entry.id);
     calls.sort_by_cached_key(|call| call.id);
     let (mut calls, mut entries) = (&calls[..], &entries[..]);
@@ -213,21 +213,5 @@ pub(super) fn check_links(calls: &[TransferCall], violations: &Violations) {
                 format!("the chain from transfer {id} of bank {payer} got {statuses:?}");
             violations.add(ViolationKind::WrongOutcome, description);
         }
-    }
-}
-
-/// Checks that each replay of a settled transfer got its earlier outcome.
-pub(super) fn check_old_ids(calls: &[TransferCall], violations: &Violations) {
-    let replays = calls.iter().filter(|it| it.purpose == Purpose::OldId);
-    for call in replays.filter(|it| it.exchange.height().is_some()) {
-        let kind = match call.result.map(|it| (it.status, it.is_duplicate)) {
-            Some((TransferStatus::Settled, true)) => continue,
-            Some((TransferStatus::Settled, false)) => ViolationKind::DoubledTransfer,
-            _ => ViolationKind::WrongOutcome,
-        };
-        let (id, payer, result) = (call.id, call.payer, call.result);
-        let description =
-            format!("the replay of the settled transfer {id} of bank {payer} got {result:?}");
-        violations.add(kind, description);
     }
 }

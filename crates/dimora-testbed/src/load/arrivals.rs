@@ -18,26 +18,33 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::scenario::{Action, Banks, Interval, Rate, Scenario, Traffic};
 
-/// The banks of one generator.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+/// Shard 0 is the busiest bank alone, and the other banks go to the other shards in turn.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Shard {
     pub index: u32,
-    /// The index of each bank's shard, by rank minus 1.
-    pub indices: Vec<u32>,
-    /// A bank that is too busy for one generator is played by several, each with its own client.
-    pub part_index: u32,
-    pub part_count: u32,
+    pub count: u32,
+    /// A bank with extra traffic of its own, which has the last shard alone. Its flood would otherwise
+    /// delay the banks in its process, and that would be taken for an effect on the cluster.
+    pub isolated_rank: Option<u32>,
 }
 
 impl Shard {
-    pub fn list_ranks(&self, ranks: Interval) -> impl Iterator<Item = u32> {
+    pub fn list_ranks(self, ranks: Interval) -> impl Iterator<Item = u32> {
         ranks
             .to_range()
             .filter(move |rank| self.find_index(*rank) == self.index)
     }
 
-    fn find_index(&self, rank: u32) -> u32 {
-        self.indices[rank as usize - 1]
+    /// Returns the index of the shard that has the bank of `rank`.
+    fn find_index(self, rank: u32) -> u32 {
+        let shared_count = self.count - 1 - u32::from(self.isolated_rank.is_some());
+        if self.isolated_rank == Some(rank) {
+            return self.count - 1;
+        }
+        let index = rank
+            .checked_sub(2)
+            .and_then(|offset| offset.checked_rem(shared_count));
+        index.map_or(0, |index| index + 1)
     }
 }
 
@@ -130,7 +137,7 @@ pub struct Arrivals {
 impl Arrivals {
     pub fn new(scenario: &Scenario, shard: Shard) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
-        rng.set_stream((u64::from(shard.part_index) << 32) + u64::from(shard.index) + 1);
+        rng.set_stream(u64::from(shard.index) + 1);
         let (banks, next_times) = (scenario.banks.clone(), BinaryHeap::new());
         let mut arrivals = Self {
             banks,
@@ -165,7 +172,7 @@ impl Arrivals {
     }
 
     fn add_traffic(&mut self, traffic: &Traffic, window: Range<Duration>) {
-        let (banks, shard) = (self.banks.clone(), self.shard.clone());
+        let (banks, shard) = (self.banks.clone(), self.shard);
         let payers = traffic.payers.unwrap_or(banks.all_ranks());
         let payee_ranks = traffic.payees.unwrap_or(banks.all_ranks()).to_range();
         let payees = BankSampler::build(payee_ranks, |rank| {
@@ -182,7 +189,7 @@ impl Arrivals {
         let build_poisson = |rate: Rate, is_read, get_weight: &dyn Fn(u32) -> f64| {
             let share = shard.list_ranks(payers).map(get_weight).sum::<f64>() / total_weight;
             let pattern = Pattern::Poisson {
-                requests_per_s: rate.scale(share * self.load_factor / f64::from(shard.part_count)),
+                requests_per_s: rate.scale(share * self.load_factor),
                 is_read,
             };
             Some((
@@ -199,8 +206,8 @@ impl Arrivals {
                 (f64::from(count) * earlier.map(get_weight).sum::<f64>() / total_weight).round()
                     as u32
             };
-            let shard_count = count_before(shard.index + 1) - count_before(shard.index);
-            let remaining_transfer_count = (shard_count + shard.part_index) / shard.part_count;
+            let remaining_transfer_count =
+                count_before(shard.index + 1) - count_before(shard.index);
             let payers = BankSampler::build(shard.list_ranks(payers), get_request_weight)?;
             Some((
                 Pattern::Burst {

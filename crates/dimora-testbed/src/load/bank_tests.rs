@@ -24,9 +24,7 @@ impl Connector for SilentConnector {
 }
 
 /// Sends one payment through a client that is always overloaded, until the drain ends.
-fn record_overloaded_payment(retry_overloaded: bool) -> Response {
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let guard = runtime.enter();
+async fn record_overloaded_payment(retry_overloaded: bool) -> Response {
     let text = format!(
         "phase = [{{ duration_s = 10, transfers_per_s = 100 }}]\n\
          banks = {{ count = 2, retry_overloaded = {retry_overloaded} }}"
@@ -43,30 +41,20 @@ fn record_overloaded_payment(retry_overloaded: bool) -> Response {
         Client::new(context.clone(), key, config).unwrap()
     });
     let recorder = Recorder::new(RunClock::start_after(Duration::ZERO));
-    let banks = BankSet::new(
-        &scenario,
-        BankOffset(0),
-        Default::default(),
-        clients.into(),
-        Default::default(),
-        recorder.clone(),
-    );
+    let banks = BankSet::new(&scenario, BankOffset(0), clients.into(), recorder.clone());
     let shard = Shard {
         index: 0,
-        indices: vec![0; scenario.banks.count as usize],
-        part_index: 0,
-        part_count: 1,
+        count: 1,
+        isolated_rank: None,
     };
     let arrival = Arrivals::new(&scenario, shard).next().unwrap();
-    banks.start_arrival(banks.prepare_arrival(arrival).unwrap());
-    runtime.block_on(tokio::time::sleep(Duration::from_millis(250)));
-    drop(guard);
-    drop(runtime);
+    let payment = banks.serve_arrival(banks.prepare_arrival(arrival).unwrap());
+    let _ = tokio::time::timeout(Duration::from_millis(250), payment).await;
     recorder.take_history().transfers[0].exchange.response
 }
 
-#[test]
-fn overloaded_request_is_unanswered_if_it_is_resent_and_refused_if_not() {
-    assert_eq!(record_overloaded_payment(true), Response::Unanswered);
-    assert_eq!(record_overloaded_payment(false), Response::Refused);
+#[tokio::test]
+async fn overloaded_request_is_unanswered_if_it_is_resent_and_refused_if_not() {
+    assert_eq!(record_overloaded_payment(true).await, Response::Unanswered);
+    assert_eq!(record_overloaded_payment(false).await, Response::Refused);
 }

@@ -10,9 +10,6 @@ mod bank;
 mod bank_tests;
 mod connector;
 mod generator;
-mod instant;
-mod old_ids;
-mod placement;
 mod pool;
 mod recorder;
 mod schedule;
@@ -20,5 +17,4 @@ mod schedule;
 mod tests;
 
 pub use generator::run_generator;
-pub use placement::{BankPlacement, BankRoute};
-pub use pool::GeneratorPool;
+pub use pool::{BankPlacement, GeneratorPool};

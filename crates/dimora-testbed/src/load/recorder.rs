@@ -27,27 +27,6 @@ pub struct OpenRequest {
     pub is_refused: bool,
 }
 
-/// Records the latency of an instant payment when it is dropped, with or without an outcome.
-pub struct InstantTimer<'a> {
-    recorder: &'a Recorder,
-    scheduled_us: u64,
-}
-
-impl Drop for InstantTimer<'_> {
-    fn drop(&mut self) {
-        let latency_us = self
-            .recorder
-            .clock
-            .get_elapsed_us()
-            .saturating_sub(self.scheduled_us);
-        self.recorder
-            .history
-            .lock()
-            .instant_latency
-            .record(latency_us);
-    }
-}
-
 impl Recorder {
     pub fn new(clock: RunClock) -> Arc<Self> {
         Arc::new(Self {
@@ -65,18 +44,6 @@ impl Recorder {
         let times_us = &mut self.history.lock().no_quorum_times_us;
         if times_us.is_empty() {
             times_us.push(self.clock.get_elapsed_us());
-        }
-    }
-
-    pub fn record_attempt(&self, started_us: u64) {
-        let latency_us = self.clock.get_elapsed_us() - started_us;
-        self.history.lock().attempt_latency.record(latency_us);
-    }
-
-    pub fn start_instant_timer(&self, scheduled_us: u64) -> InstantTimer<'_> {
-        InstantTimer {
-            recorder: self,
-            scheduled_us,
         }
     }
 
@@ -132,11 +99,7 @@ impl Drop for OpenRequest {
                 history
                     .transfers
                     .extend(calls.iter().enumerate().map(|(index, call)| TransferCall {
-                        // A coalesced transfer has its own scheduled time.
-                        exchange: Exchange {
-                            scheduled_us: exchange.scheduled_us.max(call.exchange.scheduled_us),
-                            ..exchange
-                        },
+                        exchange,
                         is_first_in_request: index == 0,
                         result: results.get(index).copied(),
                         ..*call

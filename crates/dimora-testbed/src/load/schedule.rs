@@ -65,12 +65,13 @@ async fn send_arrivals(
     while let Some(batch) = batches.recv().await {
         for prepared in batch {
             sleep_until(Instant::now() + clock.get_remaining(prepared.arrival.time)).await;
-            bank_set.start_arrival(prepared);
+            let bank_set = bank_set.clone();
+            tokio::spawn(async move { exit_on_error(bank_set.serve_arrival(prepared).await) });
         }
     }
 }
 
-pub fn exit_on_error(result: Result<()>) {
+fn exit_on_error(result: Result<()>) {
     if let Err(error) = result {
         eprintln!("error: cannot build a request: {error:#}");
         std::process::exit(2);

@@ -1,5 +1,4 @@
 use super::arrivals::{Arrival, Arrivals, Shard};
-use super::{BankPlacement, BankRoute};
 use crate::scenario::Scenario;
 
 fn list_arrivals(text: &str) -> Vec<Arrival> {
@@ -10,9 +9,8 @@ fn list_arrivals(text: &str) -> Vec<Arrival> {
                 &scenario,
                 Shard {
                     index,
-                    indices: (0..scenario.banks.count).map(|it| it % 3).collect(),
-                    part_index: 0,
-                    part_count: 1,
+                    count: 3,
+                    isolated_rank: Some(2),
                 },
             )
         })
@@ -73,34 +71,4 @@ fn burst_has_exactly_its_transfer_count() {
             .iter()
             .all(|it| it.time.as_secs() == 2 && (3..=9).contains(&it.bank.0))
     );
-}
-
-#[test]
-fn machines_and_parts_of_a_busy_bank_add_up_to_the_load() {
-    let text = "banks = { count = 40 }\n\
-                phase = [{ duration_s = 0.25, transfers_per_s = 400_000 }]\n\
-                event = [{ at_s = 0, kind = 'traffic', transfer_count = 1001, size = 7 }]";
-    let scenario = Scenario::parse(text).unwrap();
-    let list_shards = |index| {
-        let placement = BankPlacement {
-            route: BankRoute::Packets,
-            machine_count: 4,
-            machine_index: Some(index),
-        };
-        placement.list_shards(&scenario).unwrap()
-    };
-    let shards: Vec<_> = (0..4).flat_map(list_shards).collect();
-    assert!(shards[0].part_count > 1);
-    let (burst, steady): (Vec<_>, Vec<_>) = (shards.into_iter())
-        .flat_map(|shard| Arrivals::new(&scenario, shard))
-        .partition(|arrival| arrival.time.is_zero());
-    assert_eq!(burst.iter().map(|it| it.transfer_count).sum::<u32>(), 1001);
-    assert!(
-        (98_500..101_500).contains(&steady.len()),
-        "{}",
-        steady.len()
-    );
-    let busiest_count = steady.iter().filter(|it| it.bank.0 == 1).count();
-    let expected_count = 100_000.0 * scenario.banks.get_payer_share(1);
-    assert!((busiest_count as f64 - expected_count).abs() < 1000.0);
 }

@@ -6,12 +6,11 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rand::{Rng, RngExt};
-use rustix::fs::{Advice, fadvise};
 
 /// A flip is aimed at a byte that is not zero, because preallocated space holds no data.
 const MAX_DRAW_COUNT: usize = 1000;
 
-pub fn list_files(directory: &Path) -> io::Result<Vec<(PathBuf, fs::Metadata)>> {
+fn list_files(directory: &Path) -> io::Result<Vec<(PathBuf, fs::Metadata)>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
@@ -41,72 +40,22 @@ pub fn remove_directory(directory: &Path) -> io::Result<()> {
     }
 }
 
-/// Removes the id index and the journal.
-pub fn reduce_to_snapshot(directory: &Path) -> io::Result<()> {
-    for (path, _) in list_files(directory)? {
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
-        if name.starts_with("index-") || name.starts_with("journal") {
-            fs::remove_file(&path)?;
-        }
-    }
-    Ok(())
-}
-
-/// Evicts the files from the page cache. Dirty pages cannot be evicted, so they are written first.
-pub fn evict_directory(directory: &Path) -> io::Result<()> {
-    if !directory.exists() {
-        return Ok(());
-    }
-    for entry in fs::read_dir(directory)? {
-        let evict = |path: PathBuf| {
-            if path.is_dir() {
-                return evict_directory(&path);
-            }
-            let file = fs::File::open(path)?;
-            file.sync_data()?;
-            Ok(fadvise(&file, 0, None, Advice::DontNeed)?)
-        };
-        match evict(entry?.path()) {
-            // A running node removes files meanwhile.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            result => result?,
-        }
-    }
-    Ok(())
-}
-
 /// Replaces `target` with a copy of `source`.
 pub fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
     let files = list_files(source)?;
     remove_directory(target)?;
-    for (path, metadata) in files {
+    for (path, _) in files {
         let copy = target.join(path.strip_prefix(source).map_err(io::Error::other)?);
         fs::create_dir_all(copy.parent().unwrap_or(target))?;
-        // Only immutable preloaded files have several links.
-        if metadata.nlink() > 1 {
-            fs::hard_link(path, copy)?;
-        } else {
-            fs::copy(path, copy)?;
-        }
+        fs::copy(path, copy)?;
     }
     Ok(())
 }
 
 /// Flips `bit_count` bits. Every file is equally likely, or the small ones would never be hit.
-/// If `is_preloaded`, it spares the shared files, and the id log, which no replay could rebuild.
-pub fn corrupt_directory(
-    directory: &Path,
-    bit_count: u32,
-    is_preloaded: bool,
-    rng: &mut impl Rng,
-) -> io::Result<()> {
+pub fn corrupt_directory(directory: &Path, bit_count: u32, rng: &mut impl Rng) -> io::Result<()> {
     let mut files = list_files(directory)?;
     files.retain(|(_, metadata)| metadata.len() > 0);
-    if is_preloaded {
-        files.retain(|(path, metadata)| {
-            metadata.nlink() == 1 && path.extension() != Some("pages".as_ref())
-        });
-    }
     for _ in (0..bit_count).take_while(|_| !files.is_empty()) {
         let (path, metadata) = &files[rng.random_range(0..files.len())];
         let file = OpenOptions::new().read(true).write(true).open(path)?;

@@ -5,20 +5,16 @@ use dimora_types::View;
 use rand::RngExt;
 
 use super::LocalCluster;
-use super::backup::BackupJob;
-use super::disk_events::{
-    copy_directory, corrupt_directory, evict_directory, reduce_to_snapshot, remove_directory,
-};
+use super::disk_events::{copy_directory, corrupt_directory, remove_directory};
 use super::faults::ActiveEvent;
 use super::process::NodeProcess;
 use super::selection::SelectionContext;
 use crate::fault_log::Fault;
-use crate::network::{Impairment, Partition};
+use crate::network::Partition;
 use crate::runner::ClusterUnderTest;
 use crate::scenario::{Action, Event, NodeSelection, Selector};
 
 const DATA_DIRECTORY: &str = "data";
-const BACKUP_DIRECTORY: &str = "backup";
 const COPY_DIRECTORY: &str = "data-copy";
 
 impl LocalCluster {
@@ -44,7 +40,6 @@ impl LocalCluster {
             action,
             Action::Restart {}
                 | Action::WipeDisk {}
-                | Action::ReduceToSnapshot {}
                 | Action::RestoreDisk {}
                 | Action::CorruptDisk { .. }
         );
@@ -78,7 +73,6 @@ impl LocalCluster {
             nodes: context.resolve_nodes(&event.nodes)?,
             targets: Vec::new(),
             partition: None,
-            impairment: None,
         };
         let nodes = &mut active.nodes;
         match &event.action {
@@ -92,9 +86,6 @@ impl LocalCluster {
                 self.start_nodes(nodes)?;
             }
             Action::CopyDisk {}
-            | Action::DropCache {}
-            | Action::CreateBackup {}
-            | Action::ReduceToSnapshot {}
             | Action::WipeDisk {}
             | Action::RestoreDisk {}
             | Action::CorruptDisk { .. } => {
@@ -120,19 +111,16 @@ impl LocalCluster {
                 to,
                 delay_ms,
                 mbit_s,
-                loss_percent,
-                reorder_percent,
             } => {
-                let is_wide = |it: &Selector| matches!(it, Selector::All | Selector::Others);
-                active.impairment = Some(Impairment {
-                    sources: nodes.clone(),
-                    targets: context.resolve_targets(&event.nodes, to)?,
-                    includes_banks: to.0.iter().any(is_wide),
-                    delay_us: delay_ms.as_milliseconds().as_micros() as u64,
-                    mbit_s: mbit_s.map(|it| it.0),
-                    loss_ratio: loss_percent.as_ratio(),
-                    reorder_ratio: reorder_percent.as_ratio(),
-                });
+                let targets = context.resolve_targets(&event.nodes, to)?;
+                if let Some(network) = &mut self.network {
+                    network.add_impairment(
+                        id,
+                        (nodes, &targets),
+                        delay_ms.as_milliseconds(),
+                        mbit_s.map(|it| it.0),
+                    );
+                }
             }
             Action::Withhold { to } => {
                 active.targets = context.resolve_targets(&event.nodes, to)?
@@ -154,6 +142,9 @@ impl LocalCluster {
         // The log changes first, so that no receipt can precede the recorded end of an outage.
         self.update_fault_log();
         self.apply_active_events()?;
+        if let Some(network) = &mut self.network {
+            network.remove_impairment(id);
+        }
         match event.action {
             Action::Kill {} | Action::PowerLoss {} => self.start_nodes(&event.nodes),
             // A node stops for good at a failed write, so its operator starts it again.
@@ -167,11 +158,6 @@ impl LocalCluster {
             }
             _ => Ok(()),
         }
-    }
-
-    pub fn end_all_events(&mut self) -> Result<()> {
-        let ids: Vec<_> = self.active_events.keys().copied().collect();
-        ids.into_iter().try_for_each(|id| self.revert_event(id))
     }
 
     /// Resets the links of those of `nodes` from which a peer has received an invalid message.
@@ -218,20 +204,8 @@ impl LocalCluster {
     }
 
     fn change_disk(&mut self, node: usize, action: &Action) -> Result<()> {
-        if !self.nodes[node].is_local {
-            return Ok(());
-        }
         let [data, copy] =
             [DATA_DIRECTORY, COPY_DIRECTORY].map(|name| self.deployment.get_node_path(node, name));
-        if matches!(action, Action::DropCache {}) {
-            return Ok(evict_directory(&data)?);
-        }
-        if matches!(action, Action::CreateBackup {}) {
-            let target = self.deployment.get_node_path(node, BACKUP_DIRECTORY);
-            let job = BackupJob::start(&data, &target, self.deployment.cluster.clone())?;
-            self.backups.push((node, job));
-            return Ok(());
-        }
         if matches!(action, Action::CopyDisk {}) {
             self.nodes[node].suspend_and_wait();
             return Ok(copy_directory(&data, &copy)?);
@@ -242,10 +216,8 @@ impl LocalCluster {
         );
         match action {
             Action::CorruptDisk { bit_count } => {
-                let is_preloaded = self.deployment.preload.is_some();
-                corrupt_directory(&data, bit_count.unwrap_or(1), is_preloaded, &mut self.rng)?
+                corrupt_directory(&data, bit_count.unwrap_or(1), &mut self.rng)?
             }
-            Action::ReduceToSnapshot {} => reduce_to_snapshot(&data)?,
             Action::RestoreDisk {} => {
                 ensure!(
                     copy.is_dir(),
@@ -253,19 +225,15 @@ impl LocalCluster {
                 );
                 copy_directory(&copy, &data)?;
             }
-            _ => {
-                remove_directory(&data)?;
-                super::preload::link_preload(&self.deployment, node)?;
-            }
+            _ => remove_directory(&data)?,
         }
         Ok(())
     }
 }
 
 fn is_degradation(action: &Action) -> bool {
-    action.takes_cpu_time()
-        || matches!(
-            action,
-            Action::Pause {} | Action::SlowDisk { .. } | Action::DiskFull {}
-        )
+    matches!(
+        action,
+        Action::Pause {} | Action::SlowCpu { .. } | Action::SlowDisk { .. } | Action::DiskFull {}
+    )
 }

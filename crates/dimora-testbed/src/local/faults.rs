@@ -9,10 +9,13 @@ use dimora_types::{BankId, NodeId};
 
 use super::LocalCluster;
 use crate::fault_log::Fault;
-use crate::network::{Impairment, NetworkState, Partition, Reachability};
+use crate::network::Partition;
 use crate::node::NodeFaults;
+use crate::runner::ClusterUnderTest;
 use crate::scenario::{Action, Interval, Quantity};
 
+/// A node with a slow CPU runs for a share of each period, and is stopped for the rest.
+const DUTY_CYCLE_US: u64 = 20_000;
 /// More than a node can encode, so that the rate is limited by its CPU or its link.
 const FLOOD_MESSAGES_PER_S: u64 = 20_000;
 
@@ -22,7 +25,6 @@ pub(super) struct ActiveEvent {
     /// The resolved `to` of a `withhold`.
     pub targets: Vec<usize>,
     pub partition: Option<Partition>,
-    pub impairment: Option<Impairment>,
 }
 
 impl ActiveEvent {
@@ -174,40 +176,26 @@ impl LocalCluster {
     }
 
     pub(super) fn apply_active_events(&mut self) -> Result<()> {
-        for node in self.layout.local_nodes.clone() {
+        for node in self.list_nodes() {
             let faults = self.build_node_faults(node)?;
             self.nodes[node].set_faults(faults);
         }
-        if let Some(shaper) = &self.layout.shaper {
-            shaper.topology.set_state(&self.build_network_state());
+        if let Some(network) = &self.network {
+            network.set_reachability(&self.get_reachability());
         }
         self.apply_suspensions();
         self.update_fault_log();
         Ok(())
     }
 
-    fn get_reachability(&self) -> Reachability {
-        let events = || self.active_events.values();
-        Reachability {
-            node_regions: self.scenario.get_network().get_node_regions(),
-            partitions: events().filter_map(|it| it.partition.clone()).collect(),
-            are_banks_cut_off: events().any(|it| matches!(it.action, Action::CutOffBanks {})),
+    pub(super) fn apply_suspensions(&mut self) {
+        let phase = (self.get_elapsed_us() % DUTY_CYCLE_US) as f64 / DUTY_CYCLE_US as f64;
+        for node in self.list_nodes() {
+            let is_throttled =
+                |action: &Action| matches!(action, Action::SlowCpu { ratio } if phase >= ratio.0);
+            let is_suspended = self.is_paused(node) || self.list_actions(node).any(is_throttled);
+            self.nodes[node].set_suspended(is_suspended);
         }
-    }
-
-    /// Of several `bandwidth` events on one node, the last in the file applies.
-    pub(super) fn build_network_state(&self) -> NetworkState {
-        let mut state = NetworkState {
-            reachability: self.get_reachability(),
-            ..NetworkState::default()
-        };
-        for (id, event) in &self.active_events {
-            (state.impairments).extend(event.impairment.clone().map(|it| (*id, it)));
-            if let Action::Bandwidth { mbit_s } = event.action {
-                (state.node_mbit_s).extend(event.nodes.iter().map(|node| (*node, mbit_s.0)));
-            }
-        }
-        state
     }
 
     pub(super) fn update_fault_log(&mut self) {

@@ -1,15 +1,13 @@
 //! One node over its lifetime in a run, which may span several processes.
-//!
-//! A node on another machine has the same states, and no process here.
 
 use std::fs::{self, OpenOptions};
 use std::path::PathBuf;
 use std::process::ExitStatus;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use dimora_types::{ReplicaStatus, Role, convert_to_ms};
+use dimora_types::{ReplicaStatus, Role};
 use rustix::process::Signal;
 
 use crate::child::ChildProcess;
@@ -22,11 +20,9 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
 
 struct Incarnation {
-    /// `None` for a node on another machine.
-    process: Option<ChildProcess>,
+    process: ChildProcess,
     reports: Receiver<NodeReport>,
     status: Option<(Instant, Box<ReplicaStatus>)>,
-    started_at: Instant,
     has_voted: bool,
     is_suspended: bool,
     usage: ProcessUsage,
@@ -34,7 +30,6 @@ struct Incarnation {
 }
 
 pub struct NodeProcess {
-    pub is_local: bool,
     setup: NodeSetup,
     log_path: PathBuf,
     incarnation: Option<Incarnation>,
@@ -44,13 +39,12 @@ pub struct NodeProcess {
 }
 
 impl NodeProcess {
-    pub fn new(index: usize, setup: NodeSetup, log_path: PathBuf, is_local: bool) -> Self {
+    pub fn new(index: usize, setup: NodeSetup, log_path: PathBuf) -> Self {
         let past_usage = NodeUsage {
             index,
             ..NodeUsage::default()
         };
         Self {
-            is_local,
             setup,
             log_path,
             incarnation: None,
@@ -78,17 +72,20 @@ impl NodeProcess {
         if self.is_running() {
             return Ok(());
         }
+        let log = OpenOptions::new()
+            .create(true)
+            .append(true)
+            .open(&self.log_path)?;
         let (sender, reports) = mpsc::channel();
-        let process = self
-            .is_local
-            .then(|| self.spawn_process(sender))
-            .transpose()?;
+        let mut process = ChildProcess::spawn(&["node".as_ref()], log.into(), move |it| {
+            drop(sender.send(it))
+        })?;
+        process.send_command(&self.setup);
         let usage = ProcessUsage::default();
         self.incarnation = Some(Incarnation {
             process,
             reports,
             status: None,
-            started_at: Instant::now(),
             has_voted: false,
             is_suspended: false,
             usage,
@@ -97,46 +94,21 @@ impl NodeProcess {
         Ok(())
     }
 
-    fn spawn_process(&self, reports: Sender<NodeReport>) -> Result<ChildProcess> {
-        let log = OpenOptions::new()
-            .create(true)
-            .append(true)
-            .open(&self.log_path)?;
-        let mut process = ChildProcess::spawn(&["node".as_ref()], log.into(), move |it| {
-            drop(reports.send(it))
-        })?;
-        process.send_command(&self.setup);
-        Ok(process)
-    }
-
-    fn get_process(&mut self) -> Option<&mut ChildProcess> {
-        self.incarnation.as_mut()?.process.as_mut()
-    }
-
-    pub fn set_status(&mut self, status: Box<ReplicaStatus>) {
-        if let Some(incarnation) = &mut self.incarnation {
-            if status.role == Role::Voting && !incarnation.has_voted {
-                incarnation.has_voted = true;
-                let elapsed_ms = convert_to_ms(incarnation.started_at.elapsed());
-                self.past_usage.start_to_vote_ms.push(elapsed_ms);
-            }
-            incarnation.status = Some((Instant::now(), status));
-        }
-    }
-
     /// The faults stay in force across restarts.
     pub fn set_faults(&mut self, faults: NodeFaults) {
         if faults != self.setup.faults {
             self.setup.faults = faults.clone();
-            if let Some(process) = self.get_process() {
-                process.send_command(&NodeCommand::SetFaults(faults));
+            if let Some(incarnation) = &mut self.incarnation {
+                incarnation
+                    .process
+                    .send_command(&NodeCommand::SetFaults(faults));
             }
         }
     }
 
     pub fn reset_links(&mut self) {
-        if let Some(process) = self.get_process() {
-            process.send_command(&NodeCommand::ResetLinks);
+        if let Some(incarnation) = &mut self.incarnation {
+            incarnation.process.send_command(&NodeCommand::ResetLinks);
         }
     }
 
@@ -145,10 +117,9 @@ impl NodeProcess {
             .incarnation
             .as_mut()
             .filter(|it| it.is_suspended != is_suspended)
-            && let Some(process) = &mut incarnation.process
         {
             incarnation.is_suspended = is_suspended;
-            process.send_signal(if is_suspended {
+            incarnation.process.send_signal(if is_suspended {
                 Signal::STOP
             } else {
                 Signal::CONT
@@ -159,7 +130,11 @@ impl NodeProcess {
     /// Suspends the process, and waits until its system calls in progress have returned.
     pub fn suspend_and_wait(&mut self) {
         self.set_suspended(true);
-        while self.get_process().is_some_and(|it| it.has_running_thread()) {
+        while self
+            .incarnation
+            .as_ref()
+            .is_some_and(|it| it.process.has_running_thread())
+        {
             std::thread::sleep(Duration::from_millis(1));
         }
     }
@@ -168,8 +143,7 @@ impl NodeProcess {
     /// [`Self::wait_for_exit`] next.
     pub fn send_kill(&mut self, power_loss_seed: Option<u64>) {
         self.measure_usage();
-        let Some(process) = self.get_process() else {
-            self.incarnation = None;
+        let Some(Incarnation { process, .. }) = &mut self.incarnation else {
             return;
         };
         match power_loss_seed {
@@ -197,7 +171,7 @@ impl NodeProcess {
 
     /// Returns the exit status once, when the process has ended.
     pub fn poll_exit(&mut self) -> Option<ExitStatus> {
-        let status = self.get_process()?.poll_exit()?;
+        let status = self.incarnation.as_mut()?.process.poll_exit()?;
         self.past_usage = self.get_total_usage();
         (self.incarnation, self.initial_sent_bytes) = (None, 0);
         Some(status)
@@ -205,33 +179,32 @@ impl NodeProcess {
 
     /// Returns the next report other than a status.
     pub fn poll_report(&mut self) -> Option<NodeReport> {
+        let incarnation = self.incarnation.as_mut()?;
         loop {
-            let incarnation = self.incarnation.as_mut()?;
             let report = incarnation.reports.try_recv().ok()?;
             let NodeReport::Status { status, sent_bytes } = report else {
                 return Some(report);
             };
-            incarnation.sent_bytes = sent_bytes;
-            self.set_status(status);
+            incarnation.has_voted |= status.role == Role::Voting;
+            (incarnation.status, incarnation.sent_bytes) =
+                (Some((Instant::now(), status)), sent_bytes);
         }
     }
 
-    /// Returns the usage of the current process.
-    pub fn measure_usage(&mut self) -> ProcessUsage {
+    /// Returns the resident memory in MiB.
+    pub fn measure_usage(&mut self) -> f64 {
         let Some(incarnation) = &mut self.incarnation else {
-            return ProcessUsage::default();
+            return 0.0;
         };
-        let usage = incarnation
+        incarnation.usage = incarnation
             .process
-            .as_ref()
-            .and_then(ChildProcess::read_usage);
-        incarnation.usage = usage.unwrap_or(incarnation.usage);
-        incarnation.usage
+            .read_usage()
+            .unwrap_or(incarnation.usage);
+        incarnation.usage.rss_mib
     }
 
-    /// Leaves the CPU time, the traffic and the starts so far out of the totals.
+    /// Leaves the CPU time and the traffic so far out of the totals.
     pub fn reset_usage(&mut self) {
-        self.past_usage.start_to_vote_ms.clear();
         self.measure_usage();
         if let Some(incarnation) = &self.incarnation {
             (self.past_usage.cpu_s, self.initial_sent_bytes) =

@@ -47,7 +47,6 @@ impl Partition {
 pub struct Reachability {
     pub node_regions: Vec<usize>,
     pub partitions: Vec<Partition>,
-    pub are_banks_cut_off: bool,
 }
 
 impl Reachability {
@@ -59,23 +58,21 @@ impl Reachability {
     }
 
     pub fn can_bank_send(&self, region: usize, node: usize) -> bool {
-        !self.are_banks_cut_off
-            && !self.partitions.iter().any(|it| {
-                it.is_blocked(
-                    it.find_bank_side(region, &self.node_regions),
-                    it.find_side(node),
-                )
-            })
+        !self.partitions.iter().any(|it| {
+            it.is_blocked(
+                it.find_bank_side(region, &self.node_regions),
+                it.find_side(node),
+            )
+        })
     }
 
     pub fn can_bank_receive(&self, region: usize, node: usize) -> bool {
-        !self.are_banks_cut_off
-            && !self.partitions.iter().any(|it| {
-                it.is_blocked(
-                    it.find_side(node),
-                    it.find_bank_side(region, &self.node_regions),
-                )
-            })
+        !self.partitions.iter().any(|it| {
+            it.is_blocked(
+                it.find_side(node),
+                it.find_bank_side(region, &self.node_regions),
+            )
+        })
     }
 
     /// Counts the nodes in `live_nodes`, `node` included, that exchange messages with `node`.

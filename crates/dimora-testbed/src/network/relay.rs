@@ -55,7 +55,6 @@ async fn relay_stream(
             let Ok(permit) = window.acquire_many(byte_count as u32).await else {
                 return;
             };
-            link.wait_for_buffer().await;
             let transmission = link.transmit_bytes(byte_count);
             let chunk = Chunk {
                 arrival: transmission.arrival,

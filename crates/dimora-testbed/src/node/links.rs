@@ -10,11 +10,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use dimora_transport::{
-    BoxedStream, ByteStream, Channel, ConnectFuture, Connector, Endpoint, TcpConnector,
-};
+use dimora_transport::{BoxedStream, Channel, ConnectFuture, Connector, Endpoint, TcpConnector};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 
 /// An old socket stays open until its successor has replaced it, so the peer sees no outage.
 const CLOSE_DELAY: Duration = Duration::from_secs(5);
@@ -65,12 +62,6 @@ impl ResettableStream {
         }
         let stream = self.stream.as_mut().map(Pin::new);
         stream.ok_or_else(|| io::Error::other("the testbed has reset the link after an attack"))
-    }
-}
-
-impl ByteStream for ResettableStream {
-    fn get_socket(&self) -> Option<&TcpStream> {
-        self.stream.as_ref()?.get_socket()
     }
 }
 

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{Digest, Height, NodeId, ReplicaStatus, View};
+use dimora_types::{NodeId, ReplicaStatus, View};
 
 use super::disk::DiskFaults;
-use crate::duplicates::SampledRequest;
 
 /// The first message. [`NodeCommand`]s follow.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -50,11 +49,4 @@ pub enum NodeReport {
     /// The node has voted to end this view.
     Voted(View),
     Entered(View),
-    /// The node has stored this block, and executes it next.
-    Block {
-        height: Height,
-        chain_hash: Digest,
-        view: View,
-        samples: Vec<SampledRequest>,
-    },
 }

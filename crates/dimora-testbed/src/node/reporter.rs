@@ -1,4 +1,4 @@
-//! Wraps a core without changing its behaviour, and tells the runner of its votes, views and blocks.
+//! Wraps a core without changing its behaviour, and tells the runner when it votes and changes views.
 
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
@@ -8,7 +8,6 @@ use dimora_consensus::{Admission, Core, Effect, Event, Input, Now};
 use dimora_types::{ReplicaStatus, SignedRequest};
 
 use super::NodeReport;
-use crate::duplicates::sample_requests;
 
 pub(super) struct Reporter<C> {
     pub core: C,
@@ -20,8 +19,13 @@ impl<C: Core> Core for Reporter<C> {
         self.core.handle_input(input, now);
     }
 
-    fn submit_request(&mut self, request: Arc<SignedRequest>, now: Now) -> Admission {
-        self.core.submit_request(request, now)
+    fn submit_request(
+        &mut self,
+        request: Arc<SignedRequest>,
+        is_resend: bool,
+        now: Now,
+    ) -> Admission {
+        self.core.submit_request(request, is_resend, now)
     }
 
     fn poll_effect(&mut self, now: Now) -> Option<Effect> {
@@ -31,12 +35,6 @@ impl<C: Core> Core for Reporter<C> {
             Some(Effect::Event(Event::ViewEntered { view, .. })) => {
                 NodeReport::Entered(view.master)
             }
-            Some(Effect::Execute(block)) => NodeReport::Block {
-                height: block.height(),
-                chain_hash: block.proposal.digest(),
-                view: block.proposal.view.master,
-                samples: sample_requests(block),
-            },
             _ => return effect,
         };
         let _ = self.reports.send(report);

@@ -40,7 +40,9 @@ fn find_max_resume_ms(outages: &[QuorumOutage]) -> f64 {
 
 pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Violations) {
     let expect = &scenario.expect;
-    let scale_rate = |rate: Option<Quantity>| rate.map(|it| Quantity(it.0 * scenario.load_factor));
+    let min_saved_per_s = expect
+        .min_saved_per_s
+        .map(|rate| Quantity(rate.0 * scenario.load_factor));
     let Report {
         replacements,
         quorum_outages: outages,
@@ -52,11 +54,6 @@ pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Vio
     let detection_ms = find_max(view_ends().filter_map(|it| it.detection_ms));
     let resume_ms = find_max_resume_ms(outages);
     let rss_mib = find_max(report.nodes.iter().map(|node| node.peak_rss_mib));
-    if report.unserved_transfer_count > 0 {
-        let count = report.unserved_transfer_count;
-        let description = format!("{count} transfers of served_ranks have no receipt");
-        violations.add(ViolationKind::UnmetExpectation, description);
-    }
     for (key, limit, actual) in [
         (
             "max_false_replacements",
@@ -80,11 +77,7 @@ pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Vio
         ),
         ("max_p50_ms", expect.max_p50_ms, report.latency_ms.p50),
         ("max_p99_ms", expect.max_p99_ms, report.latency_ms.p99),
-        (
-            "min_saved_per_s",
-            scale_rate(expect.min_saved_per_s),
-            report.saved_per_s,
-        ),
+        ("min_saved_per_s", min_saved_per_s, report.saved_per_s),
         ("max_stall_ms", expect.max_stall_ms, stall_ms),
         ("max_detection_ms", expect.max_detection_ms, detection_ms),
         ("max_resume_ms", expect.max_resume_ms, resume_ms),
@@ -93,54 +86,7 @@ pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Vio
             expect.max_refusal_ms,
             find_max(outages.iter().map(get_refusal_ms)),
         ),
-        (
-            "max_catch_up_s",
-            expect.max_catch_up_s,
-            report.catch_up_s as f64,
-        ),
-        (
-            "max_start_to_vote_ms",
-            expect.max_start_to_vote_ms,
-            report
-                .find_max_start_to_vote_ms()
-                .map_or(f64::INFINITY, |it| it as f64),
-        ),
         ("max_rss_mib", expect.max_rss_mib, rss_mib),
-        (
-            "min_goodput_per_s",
-            scale_rate(expect.min_goodput_per_s),
-            report.goodput_per_s,
-        ),
-        (
-            "max_refused_percent",
-            expect.max_refused_percent,
-            report.refused_percent,
-        ),
-        (
-            "max_duplicate_percent",
-            expect.max_duplicate_percent,
-            report.duplicate_percent.unwrap_or(f64::INFINITY),
-        ),
-        (
-            "max_instant_p99_ms",
-            expect.max_instant_p99_ms,
-            report.instant_ms.map_or(f64::INFINITY, |it| it.p99),
-        ),
-        (
-            "max_attempt_p99_ms",
-            expect.max_attempt_p99_ms,
-            report.attempt_ms.p99,
-        ),
-        (
-            "max_node_mbit_s",
-            expect.max_node_mbit_s,
-            report.max_node_mbit_s,
-        ),
-        (
-            "max_recovery_ms",
-            expect.max_recovery_ms,
-            report.recovery_ms.unwrap_or(f64::INFINITY),
-        ),
     ] {
         let Some(limit) = limit.map(|limit| limit.0) else {
             continue;

@@ -3,27 +3,21 @@
 mod build;
 mod expectations;
 mod html;
-mod load_summary;
+mod latency;
 mod plot;
-mod recovery;
 mod replacements;
 mod summary;
 #[cfg(test)]
 mod tests;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{ReplicaStatus, Rule, ViewEndKind};
 use serde::Serialize;
 
 pub use expectations::check_expectations;
 pub use html::render_html;
-pub use load_summary::LoadSummary;
+pub use latency::Latency;
 
-use crate::duplicates::DuplicateCounts;
 use crate::fault_log::FaultLog;
-use crate::histogram::Histogram;
-use crate::history::convert_to_ms;
-use crate::network::ForwarderStatistics;
 
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -47,56 +41,9 @@ pub struct Report {
     pub events: Vec<FiredEvent>,
     /// CPU time of the load generators and the link shaper.
     pub testbed_cpu_s: f64,
-    /// Transfers whose receipt arrived during the load, or during `expect.goodput_window_s`.
-    pub goodput_per_s: f64,
-    pub refused_percent: f64,
-    /// Transfers of `expect.served_ranks` without a receipt.
-    pub unserved_transfer_count: u64,
-    /// The settled transfers that were sent again and answered.
-    pub replayed_old_id_count: u64,
-    /// `None` if no request was sampled.
-    pub duplicate_percent: Option<f64>,
-    pub attempt_ms: Latency,
-    pub instant_count: u64,
-    /// Until the payer knows the outcome. `None` without an instant payment.
-    pub instant_ms: Option<Latency>,
-    pub recovery_ms: Option<f64>,
-    /// The longest time for which a responsive node was far behind, rounded up to whole seconds.
-    pub catch_up_s: usize,
-    /// The most that one node sent, as a mean over the load.
-    pub max_node_mbit_s: f64,
-    /// `None` unless real packets were forwarded.
-    pub forwarder: Option<ForwarderReport>,
-    /// The checks that this run had to leave out.
-    pub warnings: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
-pub struct Latency {
-    pub p50: f64,
-    pub p99: f64,
-    pub max: f64,
-}
-
-impl From<&Histogram> for Latency {
-    fn from(histogram: &Histogram) -> Self {
-        let [p50, p99, max] =
-            [50, 99, 100].map(|it| convert_to_ms(histogram.get_percentile_us(it)));
-        Self { p50, p99, max }
-    }
-}
-
-#[derive(Debug, Serialize)]
-pub struct ForwarderReport {
-    pub lateness_ms: Latency,
-    pub packet_count: u64,
-    /// By the scenario's loss, partitions and full queues.
-    pub dropped_percent: f64,
-    /// Lost between the machines, on top of that.
-    pub tunnel_loss_percent: f64,
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct TransferCounts {
     pub submitted: u64,
     /// Includes two-phase transfers whose amount was reserved.
@@ -139,30 +86,22 @@ pub struct Second {
     pub cluster: ClusterSample,
 }
 
-#[derive(Clone, Debug, Default, Serialize, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct ClusterSample {
     pub max_rss_mib: f64,
     /// One correct node's measurements, by instance. The master is first. They are empty if no
     /// node measures, except that the rates are 0 without a quorum.
     pub instance_lag_ms: Vec<u64>,
     pub instance_transfers_per_s: Vec<u64>,
-    /// The difference between the highest and the lowest block that the responsive nodes claim.
-    pub lag_block_count: u64,
-    /// The index of the responsive node that claims the lowest block.
-    pub most_lagging_node: Option<usize>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct NodeUsage {
     pub index: usize,
     pub cpu_s: f64,
     pub peak_rss_mib: f64,
     pub sent_bytes: u64,
     pub disk_bytes: u64,
-    /// For each start during the load that reached voting, the time until then.
-    pub start_to_vote_ms: Vec<u64>,
-    /// The duration of each `create_backup`.
-    pub backup_ms: Vec<u64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -178,7 +117,7 @@ pub struct QuorumOutage {
 }
 
 /// An event with its selectors resolved.
-#[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct FiredEvent {
     pub at_s: f64,
     pub kind: String,
@@ -194,16 +133,9 @@ pub struct Observations {
     pub samples: Vec<ClusterSample>,
     pub nodes: Vec<NodeUsage>,
     pub testbed_cpu_s: f64,
-    pub duplicates: DuplicateCounts,
-    pub forwarder: Option<ForwarderStatistics>,
 }
 
 impl Report {
-    pub fn find_max_start_to_vote_ms(&self) -> Option<u64> {
-        let times_ms = self.nodes.iter().flat_map(|node| &node.start_to_vote_ms);
-        times_ms.copied().max()
-    }
-
     /// Returns the replacements, the handovers and the resignations.
     pub fn list_view_ends(&self) -> impl Iterator<Item = (ViewEndKind, &Replacement)> {
         let lists = [&self.replacements, &self.handovers, &self.resignations];
@@ -216,14 +148,8 @@ impl ClusterSample {
     pub fn new(status: Option<&ReplicaStatus>, max_rss_mib: f64) -> Self {
         let lags = status.filter(|it| it.is_measuring).into_iter();
         let rates = status.filter(|it| it.is_measuring || it.voting_node_count < it.quorum);
-        let nodes = status.iter().flat_map(|it| &it.nodes).enumerate();
-        let responsive = nodes.filter(|(_, it)| it.role.is_some());
-        let heights = responsive.map(|(index, it)| (it.block_height, index));
-        let extremes = heights.clone().max().zip(heights.min());
         Self {
             max_rss_mib,
-            lag_block_count: extremes.map_or(0, |(highest, lowest)| highest.0 - lowest.0),
-            most_lagging_node: extremes.map(|(_, (_, index))| index),
             instance_lag_ms: (lags.flat_map(|status| &status.watchdog.instances))
                 .map(|it| it.lag_ms)
                 .collect(),

@@ -90,42 +90,12 @@ impl Display for Report {
             "throughput",
             &format_args!("{saved} transfers/s in {signed} signed requests/s"),
         )?;
-        let duplicates = (self.duplicate_percent).map_or("-".to_owned(), |it| format!("{it}%"));
-        write_row(
-            "goodput",
-            &format_args!(
-                "{} transfers/s, {}% refused, {duplicates} duplicates",
-                self.goodput_per_s, self.refused_percent
-            ),
-        )?;
         write_row("latency", &self.latency_ms)?;
-        write_row("attempts", &self.attempt_ms)?;
-        if !self.events.is_empty() {
-            write_row("recovery", &format_optional_ms(self.recovery_ms))?;
-        }
-        if self.catch_up_s > 0 {
-            write_row("catch-up", &format_args!("{} s", self.catch_up_s))?;
-        }
-        if let Some(time_ms) = self.find_max_start_to_vote_ms() {
-            write_row(
-                "restarts",
-                &format_args!("the slowest voted after {time_ms} ms"),
-            )?;
-        }
-        if let Some(time_ms) = self.nodes.iter().flat_map(|it| &it.backup_ms).max() {
-            write_row("backups", &format_args!("the slowest took {time_ms} ms"))?;
-        }
         let (rank, wait_ms) = (self.worst_bank.rank, self.worst_bank.max_wait_ms);
         write_row(
             "worst bank",
             &format_args!("rank {rank} waited {wait_ms} ms"),
         )?;
-        if let Some(latency) = self.instant_ms {
-            write_row(
-                "instant",
-                &format_args!("{} payments, {latency}", self.instant_count),
-            )?;
-        }
         write_row(
             "reads",
             &format_args!("{} answered, {}", self.read_count, self.read_latency_ms),
@@ -151,9 +121,8 @@ impl Display for Report {
             write_row(
                 "nodes",
                 &format_args!(
-                    "{cpu_s:.1} CPU s ({:.1} cores), peak {rss_mib:.0} MiB per node, {sent_mb:.0} MB sent, {disk_mb:.0} MB on disk; the busiest sends {} Mbit/s",
-                    cpu_s / duration_s,
-                    self.max_node_mbit_s
+                    "{cpu_s:.1} CPU s ({:.1} cores), peak {rss_mib:.0} MiB per node, {sent_mb:.0} MB sent, {disk_mb:.0} MB on disk",
+                    cpu_s / duration_s
                 ),
             )?;
         }
@@ -165,21 +134,6 @@ impl Display for Report {
             "testbed",
             &format_args!("{cores:.1} cores, generator lateness p99 {lateness_ms} ms"),
         )?;
-        if let Some(forwarder) = &self.forwarder {
-            write_row(
-                "forwarder",
-                &format_args!(
-                    "{} packets, {}% dropped, {}% lost between machines, lateness {}",
-                    forwarder.packet_count,
-                    forwarder.dropped_percent,
-                    forwarder.tunnel_loss_percent,
-                    forwarder.lateness_ms
-                ),
-            )?;
-        }
-        self.warnings
-            .iter()
-            .try_for_each(|it| write_row("warning", it))?;
         self.violations
             .iter()
             .try_for_each(|it| write_row("violation", it))?;

@@ -9,8 +9,7 @@ use crate::terms::{Term, TermEnd};
 
 fn build_report(history: &History, terms: &[Term], observed: Observations) -> Report {
     let scenario: Scenario = toml::from_str("phase = [{ duration_s = 3 }]").unwrap();
-    let summary = LoadSummary::new(&scenario, history);
-    Report::build(&scenario, &summary, history, terms, observed)
+    Report::build(&scenario, history, terms, observed)
 }
 
 fn build_refused_history(wait_us: u64) -> History {
@@ -102,17 +101,4 @@ fn handover_is_listed_apart_and_is_no_false_replacement() {
             .1
             .starts_with("<h1 class=\"passed\">Passed")
     );
-}
-
-#[test]
-fn catch_up_is_the_longest_lag_rounded_up() {
-    let measure_catch_up_s = |lags: &[u64]| {
-        let create_sample = |lag_block_count: &u64| ClusterSample {
-            lag_block_count: *lag_block_count,
-            ..ClusterSample::default()
-        };
-        build::measure_catch_up_s(&lags.iter().map(create_sample).collect::<Vec<_>>())
-    };
-    assert_eq!(measure_catch_up_s(&[0, 9, 32]), 0);
-    assert_eq!(measure_catch_up_s(&[50, 4, 2000, 900, 33, 5]), 4);
 }

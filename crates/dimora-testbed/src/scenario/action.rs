@@ -7,7 +7,7 @@ use dimora_sim::adversary::coalition::Attack;
 use serde::Deserialize;
 
 use super::banks::validate_request_size;
-use super::{Interval, NodeSelection, Percent, Quantity, Rate, Scenario};
+use super::{Interval, NodeSelection, Quantity, Rate, Scenario};
 
 /// Variants without parameters keep their braces, or serde would ignore unknown keys in them.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -27,20 +27,6 @@ pub enum Action {
         delay_ms: Quantity,
     },
     DiskFull {},
-    DropCache {},
-    /// Runs `backup create` into a directory beside the node's data.
-    CreateBackup {},
-    /// Removes what a restored snapshot lacks: the id index and the journal.
-    ReduceToSnapshot {},
-    /// Limits the processor time of all threads together.
-    LimitCpu {
-        core_count: Quantity,
-    },
-    /// Suspends the process in a random `ratio` of all time slices.
-    StealCpu {
-        ratio: Quantity,
-        slice_ms: Option<NonZeroU64>,
-    },
     SlowCpu {
         ratio: Quantity,
     },
@@ -59,16 +45,7 @@ pub enum Action {
         #[serde(default)]
         delay_ms: Quantity,
         mbit_s: Option<Quantity>,
-        #[serde(default)]
-        loss_percent: Percent,
-        #[serde(default)]
-        reorder_percent: Percent,
     },
-    /// Replaces `network.node_mbit_s`.
-    Bandwidth {
-        mbit_s: Quantity,
-    },
-    CutOffBanks {},
     Throttle {
         ratio: Quantity,
     },
@@ -138,8 +115,6 @@ pub enum BankFaultMode {
     Replay,
     ConflictingIds,
     BadSignatures,
-    /// Each transfer is accompanied by a preloaded one of any age.
-    OldIds,
 }
 
 impl Action {
@@ -155,23 +130,6 @@ impl Action {
             Self::FillLane {} => Attack::FillLane,
             _ => return None,
         })
-    }
-
-    pub fn changes_network(&self) -> bool {
-        matches!(
-            self,
-            Self::Partition { .. }
-                | Self::Link { .. }
-                | Self::Bandwidth { .. }
-                | Self::CutOffBanks {}
-        )
-    }
-
-    pub fn takes_cpu_time(&self) -> bool {
-        matches!(
-            self,
-            Self::SlowCpu { .. } | Self::LimitCpu { .. } | Self::StealCpu { .. }
-        )
     }
 
     /// Returns true if the event makes its nodes Byzantine.
@@ -206,15 +164,7 @@ impl Action {
                     "ratio is {ratio}, expected in (0, 1]"
                 );
             }
-            Self::LimitCpu { core_count } => {
-                ensure!(core_count.0 > 0.0, "core_count must be above 0");
-            }
-            Self::Bandwidth { mbit_s } => ensure!(mbit_s.0 > 0.0, "mbit_s must be above 0"),
-            Self::StealCpu {
-                ratio: Quantity(ratio),
-                ..
-            }
-            | Self::Throttle {
+            Self::Throttle {
                 ratio: Quantity(ratio),
             } => {
                 ensure!(*ratio <= 1.0, "ratio is {ratio}, expected 0 to 1");

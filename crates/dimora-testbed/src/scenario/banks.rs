@@ -7,7 +7,6 @@ use super::{Interval, Quantity};
 
 const MAX_BANK_COUNT: u32 = 100_000;
 const MAX_REFERENCE_BYTES: usize = 140;
-const MAX_DETAILS_BYTES: usize = 4096;
 const MAX_REQUEST_SIZE: u32 = 8192;
 /// An opening balance, in minor units, that no run can exhaust.
 const AMPLE_BALANCE: u64 = 100_000_000_000_000;
@@ -19,10 +18,6 @@ pub struct Banks {
     pub payer_zipf: Quantity,
     pub payee_zipf: Quantity,
     pub reference_bytes: usize,
-    /// The length of each transfer's customer details, before they are sealed. 0 leaves them out.
-    pub details_bytes: usize,
-    /// A request with one transfer between two of these banks is an instant payment.
-    pub instant_ranks: Option<Interval>,
     pub ids: IdOrder,
     pub batching: Vec<Batching>,
     pub balances: Vec<OpeningBalance>,
@@ -32,9 +27,6 @@ pub struct Banks {
     pub linked_ratio: Quantity,
     /// Whether a bank sends a request again after the cluster has refused it as overloaded.
     pub retry_overloaded: bool,
-    /// Whether a bank signs its plain single transfers together, at most once per 5 ms. It is off because
-    /// the reference load has one signature per transfer. `journal/client-failover.md` has its gain.
-    pub coalesce: bool,
 }
 
 impl Default for Banks {
@@ -44,15 +36,12 @@ impl Default for Banks {
             payer_zipf: Quantity(1.2),
             payee_zipf: Quantity(1.2),
             reference_bytes: 32,
-            details_bytes: 0,
-            instant_ranks: None,
             ids: IdOrder::Random,
             batching: Vec::new(),
             balances: Vec::new(),
             two_phase_ratio: Quantity(0.0),
             linked_ratio: Quantity(0.0),
             retry_overloaded: true,
-            coalesce: false,
         }
     }
 }
@@ -97,12 +86,6 @@ impl Banks {
         entry.map_or(Interval { first: 1, last: 1 }, |entry| entry.size)
     }
 
-    /// Returns the share of the phases' transfers that the bank of `rank` pays.
-    pub fn get_payer_share(&self, rank: u32) -> f64 {
-        let get_weight = |rank: u32| f64::from(rank).powf(-self.payer_zipf.0);
-        get_weight(rank) / self.all_ranks().to_range().map(get_weight).sum::<f64>()
-    }
-
     pub fn get_opening_balance(&self, rank: u32) -> u64 {
         let entry = self
             .balances
@@ -134,11 +117,6 @@ impl Banks {
             *reference_bytes <= MAX_REFERENCE_BYTES,
             "reference_bytes is {reference_bytes}, expected at most {MAX_REFERENCE_BYTES}"
         );
-        ensure!(
-            self.details_bytes <= MAX_DETAILS_BYTES,
-            "details_bytes is {}, expected at most {MAX_DETAILS_BYTES}",
-            self.details_bytes
-        );
         for (key, value, max) in [
             ("payer_zipf", self.payer_zipf.0, 10.0),
             ("payee_zipf", self.payee_zipf.0, 10.0),
@@ -147,7 +125,6 @@ impl Banks {
         ] {
             ensure!(value <= max, "{key} is {value}, expected at most {max}");
         }
-        self.validate_ranks("instant_ranks", self.instant_ranks)?;
         for entry in &self.batching {
             self.validate_ranks("batching.ranks", Some(entry.ranks))?;
             validate_request_size(entry.size)?;

@@ -71,7 +71,7 @@ impl Event {
         );
         let needs_nodes = match &self.action {
             Action::Partition { sides, .. } => sides.is_empty(),
-            Action::Traffic(_) | Action::BankFault { .. } | Action::CutOffBanks {} => false,
+            Action::Traffic(_) | Action::BankFault { .. } => false,
             _ => true,
         };
         let (kind, has_nodes) = (&self.kind, !self.nodes.0.is_empty());

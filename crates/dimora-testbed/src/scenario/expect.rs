@@ -1,6 +1,6 @@
 //! The `[expect]` table: limits on the report, in addition to the promises.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde::Deserialize;
 
 use super::{Interval, Quantity, Scenario};
@@ -25,38 +25,14 @@ pub struct Expect {
     /// Limits the time from the loss of the quorum to the first refusal that a bank gets.
     pub max_refusal_ms: Option<Quantity>,
     pub max_rss_mib: Option<Quantity>,
-    pub min_goodput_per_s: Option<Quantity>,
-    /// The period over which `goodput_per_s` is measured, instead of the whole load.
-    pub goodput_window_s: Option<[Quantity; 2]>,
-    pub max_refused_percent: Option<Quantity>,
-    pub max_duplicate_percent: Option<Quantity>,
-    pub max_attempt_p99_ms: Option<Quantity>,
-    pub max_instant_p99_ms: Option<Quantity>,
-    /// Limits what each node sends, as a mean over the load.
-    pub max_node_mbit_s: Option<Quantity>,
-    pub max_recovery_ms: Option<Quantity>,
-    pub max_catch_up_s: Option<Quantity>,
-    pub max_start_to_vote_ms: Option<Quantity>,
-    /// Banks of which every payment must get a receipt.
-    pub served_ranks: Option<Interval>,
     /// Banks that are left out of `latency_ms` and `worst_bank`, such as one that floods.
     pub ignored_ranks: Option<Interval>,
 }
 
 impl Expect {
-    pub fn is_ignored(&self, rank: u32) -> bool {
-        self.ignored_ranks.is_some_and(|it| it.contains(rank))
-    }
-
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
-        if let Some([from, to]) = self.goodput_window_s {
-            ensure!(
-                from < to,
-                "goodput_window_s must be [from, to] with from below to"
-            );
-        }
-        let banks = &scenario.banks;
-        banks.validate_ranks("served_ranks", self.served_ranks)?;
-        banks.validate_ranks("ignored_ranks", self.ignored_ranks)
+        scenario
+            .banks
+            .validate_ranks("ignored_ranks", self.ignored_ranks)
     }
 }

@@ -14,14 +14,12 @@ mod selector;
 mod tests;
 mod values;
 
-use std::num::{NonZeroU32, NonZeroU64};
-use std::ops::Range;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::ValueEnum;
 use dimora_types::committee::MAX_NODE_COUNT;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 pub use action::{Action, BankFaultMode, Traffic};
 pub use banks::{Banks, IdOrder};
@@ -30,9 +28,8 @@ pub use expect::Expect;
 pub use network::Network;
 pub use schedule::{Edge, Occurrence};
 pub use selector::{NodeSelection, Selector};
-pub use values::{Interval, Percent, Quantity, Rate};
+pub use values::{Interval, Quantity, Rate};
 
-const MAX_PRELOADED_ID_COUNT: u64 = 100_000_000_000;
 const MAX_DURATION_S: f64 = 7.0 * 86_400.0;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -71,24 +68,8 @@ fn get_default_drain_s() -> Quantity {
 pub struct Cluster {
     pub node_count: usize,
     pub id_window_s: Option<NonZeroU64>,
-    /// Every node starts with this many ids in its window.
-    pub preloaded_id_count: u64,
-    /// Those ids have the records of rule version 1, which are 12 bytes shorter.
-    pub preloads_short_records: bool,
     /// Turns pruning on: each node keeps about this much of its log.
     pub pruned_log_mib: Option<u32>,
-    /// The delay between two scrub passes. `None` leaves the nodes' default.
-    pub scrub_interval_s: Option<NonZeroU32>,
-    /// `None` leaves the nodes' default.
-    pub peer_transport: Option<Transport>,
-}
-
-/// The transport between nodes.
-#[derive(Clone, Copy, Debug, Deserialize, Serialize, ValueEnum)]
-#[serde(rename_all = "snake_case")]
-pub enum Transport {
-    Quic,
-    Tcp,
 }
 
 impl Default for Cluster {
@@ -96,11 +77,7 @@ impl Default for Cluster {
         Self {
             node_count: 13,
             id_window_s: None,
-            preloaded_id_count: 0,
-            preloads_short_records: false,
             pruned_log_mib: None,
-            scrub_interval_s: None,
-            peer_transport: None,
         }
     }
 }
@@ -151,48 +128,13 @@ impl Scenario {
             .sum()
     }
 
-    pub fn get_goodput_window(&self) -> Range<Duration> {
-        match self.expect.goodput_window_s {
-            Some([from, to]) => from.as_seconds()..to.as_seconds(),
-            None => Duration::ZERO..self.load_duration(),
-        }
-    }
-
     /// Returns true if traffic has to pass through the link shaper.
     pub fn needs_link_shaping(&self) -> bool {
-        self.network.is_some() || self.has_action(Action::changes_network)
-    }
-
-    /// Returns true if a link loses or reorders packets.
-    pub fn needs_packets(&self) -> bool {
-        let is_set = |shares: [Percent; 2]| shares != [Percent::default(); 2];
-        let network = self.get_network();
-        is_set([network.loss_percent, network.reorder_percent])
-            || self.has_action(|action| {
-                matches!(action, Action::Link { loss_percent, reorder_percent, .. }
-                    if is_set([*loss_percent, *reorder_percent]))
-            })
-    }
-
-    pub fn has_action(&self, is_match: impl Fn(&Action) -> bool) -> bool {
-        self.events.iter().any(|event| is_match(&event.action))
-    }
-
-    fn validate_preload(&self) -> Result<()> {
-        let id_count = self.cluster.preloaded_id_count;
-        ensure!(
-            id_count <= MAX_PRELOADED_ID_COUNT,
-            "cluster.preloaded_id_count is {id_count}, expected at most {MAX_PRELOADED_ID_COUNT}"
-        );
-        let mode = BankFaultMode::OldIds;
-        ensure!(
-            id_count > 0
-                || !self.has_action(
-                    |it| matches!(it, Action::BankFault { mode: other, .. } if *other == mode)
-                ),
-            "mode \"old_ids\" needs cluster.preloaded_id_count"
-        );
-        Ok(())
+        self.network.is_some()
+            || self
+                .events
+                .iter()
+                .any(|event| matches!(event.action, Action::Partition { .. } | Action::Link { .. }))
     }
 
     fn validate(&self) -> Result<()> {
@@ -205,7 +147,6 @@ impl Scenario {
             .validate(node_count)
             .context("invalid [network]")?;
         self.banks.validate().context("invalid [banks]")?;
-        self.validate_preload()?;
         let duration_s = self.load_duration().as_secs_f64();
         ensure!(
             duration_s > 0.0 && duration_s <= MAX_DURATION_S,

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
-use super::{Percent, Quantity};
+use super::Quantity;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -17,14 +17,8 @@ pub struct Network {
     /// What a bank's access link adds to the round trip between regions.
     #[serde(default)]
     pub bank_rtt_ms: Quantity,
-    /// Limits what a node sends to its peers and banks, and separately what it receives from them.
+    /// Limits what a node sends to its peers, and separately what it receives from them.
     pub node_mbit_s: Option<Quantity>,
-    /// The share of packets that each direction of each link drops.
-    #[serde(default)]
-    pub loss_percent: Percent,
-    /// The share of packets that are held back, so that later ones pass them.
-    #[serde(default)]
-    pub reorder_percent: Percent,
 }
 
 impl Network {
@@ -35,18 +29,6 @@ impl Network {
             jitter_ms: Quantity(0.0),
             bank_rtt_ms: Quantity(0.0),
             node_mbit_s: None,
-            loss_percent: Percent::default(),
-            reorder_percent: Percent::default(),
-        }
-    }
-
-    /// Returns the same regions, with links that add nothing.
-    pub fn remove_conditions(&self) -> Self {
-        let count = self.region_count();
-        Self {
-            nodes_per_region: self.nodes_per_region.clone(),
-            rtt_ms: vec![vec![Quantity(0.0); count]; count],
-            ..Self::build_loopback(0)
         }
     }
 

@@ -3,24 +3,18 @@
 
 mod attach;
 mod faults;
-mod machines;
-mod preload;
 mod usage;
 
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, Output};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, PoisonError};
 
 use serde_json::Value;
 use tempfile::TempDir;
 
 /// One cluster runs at a time, so that two cores are enough.
 static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
-
-fn lock_cluster() -> MutexGuard<'static, ()> {
-    CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner)
-}
 
 /// A scenario file in a directory of its own, which is also the binary's temporary directory.
 struct Fixture {
@@ -46,18 +40,14 @@ impl Fixture {
         self.directory.path().join(name)
     }
 
-    fn build_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_dimora-testbed"));
-        command
+    fn run_command(&self, arguments: &str) -> Output {
+        let _guard = CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+        Command::new(env!("CARGO_BIN_EXE_dimora-testbed"))
             .args(arguments.split_whitespace())
             .current_dir(self.directory.path())
-            .env("TMPDIR", self.directory.path());
-        command
-    }
-
-    fn run_command(&self, arguments: &str) -> Output {
-        let _guard = lock_cluster();
-        self.build_command(arguments).output().unwrap()
+            .env("TMPDIR", self.directory.path())
+            .output()
+            .unwrap()
     }
 
     /// Runs the scenario, asserts its exit code and returns its report.

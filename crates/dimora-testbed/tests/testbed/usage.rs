@@ -17,12 +17,8 @@ fn unmet_expectation_exits_with_1_writes_every_output_and_leaves_no_data() {
         .unwrap()
         .lines()
         .count();
-    let counts = [
-        &report["transfers"]["settled"],
-        &report["read_count"],
-        &report["replayed_old_id_count"],
-    ];
-    let call_count: u64 = counts.iter().map(|count| count.as_u64().unwrap()).sum();
+    let call_count =
+        report["transfers"]["settled"].as_u64().unwrap() + report["read_count"].as_u64().unwrap();
     assert_eq!(row_count as u64, call_count + 1);
     assert!(
         fs::read_to_string(fixture.get_path("report.html"))

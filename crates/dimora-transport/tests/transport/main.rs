@@ -1,10 +1,5 @@
 //! Handshakes and framing over loopback sockets.
 
-mod quic;
-mod quic_guards;
-mod quic_link;
-mod relay;
-
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;

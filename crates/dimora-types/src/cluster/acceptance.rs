@@ -13,7 +13,7 @@ impl ClusterFile {
         Some(chain.compute_digest())
     }
 
-    /// Returns this file with every update counted. The caller trusts `digest` as for the
+    /// Returns this file with every update counted. The caller vouches for `digest` as for the
     /// cluster id. Updates after the last one without a receipt need valid receipts.
     pub fn accept_updates(&self, digest: &Digest) -> Result<Self, ClusterFileError> {
         let Some((mut proven, accepted_count)) = self.apply_updates_without_receipts() else {

@@ -16,7 +16,7 @@ use serde::Deserialize;
 
 use crate::admin::{AdminAction, AdminError};
 use crate::bank::Label;
-use crate::cluster_chain::{UpdateChain, build_update_error};
+use crate::cluster_chain::UpdateChain;
 use crate::cluster_genesis::{build_genesis_directory, check_amounts};
 use crate::cluster_spec::{CLUSTER_FORMAT_VERSION, ClusterSpec, NodeSpec};
 use crate::cluster_update::{ClusterUpdate, UpdateError};
@@ -97,7 +97,7 @@ impl ClusterFile {
         }
         check_amounts(&spec.banks)?;
         let genesis_directory = Arc::new(build_genesis_directory(&spec)?);
-        let mut proven = UpdateChain::new(committee.era().clone(), genesis_directory.clone());
+        let mut proven = UpdateChain::new(*committee.cluster_id(), genesis_directory.clone());
         let (proven_updates, unproven_updates) = spec.split_updates(0);
         for update in proven_updates {
             proven.apply_update(update, &[])?;
@@ -125,8 +125,7 @@ impl ClusterFile {
         accepted_count: usize,
     ) -> Self {
         let (table, claimed_table) = (proven.directory().nodes(), claimed.directory().nodes());
-        let mut committee = committee.with_keys(table).with_revocations(claimed_table);
-        committee.eras.clone_from(&proven.eras);
+        let committee = committee.with_keys(table).with_revocations(claimed_table);
         Self {
             committee: committee.with_unproven_keys(claimed_table),
             nodes: apply_node_table(&spec, table).into(),
@@ -174,36 +173,6 @@ impl ClusterFile {
         ))
     }
 
-    /// Like [`Self::extend`], for updates that a node has sent. A record names its own node keys, so
-    /// operators that this file still lists after their removal could start an era alone (T2). Here
-    /// f+1 of its signers must have kept their keys, since a correct one checks the operators.
-    pub fn extend_fetched(&self, updates: &[ClusterUpdate]) -> Result<Self, ClusterFileError> {
-        for (index, update) in updates.iter().enumerate() {
-            if let (Some(record), Some(receipt)) =
-                (update.command.action.as_era_record(), &update.receipt)
-            {
-                let before = self.extend(&updates[..index])?;
-                // An unproven update can withdraw a key, but cannot supply one.
-                let directories = [before.directory(), before.claimed_directory()];
-                let has_kept_key = |node: &NodeId| {
-                    directories.iter().all(|directory| {
-                        let entry = directory.nodes().entries().get(node.index());
-                        entry.map(|entry| &entry.key) == record.node_keys.get(node.index())
-                    })
-                };
-                let signers = receipt.replies.iter().map(|reply| reply.node);
-                let required = self.committee.weak_quorum();
-                if signers.filter(has_kept_key).count() < required {
-                    return Err(build_update_error(
-                        update,
-                        UpdateError::TooFewKnownSigners(required),
-                    ));
-                }
-            }
-        }
-        self.extend(updates)
-    }
-
     /// Returns `updates` from the first one that is later than this file's proven ones.
     pub fn skip_known_updates<'a>(&self, updates: &'a [ClusterUpdate]) -> &'a [ClusterUpdate] {
         let last_sequence = self.proven.last_sequence();
@@ -247,11 +216,6 @@ impl ClusterFile {
 
     pub fn cluster_id(&self) -> &Digest {
         self.committee.cluster_id()
-    }
-
-    /// What every signature covers. In era 0 it is the cluster id.
-    pub fn era_id(&self) -> &Digest {
-        self.committee.era_id()
     }
 
     /// The nodes' keys after the file's updates.

@@ -27,7 +27,7 @@ fn strip_receipts(updates: &[ClusterUpdate]) -> Vec<ClusterUpdate> {
 fn build_history() -> [ClusterUpdate; 3] {
     let (node, public_key) = (NodeId(1), derive_key(NEW_NODE_SEED).public_key());
     let revocation = Revocation {
-        last_height: Height(7),
+        last_height: 7,
         last_view: View(0),
     };
     let change = AdminAction::SetNodeKey { node, public_key };
@@ -41,7 +41,7 @@ fn build_history() -> [ClusterUpdate; 3] {
 
 fn build_certificate(signers: &[(u8, u8)]) -> BlockCertificate {
     let header = BlockHeader {
-        height: Height(5),
+        height: 5,
         time: CREATED_AT,
         chain_hash: Digest([1; 32]),
         state_hash: Digest([2; 32]),
@@ -131,10 +131,7 @@ fn a_revoked_key_counts_in_no_certificate_even_if_the_revocation_is_unproven() {
         let (height, node) = (5, NodeId(1));
         assert_eq!(
             build_certificate(&[(0, 0x10), (1, 0x11)]).verify(file.committee()),
-            Err(BlockCertificateError::RevokedKey {
-                height: Height(height),
-                node
-            })
+            Err(BlockCertificateError::RevokedKey { height, node })
         );
         let with_spare_reply = build_certificate(&[(0, 0x10), (1, 0x11), (2, 0x12)]);
         assert_eq!(with_spare_reply.verify(file.committee()), Ok(()));
@@ -223,10 +220,7 @@ fn an_unproven_key_neither_counts_nor_invalidates_a_certificate() {
     let (height, node) = (5, NodeId(1));
     assert_eq!(
         verify(&[(0, 0x10), (1, NEW_NODE_SEED)]),
-        Err(BlockCertificateError::UnprovenKey {
-            height: Height(height),
-            node
-        })
+        Err(BlockCertificateError::UnprovenKey { height, node })
     );
     assert_eq!(verify(&[(0, 0x10), (1, NEW_NODE_SEED), (2, 0x12)]), Ok(()));
     let committee = file.committee().without_revoked_keys();

@@ -50,7 +50,7 @@ fn the_published_vectors_match() {
     let build_outcome = |status, is_duplicate| {
         Outcome::Transfers(vec![TransferResult {
             status,
-            height: Height(7),
+            height: 7,
             is_duplicate,
         }])
     };
@@ -69,13 +69,12 @@ fn the_published_vectors_match() {
     let record = TransferRecord {
         status: TransferStatus::Settled,
         details: PaymentDetails::new(&transfer, RuleVersion::V1),
-        height: Height(7),
+        height: 7,
         retain_until: CREATED_AT.saturating_add(DEFAULT_ID_WINDOW),
-        returned: Amount::ZERO,
     };
     let leaf = hash_outcome(&request.digest(), NodeId(3), &settled);
     let header = BlockHeader {
-        height: Height(7),
+        height: 7,
         time: Timestamp(CREATED_AT.0 + 150),
         chain_hash: Digest([0xaa; 32]),
         state_hash: Digest([0xbb; 32]),
@@ -83,7 +82,7 @@ fn the_published_vectors_match() {
     };
     let entry = AccountEntry {
         sequence: 3,
-        height: Height(7),
+        height: 7,
         time: header.time,
         kind: EntryKind::Transfer,
         direction: Direction::Debit,
@@ -93,7 +92,6 @@ fn the_published_vectors_match() {
         currency: transfer.currency,
         balance: account.balance,
         reference: transfer.reference.clone(),
-        extras: Default::default(),
     };
     let reply = Reply::sign(header, NodeId(0), &derive_key(0x10), &cluster_id);
     let funding = AdminAction::Fund {
@@ -202,46 +200,4 @@ fn the_published_result_codes_match() {
     actual.sort_unstable();
     expected.sort_unstable();
     assert_eq!(actual, expected);
-}
-
-/// Returns the variants of an enum in the order of their Borsh numbers, as lowercase words.
-fn list_variant_names(file_name: &str, enum_name: &str) -> Vec<String> {
-    let path = format!("{}/src/{file_name}", env!("CARGO_MANIFEST_DIR"));
-    let source = std::fs::read_to_string(path).unwrap();
-    let (_, body) = source.split_once(&format!("enum {enum_name} {{")).unwrap();
-    let convert_letter = |letter: char| match letter.is_uppercase() {
-        true => format!(" {}", letter.to_lowercase()),
-        false => letter.to_string(),
-    };
-    (body.lines().take_while(|line| *line != "}"))
-        .filter_map(|line| line.strip_prefix("    "))
-        .filter(|line| line.starts_with(char::is_uppercase))
-        .map(|line| line.chars().take_while(char::is_ascii_alphabetic))
-        .map(|name| name.map(convert_letter).collect())
-        .collect()
-}
-
-#[test]
-fn the_published_variant_numbers_match() {
-    let page = read_page("wire-format.md").replace('-', " ");
-    let page = page.replace('[', "").replace("administration", "admin");
-    for (file_name, enum_name) in [
-        ("account.rs", "EntryKind"),
-        ("admin.rs", "AdminAction"),
-        ("client_message.rs", "ClientMessage"),
-        ("client_message.rs", "NodeMessage"),
-        ("client_message.rs", "NodeQuery"),
-        ("client_message.rs", "Refusal"),
-        ("credit.rs", "RequestStage"),
-        ("operation.rs", "Query"),
-        ("outcome.rs", "Outcome"),
-        ("outcome.rs", "TransferStatus"),
-    ] {
-        let names = list_variant_names(file_name, enum_name);
-        assert!(names.len() > 2, "{enum_name}");
-        for (number, name) in names.iter().enumerate() {
-            let expected = format!(" {number}{name}");
-            assert!(page.contains(&expected), "{enum_name}:{expected}");
-        }
-    }
 }

@@ -73,7 +73,7 @@ pub fn build_update(
     command.add_signature(&cluster_id, &derive_key(OPERATOR_SEED));
     let mut receipt = UpdateReceipt {
         previous: previous.map_or(cluster_id, |update| update.command.compute_digest()),
-        height: Height(7),
+        height: 7,
         replies: Vec::new(),
     };
     receipt.replies = sign_as_nodes(

@@ -1,15 +1,14 @@
 //! The `unreachable` and `no_progress` rules, which last only as long as their cause.
 //!
 //! A new primary has taken over once it has proposed the backlog: everything that the backups had
-//! committed when its view began, and that its new-view message proves certified. Until then it gets
-//! `NEW_VIEW_TIMEOUT` and no lag budget, so
+//! committed when its view began. Until then it gets `NEW_VIEW_TIMEOUT` and no lag budget, so
 //! hostile successors cannot each hold the same requests for a whole budget (R3). A view change
 //! takes about as many rounds as ordering does, so the timeout grows with the backups' latency.
 //! It does not count the time that a successor must wait for a slow node's view change.
 
 use std::time::Duration;
 
-use dimora_types::{LaneHeight, Rule};
+use dimora_types::{Height, Rule};
 
 use crate::findings::Violation;
 use crate::limits::{
@@ -25,7 +24,7 @@ struct Takeover {
     entered_at: Duration,
     /// The start of the new-view timeout.
     started_at: Duration,
-    backlog: Vec<LaneHeight>,
+    backlog: Vec<Height>,
 }
 
 pub struct LivenessRules {
@@ -58,7 +57,7 @@ impl LivenessRules {
         self.takeover.is_some()
     }
 
-    pub fn record_view(&mut self, backlog: Vec<LaneHeight>, time: Duration) {
+    pub fn record_view(&mut self, backlog: Vec<Height>, time: Duration) {
         self.takeover = Some(Takeover {
             entered_at: time,
             started_at: time,
@@ -69,14 +68,7 @@ impl LivenessRules {
         self.progress_at = time;
     }
 
-    pub fn extend_backlog(&mut self, heights: &[LaneHeight]) {
-        let backlog = self.takeover.iter_mut().flat_map(|it| &mut it.backlog);
-        for (required, height) in backlog.zip(heights) {
-            *required = (*required).max(*height);
-        }
-    }
-
-    pub fn record_proposal(&mut self, heights: &[LaneHeight]) {
+    pub fn record_proposal(&mut self, heights: &[Height]) {
         let is_covered = |takeover: &mut Takeover| {
             heights
                 .iter()
@@ -93,10 +85,6 @@ impl LivenessRules {
             Some(_) => self.limit_ordering_latency(latency),
             None => self.ordering_latency = (self.ordering_latency + latency) / 2,
         }
-    }
-
-    pub fn ordering_latency(&self) -> Duration {
-        self.ordering_latency
     }
 
     pub fn limit_ordering_latency(&mut self, latency: Duration) {
@@ -148,10 +136,8 @@ impl LivenessRules {
         }
         let doubling_count = self.failed_view_count.saturating_sub(1) / self.failures_per_doubling;
         let backoff = 1 << doubling_count.min(MAX_TIMEOUT_DOUBLING_COUNT);
-        // The two rounds of votes take a round trip and two syncs, whatever an old or hostile sample has shown.
-        let min_latency = conditions.ping + 2 * conditions.sync_time;
-        let latency = self.ordering_latency.max(min_latency);
-        let new_view_timeout = (latency * LATENCY_MULTIPLE).clamp(NEW_VIEW_TIMEOUT, NO_PROGRESS);
+        let new_view_timeout =
+            (self.ordering_latency * LATENCY_MULTIPLE).clamp(NEW_VIEW_TIMEOUT, NO_PROGRESS);
         let (since, timeout) = match &self.takeover {
             Some(takeover) => (takeover.started_at, new_view_timeout * backoff),
             None => (self.progress_at, NO_PROGRESS * backoff),

@@ -1,7 +1,6 @@
 //! The rules that keep state of their own. `bank_latency` is in [`crate::banks`].
 
 pub mod lag;
-pub mod lag_integral;
 pub mod liveness;
 pub mod overtake;
 pub mod throughput;

@@ -1,56 +1,16 @@
-//! The `overtake` and `bank_latency` rules, which evaluate each proposal of the master (W1).
+//! The `overtake` and `bank_latency` rules, which judge each proposal of the master (W1).
 //!
 //! A batch is overtaken by t when a proposal omits it but includes a batch that was certified at
 //! least t after the omitted batch's clock started. A paused or overloaded primary never does that.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use dimora_types::{LaneHeight, NodeId};
+use dimora_types::{Height, NodeId};
 
 use crate::banks::BankTable;
 use crate::lane::Lane;
-use crate::limits::{
-    BANK_OVERTAKE, MAX_OVERTAKE_PERSISTENCE, OVERTAKE, OVERTAKE_PERSISTENCE, PAUSE_DIVISOR,
-};
+use crate::limits::{BANK_OVERTAKE, OVERTAKE, OVERTAKE_PERSISTENCE};
 use crate::suspects::{Hold, Suspects};
-
-/// More than voters accept in `MAX_OVERTAKE_PERSISTENCE`. Further proposals are not recorded.
-const MAX_RECENT_PROPOSAL_COUNT: usize = 1024;
-
-struct RecentProposal {
-    persists_at: Duration,
-    newest_certificate_at: Duration,
-}
-
-/// Delays each proposal by the persistence. Since it is not kept per batch, a primary cannot restart
-/// the persistence by releasing a late lane one batch at a time.
-#[derive(Default)]
-pub struct ProposalHistory {
-    recent: VecDeque<RecentProposal>,
-    last_proposal_at: Duration,
-    persistent_certificate_at: Duration,
-}
-
-impl ProposalHistory {
-    /// Returns the newest certification time in the proposals that are older than their persistence.
-    fn record_proposal(&mut self, newest_certificate_at: Duration, time: Duration) -> Duration {
-        while let Some(proposal) = self.recent.pop_front_if(|it| it.persists_at <= time) {
-            self.persistent_certificate_at = self
-                .persistent_certificate_at
-                .max(proposal.newest_certificate_at);
-        }
-        let persistence = OVERTAKE_PERSISTENCE + (time - self.last_proposal_at) / PAUSE_DIVISOR;
-        self.last_proposal_at = time;
-        if self.recent.len() < MAX_RECENT_PROPOSAL_COUNT {
-            self.recent.push_back(RecentProposal {
-                persists_at: time + persistence.min(MAX_OVERTAKE_PERSISTENCE),
-                newest_certificate_at,
-            });
-        }
-        self.persistent_certificate_at
-    }
-}
 
 /// The greatest overtake under each rule that fires.
 #[derive(Default)]
@@ -60,10 +20,9 @@ pub struct Overtakes {
 }
 
 /// Advances `lanes` to the proposed `heights` and charges every batch to its banks.
-pub fn find_overtakes(
+pub fn judge_proposal(
     lanes: &mut [Lane],
-    heights: &[LaneHeight],
-    history: &mut ProposalHistory,
+    heights: &[Height],
     banks: &mut BankTable,
     suspects: &mut Suspects,
     time: Duration,
@@ -76,12 +35,11 @@ pub fn find_overtakes(
         for (batch_height, batch_banks) in lane.list_batches(lane.proposed_height, height) {
             banks.record_proposed(batch_banks, lane.get_age(batch_height, time), time);
         }
-        let certified_at = lane.get_overtaking_time(height).unwrap_or_default();
+        let certified_at = lane.get_certification_time(height).unwrap_or_default();
         newest_certificate_at = newest_certificate_at.max(certified_at);
         lane.proposed_height = height;
     }
 
-    let persistent_certificate_at = history.record_proposal(newest_certificate_at, time);
     let mut overtakes = Overtakes::default();
     for (index, lane) in (0..).zip(lanes) {
         let height = lane.proposed_height.saturating_add(1);
@@ -99,7 +57,10 @@ pub fn find_overtakes(
         };
         suspects.record_hold(hold, time);
 
-        if lane.get_age(height, persistent_certificate_at) >= OVERTAKE {
+        let first_overtake = lane.first_overtake.filter(|first| first.0 == height);
+        let first_overtaken_at = first_overtake.map_or(time, |first| first.1);
+        lane.first_overtake = Some((height, first_overtaken_at));
+        if overtake >= OVERTAKE && time >= first_overtaken_at + OVERTAKE_PERSISTENCE {
             overtakes.any_batch = overtakes.any_batch.max(Some(overtake));
         }
         if charge_banks(lane, banks, newest_certificate_at, time) {

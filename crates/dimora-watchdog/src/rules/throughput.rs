@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use dimora_types::{InstanceId, LaneHeight, convert_to_ms};
+use dimora_types::{Height, InstanceId, convert_to_ms};
 
 use crate::limits::{
     THROUGHPUT_LAG_GROWTH, THROUGHPUT_PERCENT, THROUGHPUT_SEGMENT_COUNT, THROUGHPUT_WINDOW,
@@ -24,7 +24,7 @@ struct Sample {
     /// Per instance. They wrap, and only differences are used.
     transfer_counts: Vec<u64>,
     /// Per lane, the greatest height that any instance has committed.
-    heights: Vec<LaneHeight>,
+    heights: Vec<Height>,
 }
 
 pub struct ThroughputRule {
@@ -34,7 +34,7 @@ pub struct ThroughputRule {
 }
 
 impl ThroughputRule {
-    pub fn new(instance_count: usize, heights: Vec<LaneHeight>) -> Self {
+    pub fn new(instance_count: usize, heights: Vec<Height>) -> Self {
         let current = Sample {
             time: Duration::ZERO,
             commit_lag: Duration::ZERO,
@@ -47,12 +47,7 @@ impl ThroughputRule {
         }
     }
 
-    pub fn record_commit(
-        &mut self,
-        instance: InstanceId,
-        heights: &[LaneHeight],
-        transfer_count: u64,
-    ) {
+    pub fn record_commit(&mut self, instance: InstanceId, heights: &[Height], transfer_count: u64) {
         let total = &mut self.current.transfer_counts[instance.index()];
         *total = total.wrapping_add(transfer_count);
         for (greatest, height) in self.current.heights.iter_mut().zip(heights) {
@@ -103,7 +98,7 @@ impl ThroughputRule {
     }
 
     /// Returns how long an instance at `heights` has been behind another, up to the window.
-    pub fn estimate_lag(&self, heights: &[LaneHeight]) -> Duration {
+    pub fn estimate_lag(&self, heights: &[Height]) -> Duration {
         let is_ahead = |sample: &&Sample| sample.heights.iter().zip(heights).any(|(a, b)| a > b);
         self.samples
             .iter()

@@ -29,11 +29,10 @@ fn create_complaint(
         transfers_per_s: vec![900, 1000, 1010],
         held_batches: vec![HeldBatch {
             lane: NodeId(4),
-            height: LaneHeight(9),
+            height: 9,
             delay_ms: 1100,
         }],
         banks: banks.iter().copied().map(BankId).collect(),
-        details: None,
     };
     sign_as(
         node,
@@ -71,10 +70,7 @@ fn hostile_complaints_change_neither_the_rule_nor_the_banks() {
     assert_eq!(verdict.rule, Rule::Overtake);
     assert_eq!(verdict.banks, [BankId(1900), BankId(3)]);
     let text = explain_verdict(&verdict, |bank| format!("bank-{bank}"));
-    assert!(
-        text.contains("node 2 was replaced")
-            && text.contains("first:\n  bank-1900: delay not recorded\n  bank-3: ")
-    );
+    assert!(text.contains("node 2 was replaced") && text.contains("first: bank-1900, bank-3."));
 }
 
 #[test]
@@ -141,19 +137,19 @@ fn a_proof_must_come_from_the_masters_primary() {
         })
     };
     assert_eq!(
-        verify_pair(propose(2, 0, LaneHeight(1)), propose(2, 0, LaneHeight(2))),
+        verify_pair(propose(2, 0, 1), propose(2, 0, 2)),
         Ok(Rule::Misbehavior)
     );
     assert_eq!(
-        verify_pair(propose(2, 0, LaneHeight(1)), propose(2, 0, LaneHeight(1))),
+        verify_pair(propose(2, 0, 1), propose(2, 0, 1)),
         Err(EvidenceError::NoContradiction)
     );
     assert_eq!(
-        verify_pair(propose(2, 1, LaneHeight(1)), propose(2, 1, LaneHeight(2))),
+        verify_pair(propose(2, 1, 1), propose(2, 1, 2)),
         Err(EvidenceError::NoContradiction)
     );
     assert_eq!(
-        verify_pair(propose(2, 0, LaneHeight(1)), propose(3, 0, LaneHeight(2))),
+        verify_pair(propose(2, 0, 1), propose(3, 0, 2)),
         not_primary()
     );
     let resign = |node| verify(Proof::Handover(sign_as(node, Resignation { view: VIEW })));
@@ -312,64 +308,15 @@ fn only_two_different_new_views_of_the_master_are_misbehavior() {
         verify_evidence(&evidence, &create_committee()).map(|verdict| verdict.rule)
     };
     assert_eq!(
-        verify(
-            announce(0, ProposalHeight(1)),
-            announce(0, ProposalHeight(2))
-        ),
+        verify(announce(0, 1), announce(0, 2)),
         Ok(Rule::Misbehavior)
     );
     assert_eq!(
-        verify(
-            announce(0, ProposalHeight(1)),
-            announce(0, ProposalHeight(1))
-        ),
+        verify(announce(0, 1), announce(0, 1)),
         Err(EvidenceError::NoConflict)
     );
     assert_eq!(
-        verify(
-            announce(0, ProposalHeight(1)),
-            announce(1, ProposalHeight(2))
-        ),
+        verify(announce(0, 1), announce(1, 2)),
         Err(EvidenceError::NoConflict)
     );
-}
-
-/// The last four complaints overstate the delay and repeat a request that the others do not list.
-fn create_detailed_evidence(measured_ms: u64) -> Evidence {
-    let complaints = (0..9).map(|node| {
-        let mut complaint = create_complaint(node, Rule::Overtake, measured_ms, &[1900])
-            .content()
-            .clone();
-        let is_correct = node < 5;
-        complaint.finding.details = Some(FindingDetails {
-            margin_ms: None,
-            bank_delays_ms: vec![if is_correct { 430 } else { 60_000 }],
-            held_requests: vec![RequestHash([u8::from(is_correct); 8]); 2],
-            has_all_requests: true,
-        });
-        sign_as(node, complaint)
-    });
-    wrap_complaints(complaints.collect())
-}
-
-#[test]
-fn delays_and_held_requests_need_a_correct_witness() {
-    let evidence: Evidence = decode(&encode(&create_detailed_evidence(400))).unwrap();
-    let verdict = verify_evidence(&evidence, &create_committee()).unwrap();
-    let results = [1, 0].map(|byte| verdict.is_request_held(Digest([byte; 32])));
-    assert_eq!(results, [Some(true), Some(false)]);
-    let text = explain_verdict(&verdict, |bank| format!("bank-{bank}"));
-    assert!(text.contains("bank-1900: delayed by 430 ms"), "{text}");
-}
-
-#[test]
-fn findings_of_format_1_keep_their_thresholds() {
-    for (rule, threshold_ms) in [(Rule::Overtake, 1000), (Rule::NoProgress, 600)] {
-        let [below, at] = [threshold_ms - 1, threshold_ms].map(|measured_ms| {
-            let complaints = (0..9).map(|node| create_complaint(node, rule, measured_ms, &[3]));
-            verify_evidence(&wrap_complaints(complaints.collect()), &create_committee())
-        });
-        assert!(matches!(below, Err(EvidenceError::TooFewViolations { .. })));
-        assert_eq!(at.unwrap().is_request_held(Digest([1; 32])), None);
-    }
 }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use dimora_types::{InstanceId, LaneHeight, Rule, View};
+use dimora_types::{InstanceId, Rule, View};
 
 use crate::observer::*;
 
@@ -51,7 +51,7 @@ fn the_new_view_timeout_doubles_after_five_failures() {
             observer.run(5000, propose_nothing).unwrap().0
         })
         .collect();
-    assert_eq!(timeouts_ms, [350, 350, 350, 350, 350, 700, 700]);
+    assert_eq!(timeouts_ms, [500, 500, 500, 500, 500, 1000, 1000]);
 }
 
 #[test]
@@ -65,31 +65,9 @@ fn a_successor_must_propose_the_backlog() {
         true
     };
     assert_eq!(
-        observer.run(350, hold_lane).unwrap().1.rule,
+        observer.run(500, hold_lane).unwrap().1.rule,
         Rule::NoProgress
     );
-}
-
-/// No backup has committed the held batch, so only the new-view message shows it.
-#[test]
-fn a_successor_must_propose_what_its_new_view_message_proves() {
-    for (is_proven, expected) in [(false, None), (true, Some(Rule::NoProgress))] {
-        let mut observer = Observer::new();
-        let limit = observer.height;
-        observer.backup_count = 0;
-        observer.run(200, propose_nothing);
-        observer.watchdog.record_view(View(1), observer.now);
-        if is_proven {
-            observer
-                .watchdog
-                .extend_backlog(&[LaneHeight(observer.height); LANE_COUNT]);
-        }
-        let hold_lane = |_, heights: &mut [u64]| {
-            heights[0] = limit;
-            true
-        };
-        assert_eq!(observer.run(400, hold_lane).map(|it| it.1.rule), expected);
-    }
 }
 
 #[test]
@@ -110,11 +88,7 @@ fn hold_one_commit(observer: &mut Observer, duration_s: u64) -> Option<(u64, Rul
     (1..=duration_s * 1000 / STEP_MS).find_map(|step| {
         let mut heights = [observer.height; LANE_COUNT];
         heights[0] = 0;
-        (observer.watchdog).record_commit(
-            InstanceId::MASTER,
-            &heights.map(LaneHeight),
-            observer.now,
-        );
+        (observer.watchdog).record_commit(InstanceId::MASTER, &heights, observer.now);
         let (_, finding) = observer.run(STEP_MS, propose_all)?;
         assert_eq!(finding.held_batches[0].lane.index(), 0);
         Some((step * STEP_MS, finding.rule))
@@ -163,9 +137,9 @@ fn lane_whose_batches_are_ordered_slowly_does_not_lengthen_the_new_view_timeout(
     assert_eq!(observer.run(700, propose_nothing), None);
     let mut heights = [0; LANE_COUNT];
     heights[0] = observer.height - 700 / STEP_MS;
-    (observer.watchdog).record_commit(InstanceId(1), &heights.map(LaneHeight), observer.now);
+    (observer.watchdog).record_commit(InstanceId(1), &heights, observer.now);
     observer.watchdog.record_view(View(1), observer.now);
-    assert_eq!(observer.run(5000, propose_nothing).unwrap().0, 350);
+    assert_eq!(observer.run(5000, propose_nothing).unwrap().0, 500);
 }
 
 /// The primary orders every other lane in time and resigns, so no correct lane is waiting at first.
@@ -182,11 +156,11 @@ fn lane_that_starts_to_wait_in_the_new_view_shortens_an_inflated_timeout() {
         assert_eq!(observer.run(delay_ms, hold_lane), None);
         let mut heights = [0; LANE_COUNT];
         heights[0] = held_height + 1;
-        (observer.watchdog).record_commit(InstanceId(1), &heights.map(LaneHeight), observer.now);
+        (observer.watchdog).record_commit(InstanceId(1), &heights, observer.now);
         observer.watchdog.record_view(View(1), observer.now);
         observer.backup_count = 4;
         let (timeout_ms, _) = observer.run(5000, propose_nothing).unwrap();
-        assert_eq!(timeout_ms, 350, "delay_ms: {delay_ms}");
+        assert_eq!(timeout_ms, 500, "delay_ms: {delay_ms}");
     }
 }
 
@@ -202,5 +176,5 @@ fn the_new_view_timeout_excludes_a_bounded_wait_for_view_changes() {
         observer.conditions.is_awaiting_view_changes = false;
         wait_ms + observer.run(5000, propose_nothing).unwrap().0
     });
-    assert_eq!(timeouts_ms, [350, 1250, 5350]);
+    assert_eq!(timeouts_ms, [500, 1400, 5500]);
 }

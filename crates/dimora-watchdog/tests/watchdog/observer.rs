@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use dimora_types::{BankId, Committee, Digest, Finding, InstanceId, LaneHeight, NodeId, SecretKey};
+use dimora_types::{BankId, Committee, Digest, Finding, InstanceId, NodeId, SecretKey};
 use dimora_watchdog::{Conditions, Watchdog, WatchdogConfig};
 
 pub const STEP_MS: u64 = 25;
@@ -43,20 +43,13 @@ impl Observer {
     pub fn new() -> Self {
         let (config, now) = (WatchdogConfig::default(), Duration::ZERO);
         let mut observer = Self {
-            watchdog: Watchdog::new(
-                config,
-                &create_committee(),
-                &[0; LANE_COUNT].map(LaneHeight),
-                now,
-            ),
+            watchdog: Watchdog::new(config, &create_committee(), &[0; LANE_COUNT], now),
             conditions: Conditions {
                 is_primary_connected: true,
                 is_primary_responsive: true,
                 is_quorum_responsive: true,
                 is_master_stalled: false,
                 is_awaiting_view_changes: false,
-                sync_time: Duration::ZERO,
-                ping: Duration::ZERO,
             },
             now,
             height: 0,
@@ -82,14 +75,10 @@ impl Observer {
                 self.advance_backups();
                 let mut heights = [self.height; LANE_COUNT];
                 if propose(elapsed_ms, &mut heights) {
-                    self.watchdog
-                        .record_proposal(&heights.map(LaneHeight), self.now);
+                    self.watchdog.record_proposal(&heights, self.now);
                     if self.is_master_committing {
-                        self.watchdog.record_commit(
-                            InstanceId::MASTER,
-                            &heights.map(LaneHeight),
-                            self.now,
-                        );
+                        self.watchdog
+                            .record_commit(InstanceId::MASTER, &heights, self.now);
                     }
                 }
                 Some((
@@ -109,14 +98,14 @@ impl Observer {
             let banks = [BUSY_BANK, get_quiet_bank(lane, self.height)];
             let banks = banks.into_iter().chain(extra.map(|bank| bank.0));
             self.watchdog
-                .record_batch(NodeId(lane as u8), LaneHeight(self.height), 10, banks);
+                .record_batch(NodeId(lane as u8), self.height, 10, banks);
         }
         self.watchdog
-            .record_certified(&[self.height; LANE_COUNT].map(LaneHeight), self.now);
+            .record_certified(&[self.height; LANE_COUNT], self.now);
         let heights = [self.height.saturating_sub(self.backup_latency_steps); LANE_COUNT];
         for backup in 1..=self.backup_count {
             self.watchdog
-                .record_commit(InstanceId(backup), &heights.map(LaneHeight), self.now);
+                .record_commit(InstanceId(backup), &heights, self.now);
         }
     }
 }

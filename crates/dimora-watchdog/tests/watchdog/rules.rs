@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use dimora_types::{BankId, InstanceId, LaneHeight, RequestHash, Rule, View};
+use dimora_types::{BankId, Rule, View};
 use dimora_watchdog::limits::COOLDOWN;
 
 use crate::observer::*;
@@ -109,16 +109,15 @@ fn overtake_names_the_held_bank_even_in_cooldown() {
         heights[3] = limit;
         true
     };
-    let (_, finding) = observer.run(600, hold_lane).unwrap();
+    let (_, finding) = observer.run(1200, hold_lane).unwrap();
     assert_eq!(finding.rule, Rule::Overtake);
     assert_eq!(finding.banks, [get_quiet_bank(3, limit + 1), BUSY_BANK]);
     assert_eq!(finding.held_batches.len(), 1);
     let status = observer.watchdog.get_status(observer.now);
-    assert!((325..=525).contains(&status.instances[0].lag_ms));
+    assert!((900..=1100).contains(&status.instances[0].lag_ms));
     assert!(status.instances[1].lag_ms <= 100);
     assert_eq!(status.worst_banks[0].bank, finding.banks[0]);
-    assert_eq!(status.worst_banks[0].delay_ms, 425);
-    assert_eq!(finding.details.unwrap().bank_delays_ms, [425, 425]);
+    assert_eq!(status.worst_banks[0].delay_ms, 1000);
 }
 
 #[test]
@@ -155,7 +154,7 @@ fn bank_latency_fires_on_the_third_delayed_request_of_a_quiet_bank() {
 }
 
 #[test]
-fn request_age_measures_commits_and_outlasts_the_release() {
+fn request_age_judges_commits_and_outlasts_the_release() {
     let mut observer = create_observer_in_cooldown();
     observer.is_master_committing = false;
     let commit_all_but_one_lane = observer.height;
@@ -165,7 +164,7 @@ fn request_age_measures_commits_and_outlasts_the_release() {
         heights[2] = commit_all_but_one_lane;
         observer
             .watchdog
-            .record_commit(Default::default(), &heights.map(LaneHeight), observer.now);
+            .record_commit(Default::default(), &heights, observer.now);
         finding = observer.run(STEP_MS, propose_all);
         assert!(observer.now < Duration::from_millis(15_200));
     }
@@ -180,7 +179,7 @@ fn request_age_measures_commits_and_outlasts_the_release() {
 }
 
 #[test]
-fn throughput_measures_commits() {
+fn throughput_judges_commits() {
     let mut observer = create_observer_in_cooldown();
     observer.is_master_committing = false;
     let start_height = observer.height;
@@ -188,7 +187,7 @@ fn throughput_measures_commits() {
         let heights = [start_height + step * 78 / 100; LANE_COUNT];
         observer
             .watchdog
-            .record_commit(Default::default(), &heights.map(LaneHeight), observer.now);
+            .record_commit(Default::default(), &heights, observer.now);
         observer.run(STEP_MS, propose_all)
     });
     assert_eq!(finding.unwrap().1.rule, Rule::Throughput);
@@ -211,105 +210,7 @@ fn commits_at_a_constant_distance_are_not_a_low_throughput() {
         let heights = [observer.height - 3000 / STEP_MS; LANE_COUNT];
         observer
             .watchdog
-            .record_commit(Default::default(), &heights.map(LaneHeight), observer.now);
+            .record_commit(Default::default(), &heights, observer.now);
         assert_eq!(observer.run(STEP_MS, propose_all), None);
     }
-}
-
-fn delay_lanes(lane_count: usize, delay_ms: u64) -> impl FnMut(u64, &mut [u64]) -> bool {
-    move |_, heights| {
-        (heights[..lane_count].iter_mut()).for_each(|height| *height -= delay_ms / STEP_MS);
-        true
-    }
-}
-
-#[test]
-fn overtake_detects_a_lane_that_advances_at_a_constant_delay() {
-    let find_rule = |delay_ms| {
-        let finding = create_observer_in_cooldown().run(60_000, delay_lanes(1, delay_ms));
-        finding.map(|(_, finding)| finding.rule)
-    };
-    assert_eq!([400, 550].map(find_rule), [None, Some(Rule::Overtake)]);
-}
-
-#[test]
-fn lag_integral_limits_a_steady_delay_and_its_margin_follows_the_backups() {
-    let find_margin_ms = |backup_latency_ms: u64, lag_ms| {
-        let mut observer = create_observer_in_cooldown();
-        observer.backup_latency_steps = backup_latency_ms / STEP_MS;
-        let (_, finding) =
-            observer.run(300_000, delay_lanes(LANE_COUNT, backup_latency_ms + lag_ms))?;
-        assert_eq!(finding.rule, Rule::LagIntegral);
-        finding.details?.margin_ms
-    };
-    assert_eq!(find_margin_ms(100, 325), None);
-    assert_eq!(find_margin_ms(100, 375), Some(200));
-    assert_eq!(find_margin_ms(600, 725), None);
-    assert_eq!(find_margin_ms(600, 900), Some(599));
-}
-
-/// A hostile backup commits lane 0 alone, 700 ms after this node alone has seen its certificates.
-#[test]
-fn hostile_lane_does_not_raise_the_margin_of_lag_integral() {
-    for hostile_latency_ms in [100, 700] {
-        let mut observer = create_observer_in_cooldown();
-        let finding = (0..60_000 / STEP_MS).find_map(|_| {
-            observer.backup_count = 0;
-            let mut heights = [observer.height - 100 / STEP_MS; LANE_COUNT].map(LaneHeight);
-            heights[0] = LaneHeight(0);
-            (observer.watchdog).record_commit(InstanceId(1), &heights, observer.now);
-            heights[0] = LaneHeight(observer.height - hostile_latency_ms / STEP_MS);
-            (observer.watchdog).record_commit(InstanceId(2), &heights, observer.now);
-            observer.run(STEP_MS, |elapsed_ms, heights| {
-                delay_lanes(LANE_COUNT, 675)(elapsed_ms, heights);
-                heights[0] -= 100 / STEP_MS;
-                true
-            })
-        });
-        let rule = finding.map(|(_, finding)| finding.rule);
-        assert_eq!(rule, Some(Rule::LagIntegral), "{hostile_latency_ms} ms");
-    }
-}
-
-#[test]
-fn slow_backups_do_not_raise_the_margin_of_lag() {
-    let mut observer = create_observer_in_cooldown();
-    observer.backup_latency_steps = 1000 / STEP_MS;
-    let finding = observer.run(5000, delay_lanes(LANE_COUNT, 2100));
-    assert_eq!(finding.unwrap().1.rule, Rule::Lag);
-}
-
-#[test]
-fn submitter_of_a_held_request_precedes_a_rarer_payee() {
-    let mut observer = Observer::new();
-    let (limit, hash) = (observer.height, RequestHash([7; 8]));
-    let hold_lane = |_, heights: &mut [u64]| {
-        heights[3] = limit;
-        true
-    };
-    assert_eq!(observer.run(400, hold_lane), None);
-    (observer.watchdog).record_held_requests(|_, _| Some([(BUSY_BANK, hash)].into_iter()));
-    let (_, finding) = observer.run(200, hold_lane).unwrap();
-    assert_eq!(finding.banks, [BUSY_BANK, get_quiet_bank(3, limit + 1)]);
-    let details = finding.details.unwrap();
-    assert_eq!(
-        (details.held_requests, details.has_all_requests),
-        (vec![hash], true)
-    );
-}
-
-#[test]
-fn stalls_are_reported_only_if_they_coincide_with_one_bank() {
-    const PERIOD_STEPS: u64 = 1231;
-    let find_target = |stall_period_steps: u64| {
-        let mut observer = create_observer_in_cooldown();
-        observer.periodic_bank = Some((BankId(50), PERIOD_STEPS));
-        let stall = |_, heights: &mut [u64]| heights[0] % stall_period_steps >= 3000 / STEP_MS;
-        assert_eq!(observer.run(250_000, stall), None);
-        observer.watchdog.find_stall_target()
-    };
-    assert_eq!(
-        [PERIOD_STEPS, 1409].map(find_target),
-        [Some(BankId(50)), None]
-    );
 }

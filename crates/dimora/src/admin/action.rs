@@ -1,4 +1,4 @@
-//! The actions of `dimora admin create`.
+//! The actions of `dimora admin create`, and their description for the operators who sign them.
 
 use std::path::Path;
 
@@ -6,11 +6,10 @@ use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
 use dimora_client::is_registered_alias;
 use dimora_types::{
-    AdminAction, Amount, Bank, BankId, CutOff, Directory, Height, Label, Money, MoneyError, NodeId,
-    OperatorSet, PublicKey, Reference, Revocation, View,
+    AdminAction, Amount, Bank, BankId, Directory, Height, Label, Money, MoneyError, NodeId,
+    OperatorSet, PublicKey, Revocation, View,
 };
 
-use super::batch_file::BatchOptions;
 use crate::cluster::read_public_key;
 
 macro_rules! format_example {
@@ -40,25 +39,10 @@ pub enum ActionOptions {
     },
     /// Stop a bank from paying and from being paid
     #[command(after_help = format_example!("suspend-bank --bank bank-1"))]
-    SuspendBank {
-        #[command(flatten)]
-        bank: BankOptions,
-        /// Stop only its own payments, so that it can still be repaid
-        #[arg(long)]
-        debits_only: bool,
-    },
+    SuspendBank(BankOptions),
     /// End a bank's suspension
     #[command(after_help = format_example!("resume-bank --bank bank-1"))]
     ResumeBank(BankOptions),
-    /// Give a bank a second key, until set-bank-key leaves it one
-    #[command(after_help = format_example!("add-bank-key --bank bank-1 --public-key new.key.pub"))]
-    AddBankKey {
-        #[command(flatten)]
-        bank: BankOptions,
-        /// The second public key or .pub file
-        #[arg(long, value_name = "KEY", value_parser = parse_public_key)]
-        public_key: PublicKey,
-    },
     /// Replace a bank's key
     #[command(after_help = format_example!("set-bank-key --bank bank-1 --public-key new.key.pub"))]
     SetBankKey {
@@ -70,28 +54,13 @@ pub enum ActionOptions {
     },
     /// Credit an account with money that has entered the system
     #[command(after_help = format_example!("fund --bank bank-1 --amount \"500.00 EUR\""))]
-    Fund(PostingOptions),
+    Fund(AccountOptions),
     /// Debit an account with money that leaves the system
     #[command(after_help = format_example!("withdraw --bank bank-1 --amount \"500.00 EUR\""))]
-    Withdraw(PostingOptions),
+    Withdraw(AccountOptions),
     /// Set how far an account may fall below zero
     #[command(after_help = format_example!("set-credit-limit --bank bank-1 --amount \"0 EUR\""))]
     SetCreditLimit(AccountOptions),
-    /// Execute every row of a CSV file, or none, under one set of signatures
-    #[command(after_help = format_example!("batch actions.csv
-
-actions.csv:
-  action,bank,public_key,bic,amount,currency,reference
-  register-bank,Bank C,c.key.pub,CCCCITMM,,,
-  fund,Bank C,,,500000.00,EUR,RTGS 4711"))]
-    Batch(BatchOptions),
-    /// Set the time at which each business day closes
-    #[command(after_help = format_example!("set-cut-off --time 18:00+01:00"))]
-    SetCutOff {
-        /// HH:MM or HH:MM:SS, in UTC unless an offset follows
-        #[arg(long)]
-        time: CutOff,
-    },
     /// Replace the operators and the threshold
     #[command(after_help = format_example!("set-operators --threshold 2 --operator a.pub --operator b.pub"))]
     SetOperators {
@@ -126,20 +95,6 @@ actions.csv:
         #[arg(long, value_name = "VIEW")]
         last_view: u64,
     },
-    /// Bar a node from being the master primary; at most f nodes can be barred
-    #[command(after_help = format_example!("bar-node --node 3"))]
-    BarNode {
-        /// The node's index in the cluster file
-        #[arg(long)]
-        node: u8,
-    },
-    /// Let a barred node be the master primary again
-    #[command(after_help = format_example!("unbar-node --node 3"))]
-    UnbarNode {
-        /// The node's index in the cluster file
-        #[arg(long)]
-        node: u8,
-    },
     /// Change the address at which a node is reached
     #[command(after_help = format_example!("set-node-address --node 3 --address host.example:7400"))]
     SetNodeAddress {
@@ -155,25 +110,16 @@ actions.csv:
 pub struct BankOptions {
     /// The bank's name, BIC or member id
     #[arg(long)]
-    pub bank: String,
+    bank: String,
 }
 
 #[derive(Args)]
 pub struct AccountOptions {
     #[command(flatten)]
-    pub bank: BankOptions,
+    bank: BankOptions,
     /// An amount and its currency, such as "500.00 EUR"
     #[arg(long)]
-    pub amount: Money,
-}
-
-#[derive(Args)]
-pub struct PostingOptions {
-    #[command(flatten)]
-    pub account: AccountOptions,
-    /// A text for the bank's statement, such as the id of the payment that covers the amount
-    #[arg(long, value_name = "TEXT")]
-    pub reference: Option<Reference>,
+    amount: Money,
 }
 
 fn parse_public_key(source: &str) -> Result<PublicKey, String> {
@@ -220,51 +166,26 @@ impl ActionOptions {
                     member_id,
                     public_key,
                     is_suspended: false,
-                    is_debit_only: false,
                 };
                 AdminAction::RegisterBank(Box::new(bank))
             }
-            Self::SuspendBank { bank, debits_only } => {
-                let bank = bank.find_bank(directory)?;
-                match debits_only {
-                    true => AdminAction::SuspendDebits { bank },
-                    false => AdminAction::SuspendBank { bank },
-                }
-            }
-            Self::Batch(options) => options.read_batch(directory)?,
-            Self::SetCutOff { time } => AdminAction::SetCutOff(time),
-            Self::ResumeBank(bank) => AdminAction::ResumeBank {
+            Self::SuspendBank(bank) => AdminAction::SuspendBank {
                 bank: bank.find_bank(directory)?,
             },
-            Self::AddBankKey { bank, public_key } => AdminAction::AddBankKey {
+            Self::ResumeBank(bank) => AdminAction::ResumeBank {
                 bank: bank.find_bank(directory)?,
-                public_key,
             },
             Self::SetBankKey { bank, public_key } => AdminAction::SetBankKey {
                 bank: bank.find_bank(directory)?,
                 public_key,
             },
             Self::Fund(options) => {
-                let (bank, amount) = options.account.find_operands(directory)?;
-                match options.reference {
-                    Some(reference) => AdminAction::FundWithReference {
-                        bank,
-                        amount,
-                        reference,
-                    },
-                    None => AdminAction::Fund { bank, amount },
-                }
+                let (bank, amount) = options.find_operands(directory)?;
+                AdminAction::Fund { bank, amount }
             }
             Self::Withdraw(options) => {
-                let (bank, amount) = options.account.find_operands(directory)?;
-                match options.reference {
-                    Some(reference) => AdminAction::WithdrawWithReference {
-                        bank,
-                        amount,
-                        reference,
-                    },
-                    None => AdminAction::Withdraw { bank, amount },
-                }
+                let (bank, amount) = options.find_operands(directory)?;
+                AdminAction::Withdraw { bank, amount }
             }
             Self::SetCreditLimit(AccountOptions { bank, amount }) => AdminAction::SetCreditLimit {
                 bank: bank.find_bank(directory)?,
@@ -291,18 +212,63 @@ impl ActionOptions {
                     revocation,
                 }
             }
-            Self::BarNode { node } => AdminAction::SetNodeBar {
-                node: NodeId(node),
-                is_barred: true,
-            },
-            Self::UnbarNode { node } => AdminAction::SetNodeBar {
-                node: NodeId(node),
-                is_barred: false,
-            },
             Self::SetNodeAddress { node, address } => AdminAction::SetNodeAddress {
                 node: NodeId(node),
                 address,
             },
         })
+    }
+}
+
+/// Returns every signed field of `action` as text.
+pub fn describe_action(action: &AdminAction, directory: &Directory) -> String {
+    let format_bank = |id: &BankId| match directory.get_bank(*id) {
+        Some(bank) => format!("{:?} (id {id})", bank.name.as_str()),
+        None => format!("the bank with id {id}, which is not in the cluster file"),
+    };
+    match action {
+        AdminAction::RegisterBank(bank) => {
+            let Bank {
+                id,
+                name,
+                bic,
+                member_id,
+                public_key,
+                is_suspended,
+            } = bank.as_ref();
+            let [bic, member_id] =
+                [bic, member_id].map(|label| label.as_ref().map_or("none", Label::as_str));
+            format!(
+                "register {:?} (id {id}, BIC {bic}, member id {member_id}{}) with key {public_key}",
+                name.as_str(),
+                if *is_suspended { ", suspended" } else { "" },
+            )
+        }
+        AdminAction::SuspendBank { bank } => format!("suspend {}", format_bank(bank)),
+        AdminAction::ResumeBank { bank } => format!("resume {}", format_bank(bank)),
+        AdminAction::SetBankKey { bank, public_key } => {
+            format!("set the key of {} to {public_key}", format_bank(bank))
+        }
+        AdminAction::Fund { bank, amount } => format!("fund {} with {amount}", format_bank(bank)),
+        AdminAction::Withdraw { bank, amount } => {
+            format!("withdraw {amount} from {}", format_bank(bank))
+        }
+        AdminAction::SetCreditLimit { bank, limit } => {
+            format!("set the credit limit of {} to {limit}", format_bank(bank))
+        }
+        AdminAction::SetOperators(OperatorSet { threshold, keys }) => {
+            let keys: Vec<_> = keys.iter().map(PublicKey::to_string).collect();
+            format!("require {threshold} of the operators {}", keys.join(", "))
+        }
+        AdminAction::SetNodeKey { node, public_key } => {
+            format!("set the key of node {node} to {public_key}")
+        }
+        AdminAction::RevokeNodeKey { node, revocation } => format!(
+            "revoke the old key of node {node} after block {} and view {}",
+            revocation.last_height, revocation.last_view
+        ),
+        AdminAction::SetNodeAddress { node, address } => {
+            format!("set the address of node {node} to {address}")
+        }
     }
 }

@@ -19,10 +19,10 @@ fn check_new_operators(
     operators: &OperatorSet,
     client: &Client,
 ) -> Result<()> {
-    let era_id = *client.cluster().era_id();
+    let cluster_id = *client.cluster().cluster_id();
     let signers = copies
         .iter()
-        .flat_map(|copy| copy.find_signers(&era_id, operators));
+        .flat_map(|copy| copy.find_signers(&cluster_id, operators));
     let count = signers.collect::<std::collections::BTreeSet<_>>().len();
     ensure!(
         count >= operators.threshold.into(),

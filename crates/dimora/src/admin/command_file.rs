@@ -3,13 +3,11 @@
 use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
-use dimora_types::{AdminAction, ClusterFile, Digest, SignedCommand};
+use dimora_types::{ClusterFile, Digest, SignedCommand};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::currencies::list_later_currencies;
-use super::description::describe_action;
-use super::review::Review;
+use super::action::describe_action;
 use crate::files::read_text_file;
 use crate::output::Output;
 
@@ -39,11 +37,6 @@ pub fn read_command_file(path: &Path, cluster: &ClusterFile) -> Result<SignedCom
             cluster_id == *expected,
             "it is for cluster {cluster_id}, not for cluster {expected}"
         );
-        if let AdminAction::Batch(batch) = &command.action {
-            // A signature would also be valid for the amounts that the signer cannot see.
-            ensure!(!batch.is_redacted(), "its actions on accounts are redacted");
-            batch.check_structure()?;
-        }
         Ok(command)
     };
     parse(&read_text_file(path, "command file")?)
@@ -64,22 +57,9 @@ pub fn print_command(command: &SignedCommand, cluster: &ClusterFile, output: Out
     let (directory, cluster_id) = (cluster.directory(), cluster.cluster_id());
     let (sequence, digest) = (command.sequence, command.compute_digest());
     let description = describe_action(&command.action, directory);
-    let signers = command.find_signers(cluster.era_id(), directory.operators());
+    let signers = command.find_signers(cluster_id, directory.operators());
     let threshold = directory.operators().threshold;
-    let review = Review::new(&command.action, directory);
-    let later_currencies = list_later_currencies(&command.action, cluster);
-    let (action_lines, mut total_lines) = match command.action {
-        AdminAction::Batch(_) => (review.format_actions(), review.format_totals()),
-        _ => Default::default(),
-    };
-    for currency in &later_currencies {
-        total_lines += &format!(
-            "Check       {currency} is not a founding currency, so this may be its first use\n"
-        );
-    }
     let report = json!({
-        "review": review,
-        "later_currencies": later_currencies,
         "sequence": sequence,
         "action": command.action,
         "description": description,
@@ -92,8 +72,7 @@ pub fn print_command(command: &SignedCommand, cluster: &ClusterFile, output: Out
         .map(|key| format!("\n            {key}"))
         .collect();
     let text = format!(
-        "{action_lines}Cluster     {} ({cluster_id})\nCommand {sequence:<3} {description}\n\
-         {total_lines}Digest      {digest}\n\
+        "Cluster     {} ({cluster_id})\nCommand {sequence:<3} {description}\nDigest      {digest}\n\
          Signatures  {} valid, {threshold} required{signer_lines}",
         cluster.spec().name,
         signers.len(),

@@ -3,31 +3,26 @@
 //! A command travels between the operators as a file. Only `sequence` and `submit` need the network.
 
 mod action;
-mod batch_file;
 mod checks;
-pub mod command_file;
-mod currencies;
-mod description;
-mod review;
+mod command_file;
 mod submit;
 
 use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
 use clap::{Args, Subcommand};
-use dimora_client::{Client, ClientError, Verified};
+use dimora_client::{Client, ClientError};
 use dimora_types::{AdminAction, AliasIndex, Outcome, Query, SignedCommand};
 use serde_json::json;
 
 use self::action::ActionOptions;
+pub use self::action::describe_action;
 use self::command_file::{encode_command_file, print_command, read_command_file};
-pub use self::description::{describe_action, get_action_name};
 use crate::cluster::store_updates;
 use crate::exit::{CommandResult, ExitStatus};
-use crate::files::OutputFile;
+use crate::files::{OutputFile, read_key_file};
 use crate::options::{ClientOptions, ClusterOptions};
 use crate::output::{Output, print_diagnostic};
-use crate::pkcs11::read_signer;
 
 pub const EXAMPLE: &str = "\
 Example:
@@ -113,16 +108,16 @@ async fn print_sequence(options: &ClientOptions, output: Output) -> anyhow::Resu
     if let Err(error) = store_updates(&client.cluster(), path) {
         print_diagnostic(format_args!("warning: {error:#}"));
     }
-    let sequence = fetch_next_sequence(&client).await?.value;
+    let sequence = fetch_next_sequence(&client).await?;
     output.print(&json!({ "sequence": sequence }), sequence)
 }
 
-pub async fn fetch_next_sequence(client: &Client) -> Result<Verified<u64>, ClientError> {
+async fn fetch_next_sequence(client: &Client) -> Result<u64, ClientError> {
     let answer = client.read(Query::AdminSequence, |outcome| match outcome {
         Outcome::AdminSequence(sequence) => Some(*sequence),
         _ => None,
     });
-    answer.await
+    Ok(answer.await?.value)
 }
 
 impl CreateOptions {
@@ -150,7 +145,10 @@ impl CreateOptions {
 impl SignOptions {
     fn sign_command(self, output: Output) -> anyhow::Result<()> {
         let (path, cluster) = (&self.input.file, self.input.cluster.load()?);
-        let (mut command, key) = (read_command_file(path, &cluster)?, read_signer(&self.key)?);
+        let (mut command, key) = (
+            read_command_file(path, &cluster)?,
+            read_key_file(&self.key)?,
+        );
         let is_incoming = matches!(&command.action,
             AdminAction::SetOperators(operators) if operators.keys.contains(&key.public_key()));
         let is_operator = is_incoming
@@ -164,9 +162,7 @@ impl SignOptions {
             "{} is not the key of an operator",
             self.key.display()
         );
-        let digest =
-            dimora_types::compute_signing_digest(cluster.era_id(), &command.compute_digest());
-        command.set_signature(key.public_key(), key.sign(&digest.0)?);
+        command.add_signature(cluster.cluster_id(), &key);
         OutputFile::create(path)?.commit(&encode_command_file(&command, &cluster)?)?;
         print_command(&command, &cluster, output)
     }

@@ -6,15 +6,12 @@ use std::path::PathBuf;
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
 use dimora_client::Client;
-use dimora_types::{
-    ClusterFile, Currency, Operation, Outcome, ReceiptFile, SignedCommand, Submitter,
-};
+use dimora_types::{ClusterFile, Operation, Outcome, ReceiptFile, SignedCommand, Submitter};
 use serde_json::json;
 
+use super::action::describe_action;
 use super::checks::check_command;
 use super::command_file::read_command_file;
-use super::currencies::confirm_new_currencies;
-use super::description::describe_action;
 use super::fetch_next_sequence;
 use crate::cluster::store_updates;
 use crate::exit::{CommandResult, ExitStatus};
@@ -33,9 +30,6 @@ pub struct SubmitOptions {
     /// Do not record a change of members in the cluster file
     #[arg(long)]
     keep_cluster_file: bool,
-    /// Confirm that the command may put this currency in use
-    #[arg(long, value_name = "CODE")]
-    new_currency: Vec<Currency>,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -54,16 +48,14 @@ impl SubmitOptions {
         let cluster = &client.cluster();
         let mut command = copies[0].clone();
         // An earlier number is decided, perhaps under operators that have been replaced since.
-        if command.sequence >= fetch_next_sequence(&client).await?.value {
+        if command.sequence >= fetch_next_sequence(&client).await? {
             command = merge_copies(&copies, cluster);
-            (command.verify(cluster.era_id(), cluster.directory().operators())).map_err(
+            (command.verify(cluster.cluster_id(), cluster.directory().operators())).map_err(
                 |error| {
                     ExitStatus::Rejected.into_error(format!("the command was not sent: {error}"))
                 },
             )?;
             (check_command(&copies, &client).await).context("the command was not sent")?;
-            (confirm_new_currencies(&command.action, &self.new_currency, &client).await)
-                .context("the command was not sent")?;
         }
         let receipt_file = self
             .receipt
@@ -154,10 +146,10 @@ fn read_copies(paths: &[PathBuf], cluster: &ClusterFile) -> Result<Vec<SignedCom
 
 /// Returns the command with each valid signature of a current operator that any copy has.
 fn merge_copies(copies: &[SignedCommand], cluster: &ClusterFile) -> SignedCommand {
-    let (era_id, operators) = (cluster.era_id(), cluster.directory().operators());
+    let (cluster_id, operators) = (cluster.cluster_id(), cluster.directory().operators());
     let valid = copies
         .iter()
-        .flat_map(|copy| copy.find_valid_signatures(era_id, operators));
+        .flat_map(|copy| copy.find_valid_signatures(cluster_id, operators));
     let signatures: BTreeMap<_, _> = valid
         .map(|entry| (entry.public_key, entry.clone()))
         .collect();

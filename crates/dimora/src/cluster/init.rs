@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
 use clap::Args;
-use dimora_client::read_wall_clock;
 use dimora_gateway::import::{TableRow, read_table};
 use dimora_types::{
     AliasIndex, BankSpec, ClusterFile, ClusterSpec, Money, NodeSpec, OperatorSet, PublicKey,
@@ -62,9 +61,6 @@ pub struct InitOptions {
     /// How long a transfer's id is remembered; it cannot be changed later
     #[arg(long, value_name = "DURATION", default_value = "7days", value_parser = parse_duration)]
     id_window: Duration,
-    /// How long `node init --new-ledger` accepts the file
-    #[arg(long, value_name = "DURATION", default_value = "3days", value_parser = parse_duration)]
-    founding_window: Duration,
     /// The cluster file to create
     #[arg(
         long,
@@ -93,9 +89,7 @@ impl InitOptions {
             threshold: self.threshold.unwrap_or(majority),
             keys,
         };
-        let founding_deadline = read_wall_clock().saturating_add(self.founding_window);
         let cluster = ClusterFile::new(ClusterSpec {
-            founding_deadline_s: Some(founding_deadline.0 / 1000),
             id_window_s: self.id_window.as_secs(),
             ..ClusterSpec::new(&self.name, nodes, banks, operators).with_random_nonce()
         })?;
@@ -116,12 +110,8 @@ fn read_rows<T>(
     convert: fn(&TableRow, &Path) -> Result<T>,
 ) -> Result<Vec<T>> {
     let context = || format!("cannot read CSV file {}", path.display());
-    let rows = read_table(
-        File::open(path).with_context(context)?,
-        columns,
-        &Default::default(),
-    )
-    .with_context(context)?;
+    let rows =
+        read_table(File::open(path).with_context(context)?, columns).with_context(context)?;
     let convert_row = |row: &TableRow| {
         convert(row, get_parent_directory(path))
             .with_context(|| format!("{}, row {}", path.display(), row.number))
@@ -129,7 +119,7 @@ fn read_rows<T>(
     rows.iter().map(convert_row).collect()
 }
 
-pub fn parse_cell<T: FromStr<Err: Into<anyhow::Error>>>(
+fn parse_cell<T: FromStr<Err: Into<anyhow::Error>>>(
     row: &TableRow,
     column: &str,
 ) -> Result<Option<T>> {
@@ -137,14 +127,14 @@ pub fn parse_cell<T: FromStr<Err: Into<anyhow::Error>>>(
     value.map_err(Into::into).context(column.to_owned())
 }
 
-pub fn parse_required_cell<T: FromStr<Err: Into<anyhow::Error>>>(
+fn parse_required_cell<T: FromStr<Err: Into<anyhow::Error>>>(
     row: &TableRow,
     column: &str,
 ) -> Result<T> {
     parse_cell(row, column)?.with_context(|| format!("{column} is missing"))
 }
 
-pub fn read_key_cell(row: &TableRow, directory: &Path) -> Result<PublicKey> {
+fn read_key_cell(row: &TableRow, directory: &Path) -> Result<PublicKey> {
     read_public_key(
         &parse_required_cell::<String>(row, "public_key")?,
         directory,

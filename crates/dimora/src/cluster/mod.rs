@@ -13,7 +13,6 @@ use dimora_types::ClusterFile;
 use serde_json::json;
 
 pub use self::init::{INIT_EXAMPLE, read_public_key};
-pub use self::init::{parse_cell, parse_required_cell, read_key_cell};
 pub use self::store::{follow_cluster_file, store_updates};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::{ClusterOptions, parse_duration};
@@ -93,8 +92,6 @@ fn print_cluster(cluster: &ClusterFile, output: Output) -> Result<()> {
     let report = json!({
         "name": name,
         "cluster_id": id,
-        "era": cluster.committee().era().record.era,
-        "era_id": cluster.era_id(),
         "node_count": node_count,
         "max_faulty": max_faulty,
         "bank_count": bank_count,

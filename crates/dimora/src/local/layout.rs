@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cluster.toml                  written last, so it marks a complete directory
-//! banks/bank-1.key ...          and details-1.secret ...
+//! banks/bank-1.key ...
 //! operators/operator-1.key ...  2 of 3 must sign
 //! node-0/ ...                   node.key, node.toml, node.pid, node.log, data/
 //! ```
@@ -19,7 +19,7 @@ use dimora_types::{
 
 use super::StartOptions;
 use crate::files::{OutputFile, create_directory, read_cluster_file, write_key_file};
-use crate::node::{prepare_data_directory, write_node_file};
+use crate::node::write_node_file;
 
 const DEFAULT_NODE_COUNT: u8 = 13;
 const DEFAULT_BANK_COUNT: u32 = 8;
@@ -71,24 +71,6 @@ impl Layout {
         Ok((cluster, lock))
     }
 
-    /// The nodes' HTTP ports follow their other ports.
-    pub fn write_node_config(&self, cluster: &ClusterFile, node: NodeId) -> Result<()> {
-        let mut http_address: SocketAddr = cluster.nodes()[node.index()].address.parse()?;
-        http_address.set_port(
-            http_address
-                .port()
-                .saturating_add(cluster.nodes().len() as u16),
-        );
-        let file = NodeFile {
-            cluster_file: "../cluster.toml".into(),
-            key_file: "node.key".into(),
-            data_directory: "data".into(),
-            http_address: Some(http_address),
-            ..NodeFile::default()
-        };
-        write_node_file(&file, &self.get_node_directory(node)).map(drop)
-    }
-
     /// Validates everything before it writes anything.
     fn create_cluster(&self, options: &StartOptions) -> Result<()> {
         let node_count = options.nodes.unwrap_or(DEFAULT_NODE_COUNT);
@@ -124,8 +106,14 @@ impl Layout {
             write_key_file(path, key)?;
         }
         for node in cluster.committee().nodes() {
-            self.write_node_config(&cluster, node)?;
-            prepare_data_directory(&self.get_node_directory(node).join("data"))?;
+            let file = NodeFile {
+                cluster_file: "../cluster.toml".into(),
+                key_file: "node.key".into(),
+                data_directory: "data".into(),
+                http_address: Some(get_address(u16::from(node_count) + u16::from(node.0))),
+                ..NodeFile::default()
+            };
+            write_node_file(&file, &self.get_node_directory(node))?;
         }
         OutputFile::create(&self.get_cluster_path())?.commit_new(cluster.to_toml().as_bytes())
     }

@@ -1,9 +1,7 @@
 //! `dimora local`: a whole cluster on this machine, one process per node, for trials and tests.
 
-mod details_keys;
 mod layout;
 mod process;
-mod resume;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -36,9 +34,6 @@ pub enum Command {
     /// Create a cluster if DIR has none, and start the nodes that are down
     #[command(after_help = "Example:\n  dimora local start --dir demo --nodes 4 --banks 2")]
     Start(StartOptions),
-    /// Resume a stopped cluster from the data that is left, in a new era, and start it
-    #[command(after_help = "Example:\n  dimora local resume --dir demo")]
-    Resume(resume::ResumeOptions),
     /// Stop every node, and keep the data
     #[command(after_help = "Example:\n  dimora local stop --dir demo")]
     Stop {
@@ -48,7 +43,7 @@ pub enum Command {
     },
 }
 
-#[derive(Args, Default)]
+#[derive(Args)]
 pub struct StartOptions {
     /// The directory for keys, configuration, logs and data
     #[arg(long)]
@@ -67,20 +62,14 @@ pub struct StartOptions {
 impl Command {
     pub async fn run(self, output: Output) -> CommandResult {
         match self {
-            Self::Start(options) => start_cluster(&options, None, output).await?,
-            Self::Resume(options) => resume::resume_cluster(options, output).await?,
+            Self::Start(options) => start_cluster(&options, output).await?,
             Self::Stop { dir } => stop_cluster(&Layout(dir), output).await?,
         }
         Ok(ExitStatus::Success)
     }
 }
 
-/// `resumption` describes the era that has just started, as JSON and as text.
-async fn start_cluster(
-    options: &StartOptions,
-    resumption: Option<(serde_json::Value, String)>,
-    output: Output,
-) -> Result<()> {
+async fn start_cluster(options: &StartOptions, output: Output) -> Result<()> {
     let layout = Layout(options.dir.clone());
     let (cluster, _lock) = layout.open_or_create(options)?;
     let mut children = BTreeMap::new();
@@ -100,12 +89,10 @@ async fn start_cluster(
         print_diagnostic(format_args!("warning: a node is not voting yet:\n{node}"));
     }
 
-    details_keys::set_up_details_keys(&layout, &cluster).await;
-
     let (cluster_path, key_path) = (layout.get_cluster_path(), layout.get_bank_key_path(1));
     let (cluster_path, key_path) = (cluster_path.display(), key_path.display());
     let (node_count, bank_count) = (cluster.nodes().len(), cluster.spec().banks.len());
-    let mut report = json!({
+    let report = json!({
         "cluster_file": cluster_path.to_string(),
         "node_count": node_count,
         "bank_count": bank_count,
@@ -115,7 +102,7 @@ async fn start_cluster(
         .next()
         .unwrap_or_else(|| "dimora".to_owned());
     let access = format!("--cluster {cluster_path} --key {key_path}");
-    let mut text = format!(
+    let text = format!(
         "The cluster accepts transfers: {node_count} nodes ({} started now), {bank_count} banks. Try:\n\
          \n  {program} transfer send {access} --to bank-2 --amount 12.50\
          \n  {program} account balance {access}\
@@ -124,10 +111,6 @@ async fn start_cluster(
         children.len(),
         layout.0.display(),
     );
-    if let Some((plan, description)) = resumption {
-        report["resumption"] = plan;
-        text = format!("{description}\n{text}");
-    }
     output.print(&report, text)
 }
 

@@ -112,20 +112,6 @@ pub fn describe_receipt(
                 evidence.view
             ),
         ),
-        (Outcome::Currencies(currencies), ..) => describe(
-            json!({ "kind": "currencies", "currencies": currencies }),
-            format!("{} currencies are in use", currencies.len()),
-        ),
-        (Outcome::DetailsKeys(keys), ..) => {
-            let numbers: Vec<_> = keys
-                .iter()
-                .map(|key| key.map_or(0, |it| it.number))
-                .collect();
-            describe(
-                json!({ "kind": "details_keys", "numbers": numbers }),
-                format!("The current details keys have the numbers {numbers:?}"),
-            )
-        }
         (Outcome::TimeFalls(falls), ..) => describe(
             json!({ "kind": "time_falls", "falls": falls.as_slice() }),
             format!(
@@ -185,7 +171,7 @@ fn describe_resolution(
     let TransferKey { payer, id } = resolution.key;
     let decision = match resolution.decision {
         dimora_types::Decision::Accept => "accept",
-        dimora_types::Decision::Reject | dimora_types::Decision::RejectFor(_) => "reject",
+        dimora_types::Decision::Reject => "reject",
     };
     let json = json!({
         "id": id,

@@ -26,16 +26,16 @@ pub(super) struct Claims<'a> {
 }
 
 impl Claims<'_> {
-    /// Returns the (f+1)-th highest claim, so a correct node attests to at least that value. With
+    /// Returns the (f+1)-th highest claim, so a correct node vouches for at least that value. With
     /// fewer than f+1 answers it is the lowest claim.
-    pub fn find_attested<T: Ord>(&self, get_claim: impl Fn(&ReplicaStatus) -> T) -> Option<T> {
+    pub fn find_vouched<T: Ord>(&self, get_claim: impl Fn(&ReplicaStatus) -> T) -> Option<T> {
         let mut claims: Vec<_> = self.statuses.iter().map(|it| get_claim(it)).collect();
         claims.sort();
         let highest_claims = claims.into_iter().rev().take(self.committee.weak_quorum());
         highest_claims.last()
     }
 
-    pub fn is_attested(&self, is_claimed: impl Fn(&ReplicaStatus) -> bool) -> bool {
+    pub fn is_vouched(&self, is_claimed: impl Fn(&ReplicaStatus) -> bool) -> bool {
         self.count_claims(is_claimed) >= self.committee.weak_quorum()
     }
 
@@ -56,9 +56,9 @@ impl Claims<'_> {
     /// Nodes that do answer may still be cut off from each other.
     pub fn count_voting_nodes(&self) -> usize {
         let (reached_count, max_count) = self.bound_voting_count();
-        let claimed_count = self.find_attested(|status| status.voting_node_count as usize);
+        let claimed_count = self.find_vouched(|status| status.voting_node_count as usize);
         let is_hearsay_needed =
-            reached_count < self.committee.quorum() && self.is_attested(|_| true);
+            reached_count < self.committee.quorum() && self.is_vouched(|_| true);
         let limit = if is_hearsay_needed {
             max_count
         } else {
@@ -71,7 +71,7 @@ impl Claims<'_> {
         let quorum = self.committee.quorum();
         if self.count_voting_nodes() < quorum {
             let is_certain = self.bound_voting_count().1 < quorum
-                || self.is_attested(|status| (status.voting_node_count as usize) < quorum);
+                || self.is_vouched(|status| (status.voting_node_count as usize) < quorum);
             return if is_certain {
                 LedgerState::NoQuorum
             } else {
@@ -83,12 +83,12 @@ impl Claims<'_> {
         let is_delayed = |status: &ReplicaStatus| {
             get_voter_service(status).is_some_and(ServiceStatus::is_delayed)
         };
-        if self.is_attested(is_current) {
+        if self.is_vouched(is_current) {
             match self.count_claims(is_delayed) {
                 0 => LedgerState::Flowing,
                 _ => LedgerState::Delayed,
             }
-        } else if self.is_attested(|status| !is_current(status)) {
+        } else if self.is_vouched(|status| !is_current(status)) {
             LedgerState::Stalled
         } else {
             LedgerState::Unknown
@@ -99,7 +99,7 @@ impl Claims<'_> {
     pub fn find_rates(&self) -> Option<TransferRates> {
         let get_rates = |status: &ReplicaStatus| status.get_own_service()?.rates;
         let find_rate = |get_rate: fn(TransferRates) -> u64| {
-            self.find_attested(|status| get_rates(status).map(get_rate))?
+            self.find_vouched(|status| get_rates(status).map(get_rate))?
         };
         let rates = TransferRates {
             settled_per_s: find_rate(|it| it.settled_per_s)?,
@@ -107,7 +107,7 @@ impl Claims<'_> {
             rejected_per_s: find_rate(|it| it.rejected_per_s)?,
             repeated_per_s: find_rate(|it| it.repeated_per_s)?,
         };
-        self.is_attested(|_| true).then_some(rates)
+        self.is_vouched(|_| true).then_some(rates)
     }
 
     pub fn find_worst_banks(&self) -> Vec<(BankId, u64)> {

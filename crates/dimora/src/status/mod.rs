@@ -1,7 +1,6 @@
 //! `dimora status`: asks every node for its status.
 
 mod claims;
-mod links;
 mod report;
 #[cfg(test)]
 mod tests;

@@ -1,4 +1,4 @@
-//! The status of the cluster. Its figures are attested by f+1 nodes, and those of one node are
+//! The status of the cluster. Its figures are vouched for by f+1 nodes, and those of one node are
 //! that node's own claim.
 
 use std::collections::BTreeMap;
@@ -6,13 +6,12 @@ use std::time::Duration;
 
 use dimora_client::NodeFailure;
 use dimora_types::{
-    ClusterFile, Height, InstanceId, InstanceView, LinkStatus, NodeId, ReplicaStatus, Role,
-    ServiceStatus, TransferRates, View,
+    ClusterFile, Height, InstanceId, InstanceView, NodeId, ReplicaStatus, Role, ServiceStatus,
+    TransferRates, View,
 };
 use serde::Serialize;
 
 use super::claims::{Claims, LedgerState};
-use super::links::{LinkFault, list_link_faults};
 use crate::output::{format_bank, format_time};
 
 /// A node that is this far behind in ledger time is reported as behind.
@@ -46,7 +45,6 @@ pub struct StatusReport {
     pub nodes: Vec<NodeReport>,
     pub worst_banks: Vec<BankReport>,
     pub problems: Vec<ProblemReport>,
-    pub link_faults: Vec<LinkFault>,
 }
 
 #[derive(Serialize)]
@@ -71,11 +69,10 @@ pub struct NodeReport {
     pub block_height: Option<Height>,
     /// In ledger time. `None` if the node does not know the time of its last block.
     pub behind_ms: Option<u128>,
-    pub behind_blocks: Option<u64>,
+    pub behind_blocks: Option<Height>,
     pub is_behind: bool,
     /// The lanes that the node does not ack yet after a loss of data.
     pub recovering_lanes: Vec<NodeId>,
-    pub links: Vec<LinkStatus>,
     #[serde(flatten)]
     pub service: Option<ServiceStatus>,
 }
@@ -115,24 +112,21 @@ impl StatusReport {
             statuses,
             committee,
         };
-        let view = claims.find_attested(|status| status.view);
-        let ledger_time = claims.find_attested(|status| status.ledger_time);
+        let view = claims.find_vouched(|status| status.view);
+        let ledger_time = claims.find_vouched(|status| status.ledger_time);
         let voting_node_count = claims.count_voting_nodes();
         let worst_banks =
             (claims.find_worst_banks().into_iter()).map(|(bank, delay_ms)| BankReport {
                 bank: format_bank(cluster, bank),
                 delay_ms,
             });
-        let cooldown_ms = claims.find_attested(|status| status.watchdog.cooldown_remaining_ms);
-        let nodes: Vec<_> = (committee.nodes().zip(answers))
-            .map(|(node, answer)| build_node_report(cluster, &claims, node, answer))
-            .collect();
+        let cooldown_ms = claims.find_vouched(|status| status.watchdog.cooldown_remaining_ms);
         Self {
             state: claims.assess_ledger(),
             reached_node_count: claims.statuses.len(),
             view,
             master_primary: view.map(|view| committee.get_master_primary(view)),
-            block_height: claims.find_attested(|status| status.block_height),
+            block_height: claims.find_vouched(|status| status.block_height),
             ledger_time: ledger_time.filter(|time| time.0 > 0).map(format_time),
             rates: claims.find_rates(),
             has_quorum: voting_node_count >= quorum,
@@ -140,12 +134,13 @@ impl StatusReport {
             quorum,
             quorum_margin: voting_node_count as isize - quorum as isize,
             cooldown_remaining_ms: cooldown_ms.unwrap_or(0),
-            is_measuring: claims.is_attested(|status| status.is_measuring),
+            is_measuring: claims.is_vouched(|status| status.is_measuring),
             instances: (committee.instances())
                 .filter_map(|instance| build_instance_report(&claims, instance, view?))
                 .collect(),
-            link_faults: list_link_faults(&nodes),
-            nodes,
+            nodes: (committee.nodes().zip(answers))
+                .map(|(node, answer)| build_node_report(cluster, &claims, node, answer))
+                .collect(),
             worst_banks: worst_banks.collect(),
             problems: list_problems(answers),
         }
@@ -158,7 +153,7 @@ fn build_instance_report(
     master: View,
 ) -> Option<InstanceReport> {
     let index = instance.index();
-    let rotation = claims.find_attested(|status| {
+    let rotation = claims.find_vouched(|status| {
         let claimed = status.instances.get(index).map(|instance| instance.view);
         (claimed.filter(|claimed| claimed.master == master)).map_or(0, |it| it.rotation)
     })?;
@@ -175,8 +170,8 @@ fn build_instance_report(
         primary: claims
             .committee
             .get_primary(instance, InstanceView { master, rotation }),
-        transfers_per_s: claims.find_attested(|status| measure(status).transfers_per_s)?,
-        lag_ms: claims.find_attested(|status| measure(status).lag_ms)?,
+        transfers_per_s: claims.find_vouched(|status| measure(status).transfers_per_s)?,
+        lag_ms: claims.find_vouched(|status| measure(status).lag_ms)?,
     })
 }
 
@@ -189,19 +184,19 @@ fn build_node_report(
     let (spec, status) = (&cluster.nodes()[node.index()], answer.as_ref().ok());
     // A node that has executed nothing since its start reports the time 0.
     let node_time = status.map(|it| it.ledger_time).filter(|time| time.0 > 0);
-    let ledger_time = claims.find_attested(|status| status.ledger_time);
+    let ledger_time = claims.find_vouched(|status| status.ledger_time);
     let behind =
         (ledger_time.zip(node_time)).map(|(time, node_time)| time.duration_since(node_time));
-    let ledger_height = claims.find_attested(|status| status.block_height);
+    let ledger_height = claims.find_vouched(|status| status.block_height);
     let behind_blocks =
-        (ledger_height.zip(status)).map(|(height, it)| height.count_above(it.block_height));
+        (ledger_height.zip(status)).map(|(height, it)| height.saturating_sub(it.block_height));
     NodeReport {
         node,
         address: spec.address.clone(),
         region: spec.region.clone(),
         role: status.map(|status| status.role),
         error: answer.as_ref().err().map(ToString::to_string),
-        is_seen_voting: claims.is_attested(|status| {
+        is_seen_voting: claims.is_vouched(|status| {
             (status.nodes.get(node.index())).is_some_and(|it| it.role == Some(Role::Voting))
         }),
         view: status.map(|status| status.view),
@@ -211,7 +206,6 @@ fn build_node_report(
         is_behind: behind_blocks > Some(0)
             && behind.is_none_or(|behind| behind >= BEHIND_THRESHOLD),
         recovering_lanes: status.map_or(Vec::new(), |it| it.recovering_lanes.clone()),
-        links: status.map_or(Vec::new(), |it| it.links.clone()),
         service: status.and_then(ReplicaStatus::get_own_service).cloned(),
     }
 }

@@ -3,8 +3,8 @@
 use dimora_client::NodeFailure;
 use dimora_ledger::testing::TestCluster;
 use dimora_types::{
-    BankDelay, BankId, Height, LinkState, LinkStatus, NodeId, NodeStatus, Problem, ReplicaStatus,
-    Role, ServiceStatus, Timestamp, TransferRates, View, WatchdogStatus,
+    BankDelay, BankId, NodeId, NodeStatus, Problem, ReplicaStatus, Role, ServiceStatus, Timestamp,
+    TransferRates, View, WatchdogStatus,
 };
 
 use super::claims::LedgerState;
@@ -24,12 +24,12 @@ fn create_status(view: u64, time_ms: u64, delayed_bank: u32) -> ReplicaStatus {
         refused_per_s: 0,
         max_wait_ms: 200,
         last_block_age_ms: 10,
-        oldest_block_height: Height(1),
+        oldest_block_height: 1,
         backup_age_s: None,
     };
     let node = NodeStatus {
         role: Some(Role::Voting),
-        block_height: Height(time_ms / 10),
+        block_height: time_ms / 10,
         lane_bytes: 0,
         invalid_message_count: 0,
         service: Some(service),
@@ -39,19 +39,18 @@ fn create_status(view: u64, time_ms: u64, delayed_bank: u32) -> ReplicaStatus {
         role: Role::Voting,
         view: View(view),
         master_primary: NodeId(0),
-        block_height: Height(time_ms / 10),
+        block_height: time_ms / 10,
         ledger_time: Timestamp(time_ms),
         voting_node_count: 13,
         quorum: 9,
         recovering_lanes: Default::default(),
-        agreed_height: Height(0),
+        agreed_height: 0,
         certification_baseline_ms: 0,
         certification_delay_ms: 0,
         instances: Vec::new(),
         nodes: vec![node; 13],
         is_measuring: true,
         problems: Vec::new(),
-        links: Vec::new(),
         watchdog: WatchdogStatus {
             worst_banks: vec![delay; 5],
             ..WatchdogStatus::default()
@@ -77,11 +76,11 @@ fn get_service(status: &mut ReplicaStatus) -> &mut ServiceStatus {
 
 #[test]
 fn f_hostile_nodes_change_no_figure() {
-    for false_value in [0, u64::MAX] {
+    for lie in [0, u64::MAX] {
         let report = build_report(13, |index, status| match index {
             0..4 => {
-                *status = create_status(false_value, false_value, 2);
-                get_service(status).last_block_age_ms = false_value;
+                *status = create_status(lie, lie, 2);
+                get_service(status).last_block_age_ms = lie;
             }
             12 => *status = create_status(2, 50_000, 1),
             _ => {}
@@ -90,10 +89,7 @@ fn f_hostile_nodes_change_no_figure() {
             (report.view, report.master_primary),
             (Some(View(2)), Some(NodeId(2)))
         );
-        assert_eq!(
-            (report.block_height, report.quorum_margin),
-            (Some(Height(6000)), 4)
-        );
+        assert_eq!((report.block_height, report.quorum_margin), (Some(6000), 4));
         assert_eq!(
             (report.state, report.rates.unwrap().settled_per_s),
             (LedgerState::Flowing, 60_000)
@@ -160,7 +156,7 @@ fn refusals_or_a_long_wait_at_one_node_are_a_delay() {
 fn node_without_a_ledger_time_is_behind_by_blocks_only() {
     let report = build_report(13, |index, status| {
         if index == 3 {
-            (status.block_height, status.ledger_time) = (Height(1000), Timestamp(0));
+            (status.block_height, status.ledger_time) = (1000, Timestamp(0));
         }
     });
     assert_eq!(
@@ -196,7 +192,7 @@ fn text_gives_the_holders_of_the_oldest_blocks_and_the_newest_backup() {
             status.role = Role::Recovering;
         }
         let service = get_service(status);
-        service.oldest_block_height = if index < 4 { Height(1) } else { Height(900) };
+        service.oldest_block_height = if index < 4 { 1 } else { 900 };
         service.backup_age_s = (index > 10).then_some(index as u64 * 3600);
     });
     let text = report.to_string();
@@ -228,33 +224,4 @@ fn state_names_the_way_out_only_if_more_than_f_nodes_are_recovering() {
         let state = report.describe_state();
         assert!(state.contains(expected), "{state}");
     }
-}
-
-#[test]
-fn faulty_links_between_running_nodes_are_named() {
-    let report = build_report(12, |index, status| {
-        status.nodes[12].role = None;
-        let create_link = |peer| LinkStatus {
-            peer: NodeId(peer),
-            state: match (index, peer) {
-                (2, 3) | (_, 12) => LinkState::Unreachable,
-                _ => LinkState::Tcp,
-            },
-            round_trip_us: Some(1000 * u64::from(peer)),
-            loss_ppm: Some(if (index, peer) == (5, 1) { 80_000 } else { 0 }),
-            backlog_bytes: 0,
-            backlog_ms: 0,
-        };
-        let peers = (0..13).filter(|peer| usize::from(*peer) != index);
-        status.links = peers.map(create_link).collect();
-    });
-    let text = report.to_string();
-    let faults: Vec<_> = text.lines().filter(|it| it.starts_with("Link ")).collect();
-    let expected_faults = [
-        "Link      node 2 to node 3: no TCP connection; check the address, the route and the firewalls",
-        "Link      node 5 to node 1: 8.0% of the packets are lost",
-    ];
-    assert_eq!(faults, expected_faults);
-    let expected_row = "node 5     11/12  12.0 ms to 12       8.0% to 1           none";
-    assert!(text.contains(expected_row), "{text}");
 }

@@ -2,10 +2,9 @@
 
 use std::fmt::{self, Formatter};
 
-use dimora_types::{Height, Role, TransferRates};
+use dimora_types::{Role, TransferRates};
 
 use super::claims::LedgerState;
-use super::links::write_link_table;
 use super::report::{BankReport, InstanceReport, NodeReport, StatusReport};
 
 impl StatusReport {
@@ -61,9 +60,6 @@ impl StatusReport {
                 problem.message,
                 nodes.join(", ")
             )?;
-        }
-        for fault in &self.link_faults {
-            writeln!(formatter, "Link      {fault}")?;
         }
         if let Some(TransferRates {
             settled_per_s,
@@ -165,7 +161,6 @@ impl fmt::Display for StatusReport {
         self.write_summary(formatter)?;
         self.write_storage(formatter)?;
         self.write_watchdog(formatter)?;
-        write_link_table(&self.nodes, formatter)?;
         write!(
             formatter,
             "\nnode  region        address                version   wait ms  refused/s  state"
@@ -216,7 +211,7 @@ impl NodeReport {
             Some(Role::CatchingUp) => "catching up",
             Some(Role::Voting) => "voting",
         };
-        let height = self.block_height.unwrap_or(Height(0));
+        let height = self.block_height.unwrap_or(0);
         let mut text = format!("{role}, block {height}");
         if self.is_behind {
             text += &format!(", {} behind", self.behind_blocks.unwrap_or(0));

@@ -30,8 +30,6 @@ struct Report {
     id: TransferId,
     status: &'static str,
     reason: Option<&'static str>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    iso_reason: Option<&'static str>,
     /// The reason in words.
     message: Option<String>,
     /// The block in which the transfer reached `status`.
@@ -131,7 +129,6 @@ impl Call {
         } = get_result(&verified.value);
         (report.status, report.reason) = (status.as_str(), status.reason());
         (report.height, report.is_duplicate) = (Some(height), is_duplicate);
-        report.iso_reason = describe_status(status).map(|(code, _)| code);
         report.message = describe_status(status).map(|(_, message)| message.to_owned());
         report.first_status = status.first_status().map(TransferStatus::as_str);
         report.first_reason = status.first_status().and_then(TransferStatus::reason);

@@ -1,6 +1,5 @@
 //! Prints what an import would pay.
 
-use dimora_gateway::details::CustomerDetails;
 use dimora_gateway::import::{Instruction, PaymentFile};
 use serde_json::json;
 
@@ -24,37 +23,17 @@ pub fn print_instructions(file: PaymentFile, output: Output) -> CommandResult {
             amount,
             currency,
             reference,
-            details,
-            accepted_at,
-            return_of,
             ..
         } = instruction?;
         let amount = amount.format(currency);
         if output.is_json {
-            let mut item = json!({ "id": id, "payee": payee, "amount": amount, "currency": currency, "reference": reference });
-            if let Some(details) = details {
-                item["details"] = json!(CustomerDetails::from_bytes(&details));
-            }
-            if accepted_at.is_some() {
-                item["is_instant"] = json!(true);
-            }
-            if let Some(original) = return_of {
-                item["return_of"] =
-                    json!({ "id": original.original_id, "reason": original.reason });
-            }
+            let item = json!({ "id": id, "payee": payee, "amount": amount, "currency": currency, "reference": reference });
             let opening = if number == 1 { "[" } else { "" };
             let closing = if number == transfer_count { "]" } else { "," };
             print_text(format!("{opening}{item}{closing}\n"))?;
         } else {
-            let kind = match (return_of, accepted_at) {
-                (Some(original), _) => {
-                    format!(" returns {} ({})", original.original_id, original.reason)
-                }
-                (None, Some(_)) => " instant".to_owned(),
-                (None, None) => String::new(),
-            };
             print_line(format!(
-                "{id} {payee:<12} {amount:>14} {currency} {reference:?}{kind}"
+                "{id} {payee:<12} {amount:>14} {currency} {reference:?}"
             ))?;
         }
     }

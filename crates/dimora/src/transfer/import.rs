@@ -2,11 +2,12 @@
 
 use std::fs::{File, Metadata};
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use dimora_client::{Client, read_wall_clock};
+use dimora_gateway::banks::BankResolver;
 use dimora_gateway::export::is_status_report;
 use dimora_gateway::import::{DecimalSeparator, Encoding, ImportOptions, PaymentFile, Submission};
 use dimora_gateway::time::parse_time;
@@ -17,12 +18,11 @@ use super::dry_run::print_instructions;
 use super::import_report::{OLD_TRANSFER_ADVICE, Reporter, print_retry_advice};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::OutputFile;
-use crate::options::{ClientOptions, DryRunClientOptions, parse_duration};
+use crate::options::{ClientOptions, DryRunClientOptions};
 use crate::output::{Output, format_time, print_diagnostic};
-use crate::session::PaymentOptions;
 use crate::signals::wait_for_termination;
 
-/// Pay a CSV, pacs.008, pacs.009 or pacs.004 file; running it again pays only what is missing
+/// Pay a CSV, pacs.008 or pacs.009 file; running it again pays only what is missing
 #[derive(Args)]
 #[command(after_help = "Example:
   dimora transfer import payments.csv --dry-run
@@ -45,7 +45,7 @@ pub struct Command {
     /// in an XML declaration, or UTF-8]
     #[arg(long)]
     encoding: Option<Encoding>,
-    /// A column, a label above the header or an envelope element that cannot change a payment; may be repeated
+    /// A CSV column that cannot change a payment; may be repeated
     #[arg(long, value_name = "NAME")]
     ignore_column: Vec<String>,
     /// When the file was first sent, so that a repeat after the id window pays nothing
@@ -54,11 +54,6 @@ pub struct Command {
     /// Pay transfers that are dated before the id window. Any that was paid then is paid again
     #[arg(long)]
     allow_old_file: bool,
-    /// Wait this long for the payee's decision, instead of reporting `pending`
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
-    wait: Option<Duration>,
-    #[command(flatten)]
-    payments: PaymentOptions,
     #[command(flatten)]
     client: DryRunClientOptions,
 }
@@ -69,11 +64,11 @@ impl Command {
         let input = File::open(&self.file).with_context(context)?;
         match &self.client.0 {
             Some(options) => self.pay_file(input, options, output).await,
-            None => print_instructions(self.check_file(input, None).with_context(context)?, output),
+            None => print_instructions(self.check_file(input).with_context(context)?, output),
         }
     }
 
-    fn check_file(&self, input: File, client: Option<&Client>) -> Result<PaymentFile> {
+    fn check_file(&self, input: File) -> Result<PaymentFile> {
         let options = ImportOptions {
             encoding: self.encoding,
             decimal_separator: self.decimal_separator,
@@ -81,8 +76,6 @@ impl Command {
             ignored_columns: self.ignore_column.clone(),
             created_at: self.created_at,
             allow_old_file: self.allow_old_file,
-            wait_timeout: self.wait,
-            cluster: client.map(Client::cluster),
         };
         let progress = start_progress(
             input.metadata()?.len(),
@@ -103,9 +96,7 @@ impl Command {
         let default_time = self
             .get_default_time(&metadata, &client)
             .with_context(context)?;
-        let file = self
-            .check_file(input, Some(&client))
-            .with_context(context)?;
+        let file = self.check_file(input).with_context(context)?;
         let report_file = self.report.as_deref().map(|path| {
             OutputFile::create_private_successor(path, |text| {
                 is_status_report(text, file.first_id())
@@ -114,8 +105,7 @@ impl Command {
         let mut reporter = Reporter::new(file.format(), report_file.transpose()?, output);
         let transfer_count = file.transfer_count();
         let retry_deadline = default_time.saturating_add(client.cluster().id_window());
-        let session = self.payments.create_session(client, &options.key)?;
-        let submission = Submission::prepare(&session, file, default_time).await;
+        let submission = Submission::prepare(&BankResolver::new(client), file, default_time).await;
         let mut submission = submission.with_context(context)?;
 
         let progress = start_progress(

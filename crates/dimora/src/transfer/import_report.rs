@@ -24,7 +24,6 @@ pub struct Reporter {
     diagnostic_count: usize,
     /// The unknown outcomes that no retry resolves, because they are dated before the id window.
     old_transfer_count: u64,
-    undelivered_count: u64,
     is_refused: bool,
 }
 
@@ -42,7 +41,6 @@ impl Reporter {
             stdout: stdout_format.map(start_report),
             diagnostic_count: 0,
             old_transfer_count: 0,
-            undelivered_count: 0,
             is_refused: false,
         }
     }
@@ -51,7 +49,6 @@ impl Reporter {
         for (instruction, report) in results {
             let is_old = report.reason == Some(UnknownReason::CreatedTooLongAgo.as_str());
             self.old_transfer_count += u64::from(is_old);
-            self.undelivered_count += u64::from(report.has_undelivered_details);
             self.is_refused |= report.failure == Some(ClientErrorKind::Refused);
             if let (Some(reason), Some(message)) = (report.reason, &report.message)
                 && self.diagnostic_count < MAX_DIAGNOSTIC_COUNT
@@ -84,14 +81,11 @@ impl Reporter {
             unknown,
             conflict,
             duplicate,
-            pending,
+            ..
         } = *counts;
         let mut summary = format!("{settled} settled, {rejected} rejected, {unknown} unknown");
         if conflict > 0 {
             summary += &format!(", {conflict} in conflict");
-        }
-        if pending > 0 {
-            summary += &format!(", {pending} pending");
         }
         if duplicate > 0 {
             summary += &format!("; {duplicate} had been submitted before and were not paid again");
@@ -107,16 +101,11 @@ impl Reporter {
                  Keep the ids of all others.",
             );
         }
-        if pending > 0 {
+        if duplicate > conflict && self.format == FileFormat::Iso20022 {
             print_diagnostic(
-                "A pending instant payment awaits its payee's decision. For its outcome, run the same command with --wait 15s.",
+                "The ledger compares no customer details. If a duplicate reuses the UETR of another \
+                 customer's payment, its creditor was not paid.",
             );
-        }
-        if self.undelivered_count > 0 {
-            print_diagnostic(format_args!(
-                "warning: the payees of {} transfers have no details key, and have received only the reference.",
-                self.undelivered_count
-            ));
         }
         if conflict > 0 {
             print_diagnostic(

@@ -16,8 +16,7 @@ use clap::{Args, Subcommand};
 use dimora_client::Verified;
 use dimora_gateway::import::derive_text_id;
 use dimora_types::{
-    Decision, Height, Money, RejectReason, TransferId, TransferKey, TransferResult, TransferStatus,
-    UnknownReason,
+    Decision, Money, TransferId, TransferKey, TransferResult, TransferStatus, UnknownReason,
 };
 
 use self::call::Call;
@@ -34,7 +33,7 @@ pub const SEND_EXAMPLE: &str = "Example:
 pub enum Command {
     /// Pay another bank, and wait for the receipt
     #[command(after_help = SEND_EXAMPLE)]
-    Send(Box<SendOptions>),
+    Send(SendOptions),
     Import(import::Command),
     /// Look up a transfer by its id
     #[command(after_help = "Example:
@@ -50,13 +49,7 @@ pub enum Command {
     #[command(after_help = "Example:
   dimora transfer reject 0b1c7a52-6f0e-4d4b-9a55-3d6f1f2f8c11 --from bank-1 \\
     --cluster demo/cluster.toml --key demo/banks/bank-2.key")]
-    Reject {
-        #[command(flatten)]
-        options: ResolveOptions,
-        /// An ISO 20022 reason code for the payer, such as AC04
-        #[arg(long, value_name = "CODE", value_parser = RejectReason::from_payee_code)]
-        reason: Option<RejectReason>,
-    },
+    Reject(ResolveOptions),
 }
 
 #[derive(Args)]
@@ -95,14 +88,11 @@ struct CommonOptions {
 impl Command {
     pub async fn run(self, output: Output) -> CommandResult {
         match self {
-            Self::Send(options) => send_transfer(*options, output).await,
+            Self::Send(options) => send_transfer(options, output).await,
             Self::Import(command) => command.run(output).await,
             Self::Show(options) => show_transfer(options, output).await,
             Self::Accept(options) => resolve_transfer(options, Decision::Accept, output).await,
-            Self::Reject { options, reason } => {
-                let decision = reason.map_or(Decision::Reject, Decision::RejectFor);
-                resolve_transfer(options, decision, output).await
-            }
+            Self::Reject(options) => resolve_transfer(options, Decision::Reject, output).await,
         }
     }
 }
@@ -125,7 +115,7 @@ async fn show_transfer(options: ShowOptions, output: Output) -> CommandResult {
     let answer = call.wait_for(call.client.get_transfer(key)).await;
     let mut result = TransferResult {
         status: TransferStatus::Unknown(UnknownReason::NotFound),
-        height: answer.as_ref().map_or(Height(0), Verified::height),
+        height: answer.as_ref().map_or(0, Verified::height),
         is_duplicate: false,
     };
     if let Ok(Verified {
@@ -135,7 +125,7 @@ async fn show_transfer(options: ShowOptions, output: Output) -> CommandResult {
     {
         let (amount, currency) = (record.details.amount, record.details.currency);
         call.describe(payer, record.details.payee, Money { amount, currency });
-        result = record.to_result(false);
+        (result.status, result.height) = (record.status, record.height);
     }
     call.finish(answer, |_| result, output)
 }
@@ -155,12 +145,9 @@ async fn resolve_transfer(
         .await;
     // The status says whether the decision holds, so a rejection that was asked for is a success.
     Ok(
-        match (
-            decision == Decision::Accept,
-            call.finish(answer, |result| *result, output)?,
-        ) {
-            (false, ExitStatus::Rejected) => ExitStatus::Success,
-            (false, ExitStatus::Success) => ExitStatus::Rejected,
+        match (decision, call.finish(answer, |result| *result, output)?) {
+            (Decision::Reject, ExitStatus::Rejected) => ExitStatus::Success,
+            (Decision::Reject, ExitStatus::Success) => ExitStatus::Rejected,
             (_, status) => status,
         },
     )

@@ -1,30 +1,28 @@
 //! `dimora transfer send`: pays one transfer, and says how to repeat it without paying twice.
 
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
-use dimora_client::{ClientErrorKind, DetailsError, Payment, read_wall_clock};
-use dimora_gateway::details::CustomerDetails;
+use dimora_client::{ClientErrorKind, read_wall_clock};
 use dimora_gateway::import::{
     choose_creation_time, generate_dated_id, normalize_reference, parse_text_id,
 };
-use dimora_gateway::outcome_wait::OutcomeWait;
-use dimora_gateway::session::BankSession;
 use dimora_gateway::time::parse_time;
 use dimora_types::{
-    Amount, Currency, Money, Reference, Return, ReturnReason, Timestamp, Transfer, TransferId,
-    TransferKey, TransferStatus, UnknownReason,
+    Amount, Currency, Money, Reference, Timestamp, Transfer, TransferId, TransferStatus,
+    UnknownReason,
 };
 
+use super::CommonOptions;
 use super::call::Call;
-use super::{CommonOptions, parse_existing_id};
 use crate::exit::CommandResult;
-use crate::files::read_text_file;
 use crate::options::{parse_duration, resolve_bank};
 use crate::output::{Output, format_time, print_diagnostic};
-use crate::session::PaymentOptions;
+
+/// The lengths of the first groups of a UUID's text.
+const UUID_GROUP_LENGTHS: [usize; 3] = [8, 4, 4];
+const UUID_TEXT_LENGTH: usize = 36;
 
 #[derive(Args)]
 pub struct SendOptions {
@@ -38,7 +36,7 @@ pub struct SendOptions {
     #[arg(long, default_value = "EUR")]
     currency: Currency,
     /// Sending the same id again pays once. A UUID, or text that maps to one [default: a new id]
-    #[arg(long, value_parser = parse_text_id)]
+    #[arg(long, value_parser = parse_new_id)]
     id: Option<TransferId>,
     /// When the transfer was first sent, so that a repeat after the id window pays nothing
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
@@ -52,35 +50,31 @@ pub struct SendOptions {
     /// Do not settle after this time from now
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     expires_in: Option<Duration>,
-    /// Like --two-phase, with the instant-payment scheme's deadline
-    #[arg(long, conflicts_with = "two_phase")]
-    instant: bool,
-    /// A JSON file of customer details, which only the payee and the payer can read
-    #[arg(long, value_name = "FILE")]
-    details: Option<PathBuf>,
-    /// Return all or a part of the transfer with this id, which the payee has paid to this bank
-    #[arg(long, value_name = "ID", value_parser = parse_existing_id, conflicts_with_all = ["two_phase", "instant"])]
-    return_of: Option<TransferId>,
-    /// The ISO 20022 reason code of the return, such as AC04 [default: MS03]
-    #[arg(long, value_name = "CODE", requires = "return_of")]
-    return_reason: Option<ReturnReason>,
-    /// Wait this long for the payee's decision, instead of reporting `pending`
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
-    wait: Option<Duration>,
-    #[command(flatten)]
-    payments: PaymentOptions,
     #[command(flatten)]
     common: CommonOptions,
+}
+
+/// Refuses a UUID that was copied in part, which would be a new id and pay again.
+fn parse_new_id(text: &str) -> Result<TransferId> {
+    let text = text.trim();
+    let groups: Vec<_> = text.split('-').collect();
+    let resembles_uuid = groups.len() > UUID_GROUP_LENGTHS.len()
+        && (groups.iter().zip(UUID_GROUP_LENGTHS)).all(|(group, length)| {
+            group.len() == length && group.bytes().all(|byte| byte.is_ascii_hexdigit())
+        })
+        && text.len() <= UUID_TEXT_LENGTH + 1;
+    ensure!(
+        !resembles_uuid || text.parse::<TransferId>().is_ok(),
+        "it starts like a UUID, but is not one"
+    );
+    Ok(parse_text_id(text)?)
 }
 
 pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResult {
     let id = (options.id).unwrap_or_else(|| generate_dated_id(read_wall_clock()));
     let currency = options.currency;
     let amount = Amount::parse_positive(&options.amount, currency)?;
-    let details = options.details.as_deref().map(read_details).transpose()?;
     let mut call = Call::prepare(&options.common, id).await?;
-    let session =
-        (options.payments).create_session(call.client.clone(), &options.common.client.key)?;
     let payee = resolve_bank(&call.client, &options.to).await?.id;
     ensure!(
         payee != call.bank,
@@ -101,51 +95,23 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
         }
         _ => "run the same command again".to_owned(),
     };
-    let accepted_at = options.created_at.unwrap_or(now);
-    let deadline = (options.instant).then(|| accepted_at.saturating_add(session.instant_timeout));
-    let reason = options.return_reason.unwrap_or(ReturnReason::UNSPECIFIED);
     let transfer = Transfer {
-        expires_at: (options
-            .expires_in
-            .map(|duration| now.saturating_add(duration)))
-        .or(deadline),
+        expires_at: (options.expires_in).map(|duration| now.saturating_add(duration)),
         reference: options.reference.unwrap_or_default(),
-        is_two_phase: options.two_phase || options.instant,
-        return_of: (options.return_of).map(|original_id| Return {
-            original_id,
-            reason,
-        }),
+        is_two_phase: options.two_phase,
         ..Transfer::new(id, payee, amount, currency, created_at)
     };
-    let key = TransferKey {
-        payer: call.bank,
-        id,
-    };
-    let wait = OutcomeWait::for_transfer(&session, &transfer, options.wait);
-    let payment = build_payment(&session, transfer, details).await?;
     let send = async {
         if options.id.is_none() {
             print_diagnostic(format_args!("Sending {id}. If no status follows, {retry}"));
         }
-        let mut answer = session.keyring.send_payments(vec![payment]).await?;
-        if let Some(wait) = wait
-            && answer.value[0].status == TransferStatus::Pending
-        {
-            answer.value[0] = wait.update_result(answer.value[0]).await;
-            if options.common.receipt.is_some() {
-                // The first receipt proves only the reservation.
-                let lookup = call.client.get_transfer(key).await?;
-                (answer.request, answer.receipt) = (lookup.request, lookup.receipt);
-            }
-        }
-        Ok(answer)
+        call.client.send_transfer(transfer).await
     };
     let answer = call.wait_for(send).await;
-    let precondition = match answer.as_ref().map(|answer| answer.value[0].status) {
+    let precondition = match answer.as_ref().map(|answer| answer.value.status) {
         Ok(TransferStatus::Unknown(UnknownReason::CreatedInFuture)) => {
             Some("once its creation time has passed, ")
         }
-        Ok(TransferStatus::Unknown(UnknownReason::StaleDetailsKey)) => Some(""),
         Ok(_) => None,
         Err(error) => match error.kind() {
             ClientErrorKind::Retryable => Some(""),
@@ -153,7 +119,7 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
             ClientErrorKind::NotSent => None,
         },
     };
-    let result = call.finish(answer, |results| results[0], output);
+    let result = call.finish(answer, |result| *result, output);
     if let Some(precondition) = precondition {
         print_diagnostic(format_args!(
             "The transfer may have settled or may still settle. To find out, {precondition}{retry} \
@@ -161,31 +127,4 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
         ));
     }
     result
-}
-
-fn read_details(path: &Path) -> Result<CustomerDetails> {
-    let text = read_text_file(path, "details file")?;
-    let parse = || {
-        let mut json = serde_json::Deserializer::from_str(&text);
-        let details = CustomerDetails::from_json(&mut json)?;
-        json.end()?;
-        anyhow::Ok(details)
-    };
-    parse().with_context(|| format!("invalid details file {}", path.display()))
-}
-
-async fn build_payment(
-    session: &BankSession,
-    transfer: Transfer,
-    details: Option<CustomerDetails>,
-) -> Result<Payment, DetailsError> {
-    let Some(details) = details else {
-        return Ok(transfer.into());
-    };
-    session.keyring.prepare_keys(&[transfer.payee]).await?;
-    session.keyring.require_key(transfer.payee).await?;
-    session
-        .keyring
-        .seal_payment(transfer, details.to_bytes())
-        .await
 }

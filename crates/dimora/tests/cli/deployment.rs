@@ -5,7 +5,7 @@ use std::process::{Child, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::fixture::{Fixture, allocate_ports, wait_until};
+use crate::fixture::{Fixture, allocate_ports};
 
 const INIT: &str = "cluster init --name test --nodes nodes.csv --banks banks.csv \
     --operator operator.key.pub --json";
@@ -74,9 +74,7 @@ fn owners_deploy_a_cluster_from_public_keys() {
         let http = format!("127.0.0.1:{}", base_port + 4 + index);
         let options = format!("--key n{index}.key --dir n{index} --http {http} --json");
         let report = fixture
-            .run(&format!(
-                "node init --new-ledger --cluster cluster.toml {options}"
-            ))
+            .run(&format!("node init --cluster cluster.toml {options}"))
             .expect_json(0);
         assert_eq!(
             (&report["node"], &report["cluster_id"]),
@@ -110,65 +108,6 @@ fn owners_deploy_a_cluster_from_public_keys() {
     fixture
         .run("node run --config n0/node.toml")
         .expect_error(2, "colour");
-}
-
-const NODE_INIT: &str = "node init --cluster cluster.toml --key n0.key --dir n0";
-
-#[test]
-fn node_init_writes_the_configuration_only_after_the_new_ledger_marker() {
-    let (fixture, _) = create_member_files(["a", "b", "c", "d"]);
-    fixture.run(INIT).expect_code(0);
-    let run_founding = || fixture.run(&format!("{NODE_INIT} --new-ledger"));
-    std::fs::create_dir_all(fixture.get_path("n0/data")).unwrap();
-    fixture.write_file("n0/data/journal", "");
-    run_founding().expect_error(2, "not empty");
-    assert!(!fixture.get_path("n0/node.toml").exists());
-
-    // The state after a kill between the two writes.
-    let [journal, marker] =
-        ["n0/data/journal", "n0/data/new-ledger"].map(|it| fixture.get_path(it));
-    std::fs::rename(journal, marker).unwrap();
-    run_founding().expect_code(0);
-    run_founding().expect_error(2, "exists");
-}
-
-#[test]
-fn new_ledger_on_a_configured_node_does_not_report_completion() {
-    let (fixture, _) = create_member_files(["a", "b", "c", "d"]);
-    fixture.run(INIT).expect_code(0);
-    fixture.run(NODE_INIT).expect_code(0);
-    let run = fixture.run(&format!("{NODE_INIT} --new-ledger"));
-    assert!(!run.stderr.contains("exists"), "{run:?}");
-    run.expect_error(2, "--new-ledger was not applied");
-    assert!(!fixture.get_path("n0/data/new-ledger").exists());
-}
-
-#[test]
-fn new_ledger_is_refused_after_the_founding_deadline() {
-    let (fixture, _) = create_member_files(["a", "b", "c", "d"]);
-    let founding_command = format!("{NODE_INIT} --new-ledger");
-    (fixture.run(&format!("{INIT} --founding-window 1ns"))).expect_code(0);
-    (fixture.run(&founding_command)).expect_error(2, "founding_deadline_s of cluster.toml");
-    assert!(!fixture.get_path("n0").exists());
-    fixture.run(NODE_INIT).expect_code(0);
-    assert!(!fixture.get_path("n0/data/new-ledger").exists());
-
-    std::fs::remove_dir_all(fixture.get_path("n0")).unwrap();
-    std::fs::remove_file(fixture.get_path("cluster.toml")).unwrap();
-    fixture.run(INIT).expect_code(0);
-    fixture.run(&founding_command).expect_code(0);
-    assert!(fixture.get_path("n0/data/new-ledger").exists());
-}
-
-#[test]
-fn a_node_removes_the_new_ledger_marker_once_it_has_executed_a_block() {
-    let cluster = Fixture::start_cluster(4);
-    // With the marker, a directory that loses its journal and its log would found the ledger again.
-    let has_marker = |node| (cluster.get_path(&format!("node-{node}/data/new-ledger"))).exists();
-    wait_until("no node has the marker", || !(0..4).any(has_marker));
-    cluster.run("local stop --dir .").expect_code(0);
-    cluster.run("local start --dir .").expect_code(0);
-    assert!(!(0..4).any(has_marker));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, TcpListener};
 use std::path::PathBuf;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
@@ -142,13 +142,11 @@ pub fn allocate_ports(count: u16) -> u16 {
         static RESERVATIONS: RefCell<Vec<TcpListener>> = const { RefCell::new(Vec::new()) };
     }
     assert!(count < BLOCK_PORT_COUNT, "{count} ports exceed a block");
-    // A trial listener would stay open in any child process that another test is starting.
-    let is_unused = |port| TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_err();
+    let bind_port = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
     let mut bases = (10_240..16_384).step_by(BLOCK_PORT_COUNT.into());
     let reserve_block = |base: u16| {
-        let reservation =
-            TcpListener::bind((Ipv4Addr::LOCALHOST, base + BLOCK_PORT_COUNT - 1)).ok()?;
-        let is_free = (base..base + count).all(is_unused);
+        let reservation = bind_port(base + BLOCK_PORT_COUNT - 1)?;
+        let is_free = (base..base + count).all(|port| bind_port(port).is_some());
         is_free.then_some((base, reservation))
     };
     let (base, reservation) = bases.find_map(reserve_block).expect("no free ports");

@@ -222,24 +222,3 @@ fn a_snapshot_restores() {
 fn a_backup_from_before_a_revocation_restores() {
     assert_copy_restores("backup-before-key-change");
 }
-
-#[test]
-fn a_killed_cluster_that_lost_half_of_its_disks_resumes_in_a_new_era() {
-    let fixture = start_fixture();
-    fixture.run("local stop --dir .").expect_code(0);
-    // The surviving disks are those that the release wrote.
-    let original = copy_fixture();
-    for node in 0..4 {
-        let name = format!("node-{node}/data");
-        fs::remove_dir_all(fixture.get_path(&name)).unwrap();
-        if node < 2 {
-            fs::rename(original.get_path(&name), fixture.get_path(&name)).unwrap();
-        }
-    }
-    fixture.run("local resume --dir .").expect_code(0);
-    assert_statements_unchanged(&fixture);
-    let statement = read_statement(&fixture, 3);
-    for id in fixture.read_file("settled.txt").lines() {
-        assert_eq!(statement.matches(id).count(), 1, "{id}");
-    }
-}

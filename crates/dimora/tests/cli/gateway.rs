@@ -237,12 +237,8 @@ fn invalid_and_unauthorized_requests_send_nothing() {
     gateway.token.pop();
     let document = gateway.get_json("/openapi.json", 200);
     let paths = document["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 11);
+    assert_eq!(paths.len(), 8);
     for (path, operations) in paths {
-        if ["/health", "/ready"].contains(&path.as_str()) {
-            assert_eq!(paths[path]["get"]["security"], json!([{}]));
-            continue;
-        }
         for method in operations.as_object().unwrap().keys() {
             let path = path.replace(['{', '}'], "");
             read_body(

@@ -1,7 +1,6 @@
 //! A gateway process on a free port, and an HTTP client for it.
 
 use std::io::{BufRead, BufReader};
-use std::path::Path;
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
@@ -21,23 +20,11 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn start(fixture: &Fixture, bank_number: u32) -> Self {
-        Self::start_with_options(fixture, &format!("--key banks/bank-{bank_number}.key"))
-    }
-
-    pub fn start_with_options(fixture: &Fixture, options: &str) -> Self {
-        Self::start_with_variables(fixture, options, &[])
-    }
-
-    pub fn start_with_variables(
-        fixture: &Fixture,
-        options: &str,
-        variables: &[(&str, &Path)],
-    ) -> Self {
+        let key = format!("banks/bank-{bank_number}.key");
         let arguments =
-            format!("gateway --json --listen 127.0.0.1:0 --cluster cluster.toml {options}");
+            format!("gateway --json --listen 127.0.0.1:0 --cluster cluster.toml --key {key}");
         let mut process = fixture
             .build_command(&arguments)
-            .envs(variables.iter().copied())
             .stdout(Stdio::piped())
             .spawn()
             .unwrap();

@@ -5,11 +5,9 @@ use std::process::Command;
 
 use crate::fixture::Fixture;
 
-/// Returns the standard output of the blocks of `page`.
-pub fn run_shell_blocks(page: &str) -> String {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR"))
-        .join("../../docs")
-        .join(page);
+#[test]
+fn bank_guide_runs_word_for_word() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/bank-guide.md");
     let guide = std::fs::read_to_string(path).unwrap();
     let blocks = guide
         .split("```sh\n")
@@ -18,13 +16,7 @@ pub fn run_shell_blocks(page: &str) -> String {
     let fixture = Fixture::new();
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_dimora")).parent().unwrap();
     let output = Command::new("bash")
-        .args([
-            "-exc",
-            &format!(
-                "trap 'kill $(jobs -p) || true' EXIT\n{}",
-                blocks.collect::<String>()
-            ),
-        ])
+        .args(["-exc", &blocks.collect::<String>()])
         .env(
             "PATH",
             format!(
@@ -39,14 +31,6 @@ pub fn run_shell_blocks(page: &str) -> String {
     fixture.run("local stop --dir demo");
     let [stdout, stderr] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
     assert!(output.status.success(), "{stdout}\n{stderr}");
-    stdout
-}
-
-#[test]
-fn bank_guide_runs_word_for_word() {
-    let stdout = run_shell_blocks("bank-guide.md");
     assert!(stdout.contains("Closing balance 999736.50 EUR"), "{stdout}");
     assert!(stdout.contains("(1 started now)"), "{stdout}");
-    assert!(stdout.contains(r#""returned_amount":"50.00""#), "{stdout}");
-    assert!(stdout.contains("<Nm>Harbour Estates</Nm>"), "{stdout}");
 }

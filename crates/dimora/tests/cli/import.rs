@@ -15,7 +15,7 @@ const PAYMENTS_CSV: &str = include_str!("../../../../examples/payments.csv");
 const PACS008: &str = include_str!("../../../../examples/pacs008.xml");
 const BANK_1: &str = "--cluster cluster.toml --key banks/bank-1.key";
 
-pub fn build_cent_payments(count: usize) -> String {
+fn build_cent_payments(count: usize) -> String {
     let rows = (0..count).map(|index| format!("P{index},bank-2,0.01,EUR,\n"));
     std::iter::once(HEADER.to_owned()).chain(rows).collect()
 }

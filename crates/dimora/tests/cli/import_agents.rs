@@ -22,9 +22,9 @@ fn import_message(fixture: &Fixture, header: &str, agents: &[(&str, &str)]) -> R
     let agents: String = agents.iter().map(|it| build_agent(it.0, it.1)).collect();
     let id = dimora_types::TransferId::generate();
     let message = format!(
-        "<Envelope>{header}<FIToFICstmrCdtTrf><GrpHdr><MsgId>M</MsgId></GrpHdr><CdtTrfTxInf>\
+        "<E>{header}<FIToFICstmrCdtTrf><GrpHdr><MsgId>M</MsgId></GrpHdr><CdtTrfTxInf>\
          <PmtId><UETR>{id}</UETR></PmtId><IntrBkSttlmAmt Ccy='EUR'>1</IntrBkSttlmAmt>{agents}\
-         </CdtTrfTxInf></FIToFICstmrCdtTrf></Envelope>"
+         </CdtTrfTxInf></FIToFICstmrCdtTrf></E>"
     );
     fixture.write_file("message.xml", &message);
     fixture.run_as_bank(1, "transfer import message.xml")
@@ -47,7 +47,6 @@ fn identifiers_that_disagree_pay_nothing() {
         ("InstgAgt", BIC_3),
         ("InstgAgt", FOREIGN_BIC),
         ("DbtrAgt", BIC_3),
-        ("DbtrAgt", FOREIGN_BIC),
     ] {
         import(&[sender, ("CdtrAgt", BIC_2)])
             .expect_error(2, "does not identify the payer, which is bank-1");
@@ -59,17 +58,6 @@ fn identifiers_that_disagree_pay_nothing() {
         );
         import_message(&fixture, &header, &[("CdtrAgt", BIC_2)]).expect_error(2, name);
     }
-    let header = format!(
-        "<AppHdr><Fr>{}</Fr></AppHdr>",
-        build_agent("FIId", FOREIGN_BIC)
-    );
-    import_message(&fixture, &header, &[("CdtrAgt", BIC_2)]).expect_error(2, "the payer");
-    import(&[
-        ("PrvsInstgAgt1", BIC_1),
-        ("DbtrAgt", BIC_3),
-        ("CdtrAgt", BIC_2),
-    ])
-    .expect_error(2, "InstgAgt: the value is missing");
     let header = "<Header><Sender><X1>DIMOZZ03XXX</X1></Sender></Header>";
     import_message(&fixture, header, &[("CdtrAgt", BIC_2)]).expect_error(2, "envelope's sender");
     let header = "<Header><Receiver><DN>OU=xxx,O=dimozz03,O=swift</DN></Receiver></Header>";
@@ -83,9 +71,7 @@ fn identifiers_that_disagree_pay_nothing() {
         ("Payer: bank-3", "", "the payer"),
         ("Ordering bank,DIMOZZ03", "", "the payer"),
         ("Payments from bank-3 for May", "", "the payer"),
-        ("Sent by: bank-3", "", "the payer"),
         ("Payments to bank-3", "", "the payee"),
-        ("Beneficiary: Third Bank (DIMOZZ03)", "", "the payee"),
         ("Payments from bank-1 to bank-2", "Bank-3", "payee name"),
     ] {
         let rows = format!("{title}\nid,payee,amount,currency,Payee Name\nA,bank-2,1,EUR,{name}\n");
@@ -95,13 +81,7 @@ fn identifiers_that_disagree_pay_nothing() {
     assert_eq!(fixture.get_balance(1), "1000000.00");
 
     let payee = format!("{BIC_2}{}<Nm>Second Bank plc</Nm>", build_member_id(2));
-    let header = format!("<AppHdr><Fr>{}</Fr></AppHdr>", build_agent("FIId", BIC_1));
-    import_message(
-        &fixture,
-        &header,
-        &[("DbtrAgt", FOREIGN_BIC), ("CdtrAgt", &payee)],
-    )
-    .expect_code(0);
+    import(&[("DbtrAgt", FOREIGN_BIC), ("CdtrAgt", &payee)]).expect_code(0);
     import(&[("InstgAgt", BIC_1), ("DbtrAgt", BIC_3), ("CdtrAgt", BIC_2)]).expect_code(0);
     assert_eq!(fixture.get_balance(2), "1000002.00");
 }
@@ -146,70 +126,10 @@ fn party_name_column_may_not_name_another_member() {
         fixture.write_file("rows.csv", &rows);
         fixture.run_as_bank(1, "transfer import rows.csv")
     };
-    for column in [
-        "Beneficiary Name",
-        "Creditor Name",
-        "Debtor Name",
-        "Account Name",
-        "Name of beneficiary",
-        "Payee Name 2",
-        "Creditor company",
-        "Debtor company name",
-        "Supplier",
-        "Notes",
-    ] {
-        for text in ["bank-3", "DIMOZZ03", "Harbour Estates (DIMOZZ03XXX)"] {
-            import(column, text).expect_error(2, "does not identify");
-        }
+    for column in ["Beneficiary Name", "Creditor Name", "Debtor Name"] {
+        let run = import(column, "bank-3").expect_code(2);
+        assert!(run.stderr.contains("does not identify"), "{run:?}");
     }
-    let ignore_notes = "transfer import rows.csv --ignore-column Notes";
-    fixture.run_as_bank(1, ignore_notes).expect_code(0);
-    for (column, name) in [
-        ("Notes", "From DIMOZZ01 to DIMOZZ02 for DEUTDEFF"),
-        ("Cost centre", "3"),
-        ("Beneficiary Name", "Harbour Estates"),
-        ("Creditor Name", "3"),
-        ("Account Name", "bank-1"),
-        ("Account Name", "bank-2"),
-    ] {
-        import(column, name).expect_code(0);
-    }
+    import("Beneficiary Name", "Harbour Estates").expect_code(0);
     assert_eq!(fixture.get_balance(2), "1000001.00");
-}
-
-#[test]
-fn unknown_debtor_agent_hides_no_other_payer() {
-    let fixture = Fixture::start_cluster(4);
-    let unknown = "<Othr><Id>NOTPROVIDED</Id></Othr>";
-    let import = |agent| import_message(&fixture, "", &[("DbtrAgt", agent), ("CdtrAgt", BIC_2)]);
-    let other_payer = format!("{BIC_3}{unknown}");
-    import(&other_payer).expect_error(2, "does not identify the payer");
-    import(unknown).expect_code(0);
-    let message = (fixture.read_file("message.xml"))
-        .replace("FIToFICstmrCdtTrf", "FICdtTrf")
-        .replace("<DbtrAgt>", &(build_agent("Dbtr", BIC_3) + "<DbtrAgt>"));
-    fixture.write_file("message.xml", &message);
-    (fixture.run_as_bank(1, "transfer import message.xml")).expect_error(2, "Dbtr: ");
-}
-
-#[test]
-fn envelope_party_applies_to_every_message_up_to_the_next() {
-    let fixture = Fixture::start_cluster(4);
-    let [to_2, to_3] = [BIC_2, BIC_3].map(|bic| {
-        format!(
-            "<FICdtTrf><GrpHdr><MsgId>{}</MsgId></GrpHdr><CdtTrfTxInf>\
-             <IntrBkSttlmAmt Ccy='EUR'>1</IntrBkSttlmAmt>{}</CdtTrfTxInf></FICdtTrf>",
-            dimora_types::TransferId::generate(),
-            build_agent("Cdtr", bic)
-        )
-    });
-    let import = |parts: &[&str]| {
-        fixture.write_file("batch.xml", &format!("<Batch>{}</Batch>", parts.concat()));
-        fixture.run_as_bank(1, "transfer import batch.xml")
-    };
-    let [receiver_2, receiver_3] = ["<To>DIMOZZ02</To>", "<To>DIMOZZ03</To>"];
-    import(&[receiver_2, &to_2, &to_3]).expect_error(2, "envelope's receiver");
-    import(&[&to_2, "<Sender>DIMOZZ03</Sender>"]).expect_error(2, "no message follows");
-    assert_eq!(fixture.get_balance(1), "1000000.00");
-    import(&[receiver_2, &to_2, receiver_3, &to_3]).expect_code(0);
 }

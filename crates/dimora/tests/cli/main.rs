@@ -1,10 +1,8 @@
 //! The `dimora` binary, run as a user runs it, with real node processes on loopback.
 
 mod admin;
-mod admin_batch;
 mod bad_input;
 mod cluster_file;
-mod customer_payments;
 mod deployment;
 mod example_client;
 mod fixture;
@@ -12,27 +10,21 @@ mod format_1;
 mod gateway;
 mod gateway_fixture;
 mod gateway_limits;
-mod gateway_operation;
 mod gateway_streams;
 mod guide;
 mod import;
 mod import_agents;
-mod keys;
-mod ledger;
 mod node_replacement;
 mod open_files;
 mod outages;
-mod overload;
 mod payments;
 mod procedures;
 mod pruned_statements;
 mod receipts;
 mod repeats;
-mod resume;
 mod secrets;
 mod statements;
 mod status_page;
 mod storage;
 mod unproven_updates;
 mod watchdog;
-mod wire_client;

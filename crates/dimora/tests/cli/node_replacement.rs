@@ -46,14 +46,14 @@ fn run_under_load(cluster: &Fixture, steps: impl FnOnce()) {
 }
 
 /// Starts the nodes that are down. A node that is still exiting is started by a later attempt.
-pub fn start_all_nodes(cluster: &Fixture) {
+fn start_all_nodes(cluster: &Fixture) {
     wait_until("all 4 nodes vote", || {
         cluster.run("local start --dir .");
         cluster.get_status()["voting_node_count"] == 4
     });
 }
 
-pub fn kill_node(cluster: &Fixture, node: u64) {
+fn kill_node(cluster: &Fixture, node: u64) {
     cluster.signal_node(node, Signal::KILL);
     wait_until("the node is down", || {
         cluster.get_status()["nodes"][node as usize]["role"].is_null()

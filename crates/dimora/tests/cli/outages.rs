@@ -8,8 +8,8 @@ fn ledger_survives_4_failures_stalls_at_5_and_resumes() {
     let status = cluster.get_status();
     assert_eq!(status["instances"].as_array().unwrap().len(), 5);
     let master = status["master_primary"].as_u64().unwrap();
-    let targets: Vec<_> = (0..5).map(|index| (master + 3 * index) % 13).collect();
-    targets[..4]
+    let victims: Vec<_> = (0..5).map(|index| (master + 3 * index) % 13).collect();
+    victims[..4]
         .iter()
         .for_each(|node| cluster.signal_node(*node, Signal::KILL));
     cluster
@@ -23,7 +23,7 @@ fn ledger_survives_4_failures_stalls_at_5_and_resumes() {
         .run("status --cluster cluster.toml --wait 1ms")
         .expect_error(3, "not every node");
 
-    cluster.signal_node(targets[4], Signal::KILL);
+    cluster.signal_node(victims[4], Signal::KILL);
     let send = format!(
         "transfer send --to bank-2 --amount 10 --id {}",
         format_id(1)

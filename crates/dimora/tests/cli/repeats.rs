@@ -112,16 +112,17 @@ fn every_interface_reads_an_id_and_a_reference_alike() {
 }
 
 #[test]
-fn reused_uetr_with_another_creditor_is_a_conflict() {
+fn reused_uetr_with_another_creditor_is_marked_as_a_duplicate() {
     let fixture = Fixture::start_cluster(4);
     let now = format_time(dimora_client::read_wall_clock());
-    for (creditor, exit_code, code) in [("Ann", 0, "ACSC"), ("Ann", 0, "DUPL"), ("Ben", 4, "AM05")]
-    {
+    for (creditor, is_duplicate) in [("Ann", false), ("Ben", true)] {
         fixture.write_file("message.xml", &build_message(&now, "5", creditor));
         let run = fixture.run(&format!("transfer import message.xml {BANK_1}"));
-        let report = run.expect_code(exit_code).stdout;
-        assert!(report.contains(code), "{report}");
-        assert_eq!(report.contains("DUPL"), code == "DUPL");
+        assert_eq!(run.stderr.contains("creditor was not paid"), is_duplicate);
+        assert_eq!(
+            run.expect_code(0).stdout.contains("<Cd>DUPL</Cd>"),
+            is_duplicate
+        );
     }
     assert_eq!(fixture.get_balance(2), "1000005.00");
 }

@@ -62,45 +62,6 @@ fn the_example_client_ignores_the_proxy_variables() {
     assert_eq!(proxy.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
 }
 
-/// A shell function stands in for `curl`, and prints its arguments and the headers that it would read.
-#[test]
-fn documented_curl_commands_have_no_token_in_their_arguments() {
-    const TOKEN: &str = "0123456789abcdef";
-    const CURL_STUB: &str = r#"curl() {
-        echo "arguments: $*"
-        for argument; do [[ $argument != @/dev/fd/* ]] || cat "${argument#@}"; done
-    }"#;
-    let fixture = Fixture::new();
-    std::fs::create_dir_all(fixture.get_path("demo/banks")).unwrap();
-    fixture.write_file("demo/banks/bank-1.token", TOKEN);
-    let help = fixture.run("gateway --help").expect_code(0).stdout;
-    for text in [
-        include_str!("../../../../docs/gateway.md"),
-        include_str!("../../../../docs/bank-guide.md"),
-        &help,
-    ] {
-        let text = text.replace("\\\n", " ");
-        let mut lines = text.lines().map(str::trim);
-        let command = lines.find(|line| line.starts_with("curl ")).unwrap();
-        let output = Command::new("bash")
-            .args(["-c", &format!("{CURL_STUB}\n{command}"), "bash", "1"])
-            .current_dir(fixture.get_path("."))
-            .output()
-            .unwrap();
-        let stdout = String::from_utf8(output.stdout).unwrap();
-        let (arguments, headers) = stdout.split_once('\n').unwrap();
-        assert!(!arguments.contains(TOKEN), "{arguments}");
-        assert_eq!(headers.trim(), format!("Authorization: Bearer {TOKEN}"));
-    }
-}
-
-#[test]
-fn keygen_writes_no_secret_key_to_a_pub_file() {
-    let fixture = Fixture::new();
-    (fixture.run("keygen --output new.key.pub")).expect_error(2, "must not end in .pub");
-    assert!(!fixture.get_path("new.key.pub").exists());
-}
-
 #[test]
 fn keygen_replaces_no_public_key() {
     let fixture = Fixture::new();

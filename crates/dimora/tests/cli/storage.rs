@@ -48,19 +48,6 @@ fn count_stored_transfers(fixture: &Fixture) -> u64 {
 }
 
 #[test]
-fn empty_archive_is_not_reported_as_damage() {
-    let fixture = Fixture::start_cluster(4);
-    fixture.run("local stop --dir .").expect_code(0);
-    let config = fixture.read_file("node-0/node.toml");
-    let config = format!("{config}[storage]\narchive_directory = 'archive'\n");
-    fixture.write_file("node-0/node.toml", &config);
-    fs::create_dir(fixture.get_path("node-0/archive")).unwrap();
-    fixture.run("local start --dir .").expect_code(0);
-    let log = fixture.read_file("node-0/node.log");
-    assert!(!log.contains("stored data is damaged"), "{log}");
-}
-
-#[test]
 fn a_running_nodes_backup_verifies_and_restores() {
     let fixture = Fixture::start_cluster(4);
     let run = |arguments: &str| fixture.run(&format!("{arguments} --cluster cluster.toml"));
@@ -81,13 +68,6 @@ fn a_running_nodes_backup_verifies_and_restores() {
     send();
 
     fixture.run("local stop --dir .").expect_code(0);
-    let config = fixture.read_file("node-0/node.toml");
-    for path in ["data", "data/archive", "../node-0/data/a/b"] {
-        let text = format!("{config}[storage]\narchive_directory = '{path}'\n");
-        fixture.write_file("node-0/nested.toml", &text);
-        (fixture.run("node run --config node-0/nested.toml"))
-            .expect_error(2, "inside the data directory");
-    }
     fs::remove_dir_all(fixture.get_path("node-0/data")).unwrap();
     run("backup restore backup node-0/data").expect_code(0);
     fixture.run("local start --dir .").expect_code(0);

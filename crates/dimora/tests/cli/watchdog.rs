@@ -37,12 +37,6 @@ fn a_replacement_leaves_evidence_of_which_no_field_can_be_altered() {
     let (view, primary) = (&status["view"], &status["master_primary"]);
     run("watchdog explain 1000").expect_error(2, "view 1000 has not ended");
 
-    fixture
-        .run_as_bank(
-            3,
-            "transfer send --to bank-1 --amount 1 --receipt receipt.json",
-        )
-        .expect_code(0);
     fixture.signal_node(primary.as_u64().unwrap(), Signal::KILL);
     wait_until("the evidence is recorded", || {
         run(&format!("watchdog export {view} --output evidence.json")).code == 0
@@ -65,10 +59,6 @@ fn a_replacement_leaves_evidence_of_which_no_field_can_be_altered() {
         run("verify evidence evidence.json --json").expect_json(0)["is_valid"],
         true
     );
-    let report = run("verify evidence evidence.json --receipt receipt.json --json").expect_json(0);
-    assert_eq!(report["requests"][0]["is_held"], false);
-    run("verify evidence evidence.json --receipt evidence.json")
-        .expect_error(2, "is not a receipt");
     run("watchdog history").expect_code(3);
     run("verify evidence cluster.toml").expect_code(2);
     let alterations =

@@ -63,14 +63,6 @@ pub fn parse_amount(
             currency,
         });
     }
-    // `EUR.500` and `€.500` are written for 500, and `$.50` for 50 cents.
-    let is_cents = unit.ends_with('$') && number.len() == ".50".len();
-    if number.starts_with(['.', ',']) && !cell.starts_with(number) && !is_cents {
-        let cause = "is ambiguous: its separator may belong to the currency; \
-            remove it, or write a 0 before it";
-        let text = cell.to_owned();
-        return Err(Problem::AlteredText { text, cause });
-    }
     let digits = number.trim_start_matches('+').trim_start();
     let is_padded = digits.len() > 3 && digits.starts_with('0');
     if is_padded && currency.decimal_count() > 0 && digits.bytes().all(|it| it.is_ascii_digit()) {
@@ -94,15 +86,6 @@ pub fn is_currency_unit(unit: &str, currency: Currency) -> bool {
     unit.eq_ignore_ascii_case(currency.as_str())
         || (CURRENCY_SYMBOLS.iter())
             .any(|(other, codes)| *other == symbol && codes.contains(currency.as_str()))
-}
-
-/// Returns `text` without the code or symbol of any currency before or after its number.
-pub fn strip_currency_unit(text: &str) -> &str {
-    let (number, unit) = split_unit(text);
-    let symbol = unit.to_lowercase();
-    let is_currency = unit.parse::<Currency>().is_ok()
-        || CURRENCY_SYMBOLS.iter().any(|(other, _)| *other == symbol);
-    if is_currency { number } else { text }
 }
 
 /// Returns the number, and the word or symbol before or after it, which may be empty.

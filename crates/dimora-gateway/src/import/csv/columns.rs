@@ -25,16 +25,11 @@ pub enum ColumnKind {
     PayeeName,
     /// The name of the payer or of its customer. It may name no other member than the payer.
     PayerName,
-    /// The name of either party or of its customer. It may name no third member.
-    PartyName,
     /// An option of a transfer that a file cannot set, so it must be false.
     UnsupportedFlag,
-    /// Its name cannot change a payment. A cell may have no stop phrase, and name no third member.
+    /// Its name cannot change a payment. It is ignored unless a cell says not to pay the row.
     Harmless,
     Ignored,
-    /// An ignored column with a currency column's name, in a file without another one. A cell must
-    /// be the row's currency, or a date, which `Valuta` means in German.
-    IgnoredCurrency,
     /// Must be empty.
     Unknown,
 }
@@ -43,18 +38,13 @@ impl ColumnKind {
     pub fn is_free_text(self) -> bool {
         matches!(
             self,
-            Self::Reference
-                | Self::PayeeName
-                | Self::PayerName
-                | Self::PartyName
-                | Self::Harmless
-                | Self::Ignored
+            Self::Reference | Self::PayeeName | Self::PayerName | Self::Harmless | Self::Ignored
         )
     }
 }
 
 /// The names of the columns that are read, in lowercase and without accents or separators.
-const KNOWN_NAMES: [(ColumnKind, &str); 10] = [
+const KNOWN_NAMES: [(ColumnKind, &str); 9] = [
     (
         ColumnKind::Currency,
         "currency currencycode ccy curr cur wahrung waehrung devise divisa moneda moeda munt \
@@ -84,10 +74,6 @@ const KNOWN_NAMES: [(ColumnKind, &str); 10] = [
     ),
     (ColumnKind::PayerName, "debtorname"),
     (
-        ColumnKind::PartyName,
-        "accountname accountholder accountholdername",
-    ),
-    (
         ColumnKind::UnsupportedFlag,
         "istwophase twophase islinked linked",
     ),
@@ -108,17 +94,10 @@ pub fn classify_column(name: &str) -> ColumnKind {
     if let Some((kind, _)) = KNOWN_NAMES.iter().find(|(_, names)| is_listed(names, &key)) {
         return *kind;
     }
-    if !is_harmless_name(&words) {
-        return ColumnKind::Unknown;
-    }
-    let has_any = |list| words.iter().any(|word| is_listed(list, word));
-    let is_name = has_any("name name1 name2 surname company");
-    if is_name && has_any("payee beneficiary creditor recipient") {
-        ColumnKind::PayeeName
-    } else if is_name && has_any("debtor") {
-        ColumnKind::PayerName
-    } else {
+    if is_harmless_name(&words) {
         ColumnKind::Harmless
+    } else {
+        ColumnKind::Unknown
     }
 }
 

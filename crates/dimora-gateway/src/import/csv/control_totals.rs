@@ -1,42 +1,42 @@
-//! Compares the rows with a count or a sum that a field above the header states, which detects missing rows.
+//! Compares the rows with a count or a sum that a title states, which detects missing rows.
 
 use std::collections::BTreeMap;
 
 use dimora_types::{Amount, Currency};
 
 use super::amount::parse_amount;
-use super::columns::is_listed;
+use super::columns::{is_listed, split_words};
+use super::rows::Row;
 use crate::import::error::{ImportError, Location, Problem};
 use crate::import::number::DecimalSeparator;
 
 /// The labels are in lowercase and without accents or separators.
 const COUNT_LABELS: &str = "numberofpayments numberoftransactions numberoftransfers \
-    paymentcount transactioncount nboftxs anzahlzahlungen count records recordcount rows";
-const SUM_LABELS: &str = "controltotal controlsum ctrlsum totalamount total sum \
-    kontrollsumme gesamtbetrag summe";
+    paymentcount transactioncount nboftxs anzahlzahlungen";
+const SUM_LABELS: &str = "controltotal controlsum ctrlsum totalamount kontrollsumme gesamtbetrag";
 
 #[derive(Default)]
 pub struct ControlTotals {
-    stated_counts: Vec<u64>,
-    stated_sums: Vec<String>,
+    /// The row number and the value of each title.
+    stated_counts: Vec<(u64, u64)>,
+    stated_sums: Vec<(u64, String)>,
     transfer_count: u64,
     /// `None` after an overflow.
     sums: BTreeMap<Currency, Option<Amount>>,
 }
 
 impl ControlTotals {
-    /// Returns false if `label` is neither a count nor a sum. A `value` that may be only the first
-    /// part of a number is not compared.
-    pub fn add_field(&mut self, label: &str, value: &str, is_whole: bool) -> bool {
-        let value = is_whole.then_some(value);
-        if is_listed(COUNT_LABELS, label) {
-            (self.stated_counts).extend(value.and_then(|value| value.parse::<u64>().ok()));
-        } else if is_listed(SUM_LABELS, label) {
-            self.stated_sums.extend(value.map(str::to_owned));
-        } else {
-            return false;
+    pub fn add_title(&mut self, row: &Row<'_>) {
+        let parts = row.iter_cells().flat_map(|cell| cell.split([':', '=']));
+        let parts: Vec<_> = parts.map(str::trim).filter(|it| !it.is_empty()).collect();
+        // With more parts, the delimiter may have split the value, as in `1,250.50`.
+        let [label, value] = parts[..] else { return };
+        let label = split_words(label).concat();
+        if is_listed(COUNT_LABELS, &label) {
+            (self.stated_counts).extend(value.parse().ok().map(|count| (row.number, count)));
+        } else if is_listed(SUM_LABELS, &label) {
+            self.stated_sums.push((row.number, value.to_owned()));
         }
-        true
     }
 
     pub fn add_transfer(&mut self, amount: Amount, currency: Currency) {
@@ -54,20 +54,21 @@ impl ControlTotals {
         delimiter: u8,
         separator: Option<DecimalSeparator>,
     ) -> Result<(), ImportError> {
-        let refuse =
-            |stated, actual| Err(Problem::StatedTotal { stated, actual }.at(Location::File));
-        for &count in &self.stated_counts {
+        let refuse = |row_number, stated, actual| {
+            Err(Problem::TitleTotal { stated, actual }.at(Location::Row(row_number)))
+        };
+        for &(row_number, count) in &self.stated_counts {
             if count != self.transfer_count {
                 let actual = self.transfer_count.to_string();
-                return refuse(count.to_string(), actual);
+                return refuse(row_number, count.to_string(), actual);
             }
         }
         let [(&currency, &Some(sum))] = self.sums.iter().collect::<Vec<_>>()[..] else {
             return Ok(());
         };
-        for text in &self.stated_sums {
+        for (row_number, text) in &self.stated_sums {
             if parse_amount(text, currency, delimiter, separator).is_ok_and(|it| it != sum) {
-                return refuse(text.clone(), sum.format(currency).to_string());
+                return refuse(*row_number, text.clone(), sum.format(currency).to_string());
             }
         }
         Ok(())

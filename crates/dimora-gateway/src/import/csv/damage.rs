@@ -7,7 +7,6 @@ use super::amount::{is_currency_unit, split_unit};
 use super::columns::{is_listed, split_words};
 use super::header::Header;
 use super::rows::Row;
-use super::title::is_amount_unit;
 use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::number::{NumberError, normalize_cell_number};
 
@@ -22,6 +21,12 @@ pub struct DamageDetector {
     first_cell_count: Option<usize>,
     /// An amount such as `12.50` shows that the file's author writes all decimals.
     has_padded_amount: bool,
+    /// The column after the amount has text or is omitted in some row, so digits in it are unusual.
+    has_text_after_amount: bool,
+    /// The column after the amount has digits that cannot be a part of the amount in some row.
+    has_number_after_amount: bool,
+    /// The first row whose whole amount could continue in the next cell.
+    split_row: Option<ImportError>,
     /// The first row whose whole amount could be the cell after a missing one.
     short_row: Option<ImportError>,
 }
@@ -35,7 +40,9 @@ impl DamageDetector {
                 let text = cell.to_owned();
                 return Err(Problem::ExtraCell { number, text });
             }
-            if row.is_quoted(index) && has_enclosed_row(row, index, header) {
+            if row.is_quoted(index)
+                && (cell.split(['\r', '\n']).skip(1)).any(|line| is_transfer_row(line, header))
+            {
                 return Err(Problem::OpenQuote { number });
             }
         }
@@ -51,8 +58,8 @@ impl DamageDetector {
         check_amount_position(row, header)
     }
 
-    /// In `A,bank-2,12,50` and in `A,bank-2,4711`, the number of cells shows no damage. The first is
-    /// always refused, and the second if another row has an amount such as `12.50`.
+    /// In `A,bank-2,12,50` and in `A,bank-2,4711`, the number of cells shows no damage. Such a row is
+    /// refused unless the file's other rows have the same form.
     pub fn check_decimals(
         &mut self,
         row: &Row<'_>,
@@ -64,13 +71,14 @@ impl DamageDetector {
         let location = Location::Row(row.number);
         self.has_padded_amount |=
             number.ends_with('0') && find_decimal_separator(number, currency).is_some();
+        // `1,000` and `980,00`: no reference consists of zeros.
+        let is_zero = next.len() > 1 && next.bytes().all(|byte| byte == b'0');
+        self.has_text_after_amount |=
+            !is_digits(next) && (!next.is_empty() || row.cell_count() <= header.amount + 1);
 
-        let is_whole = !row.is_quoted(header.amount) && can_be_whole(number, currency);
-        // A row omits only optional cells, so a split would have moved a last id or payee further.
-        let ends_in_required_cell = [header.id, header.payee].contains(&(row.cell_count() - 1));
+        let is_whole = !row.is_quoted(header.amount) && !number.contains(['.', ',']);
         let is_split = header.delimiter == b','
-            && !ends_in_required_cell
-            && can_continue(next, currency)
+            && can_continue(number, next, currency)
             && !row.is_quoted(header.amount + 1);
         // In `Invoices 7,8,9.00`, the amount's column has the end of the text before it.
         let is_displaced = || {
@@ -81,19 +89,34 @@ impl DamageDetector {
         };
         if is_whole && (is_split || is_displaced()) {
             let (amount, next) = (amount.to_owned(), next.to_owned());
-            return Err(Problem::ShiftedAmount { amount, next }.at(location));
+            let error = Problem::ShiftedAmount { amount, next }.at(location);
+            if is_zero {
+                return Err(error);
+            }
+            self.split_row.get_or_insert(error);
+        } else {
+            self.has_number_after_amount |= is_digits(next);
+            if is_whole
+                && currency.decimal_count() > 0
+                && row.cell_count() < header.columns.len()
+                // A valid currency after the amount shows that no cell before it is missing.
+                && header.currency.is_none_or(|index| index < header.amount)
+                && is_digits(amount)
+            {
+                let problem = || Problem::UnpaddedAmount(amount.to_owned()).at(location);
+                self.short_row.get_or_insert_with(problem);
+            }
         }
-        if is_whole
-            && currency.decimal_count() > 0
-            && row.cell_count() < header.columns.len()
-            // A valid currency after the amount shows that no cell before it is missing.
-            && header.currency.is_none_or(|index| index < header.amount)
-            && is_digits(amount)
-        {
-            let problem = || Problem::UnpaddedAmount(amount.to_owned()).at(location);
-            self.short_row.get_or_insert_with(problem);
-        }
-        let error = self.short_row.take_if(|_| self.has_padded_amount);
+        let is_split_unusual = self.has_padded_amount || self.has_text_after_amount;
+        let error = (self.split_row.take_if(|_| is_split_unusual))
+            .or_else(|| self.short_row.take_if(|_| self.has_padded_amount));
+        error.map_or(Ok(()), Err)
+    }
+
+    /// Refuses a row such as `A,bank-2,12,50` unless another row has shown that the column after the
+    /// amount holds numbers. The caller has passed every row to `check_decimals`.
+    pub fn check_split_row(self) -> Result<(), ImportError> {
+        let error = self.split_row.filter(|_| !self.has_number_after_amount);
         error.map_or(Ok(()), Err)
     }
 }
@@ -126,42 +149,15 @@ fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-/// Returns true if `number` has no separator, or only points that can group digits, as in `1.234`.
-fn can_be_whole(number: &str, currency: Currency) -> bool {
-    let mut groups = number.split('.');
-    let is_first_group = (groups.next()).is_some_and(|it| it.len() <= 3 && !it.starts_with('0'));
-    !number.contains(',')
-        && find_decimal_separator(number, currency).is_none()
-        && groups.all(|group| is_first_group && group.len() == 3)
-}
-
-/// Returns true if `next` could start with the decimals or the next digit group of a whole amount.
-fn can_continue(next: &str, currency: Currency) -> bool {
-    let (digits, rest) = split_digits(next);
-    let decimal_count = currency.decimal_count() as usize;
-    // `1234,567` lacks a group separator, or has an unrounded third decimal.
-    let is_group = digits.len() == 3;
-    // A database's money type has four decimals, as in `12,5000`.
-    let is_fraction = (1..=4).contains(&digits.len())
-        && digits.bytes().skip(decimal_count).all(|byte| byte == b'0')
-        && decimal_count > 0;
-    let has_decimals = (rest.strip_prefix('.')).is_some_and(|it| !split_digits(it).0.is_empty());
-    (is_group && has_decimals) || ((is_group || is_fraction) && is_amount_suffix(rest, currency))
-}
-
-/// Returns the leading digits of `text`, and the rest.
-fn split_digits(text: &str) -> (&str, &str) {
-    text.split_at(text.bytes().take_while(u8::is_ascii_digit).count())
-}
-
-/// Returns true if `text` can follow the digits of an amount, as `.--`, ` Euro`, `k` and `E+03` do.
-fn is_amount_suffix(text: &str, currency: Currency) -> bool {
-    let is_amount_word = |word: &str| {
-        !word.contains(char::is_alphanumeric)
-            || is_currency_unit(word, currency)
-            || is_amount_unit(word)
-    };
-    text.starts_with("E+") || text.split([' ', '.', '-', '(', ')']).all(is_amount_word)
+/// Returns true if `next` could be the decimals or the next digit group of the whole `number`.
+fn can_continue(number: &str, next: &str, currency: Currency) -> bool {
+    // `1,200.-` is a whole amount.
+    let (digits, unit) = split_unit(next.strip_suffix(".-").unwrap_or(next));
+    let is_group = digits.len() == 3 && number.len() <= 3;
+    is_digits(digits)
+        && next.starts_with(digits)
+        && (unit.is_empty() || is_currency_unit(unit, currency))
+        && (is_group || digits.len() <= currency.decimal_count() as usize)
 }
 
 /// Returns the decimal separator of `number` if it has all the decimals of `currency`.
@@ -195,32 +191,7 @@ fn check_amount_position(row: &Row<'_>, header: &Header) -> Result<(), Problem> 
     Ok(())
 }
 
-/// Returns true if the quoted cell at `index` contains a transfer's row, or starts in one transfer's
-/// row and ends in another's, as the text between two ditto marks does.
-fn has_enclosed_row(row: &Row<'_>, index: usize, header: &Header) -> bool {
-    let delimiter = char::from(header.delimiter);
-    let text = row.get_untrimmed_cell(index);
-    let starts_with_ditto = text.trim_start_matches(' ').starts_with(delimiter);
-    let mut lines = text.split(['\r', '\n']);
-    let (Some(first_line), Some(last_line)) = (lines.next(), lines.clone().next_back()) else {
-        // Two ditto marks in one row merge its cells.
-        return starts_with_ditto && row.cell_count() < header.columns.len();
-    };
-    let cells: Vec<_> = row
-        .iter_cells()
-        .map(|cell| cell.replace(delimiter, ""))
-        .collect();
-    let outer_rows = [
-        [&cells[..index], &[first_line.to_owned()]].concat(),
-        [&[last_line.to_owned()], &cells[index + 1..]].concat(),
-    ];
-    let delimiter = delimiter.to_string();
-    starts_with_ditto
-        || lines.any(|line| is_transfer_row(line, header))
-        || (outer_rows.iter()).all(|cells| is_transfer_row(&cells.join(&delimiter), header))
-}
-
-/// Returns true if `line`, with its quotes read as text, has the cells of a transfer.
+/// Returns true if `line`, which is inside a quoted cell, has the cells of a transfer.
 fn is_transfer_row(line: &str, header: &Header) -> bool {
     let cells: Vec<_> = line.split(char::from(header.delimiter)).collect();
     let get_cell = |index: usize| cells.get(index).map_or("", |cell| cell.trim());

@@ -53,7 +53,7 @@ const ISSUE_DATE_WORDS: &str = "date dt datum data fecha issue issued of de du l
 const HARMLESS_NAMES: &str = "no line ordernumber orderno orderid orderdate purchaseorder postcode \
     documentnumber documentno documentdate createdby preparedby enteredby approvedby requestedby \
     reviewedby businessunit glaccount glcode costcode costcentre costcenter vatnumber vatno vatid \
-    taxid invoicedate invoiceno invoicenumber lineno linenumber \
+    taxid accountholder accountname invoicedate invoiceno invoicenumber lineno linenumber \
     sourcesystem accountmanager";
 
 /// `words` are those of the column's name.

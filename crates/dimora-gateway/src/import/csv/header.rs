@@ -1,6 +1,6 @@
 //! Finds the header row of a CSV file, and with it the delimiter and the columns.
 
-use super::columns::{ColumnKind, classify_column};
+use super::columns::{ColumnKind, classify_column, split_words};
 use super::rows::{Row, RowReader};
 use crate::import::ImportOptions;
 use crate::import::error::{ImportError, Location, Problem};
@@ -36,9 +36,7 @@ impl Header {
                 ColumnKind::Harmless
                     | ColumnKind::PayeeName
                     | ColumnKind::PayerName
-                    | ColumnKind::PartyName
                     | ColumnKind::Ignored
-                    | ColumnKind::IgnoredCurrency
                     | ColumnKind::Unknown
             ) && !column.name.is_empty()
         };
@@ -91,17 +89,15 @@ pub fn is_same_name(cell: &str, name: &str) -> bool {
 }
 
 fn parse_header(row: &Row<'_>, delimiter: u8, options: &ImportOptions) -> Result<Header, Problem> {
-    let is_currency = |name: &str| classify_column(name) == ColumnKind::Currency;
-    let has_currency =
-        (row.iter_cells()).any(|name| is_currency(name) && !options.is_ignored(name));
+    let ignored_names: Vec<_> = (options.ignored_columns.iter())
+        .map(|name| split_words(name))
+        .collect();
     let build_column = |name: &str| Column {
         name: name.to_owned(),
-        kind: if !options.is_ignored(name) {
-            classify_column(name)
-        } else if is_currency(name) && !has_currency {
-            ColumnKind::IgnoredCurrency
-        } else {
+        kind: if !name.is_empty() && ignored_names.contains(&split_words(name)) {
             ColumnKind::Ignored
+        } else {
+            classify_column(name)
         },
     };
     let columns: Vec<_> = row.iter_cells().map(build_column).collect();

@@ -3,43 +3,40 @@
 //! Invariant: every row below the header is blank, becomes one transfer, or fails the import. Every
 //! filled cell is obeyed, is in an ignored column, or fails the import.
 
-pub(super) mod amount;
+mod amount;
 pub(super) mod columns;
 mod control_totals;
 mod damage;
 mod harmless_names;
 mod header;
-mod preamble;
 mod rows;
-mod separators;
-mod stop_phrases;
+pub(super) mod stop_phrases;
 mod table;
-mod table_amounts;
-mod title;
+pub(super) mod title;
 mod truncation;
 
 use std::io::BufRead;
 
 use dimora_types::Timestamp;
 
-use self::amount::{is_currency_unit, parse_amount};
+use self::amount::parse_amount;
 use self::columns::{ColumnKind, is_listed};
+use self::control_totals::ControlTotals;
 use self::damage::{DamageDetector, check_comment, check_total_label};
 pub use self::header::{Header, find_header};
-use self::preamble::Preamble;
 use self::rows::{Row, RowReader};
-use self::separators::SeparatorChecker;
 use self::stop_phrases::is_stop_cell;
 pub use self::table::{TableRow, read_table};
+use self::title::{TitleValues, is_instruction};
 use self::truncation::TruncationDetector;
 use super::ImportOptions;
 use super::agents::{AgentCheck, AliasKind, Party};
-use super::dates::{DateKind, TimeRange};
+use super::dates::TimeRange;
 use super::error::{ImportError, Location, Problem, name_field};
-use super::instruction::{Instruction, OriginalIds, check_formula_wrapper, normalize_reference};
-use super::text_id::parse_text_id;
+use super::instruction::{
+    Instruction, OriginalIds, check_formula_wrapper, normalize_reference, parse_text_id,
+};
 
-const HARMLESS_FIELD: &str = "text in an allowlisted column, which --ignore-column NAME skips";
 const FALSE_WORDS: &str = "false no n 0 nein falsch non faux falso nee";
 
 pub fn read_csv(
@@ -51,42 +48,52 @@ pub fn read_csv(
 ) -> Result<(), ImportError> {
     let mut rows = RowReader::new(input, header.delimiter);
     let mut detector = DamageDetector::default();
-    let mut truncation = TruncationDetector::new(options.decimal_separator);
-    let mut separators = SeparatorChecker::new(options.decimal_separator);
-    let mut preamble = Preamble::default();
+    let mut truncation = TruncationDetector::default();
+    let mut titles = TitleValues::default();
+    let mut totals = ControlTotals::default();
     while let Some(row) = rows.read_row()? {
         let locate = |problem: Problem| problem.at(Location::Row(row.number));
         if row.number < header.row_number {
-            // Sorting a sheet together with its header moves transfers above it.
-            if parse_payment(&row, header, options).is_ok() {
-                return Err(locate(Problem::TransferAboveHeader));
-            }
-            preamble.add_row(&row, options, now).map_err(locate)?;
+            check_title(&row, header, options, now).map_err(locate)?;
+            titles.add_title(row.iter_cells());
+            totals.add_title(&row);
         } else if row.number > header.row_number && row.iter_cells().any(|cell| !cell.is_empty()) {
             detector.check_shape(&row, header).map_err(locate)?;
-            check_comment(&row).map_err(locate)?;
             let mut instruction = parse_payment(&row, header, options).map_err(locate)?;
+            check_comment(&row).map_err(locate)?;
             check_total_label(&row, header).map_err(locate)?;
             let mut checks =
                 read_other_cells(&row, header, now, &mut instruction).map_err(locate)?;
-            preamble
+            titles
                 .check_currency(instruction.currency)
                 .map_err(locate)?;
-            checks.extend(preamble.list_checks(&instruction.payee));
+            checks.extend(titles.list_checks(&instruction.payee));
             let end = truncation.check_row(&row, header, instruction.currency);
             end.map_err(locate)?;
             detector.check_decimals(&row, header, instruction.currency)?;
-            let amount = row.get_cell(header.amount);
-            separators.check_amount(amount, instruction.currency, row.number)?;
-            preamble
-                .totals
-                .add_transfer(instruction.amount, instruction.currency);
+            totals.add_transfer(instruction.amount, instruction.currency);
             accept(instruction, checks)?;
         }
     }
-    preamble
-        .totals
-        .check_totals(header.delimiter, options.decimal_separator)
+    detector.check_split_row()?;
+    totals.check_totals(header.delimiter, options.decimal_separator)
+}
+
+fn check_title(
+    row: &Row<'_>,
+    header: &Header,
+    options: &ImportOptions,
+    now: Timestamp,
+) -> Result<(), Problem> {
+    // Sorting a sheet together with its header moves transfers above it.
+    if parse_payment(row, header, options).is_ok() {
+        return Err(Problem::TransferAboveHeader);
+    }
+    let mut cells = row.iter_cells();
+    let instruction = cells.find(|cell| is_instruction(cell, options.currency, now));
+    instruction.map_or(Ok(()), |cell| {
+        Err(Problem::InstructionInTitle(cell.to_owned()))
+    })
 }
 
 fn parse_payment(
@@ -123,9 +130,6 @@ fn parse_payment(
         currency,
         reference: name_field("reference", normalize_reference(reference))?,
         dates: None,
-        details: None,
-        accepted_at: None,
-        return_of: None,
         original: OriginalIds {
             instruction_id: id_text.to_owned(),
             ..OriginalIds::default()
@@ -160,12 +164,6 @@ fn read_other_cells(
                 let range = name_field(&column.name, TimeRange::parse(cell, kind, now))?;
                 instruction.dates = TimeRange::find_earliest([instruction.dates, Some(range)]);
             }
-            ColumnKind::IgnoredCurrency
-                if !is_currency_unit(cell, instruction.currency)
-                    && TimeRange::parse(cell, DateKind::Settlement, now).is_err() =>
-            {
-                return name_field(&column.name, Err(Problem::IgnoredCurrency(cell.to_owned())));
-            }
             ColumnKind::Payer => add_check("payer", Party::Payer, AliasKind::Other)?,
             ColumnKind::PayeeAlias(kind) => {
                 add_check("bank", Party::Payee(instruction.payee.clone()), kind)?;
@@ -173,28 +171,18 @@ fn read_other_cells(
             ColumnKind::UnsupportedFlag if !is_listed(FALSE_WORDS, &cell.to_lowercase()) => {
                 return name_field(&column.name, Err(Problem::UnsupportedFlag(cell.to_owned())));
             }
-            ColumnKind::PayerName => {
-                checks.extend(AgentCheck::list_for_cell(
-                    "debtor name",
-                    &Party::Payer,
-                    cell,
-                ));
-            }
-            ColumnKind::PayeeName => {
-                let party = Party::Payee(instruction.payee.clone());
-                checks.extend(AgentCheck::list_for_cell("payee name", &party, cell));
-            }
-            ColumnKind::PartyName => {
-                let party = Party::Either(instruction.payee.clone());
-                checks.extend(AgentCheck::list_for_cell("account name", &party, cell));
-            }
-            ColumnKind::Harmless if is_stop_cell(&column.name, cell) => {
+            ColumnKind::Harmless | ColumnKind::PayeeName | ColumnKind::PayerName
+                if is_stop_cell(&column.name, cell) =>
+            {
                 let (name, text) = (column.name.clone(), cell.to_owned());
                 return Err(Problem::StopPhrase { name, text });
             }
-            ColumnKind::Harmless => {
-                let party = Party::Either(instruction.payee.clone());
-                checks.extend(AgentCheck::list_for_cell(HARMLESS_FIELD, &party, cell));
+            ColumnKind::PayerName => {
+                checks.extend(AgentCheck::for_free_text("debtor name", Party::Payer, cell));
+            }
+            ColumnKind::PayeeName => {
+                let party = Party::Payee(instruction.payee.clone());
+                checks.extend(AgentCheck::for_free_text("payee name", party, cell));
             }
             ColumnKind::Unknown if column.name.is_empty() && is_row_index() => {}
             ColumnKind::Unknown if column.name.is_empty() => {

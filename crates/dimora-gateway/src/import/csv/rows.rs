@@ -17,7 +17,6 @@ struct Cell {
     /// The offset of the cell's end in the text of its row.
     end: usize,
     is_quoted: bool,
-    has_leading_space: bool,
     /// The parser accepts a quote that is never closed, and text after a closing quote.
     has_open_quote: bool,
 }
@@ -37,17 +36,13 @@ impl<'a> Row<'a> {
 
     /// Returns the cell in `column`, or the empty string if the row is shorter.
     pub fn get_cell(&self, column: usize) -> &'a str {
-        self.get_untrimmed_cell(column).trim()
-    }
-
-    pub fn get_untrimmed_cell(&self, column: usize) -> &'a str {
         let Some(cell) = self.cells.get(column) else {
             return "";
         };
         let start = column
             .checked_sub(1)
             .map_or(0, |previous| self.cells[previous].end);
-        &self.text[start..cell.end]
+        self.text[start..cell.end].trim()
     }
 
     pub fn iter_cells(&self) -> impl Iterator<Item = &'a str> {
@@ -56,12 +51,6 @@ impl<'a> Row<'a> {
 
     pub fn is_quoted(&self, column: usize) -> bool {
         self.cells.get(column).is_some_and(|cell| cell.is_quoted)
-    }
-
-    pub fn has_leading_space(&self, column: usize) -> bool {
-        self.cells
-            .get(column)
-            .is_some_and(|cell| cell.has_leading_space)
     }
 
     pub fn check_quotes(&self) -> Result<(), Problem> {
@@ -119,7 +108,6 @@ impl<R: BufRead> RowReader<R> {
         self.cells.clear();
         let mut length = 0;
         let mut quotes = self.start_cell(true)?;
-        let mut has_leading_space = false;
         let has_line_end = loop {
             let input = self.input.fill_buf()?;
             let is_end_of_input = input.is_empty();
@@ -137,7 +125,6 @@ impl<R: BufRead> RowReader<R> {
                     self.cells.push(Cell {
                         end: length,
                         is_quoted: quotes.is_some(),
-                        has_leading_space,
                         has_open_quote: quotes
                             .is_some_and(|it| it.is_inside || it.has_text_outside),
                     });
@@ -145,7 +132,6 @@ impl<R: BufRead> RowReader<R> {
                         break !is_end_of_input;
                     }
                     quotes = self.start_cell(false)?;
-                    has_leading_space = self.last_byte == b' ';
                 }
                 ReadFieldResult::Field { .. } | ReadFieldResult::OutputFull => {
                     let (max_bytes, max_columns) = (MAX_ROW_BYTES, MAX_COLUMN_COUNT);

@@ -11,7 +11,7 @@ const PROHIBITIONS: [&str; 6] = [
     "ne pas payer",
     "no pagar",
 ];
-/// These count at the start of a note, and anywhere in a title. So do `STOP_WORDS` in a title.
+/// These count anywhere in a title, as do `STOP_WORDS`.
 const STOP_PHRASES: [&str; 8] = [
     "awaiting approval",
     "pending approval",
@@ -43,11 +43,7 @@ pub fn is_stop_phrase(cell: &str) -> bool {
         let mut windows = cell.as_bytes().windows(phrase.len());
         windows.any(|window| window.eq_ignore_ascii_case(phrase.as_bytes()))
     };
-    let is_prefix = |phrase: &&str| {
-        (cell.get(..phrase.len())).is_some_and(|start| start.eq_ignore_ascii_case(phrase))
-    };
     PROHIBITIONS.iter().any(has_prohibition)
-        || STOP_PHRASES.iter().any(is_prefix)
         || (cell.len() <= MAX_PHRASE_BYTES && {
             let text = join_words(cell);
             STOP_PHRASES.contains(&text.as_str())

@@ -2,11 +2,8 @@
 
 use std::io::Read;
 
-use dimora_types::Money;
-
 use super::header::{find_header_row, is_same_name};
 use super::rows::{Row, RowReader};
-use super::table_amounts::TableAmounts;
 use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::instruction::check_formula_wrapper;
 use crate::import::options::ImportOptions;
@@ -16,8 +13,6 @@ use crate::import::options::ImportOptions;
 pub struct TableRow {
     /// As a spreadsheet shows it, from 1.
     pub number: u64,
-    /// From the columns `amount` and `currency`. It may be zero.
-    pub money: Option<Money>,
     cells: Vec<(&'static str, String)>,
 }
 
@@ -31,15 +26,14 @@ impl TableRow {
 
 /// Reads all of `input`. `columns` are the permitted lowercase names, of which the header needs
 /// two. A cell in any other column is refused, because a misspelt name would drop its values.
-///
-/// If `columns` has `amount`, the table moves money, and gets a payment file's checks for damage.
 pub fn read_table(
     input: impl Read,
     columns: &'static [&'static str],
-    options: &ImportOptions,
 ) -> Result<Vec<TableRow>, ImportError> {
     let mut text = Vec::new();
-    options.decode_input(input)?.read_to_end(&mut text)?;
+    ImportOptions::default()
+        .decode_input(input)?
+        .read_to_end(&mut text)?;
     let (header_number, delimiter, names) = find_header_row(&text, columns, |row, delimiter| {
         let names: Vec<_> = row.iter_cells().map(str::to_owned).collect();
         for column in columns {
@@ -51,27 +45,16 @@ pub fn read_table(
     })?;
     let mut reader = RowReader::new(text.as_slice(), delimiter);
     let mut rows = Vec::new();
-    let mut amounts = (columns.contains(&"amount"))
-        .then(|| TableAmounts::new(header_number, delimiter, &names, options));
     while let Some(row) = reader.read_row()? {
-        let locate = |problem: Problem| problem.at(Location::Row(row.number));
+        let location = Location::Row(row.number);
         let filled_count = row.iter_cells().filter(|cell| !cell.is_empty()).count();
-        if row.number < header_number {
-            if filled_count >= names.len() {
-                return Err(locate(Problem::RowAboveHeader));
-            }
-            if let Some(amounts) = &mut amounts {
-                amounts.add_title(&row).map_err(locate)?;
-            }
-        } else if row.number > header_number && filled_count > 0 {
-            let mut table_row = parse_row(&row, &names, columns).map_err(locate)?;
-            if let Some(amounts) = &mut amounts {
-                table_row.money = amounts.read_money(&row)?;
-            }
-            rows.push(table_row);
+        if row.number < header_number && filled_count >= names.len() {
+            return Err(Problem::RowAboveHeader.at(location));
+        }
+        if row.number > header_number && filled_count > 0 {
+            rows.push(parse_row(&row, &names, columns).map_err(|problem| problem.at(location))?);
         }
     }
-    amounts.map_or(Ok(()), TableAmounts::finish)?;
     Ok(rows)
 }
 
@@ -103,7 +86,6 @@ fn parse_row(
     }
     Ok(TableRow {
         number: row.number,
-        money: None,
         cells,
     })
 }

@@ -1,6 +1,4 @@
-//! Recognises a plain title that contradicts the payments below it.
-//!
-//! No list of words is complete, so this only adds refusals to the rules for fields.
+//! Recognises a title above the header that states something about the payments below it.
 
 use dimora_types::{Currency, Label, Timestamp};
 
@@ -11,8 +9,8 @@ use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::Problem;
 
 /// Words by which a title states that the amounts are not in major units.
-const SCALE_WORDS: &str = "thousand thousands million millions cent cents pence minor 000s '000 \
-    x100 x1000 teur keur meur tausend tsd millionen mio milliers centimes millones migliaia \
+pub const SCALE_WORDS: &str = "thousand thousands million millions cent cents pence minor 000s '000 \
+    x100 x1000 teur keur meur tausend tsd millionen mio milliers centimes miles millones migliaia \
     milioni";
 /// These are currency codes only in capitals.
 const WORDS_LIKE_CODES: &str = "all top try cup mad bob sos pen gel ron mop";
@@ -40,15 +38,20 @@ const MAX_PARTY_TEXT_COUNT: usize = 128;
 pub struct TitleValues {
     payers: Vec<String>,
     payees: Vec<String>,
-    /// From a sentence, as in `Payments in USD and EUR`.
+    /// From a label and its value, as in `Currency: GBP`.
     currencies: Vec<Currency>,
+    /// From a sentence, as in `Payments in USD and EUR`.
+    sentence_currencies: Vec<Currency>,
 }
 
 impl TitleValues {
     pub fn add_title<'a>(&mut self, cells: impl Iterator<Item = &'a str>) {
         let parts = cells.flat_map(|cell| cell.split([':', '=', '(', ')']));
         let parts: Vec<_> = parts.map(str::trim).filter(|it| !it.is_empty()).collect();
-        self.currencies.extend(list_stated_currencies(&parts));
+        let pairs = parts.windows(2);
+        let pairs = pairs.filter(|pair| classify_column(pair[0]) == ColumnKind::Currency);
+        (self.currencies).extend(pairs.filter_map(|pair| pair[1].parse::<Currency>().ok()));
+        (self.sentence_currencies).extend(list_stated_currencies(&parts));
         for (list, texts) in [
             (PAYER_WORDS, &mut self.payers),
             (PAYEE_WORDS, &mut self.payees),
@@ -77,12 +80,14 @@ impl TitleValues {
 
     /// A file may have one title for each of its currencies.
     pub fn check_currency(&self, currency: Currency) -> Result<(), Problem> {
-        match self.currencies.first() {
-            Some(other) if !self.currencies.contains(&currency) => {
-                Err(Problem::InstructionInTitle(format!("Currency: {other}")))
+        for currencies in [&self.currencies, &self.sentence_currencies] {
+            if let Some(other) = currencies.first()
+                && !currencies.contains(&currency)
+            {
+                return Err(Problem::InstructionInTitle(format!("Currency: {other}")));
             }
-            _ => Ok(()),
         }
+        Ok(())
     }
 
     pub fn list_checks(&self, payee: &Label) -> impl Iterator<Item = AgentCheck> {
@@ -117,15 +122,6 @@ pub fn is_instruction(title: &str, default_currency: Option<Currency>, now: Time
         || has_stop_phrase(title)
         || default_currency.is_some_and(|currency| has_other_currency(title, currency))
         || has_future_date(title, now)
-}
-
-/// Returns true if `word` is a scale or the name of a currency.
-pub fn is_amount_unit(word: &str) -> bool {
-    let lowercase = word.to_lowercase();
-    let mut lists = CURRENCY_NAMES.iter().map(|(names, _)| *names);
-    is_listed(SCALE_WORDS, &lowercase)
-        || is_listed("k m", &lowercase)
-        || lists.any(|names| is_listed(names, &lowercase))
 }
 
 /// Finds a word such as `kEUR`, `TUSD`, `k€` or `$m`.

@@ -8,12 +8,10 @@ use super::damage::find_decimal_separator;
 use super::header::{Column, Header};
 use super::rows::Row;
 use crate::import::error::Problem;
-use crate::import::number::DecimalSeparator;
 
 /// Compares the last row with the rows before it.
 #[derive(Default)]
 pub struct TruncationDetector {
-    stated_decimal_separator: Option<char>,
     /// The decimal separator of the last amount that had one.
     previous_decimal_separator: Option<char>,
     first_form: Option<AmountForm>,
@@ -26,33 +24,19 @@ struct AmountForm {
     /// The last point or comma, and the number of bytes after it.
     fraction: Option<(u8, usize)>,
     has_unit: bool,
-    /// An amount in JPY does not show how one in EUR ends.
-    currency_decimal_count: u32,
 }
 
 impl AmountForm {
-    fn new(number: &str, unit: &str, currency: Currency) -> Self {
+    fn new(number: &str, unit: &str) -> Self {
         let index = number.rfind(['.', ',']);
         Self {
             fraction: index.map(|index| (number.as_bytes()[index], number.len() - index - 1)),
             has_unit: !unit.is_empty(),
-            currency_decimal_count: currency.decimal_count(),
         }
     }
 }
 
 impl TruncationDetector {
-    pub fn new(separator: Option<DecimalSeparator>) -> Self {
-        let stated_decimal_separator = separator.map(|it| match it {
-            DecimalSeparator::Point => '.',
-            DecimalSeparator::Comma => ',',
-        });
-        Self {
-            stated_decimal_separator,
-            ..Self::default()
-        }
-    }
-
     pub fn check_row(
         &mut self,
         row: &Row<'_>,
@@ -60,7 +44,25 @@ impl TruncationDetector {
         currency: Currency,
     ) -> Result<(), Problem> {
         let is_amount_complete = self.record_amount(row.get_cell(header.amount), currency);
-        check_row_end(row, header, is_amount_complete)
+        if row.has_line_end {
+            return Ok(());
+        }
+        let last_index = row.cell_count() - 1;
+        let last_cell = row.get_cell(last_index);
+        let is_expendable = |column: &Column| column.kind.is_free_text() || column.name.is_empty();
+        let is_last_cell_complete = match header.columns.get(last_index).map(|it| it.kind) {
+            _ if row.is_quoted(last_index) => true,
+            Some(ColumnKind::Amount) => is_amount_complete,
+            Some(ColumnKind::Id | ColumnKind::Payee) => false,
+            Some(_) => is_expendable(&header.columns[last_index]) || !last_cell.is_empty(),
+            None => true,
+        };
+        let mut absent_columns = header.columns.iter().skip(last_index + 1);
+        if is_last_cell_complete && absent_columns.all(is_expendable) {
+            Ok(())
+        } else {
+            Err(Problem::CutRow(last_cell.to_owned()))
+        }
     }
 
     /// Returns true if `cell` ends in a unit, in all decimals of `currency`, or in the same way as
@@ -68,14 +70,12 @@ impl TruncationDetector {
     fn record_amount(&mut self, cell: &str, currency: Currency) -> bool {
         let (number, unit) = split_unit(cell);
         let decimals = find_decimal_separator(number, currency);
-        let previous_separator = self
-            .stated_decimal_separator
-            .or(self.previous_decimal_separator);
+        let previous_separator = self.previous_decimal_separator;
         // A separator before fewer than three digits does not group them.
         let separator = number.chars().rev().take(3).find(|it| ".,".contains(*it));
         self.previous_decimal_separator = decimals.or(separator).or(previous_separator);
 
-        let form = AmountForm::new(number, unit, currency);
+        let form = AmountForm::new(number, unit);
         let is_first = self.first_form.is_none();
         self.has_mixed_forms |= *self.first_form.get_or_insert(form) != form;
 
@@ -84,32 +84,5 @@ impl TruncationDetector {
         let has_all_decimals =
             decimals.is_some_and(|it| previous_separator.is_none_or(|other| other == it));
         has_trailing_unit || has_all_decimals || (!is_first && !self.has_mixed_forms)
-    }
-}
-
-/// Refuses a row without a line end, unless a cut can have removed only free text.
-pub fn check_row_end(
-    row: &Row<'_>,
-    header: &Header,
-    is_amount_complete: bool,
-) -> Result<(), Problem> {
-    if row.has_line_end {
-        return Ok(());
-    }
-    let last_index = row.cell_count() - 1;
-    let last_cell = row.get_cell(last_index);
-    let is_expendable = |column: &Column| column.kind.is_free_text() || column.name.is_empty();
-    let is_last_cell_complete = match header.columns.get(last_index).map(|it| it.kind) {
-        _ if row.is_quoted(last_index) => true,
-        Some(ColumnKind::Amount) => is_amount_complete,
-        Some(ColumnKind::Id | ColumnKind::Payee) => false,
-        Some(_) => is_expendable(&header.columns[last_index]) || !last_cell.is_empty(),
-        None => true,
-    };
-    let mut absent_columns = header.columns.iter().skip(last_index + 1);
-    if is_last_cell_complete && absent_columns.all(is_expendable) {
-        Ok(())
-    } else {
-        Err(Problem::CutRow(last_cell.to_owned()))
     }
 }

@@ -7,11 +7,10 @@ use super::fields::Fields;
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::{Problem, name_field};
 
-/// Words in `BizSvc`, as in `swift.cbprplus.adv.02`, for a message that must not settle.
-const REFUSED_SERVICE_WORDS: [&str; 6] = ["adv", "advice", "test", "pilot", "uat", "training"];
-/// Words that may follow the type in `MsgDefIdr`, as in `pacs.009.001.08COV`.
-const SETTLING_VARIANTS: [&str; 5] = ["core", "cov", "stp", "ch", "xsd"];
-const INSTANT_SERVICE_WORDS: [&str; 3] = ["inst", "instant", "sctinst"];
+/// Words in `BizSvc`, as in `swift.cbprplus.adv.02`, for a message that must not settle at once.
+const REFUSED_SERVICE_WORDS: [&str; 9] = [
+    "adv", "advice", "inst", "instant", "sctinst", "test", "pilot", "uat", "training",
+];
 
 /// The default stands for a message without a header.
 #[derive(Default)]
@@ -20,7 +19,6 @@ pub struct ApplicationHeader {
     pub dates: Option<TimeRange>,
     /// The message may have been sent before, under another `MsgId`.
     pub is_possible_duplicate: bool,
-    pub is_instant: bool,
 }
 
 impl ApplicationHeader {
@@ -30,13 +28,9 @@ impl ApplicationHeader {
             name_field(path, Err(Problem::RefusedCode { code, reason }))
         };
         let service = fields.get_text("BizSvc").to_ascii_lowercase();
-        let words = service.split(|it: char| !it.is_ascii_alphabetic());
-        if is_test_service(&service)
-            || words
-                .clone()
-                .any(|word| REFUSED_SERVICE_WORDS.contains(&word))
-        {
-            return refuse("BizSvc", "it is an advice or a test");
+        let mut words = service.split(|it: char| !it.is_ascii_alphabetic());
+        if is_test_service(&service) || words.any(|word| REFUSED_SERVICE_WORDS.contains(&word)) {
+            return refuse("BizSvc", "it is an advice, a test or an instant payment");
         }
         let is_duplicate = match fields.get_text("CpyDplct") {
             "" => false,
@@ -49,31 +43,20 @@ impl ApplicationHeader {
         ]);
         Ok(Self {
             is_possible_duplicate: is_duplicate || is_set(fields.get_text("PssblDplct")),
-            is_instant: words
-                .clone()
-                .any(|word| INSTANT_SERVICE_WORDS.contains(&word)),
             dates,
             fields,
         })
     }
 
-    /// `message_type` is `pacs.008`, `pacs.009` or `pacs.004`.
+    /// `message_type` is `pacs.008` or `pacs.009`.
     pub fn check_message_type(&self, message_type: &str) -> Result<(), Problem> {
         let declared = self.fields.get_text("MsgDefIdr");
-        let is_same_type = declared
-            .split_once(message_type)
-            .is_some_and(|(_, suffix)| {
-                let mut words = suffix.split(|it: char| !it.is_alphabetic());
-                words.all(|word| {
-                    word.is_empty() || SETTLING_VARIANTS.contains(&word.to_lowercase().as_str())
-                })
-            });
-        if declared.is_empty() || is_same_type {
+        if declared.is_empty() || declared.contains(message_type) {
             return Ok(());
         }
         let problem = Problem::RefusedCode {
             code: declared.to_owned(),
-            reason: "the message below the header is of another type, or the variant is not one that settles",
+            reason: "the message below the header is of another type",
         };
         name_field("AppHdr/MsgDefIdr", Err(problem))
     }

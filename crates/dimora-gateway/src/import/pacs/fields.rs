@@ -4,14 +4,12 @@ use std::io::BufRead;
 
 use dimora_types::Timestamp;
 
-use super::details::DetailsCollector;
 use super::schema::{Block, Rule, get_rule};
 use super::xml_events::{XmlEvent, XmlEventReader};
-use crate::details::CustomerDetails;
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::{ImportError, Problem, name_field};
 
-const MAX_FIELD_BYTES: usize = dimora_types::MAX_DETAILS_BYTES;
+const MAX_FIELD_BYTES: usize = 1024;
 /// One more than the longest path that a rule names.
 const MAX_RULE_DEPTH: usize = 7;
 
@@ -21,24 +19,14 @@ pub struct Field {
     pub text: String,
     /// The `Ccy` attribute.
     pub currency: Option<String>,
-    /// The text is that of several elements.
-    is_joined: bool,
 }
 
 #[derive(Default)]
-pub struct Fields {
-    values: Vec<Field>,
-    /// Of a transaction.
-    pub details: Option<CustomerDetails>,
-}
+pub struct Fields(Vec<Field>);
 
 impl Fields {
     pub fn get_field(&self, path: &str) -> Option<&Field> {
-        self.values.iter().find(|field| field.path == path)
-    }
-
-    pub fn is_joined(&self, path: &str) -> bool {
-        self.get_field(path).is_some_and(|field| field.is_joined)
+        self.0.iter().find(|field| field.path == path)
     }
 
     /// Returns the empty string if the element is absent.
@@ -49,10 +37,7 @@ impl Fields {
     /// Returns the text of `child`, which starts with a slash, in the element `parent`.
     pub fn get_child_text(&self, parent: &str, child: &str) -> &str {
         let is_match = |field: &&Field| field.path.strip_prefix(parent) == Some(child);
-        self.values
-            .iter()
-            .find(is_match)
-            .map_or("", |field| &field.text)
+        self.0.iter().find(is_match).map_or("", |field| &field.text)
     }
 
     pub fn parse_date(
@@ -82,13 +67,7 @@ impl Fields {
             (Rule::Agent, None | Some("")) => "",
             (Rule::Container | Rule::Agent, Some(_)) => return Err(Problem::UnexpectedText),
             (_, None) => return Err(Problem::ChildElements),
-            // Of the valid codes, only the local instrument changes the payment.
-            (Rule::Code(codes, _), Some(code))
-                if codes.contains(&code) && !path.contains("LclInstrm") =>
-            {
-                return Ok(());
-            }
-            (Rule::Code(codes, _), Some(code)) if codes.contains(&code) => code,
+            (Rule::Code(codes, _), Some(code)) if codes.contains(&code) => return Ok(()),
             (Rule::Code(_, reason), Some(code)) => {
                 let code = code.to_owned();
                 return Err(Problem::RefusedCode { code, reason });
@@ -100,17 +79,15 @@ impl Fields {
                 max_bytes: MAX_FIELD_BYTES,
             });
         }
-        match self.values.iter_mut().find(|field| field.path == path) {
+        match self.0.iter_mut().find(|field| field.path == path) {
             Some(field) if matches!(rule, Rule::JoinedValue) => {
-                field.text = format!("{} {text}", field.text).trim().into();
-                field.is_joined = true;
+                field.text = format!("{} {text}", field.text).trim().into()
             }
             Some(_) => return Err(Problem::UnexpectedElement),
-            None => self.values.push(Field {
+            None => self.0.push(Field {
                 path: path.to_owned(),
                 text: text.to_owned(),
                 currency,
-                is_joined: false,
             }),
         }
         Ok(())
@@ -124,19 +101,18 @@ fn get_path_rule(block: Block, path: &str) -> Rule {
     get_rule(block, &names[..depth])
 }
 
-/// An XML signature refers to an element by its `Id`.
-pub fn is_standard_attribute(name: &str) -> bool {
-    name == "Id" || name.starts_with("xml") || name.starts_with("xsi:") || name.ends_with(":Id")
-}
-
 /// Refuses an extension of the standard: an element outside `namespace`, or an unknown attribute.
 fn check_start_tag(
     reader: &XmlEventReader<impl BufRead>,
     namespace: &str,
 ) -> Result<(), ImportError> {
+    // An XML signature refers to an element by its `Id`.
+    let is_harmless = |name: &str| {
+        name == "Id" || name.starts_with("xml") || name.starts_with("xsi:") || name.ends_with(":Id")
+    };
     let reason = if ![namespace, ""].contains(&reader.get_namespace()) {
         "it is in another namespace than its message"
-    } else if !(reader.get_attributes().iter()).all(|(name, _)| is_standard_attribute(name)) {
+    } else if !(reader.get_attributes().iter()).all(|(name, _)| is_harmless(name)) {
         "it has an attribute that is not in the standard, and could change the payment"
     } else {
         return Ok(());
@@ -153,11 +129,6 @@ pub fn read_fields(
     let namespace = reader.get_namespace().to_owned();
     check_start_tag(reader, &namespace)?;
     let mut fields = Fields::default();
-    let has_details = matches!(
-        block,
-        Block::Pacs008Transaction | Block::Pacs009Transaction | Block::Pacs004Transaction
-    );
-    let mut details = DetailsCollector::default();
     while let Some(event) = reader.read_event()? {
         let XmlEvent::End { text, currency } = event else {
             let path = &reader.get_path()[prefix_length..];
@@ -171,14 +142,8 @@ pub fn read_fields(
         let Some(path) = reader.get_path().get(prefix_length..) else {
             break;
         };
-        if has_details {
-            (details.add_element(path, text.as_deref(), currency.as_deref()))
-                .map_err(|error| Problem::from(error).at(reader.get_location()))?;
-        }
         let result = fields.add_element(block, path, text.as_deref(), currency);
         result.map_err(|problem| problem.at(reader.get_location()))?;
     }
-    fields.details =
-        (details.finish()).map_err(|error| Problem::from(error).at(reader.get_location()))?;
     Ok(fields)
 }

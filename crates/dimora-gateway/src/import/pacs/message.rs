@@ -1,17 +1,11 @@
-//! Turns the transactions of one pacs message into instructions, and checks them
+//! Turns the transactions of one pacs.008 or pacs.009 message into instructions, and checks them
 //! against the control totals of its group header.
 
-use dimora_types::{
-    Amount, Currency, MAX_REFERENCE_CHARACTERS, Reference, ReferenceError, Timestamp, TransferId,
-};
-use unicode_normalization::UnicodeNormalization as _;
+use dimora_types::{Amount, Currency, Timestamp};
 
 use super::application_header::ApplicationHeader;
 use super::fields::{Field, Fields};
 use super::parties::Blocks;
-use super::returns::read_return;
-use super::schema::INSTANT_INSTRUMENT;
-use crate::details::CustomerDetails;
 use crate::import::agents::AgentCheck;
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::{ImportError, Location, Problem, name_field};
@@ -27,8 +21,6 @@ pub struct Message<'a> {
     name: String,
     application_header: &'a ApplicationHeader,
     header: Fields,
-    /// The `OrgnlGrpInf` of a pacs.004.
-    pub original_group: Fields,
     /// From both headers.
     dates: Option<TimeRange>,
     now: Timestamp,
@@ -57,7 +49,6 @@ impl<'a> Message<'a> {
             name,
             application_header,
             header,
-            original_group: Fields::default(),
             dates,
             now,
             transaction_count: 0,
@@ -71,56 +62,14 @@ impl<'a> Message<'a> {
         fields: &Fields,
         position: u64,
     ) -> Result<(Instruction, Vec<AgentCheck>), Problem> {
-        let is_return = self.name.starts_with("pacs.004");
-        let amount_path = if is_return {
-            "RtrdIntrBkSttlmAmt"
-        } else {
-            "IntrBkSttlmAmt"
-        };
-        let amount = fields.get_field(amount_path).ok_or(Problem::Missing);
-        let (amount, currency) = name_field(amount_path, amount.and_then(parse_amount))?;
+        let amount = fields.get_field("IntrBkSttlmAmt").ok_or(Problem::Missing);
+        let (amount, currency) = name_field("IntrBkSttlmAmt", amount.and_then(parse_amount))?;
         self.transaction_count += 1;
         self.sum += u128::from(amount.0) * 10u128.pow(SUM_DECIMAL_COUNT - currency.decimal_count());
         if !self.currencies.contains(&currency) {
             self.currencies.push(currency);
         }
 
-        let return_of = is_return
-            .then(|| read_return(fields, &self.original_group))
-            .transpose()?;
-        let (id, original) = match return_of {
-            Some(return_of) => self.identify_return(fields, return_of.original_id)?,
-            None => self.identify_payment(fields)?,
-        };
-        let reference = read_reference(fields, &original)?;
-        let blocks = Blocks {
-            application_header: &self.application_header.fields,
-            group_header: &self.header,
-            transaction: fields,
-        };
-        let (payee, checks) = blocks.find_parties()?;
-        let date = fields.parse_date("IntrBkSttlmDt", DateKind::Settlement, self.now)?;
-        let instruction = Instruction {
-            position,
-            id,
-            payee,
-            amount,
-            currency,
-            reference,
-            dates: TimeRange::find_earliest([self.dates, date]),
-            original,
-            details: fields.details.as_ref().map(CustomerDetails::to_bytes),
-            accepted_at: if is_return {
-                None
-            } else {
-                self.read_acceptance_time(fields)?
-            },
-            return_of,
-        };
-        Ok((instruction, checks))
-    }
-
-    fn identify_payment(&self, fields: &Fields) -> Result<(TransferId, OriginalIds), Problem> {
         let uetr = fields.get_text("PmtId/UETR");
         let original = OriginalIds {
             message_name: self.name.clone(),
@@ -138,50 +87,33 @@ impl<'a> Message<'a> {
         } else if self.application_header.is_possible_duplicate {
             return Err(Problem::UnidentifiedDuplicate);
         } else {
-            original.check_normalization()?;
             original.derive_id(self.transaction_count)
         };
-        Ok((id, original))
-    }
-
-    fn identify_return(
-        &self,
-        fields: &Fields,
-        original_id: TransferId,
-    ) -> Result<(TransferId, OriginalIds), Problem> {
-        let original = OriginalIds {
-            message_name: self.name.clone(),
-            message_id: self.header.get_text("MsgId").to_owned(),
-            end_to_end_id: fields.get_text("OrgnlEndToEndId").to_owned(),
-            transaction_id: fields.get_text("RtrId").to_owned(),
-            ..OriginalIds::default()
+        let (path, reference) = REFERENCE_PATHS
+            .into_iter()
+            .chain(original.has_end_to_end_id().then_some("PmtId/EndToEndId"))
+            .map(|path| (path, fields.get_text(path)))
+            .find(|(_, text)| !text.is_empty())
+            .unwrap_or_default();
+        let reference = name_field(path, normalize_reference(reference))?;
+        let blocks = Blocks {
+            application_header: &self.application_header.fields,
+            group_header: &self.header,
+            transaction: fields,
         };
-        // Nothing else distinguishes a second partial return from a resend under a new `MsgId`.
-        if matches!(original.transaction_id.as_str(), "" | "NOTPROVIDED") {
-            return name_field("RtrId", Err(Problem::Missing));
-        }
-        original.check_normalization()?;
-        Ok((original.derive_return_id(original_id), original))
-    }
-
-    /// Returns `None` unless the transaction or a header marks an instant payment.
-    fn read_acceptance_time(&self, fields: &Fields) -> Result<Option<Timestamp>, Problem> {
-        let is_marked = |fields: &Fields| {
-            let codes =
-                ["/Cd", "/Prtry"].map(|name| fields.get_child_text("PmtTpInf/LclInstrm", name));
-            codes.contains(&INSTANT_INSTRUMENT)
+        let (payee, checks) = blocks.find_parties()?;
+        let date = fields.parse_date("IntrBkSttlmDt", DateKind::Settlement, self.now)?;
+        let instruction = Instruction {
+            position,
+            id,
+            payee,
+            amount,
+            currency,
+            reference,
+            dates: TimeRange::find_earliest([self.dates, date]),
+            original,
         };
-        if !(self.application_header.is_instant || is_marked(&self.header) || is_marked(fields)) {
-            return Ok(None);
-        }
-        for (fields, path) in [(fields, "AccptncDtTm"), (&self.header, "CreDtTm")] {
-            match fields.parse_date(path, DateKind::Creation, self.now)? {
-                Some(range) if range.start == range.end => return Ok(Some(range.start)),
-                Some(_) => return name_field(path, Err(Problem::MissingOffset)),
-                None => {}
-            }
-        }
-        name_field("AccptncDtTm", Err(Problem::Missing))
+        Ok((instruction, checks))
     }
 
     pub fn check_control_totals(&self) -> Result<(), ImportError> {
@@ -192,7 +124,6 @@ impl<'a> Message<'a> {
             ("NbOfTxs", &self.transaction_count.to_string()),
             ("CtrlSum", &sum),
             ("TtlIntrBkSttlmAmt", &sum),
-            ("TtlRtrdIntrBkSttlmAmt", &sum),
         ];
         let result = totals.into_iter().try_for_each(|(path, actual)| {
             let declared = self.header.get_field(path);
@@ -224,23 +155,6 @@ impl<'a> Message<'a> {
         }
         Ok(())
     }
-}
-
-/// Several lines are cut to the length of a reference, since the details have all of them.
-fn read_reference(fields: &Fields, original: &OriginalIds) -> Result<Reference, Problem> {
-    let texts = REFERENCE_PATHS.map(|path| (path, fields.get_text(path)));
-    let end_to_end_id =
-        (original.has_end_to_end_id()).then_some(("EndToEndId", original.end_to_end_id.as_str()));
-    let mut texts = texts.into_iter().chain(end_to_end_id);
-    let (path, text) = texts.find(|(_, text)| !text.is_empty()).unwrap_or_default();
-    let result = match normalize_reference(text) {
-        Err(ReferenceError::TooLong(_)) if fields.is_joined(path) => {
-            let start: String = text.nfc().take(MAX_REFERENCE_CHARACTERS).collect();
-            normalize_reference(&start)
-        }
-        result => result,
-    };
-    name_field(path, result)
 }
 
 fn parse_number(text: &str) -> Result<String, Problem> {

@@ -1,58 +1,58 @@
-//! Finds the pacs.008, pacs.009 and pacs.004 messages in an XML file and reads their transactions.
+//! Finds the pacs.008 and pacs.009 messages in an XML file and reads their transactions.
 //!
-//! Elements are matched by local name below the message's root, so any version and namespace prefix
-//! works. A file may hold several messages; one of another type fails the import. A
+//! Elements are matched by local name below the message's root, so any version, namespace prefix
+//! and envelope works. A file may hold several messages; one of another type fails the import. A
 //! business application header applies to every message up to the next header.
 
 mod application_header;
-mod details;
 mod envelope;
 mod fields;
 mod message;
 mod parties;
-mod returns;
 mod schema;
 mod xml_events;
 
 use std::io::BufRead;
 
-use dimora_types::Timestamp;
+use dimora_types::{Label, Timestamp};
 
 use self::application_header::ApplicationHeader;
-use self::envelope::Envelope;
-use self::fields::{is_standard_attribute, read_fields};
+use self::envelope::{
+    build_sender_checks, check_envelope_path, check_envelope_value, list_receiver_aliases,
+};
+use self::fields::read_fields;
 use self::message::Message;
-use self::returns::check_clearing_reference;
 use self::schema::{Block, UNKNOWN_ELEMENT};
 use self::xml_events::{XmlEvent, XmlEventReader};
-use super::ImportOptions;
-use super::agents::AgentCheck;
+use super::agents::{AgentCheck, Party};
 use super::error::{ImportError, Location, Problem, name_field};
 use super::instruction::Instruction;
 
-const MESSAGE_ROOTS: [(&str, &str, Block); 4] = [
-    ("PmtRtr", "pacs.004", Block::Pacs004Transaction),
+const MESSAGE_ROOTS: [(&str, &str, Block); 3] = [
     ("FIToFICstmrCdtTrf", "pacs.008", Block::Pacs008Transaction),
     ("FICdtTrf", "pacs.009", Block::Pacs009Transaction),
     // The root of pacs.009 up to version 03.
     ("FinInstnCdtTrf", "pacs.009", Block::Pacs009Transaction),
 ];
 
-struct PacsReader<'a, R, F> {
-    options: &'a ImportOptions,
+const MAX_PARTY_ALIAS_COUNT: usize = 64;
+
+struct PacsReader<R, F> {
     events: XmlEventReader<R>,
     accept: F,
     now: Timestamp,
     header: ApplicationHeader,
     /// Where `header` is, until a message follows it.
     unused_header: Option<Location>,
-    envelope: Envelope,
+    /// From the envelope since the last transaction.
+    sender_checks: Vec<AgentCheck>,
+    /// From the envelope since the last message.
+    receiver_aliases: Vec<Label>,
     transaction_count: u64,
 }
 
 pub fn read_pacs(
     input: impl BufRead,
-    options: &ImportOptions,
     now: Timestamp,
     accept: impl FnMut(Instruction, Vec<AgentCheck>) -> Result<(), ImportError>,
 ) -> Result<(), ImportError> {
@@ -62,8 +62,8 @@ pub fn read_pacs(
         now,
         header: ApplicationHeader::default(),
         unused_header: None,
-        options,
-        envelope: Envelope::default(),
+        sender_checks: Vec::new(),
+        receiver_aliases: Vec::new(),
         transaction_count: 0,
     };
     while let Some(event) = reader.events.read_event()? {
@@ -72,31 +72,41 @@ pub fn read_pacs(
     if reader.transaction_count == 0 {
         return Err(Problem::UnsupportedMessage("none".to_owned()).at(Location::File));
     }
-    (reader.envelope.check_party_use()).map_err(|problem| problem.at(Location::File))?;
     reader.check_header_use()
 }
 
-impl<R, F> PacsReader<'_, R, F>
+impl<R, F> PacsReader<R, F>
 where
     R: BufRead,
     F: FnMut(Instruction, Vec<AgentCheck>) -> Result<(), ImportError>,
 {
     fn handle_envelope_event(&mut self, event: XmlEvent) -> Result<(), ImportError> {
         let (parent, name) = self.events.get_path().rsplit_once('/').unwrap_or_default();
-        let (path, location) = (self.events.get_path(), self.events.get_location());
+        let refuse = |reason| Problem::RefusedElement(reason).at(self.events.get_location());
         if let XmlEvent::End { text, .. } = event {
-            let result = self.envelope.add_value(path, text.as_deref(), self.options);
-            return result.map_err(|problem| problem.at(location));
+            let checks =
+                build_sender_checks(self.events.get_path(), text.as_deref().unwrap_or_default());
+            self.sender_checks.extend(checks);
+            self.sender_checks.truncate(MAX_PARTY_ALIAS_COUNT);
+            let aliases =
+                list_receiver_aliases(self.events.get_path(), text.as_deref().unwrap_or_default());
+            self.receiver_aliases.extend(aliases);
+            self.receiver_aliases.truncate(MAX_PARTY_ALIAS_COUNT);
+            return check_envelope_value(name, text.as_deref(), self.now).map_err(refuse);
         }
-        let attributes = self.events.get_attributes().iter();
-        for (name, value) in attributes.filter(|(name, _)| !is_standard_attribute(name)) {
-            (self.envelope)
-                .add_value(&format!("{path}/{name}"), Some(value), self.options)
-                .map_err(|problem| problem.at(location.clone()))?;
+        for (name, value) in self.events.get_attributes() {
+            check_envelope_value(name, Some(value), self.now).map_err(refuse)?;
+            let path = format!("{}/{name}", self.events.get_path());
+            self.receiver_aliases
+                .extend(list_receiver_aliases(&path, value));
+            self.receiver_aliases.truncate(MAX_PARTY_ALIAS_COUNT);
+            self.sender_checks.extend(build_sender_checks(&path, value));
+            self.sender_checks.truncate(MAX_PARTY_ALIAS_COUNT);
         }
         let message_name = self.events.get_message_name();
         let is_in_header_namespace = message_name.is_some_and(|it| it.starts_with("head.001."));
         if let Some(&(_, message_type, block)) = MESSAGE_ROOTS.iter().find(|it| it.0 == name) {
+            check_envelope_path(parent).map_err(refuse)?;
             self.read_message(message_type, block)
         } else if name == "AppHdr" || (is_in_header_namespace && name != "Document") {
             self.read_application_header()
@@ -132,18 +142,10 @@ where
         let events = &mut self.events;
         let root_length = events.get_path().len();
         self.unused_header = None;
-        if let Some(name) = events.get_message_name()
-            && !name.starts_with(message_type)
-            && !name.starts_with("head.")
-        {
-            return Err(Problem::UnsupportedMessage(name.to_owned()).at(events.get_location()));
-        }
         let type_check = self.header.check_message_type(message_type);
         type_check.map_err(|problem| problem.at(events.get_location()))?;
-        self.envelope.start_message();
-        let is_return = block == Block::Pacs004Transaction;
-        let transaction_path = if is_return { "/TxInf" } else { "/CdtTrfTxInf" };
-        let mut message: Option<Message<'_>> = None;
+        let receiver_aliases = std::mem::take(&mut self.receiver_aliases);
+        let mut message = None;
         while let Some(XmlEvent::Start) = events.read_event()? {
             match (&events.get_path()[root_length..], &mut message) {
                 ("/GrpHdr", None) => {
@@ -155,24 +157,20 @@ where
                     let result = Message::new(name, &self.header, fields, self.now);
                     message = Some(result.map_err(|problem| problem.at(location))?);
                 }
-                ("/OrgnlGrpInf", Some(message))
-                    if is_return && message.original_group.get_text("OrgnlMsgId").is_empty() =>
-                {
-                    message.original_group = read_fields(events, Block::OriginalGroup)?;
-                }
-                (path, Some(message)) if path == transaction_path => {
+                ("/CdtTrfTxInf", Some(message)) => {
                     self.transaction_count += 1;
                     let position = self.transaction_count;
-                    let locate = |problem: Problem| problem.at(Location::Transaction(position));
-                    let fields = read_fields(events, block)?;
+                    let result = message.add_transaction(&read_fields(events, block)?, position);
                     let (instruction, mut checks) =
-                        message.add_transaction(&fields, position).map_err(locate)?;
-                    let cluster = self.options.cluster.as_deref();
-                    check_clearing_reference(&fields, &instruction, cluster).map_err(locate)?;
-                    checks.extend(self.envelope.list_checks(&instruction.payee));
+                        result.map_err(|problem| problem.at(Location::Transaction(position)))?;
+                    checks.append(&mut self.sender_checks);
+                    checks.extend(receiver_aliases.iter().filter_map(|alias| {
+                        let party = Party::Payee(instruction.payee.clone());
+                        AgentCheck::for_free_text("the envelope's receiver", party, alias.as_str())
+                    }));
                     (self.accept)(instruction, checks)?;
                 }
-                ("/GrpHdr" | "/OrgnlGrpInf" | "/CdtTrfTxInf", _) => {
+                ("/GrpHdr" | "/CdtTrfTxInf", _) => {
                     return Err(Problem::UnexpectedElement.at(events.get_location()));
                 }
                 _ => return Err(Problem::RefusedElement(UNKNOWN_ELEMENT).at(events.get_location())),
@@ -185,7 +183,7 @@ where
 }
 
 fn is_other_business_message(message_name: &str) -> bool {
-    !["head.", "pacs.008.", "pacs.009.", "pacs.004."]
+    !["head.", "pacs.008.", "pacs.009."]
         .iter()
         .any(|prefix| message_name.starts_with(prefix))
 }

@@ -9,10 +9,9 @@ pub const CLEARING_SYSTEM: &str = "DIMORA";
 const SERVICE_LEVELS: &[&str] = &[
     "SEPA", "NURG", "URGP", "SDVA", "PRPT", "NPCA", "G001", "G003", "G004", "G007", "G009",
 ];
-pub const INSTANT_INSTRUMENT: &str = "INST";
-const LOCAL_INSTRUMENTS: &[&str] = &[INSTANT_INSTRUMENT, "TRF", "SCT", "CTRC", "BTRC", "COVC"];
+const LOCAL_INSTRUMENTS: &[&str] = &["TRF", "SCT", "CTRC", "BTRC", "COVC"];
 const OTHER_SETTLEMENT: &str = "it says that the amount settles outside this ledger";
-const OTHER_KIND: &str = "it may be an advice, another scheme's instant payment or another kind of payment that \
+const OTHER_KIND: &str = "it may be an instant payment, an advice or another kind of payment that \
     does not settle at once";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,9 +20,6 @@ pub enum Block {
     GroupHeader,
     Pacs008Transaction,
     Pacs009Transaction,
-    /// The `OrgnlGrpInf` of a pacs.004 message.
-    OriginalGroup,
-    Pacs004Transaction,
 }
 
 pub enum Rule {
@@ -48,8 +44,6 @@ pub fn get_rule(block: Block, path: &[&str]) -> Rule {
     let rule = match block {
         Block::ApplicationHeader => get_application_header_rule(path),
         Block::GroupHeader => get_group_rule(path).or_else(|| get_shared_rule(path)),
-        Block::OriginalGroup => get_original_group_rule(path),
-        Block::Pacs004Transaction => get_return_rule(path).or_else(|| get_shared_rule(path)),
         _ => get_transaction_rule(block, path).or_else(|| get_shared_rule(path)),
     };
     rule.unwrap_or(Rule::Refused(UNKNOWN_ELEMENT))
@@ -71,9 +65,7 @@ fn get_application_header_rule(path: &[&str]) -> Option<Rule> {
 fn get_group_rule(path: &[&str]) -> Option<Rule> {
     Some(match path {
         ["MsgId" | "CreDtTm" | "NbOfTxs" | "CtrlSum" | "TtlIntrBkSttlmAmt"] => Rule::Value,
-        ["TtlRtrdIntrBkSttlmAmt"] => Rule::Value,
-        ["GrpRtr"] => Rule::Code(&["false", "0"], "a return must name each transaction"),
-        ["BtchBookg" | "Authstn", ..] => Rule::Harmless,
+        ["BtchBookg"] => Rule::Harmless,
         ["SttlmInf"] | ["SttlmInf", "ClrSys"] => Rule::Container,
         ["SttlmInf", "SttlmMtd"] => Rule::Code(&["CLRG", "INDA"], OTHER_SETTLEMENT),
         ["SttlmInf", "ClrSys", "Cd" | "Prtry"] => Rule::Code(&[CLEARING_SYSTEM], OTHER_SETTLEMENT),
@@ -107,7 +99,6 @@ fn get_transaction_rule(block: Block, path: &[&str]) -> Option<Rule> {
         ["PmtId" | "RmtInf" | "InstrForCdtrAgt"] => Rule::Container,
         ["PmtId", "InstrId" | "EndToEndId" | "TxId" | "UETR"] | ["IntrBkSttlmAmt"] => Rule::Value,
         ["RmtInf", "Ustrd"] | ["RmtInf", "Strd", "CdtrRefInf", "Ref"] => Rule::JoinedValue,
-        ["AccptncDtTm"] => Rule::Value,
         ["PmtId", "ClrSysRef"] | ["RmtInf", "Strd", ..] => Rule::Harmless,
         [
             "PrvsInstgAgt" | "PrvsInstgAgt1" | "IntrmyAgt1" | "IntrmyAgt2" | "IntrmyAgt3"
@@ -124,42 +115,13 @@ fn get_transaction_rule(block: Block, path: &[&str]) -> Option<Rule> {
         ["InstrForNxtAgt", ..] => Rule::Refused("no agent would read the instruction"),
         ["SttlmTmIndctn", ..] => Rule::Refused("it says that the amount has already settled"),
         [
-            "SttlmPrty" | "PoolgAdjstmntDt" | "InstdAmt" | "XchgRate" | "AgrdRate"
+            "SttlmPrty" | "AccptncDtTm" | "PoolgAdjstmntDt" | "InstdAmt" | "XchgRate" | "AgrdRate"
             | "ChrgBr" | "ChrgsInf" | "MndtRltdInf" | "PmtSgntr" | "PrvsInstgAgt2" | "PrvsInstgAgt3"
             | "PrvsInstgAgtAcct" | "PrvsInstgAgt1Acct" | "PrvsInstgAgt2Acct" | "PrvsInstgAgt3Acct"
             | "IntrmyAgt1Acct" | "IntrmyAgt2Acct" | "IntrmyAgt3Acct" | "UltmtDbtr" | "InitgPty"
             | "Dbtr" | "DbtrAcct" | "DbtrAgtAcct" | "CdtrAgtAcct" | "Cdtr" | "CdtrAcct"
             | "UltmtCdtr" | "Purp" | "RgltryRptg" | "Tax" | "TaxRmt" | "RltdRmtInf"
             | "UndrlygCstmrCdtTrf" | "UndrlygFICdtTrf" | "UndrlygAllcn",
-            ..,
-        ] => Rule::Harmless,
-        _ => return None,
-    })
-}
-
-#[rustfmt::skip]
-fn get_original_group_rule(path: &[&str]) -> Option<Rule> {
-    Some(match path {
-        [] | ["RtrRsnInf"] | ["RtrRsnInf", "Rsn"] => Rule::Container,
-        ["OrgnlMsgId" | "OrgnlMsgNmId"] => Rule::Value,
-        ["RtrRsnInf", "Rsn", "Cd"] => Rule::JoinedValue,
-        ["OrgnlCreDtTm"] | ["RtrRsnInf", ..] => Rule::Harmless,
-        _ => return None,
-    })
-}
-
-#[rustfmt::skip]
-fn get_return_rule(path: &[&str]) -> Option<Rule> {
-    Some(match path {
-        ["OrgnlGrpInf", rest @ ..] => return get_original_group_rule(rest),
-        ["RtrRsnInf", ..] => return get_original_group_rule(path),
-        [
-            "RtrId" | "OrgnlInstrId" | "OrgnlEndToEndId" | "OrgnlTxId" | "OrgnlUETR"
-            | "OrgnlClrSysRef" | "RtrdIntrBkSttlmAmt"
-        ] => Rule::Value,
-        [
-            "OrgnlIntrBkSttlmAmt" | "OrgnlIntrBkSttlmDt" | "SttlmPrty" | "RtrdInstdAmt" | "XchgRate"
-            | "CompstnAmt" | "ChrgBr" | "ChrgsInf" | "ClrSysRef" | "RtrChain" | "OrgnlTxRef",
             ..,
         ] => Rule::Harmless,
         _ => return None,

@@ -2,9 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::strategy::{
-    Bases, FalseClaim, HeldLanes, Ordering, Step, Strategy, Tactic, Term, Voting,
-};
+use super::strategy::{Bases, HeldLanes, Lie, Ordering, Step, Strategy, Tactic, Term, Voting};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
@@ -64,7 +62,7 @@ fn build_stacking_term(renewal_count: usize, last: Step) -> Term {
 }
 
 fn build_split_terms() -> Vec<Term> {
-    // The target's backup votes stop within this step, and the backups with them.
+    // The victim's backup votes stop within this step, and the backups with them.
     let settle_step = Step::Order(Ordering {
         interval_ms: 150,
         ..build_ordering(2000)
@@ -106,8 +104,8 @@ impl Attack {
                 });
                 let tactics = vec![
                     Tactic::Starve { node_count: 1 },
-                    Tactic::FalseClaim(FalseClaim::Role),
-                    Tactic::FalseClaim(FalseClaim::HighBlockHeight),
+                    Tactic::Lie(Lie::Role),
+                    Tactic::Lie(Lie::HighBlockHeight),
                 ];
                 (tactics, build_terms(vec![flood], vec![build_hold_step(25)]))
             }

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use dimora_consensus::Recipient;
 use dimora_types::{
-    Cut, InstanceId, InstanceView, NodeId, PeerMessage, Proposal, ProposalTip, SignedProposal,
-    Timestamp, Tip,
+    Cut, InstanceId, InstanceView, NodeId, PeerMessage, Proposal, SignedProposal, Timestamp, Tip,
 };
 
 use crate::adversary::Context;
@@ -13,7 +12,7 @@ use crate::adversary::Context;
 #[derive(Clone)]
 pub struct Branch {
     pub view: InstanceView,
-    pub tip: ProposalTip,
+    pub tip: Tip,
     pub cut: Cut,
     pub receivers: Vec<NodeId>,
 }

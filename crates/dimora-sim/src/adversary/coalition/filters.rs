@@ -43,11 +43,11 @@ impl Member {
         let is_own = |signer| signer == context.identity.node;
         let is_leading = self.get_current_primary(context).is_some();
         match message {
-            PeerMessage::VoteVector(vote_vector) => {
+            PeerMessage::Statement(statement) => {
                 if let Some(hidden_tip) =
                     self.primary.as_mut().and_then(|it| it.hidden_tip.as_mut())
                 {
-                    hidden_tip.record_vote_vector(vote_vector, &self.roster);
+                    hidden_tip.record_statement(statement, &self.roster);
                 }
                 true
             }
@@ -84,10 +84,10 @@ impl Member {
             return Verdict::Drop;
         }
         match message {
-            PeerMessage::VoteVector(_) => match self.build_vote_vector(peer, context) {
+            PeerMessage::Statement(_) => match self.build_statement(peer, context) {
                 Some(content) => {
-                    let vote_vector = self.signer.sign_vote_vector(peer, content, context);
-                    Verdict::Replace(PeerMessage::VoteVector(vote_vector))
+                    let statement = self.signer.sign_statement(peer, content, context);
+                    Verdict::Replace(PeerMessage::Statement(statement))
                 }
                 None => Verdict::Drop,
             },
@@ -97,8 +97,8 @@ impl Member {
                 let receiver = self.observer.announcements.get(&peer).map(Arc::as_ref);
                 let mut message = message.clone();
                 for tactic in &self.roster.spec.strategy.tactics {
-                    if let Tactic::FalseClaim(claim) = tactic {
-                        claim.alter_message(&mut message, receiver, context);
+                    if let Tactic::Lie(lie) = tactic {
+                        lie.alter_message(&mut message, receiver, context);
                     }
                 }
                 Verdict::Replace(message)
@@ -126,7 +126,7 @@ impl Member {
             || self.lane_filler.as_ref().is_some_and(is_lane_fork)
     }
 
-    /// The core's certificates may hold the votes that its vote vectors omit.
+    /// The core's certificates may hold the votes that its statements omit.
     fn reveals_hidden_votes(&self, message: &PeerMessage) -> bool {
         let (PeerMessage::PrepareCertificate(certificate)
         | PeerMessage::CommitCertificate(certificate)) = message
@@ -144,8 +144,8 @@ impl Member {
     fn record_core_message(&mut self, message: &PeerMessage, node: NodeId) {
         self.observer.record_message(node, message, &self.roster);
         match message {
-            PeerMessage::VoteVector(vote_vector) if vote_vector.signer() == node => {
-                let own_ack = vote_vector.acks.get(node.index()).copied();
+            PeerMessage::Statement(statement) if statement.signer() == node => {
+                let own_ack = statement.acks.get(node.index()).copied();
                 (self.observer).record_own_lane_tip(own_ack.unwrap_or_default().stored);
             }
             PeerMessage::Batch(batch) if batch.lane() == node => {

@@ -3,26 +3,26 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    Ack, InstanceId, InstanceView, LaneHeight, NewView, ProposalCertificate, Signed,
-    SignedProposal, SignedVoteVector, ViewChange, VoteVector, Votes, get_rank,
+    Ack, Height, InstanceId, InstanceView, NewView, ProposalCertificate, Signed, SignedProposal,
+    SignedStatement, Statement, ViewChange, Votes, get_rank,
 };
 
 use super::observer::{Observer, ReceivedViewChange, get_master_votes};
 use super::roster::Roster;
 
-/// Returns one vote vector of each member, empty apart from what `edit` sets.
-pub fn sign_hidden_vote_vectors(
+/// Returns one statement of each member, empty apart from what `edit` sets.
+pub fn sign_hidden_statements(
     roster: &Roster,
-    edit: impl FnOnce(&mut VoteVector),
-) -> Vec<Arc<SignedVoteVector>> {
-    let mut vote_vector = VoteVector {
+    edit: impl FnOnce(&mut Statement),
+) -> Vec<Arc<SignedStatement>> {
+    let mut statement = Statement {
         sequence: 1,
         acks: vec![Ack::default(); roster.committee.node_count()],
         votes: vec![Votes::default(); roster.committee.instance_count()],
     };
-    edit(&mut vote_vector);
+    edit(&mut statement);
     let members = roster.members.iter();
-    members.map(|it| it.sign(vote_vector.clone())).collect()
+    members.map(|it| it.sign(statement.clone())).collect()
 }
 
 fn build_prepare_certificate(
@@ -30,26 +30,26 @@ fn build_prepare_certificate(
     observer: &Observer,
     roster: &Roster,
 ) -> Option<Arc<ProposalCertificate>> {
-    let is_supporter = |vote_vector: &&Arc<SignedVoteVector>| {
-        let votes = get_master_votes(vote_vector);
+    let is_supporter = |statement: &&Arc<SignedStatement>| {
+        let votes = get_master_votes(statement);
         let mut ancestors = observer.list_ancestors(votes.prepare);
         votes.view == proposal.view && ancestors.any(|it| it.tip() == proposal.tip())
     };
     let voter_count = roster.count_required_voters();
-    let supporters = observer.prepare_vote_vectors.values().filter(is_supporter);
-    let mut vote_vectors: Vec<_> = supporters.take(voter_count).cloned().collect();
-    if vote_vectors.len() < voter_count {
+    let supporters = observer.prepare_statements.values().filter(is_supporter);
+    let mut statements: Vec<_> = supporters.take(voter_count).cloned().collect();
+    if statements.len() < voter_count {
         return None;
     }
-    let votes = vote_vectors.iter().map(|it| get_master_votes(it).prepare);
+    let votes = statements.iter().map(|it| get_master_votes(it).prepare);
     let mut links: Vec<_> = observer
         .list_ancestors(votes.max_by_key(|tip| tip.height)?)
         .take_while(|descendant| descendant.height() > proposal.height())
         .map(|descendant| descendant.compute_link())
         .collect();
     links.reverse();
-    vote_vectors.extend(sign_hidden_vote_vectors(roster, |vote_vector| {
-        vote_vector.votes[InstanceId::MASTER.index()] = Votes {
+    statements.extend(sign_hidden_statements(roster, |statement| {
+        statement.votes[InstanceId::MASTER.index()] = Votes {
             view: proposal.view,
             voted_view: proposal.view,
             prepare: proposal.tip(),
@@ -58,14 +58,14 @@ fn build_prepare_certificate(
     }));
     Some(Arc::new(ProposalCertificate {
         proposal: proposal.clone(),
-        vote_vectors,
+        statements,
         links,
     }))
 }
 
 /// Returns the highest prepare certificate that the members can complete.
 fn build_hidden_lock(observer: &Observer, roster: &Roster) -> Option<Arc<ProposalCertificate>> {
-    let mut candidates: Vec<_> = (observer.prepare_vote_vectors.values())
+    let mut candidates: Vec<_> = (observer.prepare_statements.values())
         .filter_map(|it| observer.list_ancestors(get_master_votes(it).prepare).next())
         .collect();
     candidates.sort_by_key(|proposal| (proposal.view, proposal.height()));
@@ -78,7 +78,7 @@ pub struct NewViews {
     pub public: NewView,
     pub hidden: NewView,
     /// The heights that the first cut must cover.
-    pub required_heights: Vec<LaneHeight>,
+    pub required_heights: Vec<Height>,
 }
 
 /// Uses as few of `received` as a quorum needs, and an empty view change of each member.
@@ -94,7 +94,7 @@ pub fn build_new_views(
         instance,
         view,
         lock_rank: Default::default(),
-        certified_heights: vec![LaneHeight(0); lane_count],
+        certified_heights: vec![0; lane_count],
     };
     let view_changes: Vec<Arc<Signed<ViewChange>>> = (roster.members.iter())
         .map(|member| member.sign(empty_view_change.clone()))
@@ -103,7 +103,7 @@ pub fn build_new_views(
     let get_required_height = |lane: usize| {
         let claims = view_changes.iter();
         let heights = claims.filter_map(|it| it.certified_heights.get(lane).copied());
-        heights.max().unwrap_or(LaneHeight(0))
+        heights.max().unwrap_or(0)
     };
     let required_heights = (0..lane_count).map(get_required_height).collect();
     let public_locks = received.iter().filter_map(|it| it.lock.clone());

@@ -1,35 +1,35 @@
-//! Gives the target a certificate that it has no reason to keep, and that nobody else can form.
+//! Gives the victim a certificate that it has no reason to keep, and that nobody else can form.
 //!
 //! The primary sends one batch to the other correct nodes and then ends its lane's epoch. Once the
-//! target holds the higher certificate of the new epoch, it gets the one of the batch.
+//! victim holds the higher certificate of the new epoch, it gets the one of the batch.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dimora_consensus::Recipient;
 use dimora_types::{
-    Ack, Batch, CutCertificate, LaneProof, LaneTip, NodeId, PeerMessage, SignedVoteVector,
+    Ack, Batch, CutCertificate, LaneProof, NodeId, PeerMessage, SignedStatement, Tip,
     get_next_epoch_origin,
 };
 
-use super::forgery::sign_hidden_vote_vectors;
+use super::forgery::sign_hidden_statements;
 use super::observer::Observer;
 use super::roster::Roster;
 use crate::adversary::Context;
 
 pub struct HiddenTip {
     lane: NodeId,
-    parent: LaneTip,
-    tip: LaneTip,
-    pub origin: LaneTip,
+    parent: Tip,
+    tip: Tip,
+    pub origin: Tip,
     /// The nodes that were sent the batch.
     holders: Vec<NodeId>,
-    acks: BTreeMap<NodeId, Arc<SignedVoteVector>>,
+    acks: BTreeMap<NodeId, Arc<SignedStatement>>,
     certificate: Option<Arc<CutCertificate>>,
     pub is_proposed: bool,
 }
 
-fn build_ack(tip: LaneTip) -> Ack {
+fn build_ack(tip: Tip) -> Ack {
     Ack {
         stored: tip,
         verified_height: tip.height,
@@ -37,7 +37,7 @@ fn build_ack(tip: LaneTip) -> Ack {
 }
 
 impl HiddenTip {
-    pub fn send_batch(parent: LaneTip, roster: &Roster, context: &mut Context) -> Option<Self> {
+    pub fn send_batch(parent: Tip, roster: &Roster, context: &mut Context) -> Option<Self> {
         let (lane, origin) = (context.identity.node, get_next_epoch_origin(parent.height)?);
         let batch = Batch::new(lane, parent, context.now.wall, Vec::new());
         let batch = context.identity.sign(batch);
@@ -78,25 +78,25 @@ impl HiddenTip {
         }
     }
 
-    pub fn record_vote_vector(&mut self, vote_vector: &Arc<SignedVoteVector>, roster: &Roster) {
+    pub fn record_statement(&mut self, statement: &Arc<SignedStatement>, roster: &Roster) {
         let lane_index = self.lane.index();
-        let is_ack = (vote_vector.acks.get(lane_index)).is_some_and(|ack| ack.stored == self.tip);
-        if self.certificate.is_some() || !is_ack || !self.holders.contains(&vote_vector.signer()) {
+        let is_ack = (statement.acks.get(lane_index)).is_some_and(|ack| ack.stored == self.tip);
+        if self.certificate.is_some() || !is_ack || !self.holders.contains(&statement.signer()) {
             return;
         }
-        self.acks.insert(vote_vector.signer(), vote_vector.clone());
-        let mut vote_vectors = sign_hidden_vote_vectors(roster, |vote_vector| {
-            vote_vector.acks[lane_index] = build_ack(self.tip);
+        self.acks.insert(statement.signer(), statement.clone());
+        let mut statements = sign_hidden_statements(roster, |statement| {
+            statement.acks[lane_index] = build_ack(self.tip);
         });
-        vote_vectors.extend(self.acks.values().cloned());
+        statements.extend(self.acks.values().cloned());
         let proof = LaneProof {
             lane: self.lane,
             tip: self.tip,
-            vote_vector_indices: (0..vote_vectors.len() as u16).collect(),
+            statement_indices: (0..statements.len() as u16).collect(),
             links: Vec::new(),
         };
         let certificate = CutCertificate {
-            vote_vectors,
+            statements,
             lanes: vec![proof],
         };
         if certificate.verify_lane(&certificate.lanes[0], &roster.committee) {
@@ -104,22 +104,22 @@ impl HiddenTip {
         }
     }
 
-    /// Once the target knows the new epoch, sends it the certificate and returns the tips to propose.
+    /// Once the victim knows the new epoch, sends it the certificate and returns the tips to propose.
     pub fn poll_tips(
         &mut self,
         observer: &Observer,
         roster: &Roster,
         context: &mut Context,
-    ) -> Option<[LaneTip; 2]> {
-        let (target, certificate) = (roster.get_target()?, self.certificate.clone()?);
+    ) -> Option<[Tip; 2]> {
+        let (victim, certificate) = (roster.get_victim()?, self.certificate.clone()?);
         let known_height =
-            observer.announcements.get(&target)?.certified_heights[self.lane.index()];
+            observer.announcements.get(&victim)?.certified_heights[self.lane.index()];
         if self.is_proposed || known_height < self.origin.height {
             return None;
         }
         self.is_proposed = true;
         let message = PeerMessage::CutCertificate(certificate);
-        context.send_message(Recipient::Node(target), message);
+        context.send_message(Recipient::Node(victim), message);
         Some([self.tip, self.origin])
     }
 }

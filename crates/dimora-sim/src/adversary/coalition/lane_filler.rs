@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use dimora_consensus::{Input, Recipient};
 use dimora_types::{
-    Ack, Amount, BankId, Batch, Currency, LaneHeight, LaneTip, Operation, PeerMessage, SignedBatch,
-    SignedRequest, Submitter, Transfer, TransferId,
+    Ack, Amount, BankId, Batch, Currency, Height, Operation, PeerMessage, SignedBatch,
+    SignedRequest, Submitter, Tip, Transfer, TransferId,
 };
 
 use super::observer::Observer;
@@ -22,11 +22,11 @@ const UNCOVERED_AMOUNT: Amount = Amount(900_000_000_000_000_000);
 
 pub struct LaneFiller {
     /// The last batch of the core.
-    parent_height: LaneHeight,
-    tip: LaneTip,
+    parent_height: Height,
+    tip: Tip,
     /// The tip and the size of each batch that is in no block yet.
-    pending: VecDeque<(LaneTip, usize)>,
-    delivered_height: LaneHeight,
+    pending: VecDeque<(Tip, usize)>,
+    delivered_height: Height,
 }
 
 fn sign_request(count: usize, roster: &Roster, context: &mut Context) -> Arc<SignedRequest> {
@@ -37,13 +37,13 @@ fn sign_request(count: usize, roster: &Roster, context: &mut Context) -> Arc<Sig
         Transfer::new(id, payee, UNCOVERED_AMOUNT, Currency::EUR, context.now.wall)
     });
     let operation = Operation::Transfers(transfers.collect());
-    let era_id = roster.committee.era_id();
-    let request = SignedRequest::sign(era_id, Submitter::Bank(*payer), key, &operation);
+    let cluster_id = roster.committee.cluster_id();
+    let request = SignedRequest::sign(cluster_id, Submitter::Bank(*payer), key, &operation);
     Arc::new(request.expect("MAX_REQUEST_TRANSFER_COUNT transfers fit in a request"))
 }
 
 impl LaneFiller {
-    pub fn new(parent: LaneTip) -> Self {
+    pub fn new(parent: Tip) -> Self {
         Self {
             parent_height: parent.height,
             tip: parent,
@@ -65,12 +65,12 @@ impl LaneFiller {
             && self.pending.iter().all(|(tip, _)| *tip != batch.tip())
     }
 
-    pub fn record_delivery(&mut self, height: LaneHeight) {
+    pub fn record_delivery(&mut self, height: Height) {
         self.delivered_height = height;
         self.pending.retain(|(tip, _)| tip.height > height);
     }
 
-    fn count_bytes_above(&self, height: LaneHeight) -> usize {
+    fn count_bytes_above(&self, height: Height) -> usize {
         let batches = self.pending.iter().filter(|(tip, _)| tip.height > height);
         batches.map(|(_, size_bytes)| size_bytes).sum()
     }
@@ -81,8 +81,8 @@ impl LaneFiller {
         let acked_height = observer.get_acked_tip(lane.index(), roster).height;
         let has_room = self.tip.height < acked_height + roster.spec.lane_window / 2
             && self.count_bytes_above(acked_height) < budget_bytes / 4
-            && self.count_bytes_above(LaneHeight(0)) < 2 * budget_bytes;
-        let Some(relay) = roster.get_target().filter(|_| has_room) else {
+            && self.count_bytes_above(0) < 2 * budget_bytes;
+        let Some(relay) = roster.get_victim().filter(|_| has_room) else {
             return;
         };
         let transfer_count = budget_bytes / BUDGET_BYTES_PER_TRANSFER;

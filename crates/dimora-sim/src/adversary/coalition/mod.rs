@@ -1,36 +1,36 @@
 //! Up to f nodes that follow one [`Strategy`]. They sign their own proposals, new-view messages and
-//! certificates, hide their votes, and put false values in the fields that carry no proof.
+//! certificates, hide their votes, and lie in the fields that carry no proof.
 //!
 //! A member shares no memory with the others, so it can be a process of its own. It holds every
-//! member's key, and it learns how to vote from the vote vectors of the member that leads the master.
+//! member's key, and it learns how to vote from the statements of the member that leads the master.
 //! Its core keeps the lanes, the backups and the ledger going.
 
 mod attacks;
 mod branch;
-mod false_claims;
 mod filters;
 mod forgery;
 mod hidden_tip;
 mod lane_filler;
+mod lies;
 mod member;
 mod observer;
 mod primary;
 mod proposer;
 mod roster;
+mod statements;
 mod strategy;
-mod vote_vectors;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::{CutContext, Effect, Input};
-use dimora_types::{LaneHeight, NodeId, PeerMessage, SignedRequest};
+use dimora_types::{Height, NodeId, PeerMessage, SignedRequest};
 
 pub use self::attacks::Attack;
 use self::member::Member;
 pub use self::roster::CoalitionSpec;
 pub use self::strategy::{
-    Bases, FalseClaim, HeldLanes, Ordering, Receivers, Step, Strategy, Tactic, Term, Voting,
+    Bases, HeldLanes, Lie, Ordering, Receivers, Step, Strategy, Tactic, Term, Voting,
 };
 use super::{Behavior, Context, Verdict};
 
@@ -89,7 +89,7 @@ impl Behavior for Coalition {
         Some(effect)
     }
 
-    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [LaneHeight]) {
+    fn limit_heights(&mut self, context: &CutContext<'_>, heights: &mut [Height]) {
         let primary = self.member.as_ref().and_then(|it| it.0.primary.as_ref());
         let is_silenced = if context.instance.is_master() {
             primary.is_some_and(|it| it.proposer.view().master == context.view.master)
@@ -97,7 +97,7 @@ impl Behavior for Coalition {
             self.spec.strategy.tactics.contains(&Tactic::StallBackups)
         };
         if is_silenced {
-            heights.fill(LaneHeight(0));
+            heights.fill(0);
         }
     }
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dimora_types::{
-    Cut, Digest, InstanceId, LaneTip, NodeId, PeerMessage, Progress, ProposalCertificate,
-    ProposalHeight, ProposalTip, Signed, SignedProposal, SignedVoteVector, Tip, ViewChange, Votes,
+    Cut, Digest, Height, InstanceId, NodeId, PeerMessage, Progress, ProposalCertificate, Signed,
+    SignedProposal, SignedStatement, Tip, ViewChange, Votes,
 };
 
 use super::roster::Roster;
@@ -18,21 +18,21 @@ pub struct ReceivedViewChange {
 
 #[derive(Default)]
 pub struct Observer {
-    /// Each node's newest vote vector. This member's own is its core's.
-    pub vote_vectors: BTreeMap<NodeId, Arc<SignedVoteVector>>,
-    /// Each correct node's newest vote vector that has a prepare vote in the master.
-    pub prepare_vote_vectors: BTreeMap<NodeId, Arc<SignedVoteVector>>,
+    /// Each node's newest statement. This member's own is its core's.
+    pub statements: BTreeMap<NodeId, Arc<SignedStatement>>,
+    /// Each correct node's newest statement that has a prepare vote in the master.
+    pub prepare_statements: BTreeMap<NodeId, Arc<SignedStatement>>,
     /// Each correct node's newest announcement and master view change.
     pub announcements: BTreeMap<NodeId, Arc<Progress>>,
     pub view_changes: BTreeMap<NodeId, ReceivedViewChange>,
     /// The master proposals that are not known to be committed.
-    proposals: BTreeMap<(ProposalHeight, Digest), Arc<SignedProposal>>,
+    proposals: BTreeMap<(Height, Digest), Arc<SignedProposal>>,
     /// The highest batch of this member's lane that its core has sent or acked.
-    pub own_lane_tip: LaneTip,
+    pub own_lane_tip: Tip,
 }
 
-pub fn get_master_votes(vote_vector: &SignedVoteVector) -> Votes {
-    vote_vector.votes[InstanceId::MASTER.index()]
+pub fn get_master_votes(statement: &SignedStatement) -> Votes {
+    statement.votes[InstanceId::MASTER.index()]
 }
 
 impl Observer {
@@ -40,14 +40,14 @@ impl Observer {
         let is_correct = !roster.is_member(from);
         let committee = &roster.committee;
         match message {
-            PeerMessage::VoteVector(vote_vector)
-                if vote_vector.signer() == from
-                    && vote_vector.acks.len() == committee.node_count()
-                    && vote_vector.votes.len() == committee.instance_count() =>
+            PeerMessage::Statement(statement)
+                if statement.signer() == from
+                    && statement.acks.len() == committee.node_count()
+                    && statement.votes.len() == committee.instance_count() =>
             {
-                self.vote_vectors.insert(from, vote_vector.clone());
-                if is_correct && get_master_votes(vote_vector).prepare != Tip::GENESIS {
-                    self.prepare_vote_vectors.insert(from, vote_vector.clone());
+                self.statements.insert(from, statement.clone());
+                if is_correct && get_master_votes(statement).prepare != Tip::GENESIS {
+                    self.prepare_statements.insert(from, statement.clone());
                 }
             }
             PeerMessage::Progress(progress)
@@ -78,7 +78,7 @@ impl Observer {
         self.proposals.insert(key, proposal.clone());
     }
 
-    pub fn record_own_lane_tip(&mut self, tip: LaneTip) {
+    pub fn record_own_lane_tip(&mut self, tip: Tip) {
         if tip.height > self.own_lane_tip.height {
             self.own_lane_tip = tip;
         }
@@ -90,24 +90,24 @@ impl Observer {
     }
 
     /// Returns the proposal at `tip` and its ancestors, as far as they are known.
-    pub fn list_ancestors(&self, tip: ProposalTip) -> impl Iterator<Item = &Arc<SignedProposal>> {
-        let find_proposal = |tip: ProposalTip| self.proposals.get(&(tip.height, tip.digest));
+    pub fn list_ancestors(&self, tip: Tip) -> impl Iterator<Item = &Arc<SignedProposal>> {
+        let find_proposal = |tip: Tip| self.proposals.get(&(tip.height, tip.digest));
         std::iter::successors(find_proposal(tip), move |child| find_proposal(child.parent))
     }
 
     /// Returns the master height that all correct nodes but the slowest have committed.
-    pub fn get_committed_height(&self) -> ProposalHeight {
+    pub fn get_committed_height(&self) -> Height {
         let mut heights: Vec<_> = (self.announcements.values())
             .map(|progress| progress.instances[InstanceId::MASTER.index()].committed_height)
             .collect();
         heights.sort_unstable();
-        heights.get(1).copied().unwrap_or(ProposalHeight(0))
+        heights.get(1).copied().unwrap_or(0)
     }
 
     /// Returns the highest tip of `lane` that a quorum has acked.
-    pub fn get_acked_tip(&self, lane: usize, roster: &Roster) -> LaneTip {
-        let vote_vectors = self.vote_vectors.values();
-        let mut tips: Vec<_> = vote_vectors.map(|it| it.acks[lane].stored).collect();
+    pub fn get_acked_tip(&self, lane: usize, roster: &Roster) -> Tip {
+        let statements = self.statements.values();
+        let mut tips: Vec<_> = statements.map(|it| it.acks[lane].stored).collect();
         tips.sort_by_key(|tip| std::cmp::Reverse(tip.height));
         let tip = tips.get(roster.committee.quorum() - 1);
         tip.copied().unwrap_or(Tip::GENESIS)

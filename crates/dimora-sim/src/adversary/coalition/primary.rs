@@ -114,7 +114,6 @@ impl Primary {
             Step::Renew => return self.request_renewal(elapsed, scope.roster),
             Step::Fork => self.proposer.request_fork(),
             Step::HideTip => self.hide_tip(scope),
-            Step::PartialCut => self.proposer.propose_partial_cut(scope),
             Step::Resign => self.resign(scope.context),
         }
         true

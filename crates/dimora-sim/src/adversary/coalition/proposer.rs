@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use dimora_consensus::Recipient;
 use dimora_types::{
-    Cut, InstanceView, LaneHeight, LaneTip, NewView, NodeId, PeerMessage, ProposalHeight,
-    ProposalTip, SignedProposal, Timestamp, Tip,
+    Cut, Height, InstanceView, NewView, NodeId, PeerMessage, SignedProposal, Timestamp, Tip,
 };
 
 use super::branch::Branch;
@@ -30,7 +29,7 @@ impl Scope<'_> {
         Timestamp(wall_ms.saturating_add_signed(ordering.time_offset_ms))
     }
 
-    fn get_window_share(&self, percent: u64) -> u64 {
+    fn get_window_share(&self, percent: u64) -> Height {
         self.roster.spec.proposal_window * percent / 100
     }
 }
@@ -40,16 +39,16 @@ pub struct Proposer {
     main: Branch,
     /// The chain of the nodes that have been split off.
     side: Option<Branch>,
-    base_height: ProposalHeight,
-    /// The backlog of the view, until a cut covers it.
-    required_heights: Option<Vec<LaneHeight>>,
+    base_height: Height,
+    /// What the next cut must cover, if it is the first of the view.
+    required_heights: Option<Vec<Height>>,
     /// While a fork is due, the cut with which the side branch will start, once it is known.
     pending_fork: Option<Option<Cut>>,
     proposed_at: Duration,
     /// The tip that the members vote for, when they did so, and the tips above it.
-    pub voted_tip: ProposalTip,
+    pub voted_tip: Tip,
     voted_at: Duration,
-    unvoted_tips: VecDeque<ProposalTip>,
+    unvoted_tips: VecDeque<Tip>,
 }
 
 fn send_new_view(new_view: NewView, nodes: &[NodeId], context: &mut Context) {
@@ -60,7 +59,7 @@ fn send_new_view(new_view: NewView, nodes: &[NodeId], context: &mut Context) {
 }
 
 impl Proposer {
-    fn new(main: Branch, base_height: ProposalHeight, context: &Context) -> Self {
+    fn new(main: Branch, base_height: Height, context: &Context) -> Self {
         Self {
             main,
             side: None,
@@ -78,11 +77,7 @@ impl Proposer {
     pub fn continue_chain(last: &Arc<SignedProposal>, context: &Context) -> Self {
         Self {
             voted_tip: last.tip(),
-            ..Self::new(
-                Branch::new(last.view, Some(last), context),
-                ProposalHeight(0),
-                context,
-            )
+            ..Self::new(Branch::new(last.view, Some(last), context), 0, context)
         }
     }
 
@@ -94,10 +89,10 @@ impl Proposer {
             Branch::new(new_view.view, base, context)
         };
         let is_split = bases == Bases::Split && public.base_tip() != hidden.base_tip();
-        let target = scope.roster.get_target().filter(|_| is_split);
-        let side = target.map(|target| {
+        let victim = scope.roster.get_victim().filter(|_| is_split);
+        let side = victim.map(|victim| {
             let mut side = build_branch(&hidden, context);
-            side.receivers = vec![target];
+            side.receivers = vec![victim];
             send_new_view(hidden.clone(), &side.receivers, context);
             side
         });
@@ -107,7 +102,7 @@ impl Proposer {
             public
         };
         let mut main = build_branch(&new_view, context);
-        main.receivers.retain(|node| Some(*node) != target);
+        main.receivers.retain(|node| Some(*node) != victim);
         let base_height = main.tip.height;
         send_new_view(new_view, &main.receivers, context);
         Self {
@@ -128,9 +123,9 @@ impl Proposer {
     }
 
     /// Returns the number of proposals that the receivers' windows have room for.
-    fn count_free_heights(&self, scope: &Scope<'_>) -> u64 {
+    fn count_free_heights(&self, scope: &Scope<'_>) -> Height {
         let root_height = self.base_height.max(scope.observer.get_committed_height());
-        (root_height + scope.roster.spec.proposal_window).count_above(self.main.tip.height)
+        (root_height + scope.roster.spec.proposal_window).saturating_sub(self.main.tip.height)
     }
 
     /// Returns the next cut without the lanes that `is_held` selects, unless voters would refuse it.
@@ -170,21 +165,8 @@ impl Proposer {
         true
     }
 
-    /// Voters accept a first cut that leaves a part of the backlog to the second.
-    pub fn propose_partial_cut(&mut self, scope: &mut Scope<'_>) {
-        let is_first = self.main.tip.height == self.base_height;
-        if let Some(lane) = scope.roster.correct_nodes.last()
-            && let Some(required_heights) = self.required_heights.clone().filter(|_| is_first)
-        {
-            let mut cut = scope.observer.build_cut(&self.main.cut, scope.roster);
-            cut.0[lane.index()] = self.main.cut.0[lane.index()];
-            self.extend_main(cut, 1, Ordering::default(), scope);
-            self.required_heights = Some(required_heights);
-        }
-    }
-
     /// Proposes each of `tips` in turn in the primary's own lane.
-    pub fn propose_own_tips(&mut self, tips: [LaneTip; 2], scope: &mut Scope<'_>) {
+    pub fn propose_own_tips(&mut self, tips: [Tip; 2], scope: &mut Scope<'_>) {
         for tip in tips {
             let mut cut = self.main.cut.clone();
             cut.0[scope.context.identity.node.index()] = tip;

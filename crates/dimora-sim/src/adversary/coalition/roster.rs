@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dimora_consensus::Config;
-use dimora_types::{BankId, Committee, NodeId, SecretKey, View};
+use dimora_types::{BankId, Committee, Height, NodeId, SecretKey, View};
 use serde::{Deserialize, Serialize};
 
 use super::strategy::{Receivers, Strategy, Tactic, Term};
@@ -17,8 +17,8 @@ pub struct CoalitionSpec {
     members: Vec<(NodeId, String)>,
     /// The colluding bank, with the text of its secret key.
     bank: (BankId, String),
-    pub(super) proposal_window: u64,
-    pub(super) lane_window: u64,
+    pub(super) proposal_window: Height,
+    pub(super) lane_window: Height,
     pub(super) lane_budget_bytes: usize,
 }
 
@@ -87,13 +87,9 @@ impl Roster {
     }
 
     /// Returns the number of views before `view` that members have led since the attack began.
-    /// Stops at the number of terms, because another adversary can name any `view`.
     fn count_earlier_terms(&self, view: View) -> usize {
         let views = (self.first_view.0..view.0).map(View);
-        views
-            .filter(|view| self.is_led_by_member(*view))
-            .take(self.spec.strategy.terms.len())
-            .count()
+        views.filter(|view| self.is_led_by_member(*view)).count()
     }
 
     /// Returns the number of correct nodes that form a quorum with the members.
@@ -102,7 +98,7 @@ impl Roster {
         quorum.saturating_sub(self.members.len())
     }
 
-    pub fn get_target(&self) -> Option<NodeId> {
+    pub fn get_victim(&self) -> Option<NodeId> {
         self.correct_nodes.first().copied()
     }
 
@@ -115,7 +111,7 @@ impl Roster {
             || !self.is_starved(node)
                 && match receivers {
                     Receivers::All => true,
-                    Receivers::Target => self.get_target() == Some(node),
+                    Receivers::Victim => self.get_victim() == Some(node),
                     Receivers::Preparers => self.get_preparers().contains(&node),
                 }
     }

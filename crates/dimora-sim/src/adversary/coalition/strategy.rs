@@ -1,6 +1,6 @@
 //! The moves of a coalition, as data that a search can compose and another process can receive.
 //!
-//! The *target* is the first correct node in the succession of primaries. The *preparers* are the
+//! The *victim* is the first correct node in the succession of primaries. The *preparers* are the
 //! last correct nodes in it, as many as form a quorum with the members.
 
 use serde::{Deserialize, Serialize};
@@ -35,13 +35,13 @@ pub enum Tactic {
     DropRequests,
     /// Proposes nothing in the backups that it leads.
     StallBackups,
-    FalseClaim(FalseClaim),
+    Lie(Lie),
 }
 
 /// A false value in a field that carries no proof.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum FalseClaim {
+pub enum Lie {
     /// Announces that it is catching up, although it votes.
     Role,
     HighBlockHeight,
@@ -83,7 +83,7 @@ pub enum Bases {
     #[default]
     Public,
     Hidden,
-    /// The hidden lock for the target, and the public one for all others.
+    /// The hidden lock for the victim, and the public one for all others.
     Split,
 }
 
@@ -104,10 +104,8 @@ pub enum Step {
     Renew,
     /// From the next proposal on, sends each half of the correct nodes its own chain.
     Fork,
-    /// During the next `Order`, proposes a tip that only the target knows to be certified.
+    /// During the next `Order`, proposes a tip that only the victim knows to be certified.
     HideTip,
-    /// If the view has no proposal yet, makes one that omits the lane of the last preparer.
-    PartialCut,
     Resign,
 }
 
@@ -143,7 +141,7 @@ pub enum HeldLanes {
 pub enum Receivers {
     #[default]
     All,
-    Target,
+    Victim,
     Preparers,
 }
 

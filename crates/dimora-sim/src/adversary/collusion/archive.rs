@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 use dimora_types::{
-    ChainHeight, Digest, Link, NodeId, PeerMessage, ProposalCertificate, Reply, Signed,
-    SignedBatch, SignedProposal, SignedVoteVector, Tip, ViewChange,
+    Link, NodeId, PeerMessage, ProposalCertificate, Reply, Signed, SignedBatch, SignedProposal,
+    SignedStatement, Tip, ViewChange,
 };
 
 use crate::random::Random;
@@ -40,30 +40,29 @@ impl<T: Clone> Recent<T> {
 
 #[derive(Default)]
 pub struct Archive {
-    pub vote_vectors: BTreeMap<NodeId, Recent<Arc<SignedVoteVector>>>,
+    pub statements: BTreeMap<NodeId, Recent<Arc<SignedStatement>>>,
     pub proposals: Recent<Arc<SignedProposal>>,
     pub batches: Recent<Arc<SignedBatch>>,
     pub replies: Recent<Arc<Reply>>,
     pub view_changes: Recent<Arc<Signed<ViewChange>>>,
     pub locks: Recent<Arc<ProposalCertificate>>,
-    /// The parent's and the content's digest of each batch and proposal, by its own digest.
-    /// It is never iterated.
-    links: HashMap<Digest, (Digest, Digest)>,
+    /// The link of each batch and proposal, by its own tip. It is never iterated.
+    links: HashMap<Tip, Link>,
 }
 
-/// Vote vectors of different nodes, and the chain from the subject to the highest of their votes.
+/// Statements of different nodes, and the chain from the subject to the highest of their votes.
 #[derive(Default)]
-pub struct Support<H> {
-    pub vote_vectors: Vec<Arc<SignedVoteVector>>,
-    pub links: Vec<Link<H>>,
+pub struct Support {
+    pub statements: Vec<Arc<SignedStatement>>,
+    pub links: Vec<Link>,
 }
 
 impl Archive {
     pub fn record_message(&mut self, message: &PeerMessage) {
         match message {
-            PeerMessage::VoteVector(vote_vector) => {
-                let known = self.vote_vectors.entry(vote_vector.signer()).or_default();
-                known.push(vote_vector.clone());
+            PeerMessage::Statement(statement) => {
+                let known = self.statements.entry(statement.signer()).or_default();
+                known.push(statement.clone());
             }
             PeerMessage::Proposal(proposal) if self.record_link(proposal.compute_link()) => {
                 self.proposals.push(proposal.clone());
@@ -84,51 +83,43 @@ impl Archive {
     }
 
     /// Returns true if `link` is new.
-    fn record_link<H: ChainHeight>(&mut self, link: Link<H>) -> bool {
-        self.links
-            .insert(link.compute_digest(), (link.parent.digest, link.content))
-            .is_none()
+    fn record_link(&mut self, link: Link) -> bool {
+        self.links.insert(link.compute_tip(), link).is_none()
     }
 
     /// Returns the links from `ancestor` up to `tip`, if `tip` is a near descendant.
-    fn find_path<H: ChainHeight>(&self, ancestor: Tip<H>, mut tip: Tip<H>) -> Option<Vec<Link<H>>> {
-        let length = (tip.height >= ancestor.height).then(|| tip.height - ancestor.height)?;
-        if length > MAX_PATH_LENGTH as u64 {
+    fn find_path(&self, ancestor: Tip, mut tip: Tip) -> Option<Vec<Link>> {
+        let length = tip.height.checked_sub(ancestor.height)? as usize;
+        if length > MAX_PATH_LENGTH {
             return None;
         }
         let mut path = Vec::new();
-        for offset in (0..length).rev() {
-            let (digest, content) = *self.links.get(&tip.digest)?;
-            tip = Tip {
-                height: ancestor.height + offset,
-                digest,
-            };
-            path.push(Link {
-                parent: tip,
-                content,
-            });
+        for _ in 0..length {
+            let link = *self.links.get(&tip)?;
+            path.push(link);
+            tip = link.parent;
         }
         path.reverse();
         (tip == ancestor).then_some(path)
     }
 
-    /// Returns one vote vector of each of `nodes` whose vote is for `subject` or a descendant, all on
+    /// Returns one statement of each of `nodes` whose vote is for `subject` or a descendant, all on
     /// one branch.
-    pub fn collect_support<H: ChainHeight>(
+    pub fn collect_support(
         &self,
         nodes: &[NodeId],
-        subject: Tip<H>,
-        get_vote: impl Fn(&SignedVoteVector) -> Option<Tip<H>>,
-    ) -> Support<H> {
+        subject: Tip,
+        get_vote: impl Fn(&SignedStatement) -> Option<Tip>,
+    ) -> Support {
         let mut support = Support::default();
-        for known in nodes.iter().filter_map(|node| self.vote_vectors.get(node)) {
-            let found = known.0.iter().rev().find_map(|vote_vector| {
-                let path = self.find_path(subject, get_vote(vote_vector)?)?;
+        for known in nodes.iter().filter_map(|node| self.statements.get(node)) {
+            let found = known.0.iter().rev().find_map(|statement| {
+                let path = self.find_path(subject, get_vote(statement)?)?;
                 let is_on_branch = path.iter().zip(&support.links).all(|(new, old)| new == old);
-                is_on_branch.then_some((vote_vector, path))
+                is_on_branch.then_some((statement, path))
             });
-            if let Some((vote_vector, path)) = found {
-                support.vote_vectors.push(vote_vector.clone());
+            if let Some((statement, path)) = found {
+                support.statements.push(statement.clone());
                 if path.len() > support.links.len() {
                     support.links = path;
                 }
@@ -137,7 +128,7 @@ impl Archive {
         support
     }
 
-    pub fn get_newest_vote_vector(&self, node: NodeId) -> Option<&Arc<SignedVoteVector>> {
-        self.vote_vectors.get(&node)?.0.back()
+    pub fn get_newest_statement(&self, node: NodeId) -> Option<&Arc<SignedStatement>> {
+        self.statements.get(&node)?.0.back()
     }
 }

@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use dimora_consensus::{Input, Recipient};
 use dimora_types::{
-    Ack, Batch, BlockCertificate, CutCertificate, InstanceId, LaneHeight, LaneProof, NewView,
-    NodeId, PeerMessage, Phase, Proposal, ProposalCertificate, ReplySignature, SignedProposal,
-    SignedVoteVector, Timestamp, ViewCertificate, ViewChange, VoteVector, Votes, get_rank,
+    Ack, Batch, BlockCertificate, CutCertificate, Height, InstanceId, LaneProof, NewView, NodeId,
+    PeerMessage, Phase, Proposal, ProposalCertificate, ReplySignature, SignedProposal,
+    SignedStatement, Statement, Timestamp, ViewCertificate, ViewChange, Votes, get_rank,
 };
 
 use super::Signers;
@@ -39,24 +39,24 @@ impl Assembler {
         (context.random).choose_subset(others, committee.quorum() - self.signers.0.len())
     }
 
-    /// Adds the signers' vote vectors, which hold what `edit` sets, and substitutes for absent `voters`.
-    fn complete_support<H>(
+    /// Adds the signers' statements, which hold what `edit` sets, and substitutes for absent `voters`.
+    fn complete_support(
         &self,
-        support: &mut Support<H>,
+        support: &mut Support,
         voters: &[NodeId],
         context: &mut Context,
-        edit: impl FnOnce(&mut VoteVector),
+        edit: impl FnOnce(&mut Statement),
     ) {
         if context.random.draw_bool(SUBSTITUTION_PROBABILITY) {
             for voter in voters {
-                if support.vote_vectors.iter().all(|it| it.signer() != *voter) {
-                    let substitute = self.archive.get_newest_vote_vector(*voter);
-                    support.vote_vectors.extend(substitute.cloned());
+                if support.statements.iter().all(|it| it.signer() != *voter) {
+                    let substitute = self.archive.get_newest_statement(*voter);
+                    support.statements.extend(substitute.cloned());
                 }
             }
         }
-        let vote_vector = super::build_vote_vector(context, edit);
-        (support.vote_vectors).extend(self.signers.sign_with_each(&vote_vector));
+        let statement = super::build_statement(context, edit);
+        (support.statements).extend(self.signers.sign_with_each(&statement));
     }
 
     fn build_proposal_certificate(&mut self, context: &mut Context) -> Option<PeerMessage> {
@@ -67,17 +67,17 @@ impl Assembler {
             context.random.choose_value(&phases),
             self.draw_voters(context),
         );
-        let get_vote = |it: &SignedVoteVector| Some(it.votes.get(index)?.get_tip(phase));
+        let get_vote = |it: &SignedStatement| Some(it.votes.get(index)?.get_tip(phase));
         let mut support = self.archive.collect_support(&voters, tip, get_vote);
-        self.complete_support(&mut support, &voters, context, |vote_vector| {
-            if let Some(votes) = vote_vector.votes.get_mut(index) {
+        self.complete_support(&mut support, &voters, context, |statement| {
+            if let Some(votes) = statement.votes.get_mut(index) {
                 (votes.view, votes.voted_view, votes.prepare, votes.commit) =
                     (view, view, tip, tip);
             }
         });
         let certificate = Arc::new(ProposalCertificate {
             proposal,
-            vote_vectors: support.vote_vectors,
+            statements: support.statements,
             links: support.links,
         });
         Some(match context.random.choose_value(&phases) {
@@ -89,24 +89,24 @@ impl Assembler {
     fn build_lane_certificate(&mut self, context: &mut Context) -> Option<PeerMessage> {
         let batch = self.archive.batches.draw_value(&mut context.random)?;
         let (lane, tip, voters) = (batch.lane(), batch.tip(), self.draw_voters(context));
-        let get_vote = |it: &SignedVoteVector| Some(it.acks.get(lane.index())?.stored);
+        let get_vote = |it: &SignedStatement| Some(it.acks.get(lane.index())?.stored);
         let mut support = self.archive.collect_support(&voters, tip, get_vote);
-        self.complete_support(&mut support, &voters, context, |vote_vector| {
-            if let Some(ack) = vote_vector.acks.get_mut(lane.index()) {
+        self.complete_support(&mut support, &voters, context, |statement| {
+            if let Some(ack) = statement.acks.get_mut(lane.index()) {
                 *ack = Ack {
                     stored: tip,
-                    verified_height: LaneHeight::MAX,
+                    verified_height: Height::MAX,
                 };
             }
         });
         let proof = LaneProof {
             lane,
             tip,
-            vote_vector_indices: (0..support.vote_vectors.len() as u16).collect(),
+            statement_indices: (0..support.statements.len() as u16).collect(),
             links: support.links,
         };
         Some(PeerMessage::CutCertificate(Arc::new(CutCertificate {
-            vote_vectors: support.vote_vectors,
+            statements: support.statements,
             lanes: vec![proof],
         })))
     }
@@ -114,29 +114,28 @@ impl Assembler {
     /// It is valid as soon as f+1 correct nodes have voted to leave the view.
     fn build_view_certificate(&mut self, context: &mut Context) -> Option<PeerMessage> {
         let voters = self.draw_voters(context).into_iter();
-        let newest = voters.filter_map(|it| self.archive.get_newest_vote_vector(it));
-        let mut vote_vectors: Vec<_> = newest.cloned().collect();
+        let newest = voters.filter_map(|it| self.archive.get_newest_statement(it));
+        let mut statements: Vec<_> = newest.cloned().collect();
         let instances: Vec<_> = context.identity.committee.instances().collect();
         let instance = context.random.choose_value(&instances);
-        let votes = (vote_vectors.iter()).filter_map(|it| it.votes.get(instance.index()));
+        let votes = (statements.iter()).filter_map(|it| it.votes.get(instance.index()));
         let view = votes.map(|votes| votes.voted_view).max()?;
-        let vote_vector = super::build_vote_vector(context, |vote_vector| {
-            vote_vector.votes[instance.index()].voted_view = view;
+        let statement = super::build_statement(context, |statement| {
+            statement.votes[instance.index()].voted_view = view;
         });
-        vote_vectors.extend(self.signers.sign_with_each(&vote_vector));
+        statements.extend(self.signers.sign_with_each(&statement));
         Some(PeerMessage::ViewCertificate(Arc::new(ViewCertificate {
             instance,
             view,
-            vote_vectors,
+            statements,
         })))
     }
 
     /// Pairs the replies for one block with that block's proposal, or with a fork at its height.
     fn build_block(&mut self, context: &mut Context) -> Option<PeerMessage> {
         let header = *(self.archive.replies.draw_value(&mut context.random)?).content();
-        let is_at_height = |it: &&Arc<SignedProposal>| {
-            it.instance.is_master() && it.block_height() == header.height
-        };
+        let is_at_height =
+            |it: &&Arc<SignedProposal>| it.instance.is_master() && it.height() == header.height;
         let proposal = self.archive.proposals.0.iter().rfind(is_at_height)?.clone();
         let own_replies = self.signers.sign_with_each(&header);
         let replies = self.archive.replies.0.iter().chain(&own_replies);
@@ -168,7 +167,7 @@ impl Assembler {
             instance,
             view,
             lock_rank: Default::default(),
-            certified_heights: vec![LaneHeight(0); committee.node_count()],
+            certified_heights: vec![0; committee.node_count()],
         }));
         let locks = self.archive.locks.0.iter();
         let lowest_base = locks
@@ -217,14 +216,10 @@ impl Assembler {
     /// Repeats a peer's acks and votes as this node's own, and commits whatever it has prepared.
     fn build_echo(&mut self, context: &mut Context) -> Option<PeerMessage> {
         let voter = *self.draw_voters(context).first()?;
-        let mut echo = self
-            .archive
-            .get_newest_vote_vector(voter)?
-            .content()
-            .clone();
+        let mut echo = self.archive.get_newest_statement(voter)?.content().clone();
         echo.sequence = (self
             .archive
-            .get_newest_vote_vector(context.identity.node)?
+            .get_newest_statement(context.identity.node)?
             .sequence)
             .saturating_add(1);
         for Votes {
@@ -233,7 +228,7 @@ impl Assembler {
         {
             *commit = *prepare;
         }
-        Some(PeerMessage::VoteVector(context.identity.sign(echo)))
+        Some(PeerMessage::Statement(context.identity.sign(echo)))
     }
 }
 

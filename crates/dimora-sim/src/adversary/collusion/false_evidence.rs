@@ -68,7 +68,7 @@ impl FalseEvidence {
             evidence = evidence.with_endorsement(identity.sign(endorsement));
         }
         let request = SignedRequest::sign(
-            identity.committee.era_id(),
+            identity.committee.cluster_id(),
             Submitter::Node(identity.node),
             &identity.key,
             &Operation::RecordEvidence(evidence),

@@ -6,17 +6,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dimora_consensus::{Effect, Input, Recipient};
+use dimora_consensus::{Effect, Input, Recipient, build_block_messages};
 use dimora_types::{
-    Block, BlockCertificate, BlockHeader, Fetch, Height, Need, NodeId, PeerMessage, Proposal,
+    BatchFilter, Block, BlockCertificate, BlockHeader, Height, NodeId, PeerMessage, Proposal,
     ReplySignature, View,
 };
 
 use super::Signers;
-use crate::adversary::{Behavior, Context, build_block_messages};
+use crate::adversary::{Behavior, Context};
 
 /// A peer is behind if it lacks this many of the blocks that this node has executed.
-const MIN_LAG: u64 = 3;
+const MIN_LAG: Height = 3;
 
 pub struct FalseHistory {
     signers: Signers,
@@ -78,7 +78,8 @@ impl FalseHistory {
             && self.is_key_revoked
             && let Some((block, certificate)) = self.build_fork(height, context)
         {
-            for message in build_block_messages(&block, Some(certificate)) {
+            for message in build_block_messages(&block, Some(certificate), &BatchFilter::default())
+            {
                 context.send_message(Recipient::Node(peer), message);
             }
         }
@@ -88,9 +89,7 @@ impl FalseHistory {
 impl Behavior for FalseHistory {
     fn filter_input(&mut self, input: Input, context: &mut Context) -> Option<Input> {
         match &input {
-            Input::KeysChanged(keys) => {
-                self.is_key_revoked = keys.last_revoked_height() > Height(0)
-            }
+            Input::KeysChanged(keys) => self.is_key_revoked = keys.last_revoked_height() > 0,
             Input::Executed(header) => drop(self.headers.insert(header.height, *header)),
             Input::Message {
                 from,
@@ -107,13 +106,8 @@ impl Behavior for FalseHistory {
                 self.blocks.insert(block.height(), block.clone());
             }
             Effect::ServeBlocks {
-                peer,
-                fetch:
-                    Fetch {
-                        need: Need::Proposals { heights },
-                        ..
-                    },
-            } => self.send_fork(*peer, heights.start, context),
+                peer, first_height, ..
+            } => self.send_fork(*peer, *first_height, context),
             _ => {}
         }
         Some(effect)

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use dimora_consensus::{Input, Recipient};
 use dimora_types::{
-    Batch, BlockHeader, Digest, Height, InstanceId, LaneHeight, LaneTip, NodeId, PeerMessage,
-    Proposal, ProposalHeight, SignedProposal, Timestamp, Tip, View, ViewChange,
+    Batch, BlockHeader, Digest, InstanceId, NodeId, PeerMessage, Proposal, SignedProposal,
+    Timestamp, Tip, View, ViewChange,
 };
 
 use super::Signers;
@@ -20,8 +20,8 @@ pub struct Inflate {
     /// The last proposal of each instance that a core has made.
     proposals: BTreeMap<InstanceId, Arc<SignedProposal>>,
     /// The tip of this node's lane, which the behaviour extends without waiting for acks.
-    lane_tip: LaneTip,
-    executed_height: Height,
+    lane_tip: Tip,
+    executed_height: u64,
     sent_count: u64,
 }
 
@@ -32,7 +32,7 @@ impl Inflate {
             messages_per_tick: messages_per_s.div_ceil(TICKS_PER_S),
             proposals: BTreeMap::new(),
             lane_tip: Tip::GENESIS,
-            executed_height: Height(0),
+            executed_height: 0,
             sent_count: 0,
         }
     }
@@ -55,7 +55,7 @@ impl Inflate {
             .filter(|it| !it.instance.is_master());
         let (known, primary) =
             backups.find_map(|it| Some((it, self.signers.find_identity(it.signer())?)))?;
-        let height = ProposalHeight(known.height().0.checked_add(self.sent_count)?);
+        let height = known.height().checked_add(self.sent_count)?;
         let parents = [known.parent, known.tip(), Tip { height, digest }];
         Some(PeerMessage::Proposal(primary.sign(Proposal {
             parent: context.random.choose_value(&parents),
@@ -88,7 +88,7 @@ impl Inflate {
                     instance: InstanceId::MASTER,
                     view: View(context.view.0 + self.sent_count).into(),
                     lock_rank: Default::default(),
-                    certified_heights: vec![LaneHeight(0); identity.committee.node_count()],
+                    certified_heights: vec![0; identity.committee.node_count()],
                 }),
                 lock: None,
                 certified: Arc::default(),

@@ -15,8 +15,6 @@ pub enum Kind {
     CrashMany,
     Pause,
     Slowness,
-    Stalls,
-    Congestion,
     ClockStep,
     Partition,
     OneWayPartition,
@@ -30,14 +28,12 @@ pub enum Kind {
     LogDamage,
 }
 
-pub const BENIGN_KINDS: [Kind; 12] = [
+pub const BENIGN_KINDS: [Kind; 10] = [
     Kind::Crash,
     Kind::CrashAtWrite,
     Kind::CrashMany,
     Kind::Pause,
     Kind::Slowness,
-    Kind::Stalls,
-    Kind::Congestion,
     Kind::ClockStep,
     Kind::Partition,
     Kind::OneWayPartition,
@@ -94,19 +90,6 @@ impl Injector {
             Kind::Slowness => Fault::SlowDisk {
                 node,
                 delay: random.draw_duration(10..=2000),
-            },
-            Kind::Stalls => Fault::Stalls {
-                nodes: group,
-                stalls_per_s: random.choose_value(&[1.0, 4.0]),
-                max_duration: random.draw_duration(50..=900),
-            },
-            Kind::Congestion if random.draw_bool(0.5) => Fault::LinkLimit {
-                nodes: group,
-                mbit_per_s: random.choose_value(&[0.1, 0.5, 2.0]),
-            },
-            Kind::Congestion => Fault::PacketLoss {
-                nodes: group,
-                probability: random.choose_value(&[0.01, 0.03, 0.2]),
             },
             Kind::ClockStep => {
                 let limit_ms = if self.unreliable_nodes.contains(&node) {

@@ -204,16 +204,8 @@ impl DiskFile for FaultFile {
         })
     }
 
-    fn get_creation_id(&self) -> io::Result<Option<u128>> {
-        self.file.get_creation_id()
-    }
-
     fn release_cache(&self) {
         self.file.release_cache();
-    }
-
-    fn prefetch(&self, offsets: std::ops::Range<u64>) {
-        self.file.prefetch(offsets);
     }
 
     fn disable_read_ahead(&self) {

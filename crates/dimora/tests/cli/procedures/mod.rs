@@ -43,7 +43,6 @@ fn run_procedures(runner: Runner) {
     site.runner.run_block(&site.owners[1], "Watch", 0);
     site.execute_commands("Run a command", 1, 0);
     site.execute_commands("Actions", 0, 1);
-    site.execute_batch(1);
     change_address(&site, 0);
     move_without_a_command(&site);
     upgrade_node(&site, 2);

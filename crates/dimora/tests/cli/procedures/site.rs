@@ -77,10 +77,8 @@ impl Site {
             banks,
             ..
         } = self;
-        let bank_keys = [
-            "bank-a", "bank-b", "bank-c", "bank-c-2", "bank-d", "cy", "di",
-        ]
-        .map(|name| (banks, name));
+        let bank_keys =
+            ["bank-a", "bank-b", "bank-c", "bank-c-2", "cy", "di"].map(|name| (banks, name));
         for (machine, name) in [(ann, "ann"), (ben, "ben")].into_iter().chain(bank_keys) {
             machine
                 .run(&format!("dimora keygen --output {name}.key"))
@@ -150,14 +148,6 @@ impl Site {
             height = self.execute_command(&creation, node);
         }
         height
-    }
-
-    pub fn execute_batch(&self, node: usize) {
-        let heading = "Many actions in one command";
-        let block = self.runner.pages.use_block(heading, 0);
-        let path = self.ann.get_path(block.file_name.as_ref().unwrap());
-        std::fs::write(path, &block.text).unwrap();
-        self.execute_commands(heading, 1, node);
     }
 
     pub fn set_node_address(&self, node: usize, address_index: u16) {

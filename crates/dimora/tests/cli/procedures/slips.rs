@@ -116,38 +116,3 @@ fn two_nodes_on_a_mistyped_data_directory_resume_on_their_own() {
     site.runner.run_block(&site.owners[0], "Recover", 0);
     load.stop_and_check();
 }
-
-#[test]
-fn new_ledger_is_refused_once_the_cluster_file_has_an_update() {
-    let site = Site::new(Runner::new(false));
-    found_cluster(&site);
-    let owner = &site.owners[0];
-    let run_founding = |directory: &str| {
-        owner.run(&format!(
-            "dimora node init --cluster cluster.toml --key /var/lib/dimora/node.key \
-             --dir {directory} --new-ledger"
-        ))
-    };
-    run_founding("control").expect_code(0);
-    site.set_node_address(1, 4);
-    site.ann.send_file("cluster.toml", owner, "cluster.toml");
-    run_founding("rebuilt").expect_error(2, "its ledger has already run");
-    assert!(!owner.get_path("rebuilt").exists());
-}
-
-#[test]
-fn journal_step_reports_a_directory_that_has_lost_its_votes() {
-    let site = Site::new(Runner::new(false));
-    let owner = &site.owners[0];
-    let setup = "cd /var/lib/dimora && mkdir data data.new && \
-        touch data/journal data/recovering data.new/recovering";
-    owner.run(setup).expect_code(0);
-    let block = (site.runner.pages).use_block("Restore while the ledger is stalled", 0);
-    let list_restored_files = || owner.run("ls /var/lib/dimora/data.new").stdout;
-    owner.run(&block.text).expect_error(1, "has lost its votes");
-    assert_eq!(list_restored_files(), "recovering\n");
-
-    fs::remove_file(owner.get_path("/var/lib/dimora/data/recovering")).unwrap();
-    owner.run(&block.text).expect_code(0);
-    assert_eq!(list_restored_files(), "journal\n");
-}

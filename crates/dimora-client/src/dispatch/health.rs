@@ -1,0 +1,208 @@
+//! What a client knows about one node: its connection, its last failure and its request window.
+//!
+//! A failure blocks the node for a back-off and shrinks its window to the requests that it holds,
+//! or to one. So a failing node gets one request per back-off, however many are waiting.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use dimora_types::Refusal;
+
+use crate::error::NodeFailure;
+
+const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_millis(1500);
+const MAX_TIMEOUT_FACTOR: u32 = 3;
+/// The age after which a failure no longer describes the node.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(10);
+/// The age after which a refusal no longer shows an outage. In one, it recurs after each back-off.
+const REFUSAL_LIFETIME: Duration = Duration::from_millis(2500);
+
+/// Late failures count separately if they are this far apart.
+const LATE_FAILURE_SPACING: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ConnectionState {
+    Closed,
+    Connecting,
+    Open,
+}
+
+#[derive(Debug)]
+pub(crate) struct NodeHealth {
+    pub connection: ConnectionState,
+    /// The requests and queries that the node holds.
+    pub outstanding_count: usize,
+    pub last_used_at: Duration,
+    /// The start of the handshake. After it, the later of the node's last message and the time when it
+    /// was last without work.
+    pub silent_since: Duration,
+    pub is_ping_outstanding: bool,
+    /// A node that was found slow is not a probe candidate before this time.
+    pub demoted_until: Duration,
+    /// A node that answered a query late is asked last before this time.
+    pub slow_query_until: Duration,
+    window: usize,
+    failure: Option<(NodeFailure, Duration)>,
+    /// Set if the client lacked CPU at the time of `failure`.
+    pub was_client_late: bool,
+    failure_count: u32,
+    blocked_until: Duration,
+    pub late_failure_count: u32,
+    late_failure_at: Duration,
+}
+
+impl NodeHealth {
+    pub fn new() -> Self {
+        Self {
+            connection: ConnectionState::Closed,
+            outstanding_count: 0,
+            last_used_at: Duration::ZERO,
+            silent_since: Duration::ZERO,
+            is_ping_outstanding: false,
+            demoted_until: Duration::ZERO,
+            slow_query_until: Duration::ZERO,
+            window: usize::MAX,
+            failure: None,
+            was_client_late: false,
+            failure_count: 0,
+            blocked_until: Duration::ZERO,
+            late_failure_count: 0,
+            late_failure_at: Duration::ZERO,
+        }
+    }
+
+    pub fn is_blocked(&self, now: Duration) -> bool {
+        now < self.blocked_until
+    }
+
+    pub fn has_capacity(&self, now: Duration) -> bool {
+        !self.is_blocked(now)
+            && (self.outstanding_count < self.window || self.get_failure(now).is_none())
+    }
+
+    /// A node that is too busy to finish handshakes in time only gets busier if they are restarted,
+    /// so the connect timeout grows with its failures.
+    pub fn get_connect_timeout(&self, initial_timeout: Duration) -> Duration {
+        initial_timeout.saturating_mul(self.failure_count.saturating_add(1).min(MAX_TIMEOUT_FACTOR))
+    }
+
+    pub fn failed_at(&self) -> Option<Duration> {
+        self.failure.as_ref().map(|(_, time)| *time)
+    }
+
+    pub fn get_failure(&self, now: Duration) -> Option<&NodeFailure> {
+        let (failure, time) = self.failure.as_ref()?;
+        (now < *time + FAILURE_LIFETIME).then_some(failure)
+    }
+
+    /// Returns true if the node is down, not ready or without a quorum.
+    pub fn is_unavailable(&self, now: Duration) -> bool {
+        match &self.failure {
+            Some((NodeFailure::Refused(Refusal::Overloaded), _)) => false,
+            Some((NodeFailure::Refused(_), time)) => now < *time + REFUSAL_LIFETIME,
+            _ => self.get_failure(now).is_some(),
+        }
+    }
+
+    pub fn reports_no_quorum(&self, now: Duration) -> bool {
+        self.is_pushing_back() && self.is_unavailable(now)
+    }
+
+    pub fn is_unreachable(&self) -> bool {
+        matches!(self.failure, Some((NodeFailure::Unreachable(_), _)))
+    }
+
+    /// Returns true if the node's last refusal may describe the whole cluster.
+    pub fn is_pushing_back(&self) -> bool {
+        use Refusal::{NoQuorum, Overloaded};
+        matches!(
+            self.failure,
+            Some((NodeFailure::Refused(Overloaded | NoQuorum { .. }), _))
+        )
+    }
+
+    /// Returns true if the node holds requests, and has not failed since it got the last one.
+    pub fn has_admitted_requests(&self) -> bool {
+        self.connection == ConnectionState::Open
+            && self.outstanding_count > 0
+            && self.failed_at() < Some(self.last_used_at)
+    }
+
+    pub fn record_send(&mut self, now: Duration) {
+        if self.connection == ConnectionState::Open
+            && self.outstanding_count == 0
+            && !self.is_ping_outstanding
+        {
+            self.silent_since = now;
+        }
+        self.outstanding_count += 1;
+        self.last_used_at = now;
+    }
+
+    pub fn record_message(&mut self, now: Duration) {
+        self.silent_since = now;
+        self.is_ping_outstanding = false;
+    }
+
+    /// `jitter` scales the back-off, so that clients that failed together do not retry together.
+    pub fn record_failure(&mut self, failure: NodeFailure, jitter: f64, now: Duration) {
+        // The refusals of requests that were in flight together count as one failure.
+        if !self.is_blocked(now) {
+            let backoff = INITIAL_BACKOFF.saturating_mul(1 << self.failure_count.min(8));
+            self.blocked_until = now + backoff.min(MAX_BACKOFF).mul_f64(jitter);
+            self.failure_count = self.failure_count.saturating_add(1);
+        }
+        self.window = self.outstanding_count.max(1);
+        self.failure = Some((failure, now));
+    }
+
+    /// After an overload the window grows by one per receipt, which doubles it per round trip.
+    pub fn record_receipt(&mut self, now: Duration) {
+        self.failure_count = 0;
+        self.window = self.window.saturating_add(1);
+        self.record_progress(now);
+    }
+
+    /// Notes that the node has ordered a request or delivered a receipt, even a redundant one.
+    /// That ends any failure but an overload, since the others say nothing about capacity.
+    pub fn record_progress(&mut self, now: Duration) {
+        if self.get_failure(now) != Some(&NodeFailure::Refused(Refusal::Overloaded)) {
+            self.clear_failure();
+        }
+    }
+
+    pub fn record_connection(&mut self, now: Duration) {
+        self.connection = ConnectionState::Open;
+        self.record_message(now);
+        if matches!(
+            self.failure,
+            Some((
+                NodeFailure::Unreachable(_) | NodeFailure::Incompatible(_),
+                _
+            ))
+        ) {
+            self.clear_failure();
+        }
+    }
+
+    /// Notes that the node failed a request only after holding it, and returns how often it has
+    /// done so in a row.
+    pub fn record_late_failure(&mut self, now: Duration) -> u32 {
+        let spacing = now.saturating_sub(self.late_failure_at);
+        if spacing >= LATE_FAILURE_SPACING.end {
+            self.late_failure_count = 0;
+        }
+        if spacing >= LATE_FAILURE_SPACING.start {
+            self.late_failure_count = self.late_failure_count.saturating_add(1);
+            self.late_failure_at = now;
+        }
+        self.late_failure_count
+    }
+
+    pub fn clear_failure(&mut self) {
+        self.failure = None;
+        self.window = usize::MAX;
+        self.blocked_until = Duration::ZERO;
+    }
+}

@@ -1,0 +1,108 @@
+//! Handles what arrives on connections. Receipts are verified before they reach this module.
+
+use std::time::Duration;
+
+use dimora_types::{Digest, NodeId, Receipt, Refusal};
+
+use super::Dispatcher;
+use super::health::ConnectionState;
+use crate::error::{ClientError, NodeFailure, find_most_common};
+
+impl Dispatcher {
+    pub fn handle_connected(&mut self, node: NodeId, now: Duration) {
+        self.router.health_mut(node).record_connection(now);
+        self.statistics.connection_count += 1;
+        self.send_probe(now);
+        self.send_parked(now);
+    }
+
+    pub fn handle_disconnected(&mut self, node: NodeId, failure: NodeFailure, now: Duration) {
+        let health = self.router.health(node);
+        // A node may close a connection that is idle.
+        let was_idle = health.connection == ConnectionState::Open && health.outstanding_count == 0;
+        if health.connection == ConnectionState::Open && !was_idle {
+            self.judge_failure(node, .., now);
+        }
+        self.router.close(node);
+        self.fail_queries(|query| query.node == node, &failure, now);
+        self.cancel_probe(node);
+        self.release_requests(node, now);
+        if let NodeFailure::Misbehaving(_) = failure {
+            self.demote(node, &failure.to_string(), now);
+        }
+        if !was_idle {
+            self.router.record_failure(node, failure, now);
+        }
+        self.send_parked(now);
+    }
+
+    pub fn handle_receipts(&mut self, node: NodeId, receipts: Vec<Receipt>, now: Duration) {
+        self.router.health_mut(node).record_message(now);
+        for receipt in receipts {
+            // The request may have expired. In an outage a node gets only the oldest one, which
+            // expires before any receipt can arrive.
+            self.router.health_mut(node).record_progress(now);
+            self.monitor_receipt(node, &receipt, now);
+            let sequence = self.sequences.get(&receipt.request_digest()).copied();
+            let sample = sequence.filter(|sequence| self.resent.contains(sequence));
+            if let Some(pending) = sequence.and_then(|sequence| self.remove_request(sequence)) {
+                self.last_receipt_at = now;
+                self.router.health_mut(node).record_receipt(now);
+                self.judge_holders(&pending, node, &receipt, now);
+                if let Some(sequence) = sample {
+                    self.schedule_order_check(sequence, &pending, now);
+                }
+                self.complete(pending, Ok(receipt));
+            }
+        }
+        self.send_parked(now);
+    }
+
+    pub fn handle_refusal(&mut self, node: NodeId, digest: Digest, cause: Refusal, now: Duration) {
+        self.router.health_mut(node).record_message(now);
+        let Some(&sequence) = self.sequences.get(&digest) else {
+            return;
+        };
+        self.judge_failure(node, sequence..=sequence, now);
+        if !self.remove_holder(sequence, node, now) {
+            return self.send_parked(now);
+        }
+        if cause.is_transient() {
+            self.router
+                .record_failure(node, NodeFailure::Refused(cause), now);
+            // After f+1 nodes the cluster is at fault, and the refusals' round trips must not add up
+            // to an overdue request.
+            if let Some(pending) = self.pending.get_mut(&sequence)
+                && pending.holders.is_empty()
+                && pending.recipients.count() >= self.router.weak_quorum
+            {
+                pending.held_since = now;
+            }
+        } else if let Some(pending) = self.pending.get_mut(&sequence) {
+            pending.refusers.insert(node);
+            pending.refusals.push(cause);
+            if pending.refusers.count() >= self.router.weak_quorum
+                && let Some(refusal) = find_most_common(&pending.refusals)
+            {
+                self.fail_request(sequence, ClientError::Refused(refusal));
+            }
+        }
+        self.send_parked(now);
+    }
+
+    pub fn handle_pong(&mut self, node: NodeId, refusal: Option<Refusal>, now: Duration) {
+        self.router.health_mut(node).record_message(now);
+        match refusal {
+            None => self.router.health_mut(node).clear_failure(),
+            Some(refusal) => {
+                // A node without a quorum keeps what it has admitted, and answers once it can.
+                if !matches!(refusal, Refusal::NoQuorum { .. }) {
+                    self.release_requests(node, now);
+                }
+                self.router
+                    .record_failure(node, NodeFailure::Refused(refusal), now);
+            }
+        }
+        self.send_parked(now);
+    }
+}

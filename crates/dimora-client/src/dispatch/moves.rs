@@ -1,0 +1,105 @@
+//! Moves the requests of a node that a sample has shown to hold them.
+//!
+//! Every move follows a receipt, so a stalled cluster causes none.
+
+use std::time::Duration;
+
+use dimora_types::NodeId;
+
+use super::resend::RESEND_WINDOW;
+use super::{Dispatcher, Holder, PendingRequest};
+
+/// A request that this many nodes have held goes to enough others to have reached f+1. Hostile
+/// nodes could otherwise take turns: each orders one sample, gets the requests and holds them.
+const MAX_MOVE_COUNT: usize = 2;
+const MAX_ORDER_CHECK_COUNT: usize = 4 * RESEND_WINDOW;
+
+/// The sample `sequence` has been answered, so the requests that its first holder got before it are
+/// due by `deadline`. A lane keeps the order of arrival.
+pub(super) struct OrderCheck {
+    sequence: u64,
+    holder: Holder,
+    deadline: Duration,
+}
+
+impl Dispatcher {
+    /// Moves the requests that only `node` holds. The cluster must have answered promptly just now.
+    pub(super) fn move_requests(&mut self, node: NodeId, now: Duration) {
+        let mut repeatedly_held = Vec::new();
+        for (&sequence, pending) in &mut self.pending {
+            if matches!(pending.holders[..], [holder] if holder.node == node) {
+                // As a sample it would take a slot, and show nothing about its next holder.
+                pending.held_since = now;
+                pending.move_count += 1;
+                if pending.move_count == MAX_MOVE_COUNT {
+                    repeatedly_held.push(sequence);
+                }
+            }
+        }
+        self.release_requests(node, now);
+        let weak_quorum = self.router.weak_quorum;
+        for sequence in repeatedly_held {
+            self.add_holders_while(sequence, now, |it| it.recipients.count() < weak_quorum);
+        }
+    }
+
+    /// New requests went to another node of the region when `sample` became overdue. They move
+    /// too if that node got the sample no later than `carrier`, which is farther away.
+    pub(super) fn release_rotated_requests(
+        &mut self,
+        sample: &PendingRequest,
+        carrier: Holder,
+        now: Duration,
+    ) {
+        let entry_node = self.router.get_entry_node();
+        let is_overtaken = |it: &Holder| it.node == entry_node && it.sent_at <= carrier.sent_at;
+        let is_near = |node| self.router.is_same_region(entry_node, node);
+        if sample.holders[1..].iter().any(is_overtaken)
+            && is_near(sample.holders[0].node)
+            && !is_near(carrier.node)
+        {
+            self.release_requests(entry_node, now);
+        }
+    }
+
+    /// Schedules a check if `sample` was answered promptly after its resend. This finds an entry
+    /// node that learns the samples from a colluder and orders only those.
+    pub(super) fn schedule_order_check(
+        &mut self,
+        sequence: u64,
+        sample: &PendingRequest,
+        now: Duration,
+    ) {
+        if let [holder, .., last] = sample.holders[..]
+            && self.is_prompt(last.sent_at, now)
+            && self.order_checks.len() < MAX_ORDER_CHECK_COUNT
+        {
+            self.order_checks.push(OrderCheck {
+                sequence,
+                holder,
+                deadline: self.compute_receipt_deadline(holder.sent_at, now),
+            });
+        }
+    }
+
+    pub(super) fn run_order_checks(&mut self, now: Duration) {
+        while let Some(index) = self.order_checks.iter().position(|it| now >= it.deadline) {
+            let check = self.order_checks.swap_remove(index);
+            let Holder { node, sent_at } = check.holder;
+            let is_skipped = |pending: &PendingRequest| matches!(pending.holders[..], [it] if it.node == node && it.sent_at <= sent_at);
+            if self
+                .pending
+                .range(..check.sequence)
+                .any(|(_, it)| is_skipped(it))
+            {
+                self.avoid_node(node, "it holds requests that were not resent", now);
+                self.move_requests(node, now);
+            }
+        }
+    }
+
+    /// Returns true if a receipt now, for a request sent at `sent_at`, shows a cluster without queues.
+    pub(super) fn is_prompt(&self, sent_at: Duration, now: Duration) -> bool {
+        now <= sent_at + self.config.resend_delay
+    }
+}

@@ -1,0 +1,132 @@
+//! Compares the entry node with another node now and then, by one ordered read through that node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{ClientMessage, Digest, NodeId, SignedRequest};
+use rand::RngExt;
+
+use super::health::ConnectionState;
+use super::{Dispatcher, Effect};
+
+/// A probe must beat the median latency by this time, and by a fifth more unless the bank returns to
+/// a node that it ranked higher at first.
+const PROBE_MARGIN: Duration = Duration::from_millis(25);
+const MIN_SAMPLE_COUNT: usize = 3;
+
+pub(super) struct Probe {
+    node: NodeId,
+    /// When the probe started, and later when it was sent.
+    started_at: Duration,
+    request: Option<Arc<SignedRequest>>,
+    is_sent: bool,
+}
+
+impl Dispatcher {
+    pub(super) fn advance_probe(&mut self, now: Duration) {
+        match &self.monitor.probe {
+            Some(probe) if now.saturating_sub(probe.started_at) >= self.config.timeout => {
+                self.cancel_probe(probe.node);
+            }
+            Some(_) => {}
+            None => self.start_probe(now),
+        }
+    }
+
+    /// Judges the probe if `digest` from `node` is its receipt.
+    pub(super) fn finish_probe(&mut self, node: NodeId, digest: Digest, now: Duration) {
+        let is_answered = |probe: &mut Probe| {
+            let probe_digest = probe.request.as_ref().map(|request| request.digest());
+            probe.is_sent && probe.node == node && probe_digest == Some(digest)
+        };
+        if let Some(probe) = self.monitor.probe.take_if(is_answered) {
+            self.router.release(node);
+            let latency = now.saturating_sub(probe.started_at);
+            let entry_node = self.router.get_entry_node();
+            let median = self.monitor.get_median_latency().unwrap_or_default();
+            if latency + latency / 5 + PROBE_MARGIN < median {
+                let reason =
+                    format!("its latency is {median:.0?}, and node {node}'s {latency:.0?}");
+                self.report_slow_node(entry_node, reason);
+                self.router.promote(node);
+            } else if latency + PROBE_MARGIN < median && self.router.is_preferred(node, entry_node)
+            {
+                self.monitor.latencies.clear();
+                self.router.promote(node);
+            }
+        }
+    }
+
+    fn start_probe(&mut self, now: Duration) {
+        let Some(interval) = self.config.probe_interval else {
+            return;
+        };
+        if self
+            .monitor
+            .next_probe_at
+            .is_some_and(|time| now < time || self.monitor.latencies.len() < MIN_SAMPLE_COUNT)
+        {
+            return;
+        }
+        let next_probe_at = now + interval.mul_f64(self.router.rng.random_range(0.5..1.5));
+        let is_first_call = self.monitor.next_probe_at.replace(next_probe_at).is_none();
+        let is_active = now < self.last_receipt_at + interval;
+        if is_first_call || !is_active {
+            return;
+        }
+        let entry_node = self.router.get_entry_node();
+        let mut candidates = self.router.ranking().to_vec();
+        candidates.retain(|node| {
+            let health = self.router.health(*node);
+            *node != entry_node && health.has_capacity(now) && now >= health.demoted_until
+        });
+        if let Some(index) = self.monitor.probe_count.checked_rem(candidates.len()) {
+            let node = candidates[index];
+            self.monitor.probe_count += 1;
+            self.monitor.probe = Some(Probe {
+                node,
+                started_at: now,
+                request: None,
+                is_sent: false,
+            });
+            self.router.connect(node, now);
+            self.router.effects.push(Effect::SignProbe);
+        }
+    }
+
+    pub fn submit_probe(&mut self, request: Arc<SignedRequest>, now: Duration) {
+        if let Some(probe) = &mut self.monitor.probe {
+            probe.request.get_or_insert(request);
+            self.send_probe(now);
+        }
+    }
+
+    /// Sends the probe once it is signed and its connection is open, so that it times neither.
+    pub(super) fn send_probe(&mut self, now: Duration) {
+        if let Some(probe) = self.monitor.probe.as_mut().filter(|probe| !probe.is_sent)
+            && let Some(request) = probe.request.clone()
+            && self.router.health(probe.node).connection == ConnectionState::Open
+        {
+            (probe.started_at, probe.is_sent) = (now, true);
+            self.router.send(
+                probe.node,
+                ClientMessage::Submit {
+                    request,
+                    is_resend: false,
+                },
+                now,
+            );
+        }
+    }
+
+    pub(super) fn cancel_probe(&mut self, node: NodeId) {
+        if self
+            .monitor
+            .probe
+            .take_if(|probe| probe.node == node)
+            .is_some_and(|probe| probe.is_sent)
+        {
+            self.router.release(node);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Unordered queries to one named node. They are never resent: the caller asks other nodes.
+
+use std::time::Duration;
+
+use dimora_types::{Answer, ClientMessage, NodeId, NodeQuery, Refusal};
+
+use super::health::ConnectionState;
+use super::{AnswerCallback, Dispatcher, Effect};
+use crate::error::NodeFailure;
+
+/// The limit on unanswered queries. Further ones fail at once.
+pub(crate) const MAX_QUERY_COUNT: usize = 4096;
+
+/// For this long after a late answer, a node is asked for history only when the others do not suffice.
+const SLOW_QUERY_DEMOTION: Duration = Duration::from_secs(600);
+
+pub(super) struct PendingQuery {
+    pub node: NodeId,
+    sent_at: Duration,
+    callback: AnswerCallback,
+}
+
+impl Dispatcher {
+    /// Returns every node, with those first that answer queries in time, then those that are
+    /// connected, and then those that have not failed.
+    pub fn rank_query_nodes(&self, now: Duration) -> Vec<NodeId> {
+        let mut ranking = self.router.ranking().to_vec();
+        ranking.sort_by_cached_key(|node| {
+            let health = self.router.health(*node);
+            let oldest_query = self.queries.values().find(|query| query.node == *node);
+            (
+                now < health.slow_query_until
+                    || oldest_query.is_some_and(|it| self.is_late(it, now)),
+                health.connection != ConnectionState::Open,
+                health.failed_at().is_some(),
+            )
+        });
+        ranking
+    }
+
+    fn is_late(&self, query: &PendingQuery, now: Duration) -> bool {
+        now.saturating_sub(query.sent_at) >= self.config.resend_delay
+    }
+
+    /// A node that has held a query cannot regain its rank by answering, refusing or disconnecting.
+    fn complete_query(
+        &mut self,
+        query: PendingQuery,
+        result: Result<Answer, NodeFailure>,
+        now: Duration,
+    ) {
+        if self.is_late(&query, now) {
+            self.router.health_mut(query.node).slow_query_until = now + SLOW_QUERY_DEMOTION;
+        }
+        self.router.release(query.node);
+        self.router
+            .effects
+            .push(Effect::Answer(query.callback, result));
+    }
+
+    pub fn query(
+        &mut self,
+        node: NodeId,
+        query: NodeQuery,
+        callback: AnswerCallback,
+        now: Duration,
+    ) {
+        let health = self.router.health(node);
+        let is_backing_off = health.connection == ConnectionState::Closed && health.is_blocked(now);
+        let failure = match health.get_failure(now) {
+            Some(failure) if is_backing_off => failure.clone(),
+            _ if self.queries.len() >= MAX_QUERY_COUNT => NodeFailure::Refused(Refusal::Overloaded),
+            _ => {
+                let id = self.allocate_sequence();
+                self.queries.insert(
+                    id,
+                    PendingQuery {
+                        node,
+                        sent_at: now,
+                        callback,
+                    },
+                );
+                return self
+                    .router
+                    .send(node, ClientMessage::Query { id, query }, now);
+            }
+        };
+        self.router
+            .effects
+            .push(Effect::Answer(callback, Err(failure)));
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        node: NodeId,
+        id: u64,
+        result: Result<Answer, Refusal>,
+        now: Duration,
+    ) {
+        self.router.health_mut(node).record_message(now);
+        if self
+            .queries
+            .get(&id)
+            .is_some_and(|query| query.node == node)
+            && let Some(query) = self.queries.remove(&id)
+        {
+            self.complete_query(query, result.map_err(NodeFailure::Refused), now);
+        }
+    }
+
+    pub(super) fn expire_queries(&mut self, now: Duration) {
+        let timeout = self.config.timeout;
+        if !self.queries.is_empty() {
+            let failure = NodeFailure::Unreachable(format!("no answer within {timeout:?}"));
+            self.fail_queries(
+                |query| now.saturating_sub(query.sent_at) >= timeout,
+                &failure,
+                now,
+            );
+        }
+    }
+
+    pub(super) fn fail_queries(
+        &mut self,
+        is_selected: impl Fn(&PendingQuery) -> bool,
+        failure: &NodeFailure,
+        now: Duration,
+    ) {
+        let selected = self.queries.extract_if(.., |_, query| is_selected(query));
+        for (_, query) in selected.collect::<Vec<_>>() {
+            self.complete_query(query, Err(failure.clone()), now);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The timer: timeouts, and resends of overdue requests.
+//!
+//! At most [`RESEND_WINDOW`] requests are resent at a time, so a stalled cluster gets a
+//! constant number of resends from a client, whatever its load. They are samples: if one shows that
+//! the entry node is at fault, every other request moves with it (see `entry`). New requests do not
+//! wait for that proof if the region has another node, since a needless change to it costs nothing.
+
+use std::time::Duration;
+
+use super::{Dispatcher, PendingRequest};
+use crate::error::{ClientError, NodeFailure};
+
+pub(super) const RESEND_WINDOW: usize = 4;
+/// The time after which a holder of a resent request gets it again, in case it has dropped it.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
+
+impl Dispatcher {
+    /// `lateness` is how long after its deadline the tick runs.
+    pub fn handle_tick(&mut self, lateness: Duration, now: Duration) {
+        self.last_tick_at = now;
+        self.router.scheduling_delay.record_tick(lateness);
+        for (node, cause) in self.router.check_connections(&self.config, now) {
+            self.handle_disconnected(node, NodeFailure::Unreachable(cause), now);
+        }
+        self.expire_requests(now);
+        self.mark_late_requests(now);
+        self.expire_queries(now);
+        self.monitor_entry_node(now);
+        self.update_first_resend_delay(now);
+        self.select_overdue_requests(now);
+        for sequence in self.resent.clone() {
+            self.resend_request(sequence, now);
+        }
+        self.open_standby_connections(now);
+        self.send_parked(now);
+    }
+
+    /// Opens one per tick after a receipt, which shows that the nodes have time for handshakes.
+    fn open_standby_connections(&mut self, now: Duration) {
+        let duration = self.config.resend_delay * (self.router.weak_quorum as u32 + 1);
+        let has_recent_receipt =
+            !self.last_receipt_at.is_zero() && now < self.last_receipt_at + duration;
+        if has_recent_receipt && self.resent.is_empty() && self.parked.is_empty() {
+            self.router.connect_standby_node(now);
+        }
+    }
+
+    fn expire_requests(&mut self, now: Duration) {
+        let is_quorum_lost = self.router.is_quorum_lost(self.last_receipt_at, now);
+        while let Some((&sequence, oldest)) = self.pending.first_key_value() {
+            let age = now.saturating_sub(oldest.submitted_at);
+            let stall = age.min(now.saturating_sub(self.last_receipt_at));
+            let is_timed_out = age >= self.config.timeout;
+            let is_stalled = self
+                .config
+                .unavailable_timeout
+                .is_some_and(|limit| stall >= limit);
+            let error = if is_quorum_lost && (is_timed_out || is_stalled) {
+                self.router
+                    .get_failures(now)
+                    .into_outage_error(self.router.weak_quorum)
+            } else if is_timed_out {
+                let failures = self.router.get_failures(now);
+                ClientError::Timeout {
+                    timeout: self.config.timeout,
+                    failures,
+                }
+            } else {
+                return;
+            };
+            self.fail_request(sequence, error);
+        }
+    }
+
+    fn mark_late_requests(&mut self, now: Duration) {
+        let allowance = self.config.timeout / 4 * 3;
+        let late = self
+            .pending
+            .range(self.first_timely_sequence..)
+            .take_while(|(_, pending)| now.saturating_sub(pending.submitted_at) >= allowance);
+        if let Some((sequence, _)) = late.last() {
+            self.first_timely_sequence = sequence + 1;
+        }
+    }
+
+    /// Resends early only where that costs no handshake. The lower bound leaves the entry node the
+    /// allowance that `entry` grants it.
+    fn update_first_resend_delay(&mut self, now: Duration) {
+        let limit = self.config.resend_delay;
+        self.first_resend_delay = (self.monitor.get_median_latency())
+            .filter(|_| self.router.has_standby_connections(now))
+            .map_or(limit, |median| (median * 3 / 2).clamp(limit * 3 / 5, limit));
+    }
+
+    /// Fills the window with the oldest and the newest overdue requests in turn. A node that orders
+    /// the newest must order all before it, so it gains nothing from knowing the samples.
+    fn select_overdue_requests(&mut self, now: Duration) {
+        self.is_next_sample_newest &= !self.resent.is_empty();
+        while self.resent.len() < RESEND_WINDOW
+            && let Some(sequence) = self.find_next_sample(now)
+        {
+            self.resent.push(sequence);
+            self.is_next_sample_newest ^= true;
+            let entry_node = self.router.get_entry_node();
+            // A request that has just moved to the entry node says nothing about it.
+            let is_entry_overdue = self.pending[&sequence].holders.iter().any(|holder| {
+                holder.node == entry_node && now >= holder.sent_at + self.first_resend_delay
+            });
+            if is_entry_overdue && self.config.entry_node != Some(entry_node) {
+                self.router.rotate_entry_node();
+            }
+        }
+    }
+
+    fn find_next_sample(&self, now: Duration) -> Option<u64> {
+        // This spares the scan of an outage's backlog.
+        if self.parked.len() == self.pending.len() {
+            return None;
+        }
+        let mut overdue = self.pending.iter().filter(|(sequence, pending)| {
+            !pending.holders.is_empty()
+                && now >= pending.held_since + self.first_resend_delay
+                && !self.resent.contains(sequence)
+        });
+        let sample = if self.is_next_sample_newest {
+            overdue.next_back()
+        } else {
+            overdue.next()
+        };
+        sample.map(|(sequence, _)| *sequence)
+    }
+
+    fn resend_request(&mut self, sequence: u64, now: Duration) {
+        while let Some(holder) = self.pending[&sequence].holders.first().copied()
+            && now >= holder.sent_at + REPEAT_INTERVAL
+        {
+            self.remove_holder(sequence, holder.node, now);
+        }
+        let age = now.saturating_sub(self.pending[&sequence].held_since);
+        // Requests outside the window move only after the sample's receipt, one round trip later, so
+        // the few banks that have some do not wait. A missing standby connection costs as much.
+        let spread_delay = if self.pending.len() > RESEND_WINDOW {
+            Duration::ZERO
+        } else if self.router.has_standby_connections(now) {
+            self.config.resend_delay * 3 / 5
+        } else {
+            self.config.resend_delay / 2
+        };
+        let is_late = age >= self.first_resend_delay + spread_delay;
+        let holder_count = if is_late { self.router.weak_quorum } else { 2 };
+        self.add_holders_while(sequence, now, |it| it.holders.len() < holder_count);
+    }
+
+    /// Sends a request to further nodes while `needs_holder` is true and a node can take it.
+    pub(super) fn add_holders_while(
+        &mut self,
+        sequence: u64,
+        now: Duration,
+        needs_holder: impl Fn(&PendingRequest) -> bool,
+    ) {
+        while needs_holder(&self.pending[&sequence]) && self.add_holder(sequence, now) {
+            self.parked.remove(&sequence);
+        }
+    }
+}

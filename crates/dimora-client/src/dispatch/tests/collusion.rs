@@ -1,0 +1,88 @@
+//! Several hostile entry nodes at once.
+
+use std::time::Duration;
+
+use dimora_types::NodeId;
+
+use super::model::{Mode, Model};
+use super::{NO_QUORUM, create_default_model};
+
+const NEAR_NODES: [NodeId; 4] = [NodeId(0), NodeId(4), NodeId(8), NodeId(12)];
+
+/// Returns a model whose client ranks the nodes of its region first.
+fn create_regional_model() -> Model {
+    let mut model = create_default_model();
+    for node in NEAR_NODES.into_iter().rev() {
+        model.dispatcher.router.promote(node);
+    }
+    model
+}
+
+/// Gives the other regions a latency of 380 ms.
+fn set_region_mode(model: &mut Model, mode: &Mode) {
+    model.modes.fill(Mode::Delaying(Duration::from_millis(180)));
+    for node in NEAR_NODES {
+        model.modes[node.index()] = mode.clone();
+    }
+}
+
+/// Lets the client open its standby connections and learn the latency.
+fn warm_up_client(model: &mut Model) {
+    model.run(3000, 9);
+    model.run(500, 0);
+    model.results.clear();
+    model.submit_count = 0;
+}
+
+fn measure_longest_wait_ms(model: &mut Model, duration_ms: u64, request_count: u64) -> u128 {
+    model.run(duration_ms, request_count);
+    model.run(11_000, 0);
+    assert_eq!(model.count_receipts() as u64, request_count);
+    model.get_longest_wait().as_millis()
+}
+
+fn measure_censored_wait_ms(mut model: Model, request_count: u64) -> u128 {
+    set_region_mode(&mut model, &Mode::Delaying(Duration::from_millis(80)));
+    warm_up_client(&mut model);
+    set_region_mode(&mut model, &Mode::Censoring);
+    measure_longest_wait_ms(&mut model, 3000, request_count)
+}
+
+#[test]
+fn censoring_region_delays_a_bank_at_most_1250_ms() {
+    let waits_ms =
+        [1, 15, 60, 1500].map(|count| measure_censored_wait_ms(create_regional_model(), count));
+    assert!(waits_ms.iter().all(|it| *it <= 1250), "{waits_ms:?}");
+}
+
+#[test]
+fn censoring_region_gains_no_time_from_a_recent_outage() {
+    let mut model = create_regional_model();
+    model.modes.fill(Mode::Refusing(NO_QUORUM));
+    model.run(2000, 1);
+    let wait_ms = measure_censored_wait_ms(model, 300);
+    assert!(wait_ms <= 1250, "{wait_ms}");
+}
+
+#[test]
+fn colluding_entry_nodes_cannot_hold_a_burst() {
+    for (hostile_count, limit_ms) in [(1, 1100), (4, 2000)] {
+        let mut model = create_default_model();
+        warm_up_client(&mut model);
+        model.modes[..hostile_count].fill(Mode::OrderingSamples);
+        let wait_ms = measure_longest_wait_ms(&mut model, 10, 1000);
+        assert!(wait_ms <= limit_ms, "{hostile_count} nodes: {wait_ms}");
+        assert!(model.submit_count <= 5200, "{}", model.submit_count);
+    }
+}
+
+#[test]
+fn entry_nodes_that_take_turns_delay_a_bank_at_most_1600_ms() {
+    for duration_ms in [10, 3000] {
+        let mut model = create_default_model();
+        warm_up_client(&mut model);
+        model.modes[..4].fill(Mode::TakingTurns);
+        let wait_ms = measure_longest_wait_ms(&mut model, duration_ms, 1000);
+        assert!(wait_ms <= 1600, "load for {duration_ms} ms: {wait_ms}");
+    }
+}

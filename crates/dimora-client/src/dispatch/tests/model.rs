@@ -1,0 +1,291 @@
+//! A model of 13 nodes in virtual time, for one dispatcher.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use dimora_ledger::testing::TestCluster;
+use dimora_types::{
+    BankId, BlockCertificate, BlockHeader, ClientMessage, Digest, MerklePath, NodeId, Operation,
+    Outcome, OutcomeProof, Query, Receipt, Refusal, SignedRequest, Submitter, Timestamp,
+};
+
+use crate::config::ClientConfig;
+use crate::dispatch::{Dispatcher, Effect};
+use crate::error::{ClientError, NodeFailure};
+
+const STEP: Duration = Duration::from_millis(10);
+/// Three round trips to the farthest region.
+const HANDSHAKE_TIME: Duration = Duration::from_millis(260);
+const REFUSAL_TIME: Duration = Duration::from_millis(40);
+const TASK_COUNT_PER_ROUND_TRIP: u32 = 4;
+pub const LATENCY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Mode {
+    Correct,
+    Down,
+    /// Keeps its connections open and sends nothing.
+    Paused,
+    /// Orders nothing, but delivers the receipts of what other nodes order.
+    Censoring,
+    /// Orders a request only once another node has it, and just ahead of that node.
+    OrderingSamples,
+    /// Orders a request only if it arrives together with a correct node's copy, as a sample does.
+    TakingTurns,
+    Delaying(Duration),
+    WithholdingReceipts,
+    /// Holds requests until just before the resend delay, and then closes the connection.
+    DisconnectingLate,
+    Refusing(Refusal),
+    /// Holds this many requests, and refuses the others as overloaded.
+    Limited(usize),
+}
+
+enum Message {
+    Handshake,
+    Submit(Digest),
+    Ping,
+}
+
+pub struct Model {
+    pub dispatcher: Dispatcher,
+    pub modes: Vec<Mode>,
+    pub is_stalled: bool,
+    /// How long each of the client's tasks waits for the CPU.
+    pub scheduling_delay: Duration,
+    pub submit_count: usize,
+    pub connect_count: usize,
+    /// The wait and the result of each completed request.
+    pub results: Vec<(Duration, Result<Receipt, ClientError>)>,
+    cluster: TestCluster,
+    now: Duration,
+    request_count: u128,
+    /// Per node: `None` if there is no connection, else the unanswered messages.
+    inboxes: Vec<Option<Vec<(Duration, Message)>>>,
+    /// When each request executes, and on which lane.
+    executions: BTreeMap<Digest, (Duration, NodeId)>,
+    completions: mpsc::Receiver<(Duration, Result<Receipt, ClientError>)>,
+    completion_sender: mpsc::Sender<(Duration, Result<Receipt, ClientError>)>,
+}
+
+impl Model {
+    /// The dispatcher ranks the nodes by index.
+    pub fn new(config: ClientConfig) -> Self {
+        let cluster = TestCluster::new(13, 1);
+        let committee = cluster.file.committee();
+        let (completion_sender, completions) = mpsc::channel();
+        Self {
+            dispatcher: Dispatcher::new(committee, committee.nodes().collect(), config, 1),
+            modes: vec![Mode::Correct; 13],
+            is_stalled: false,
+            scheduling_delay: Duration::ZERO,
+            submit_count: 0,
+            connect_count: 0,
+            results: Vec::new(),
+            cluster,
+            now: Duration::ZERO,
+            request_count: 0,
+            inboxes: (0..13).map(|_| None).collect(),
+            executions: BTreeMap::new(),
+            completions,
+            completion_sender,
+        }
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.inboxes.iter().flatten().count()
+    }
+
+    pub fn get_longest_wait(&self) -> Duration {
+        self.results.iter().map(|(wait, _)| *wait).max().unwrap()
+    }
+
+    pub fn count_receipts(&self) -> usize {
+        self.results
+            .iter()
+            .filter(|(_, result)| result.is_ok())
+            .count()
+    }
+
+    pub fn count_executions(&self) -> usize {
+        self.executions.len()
+    }
+
+    pub fn create_request(&mut self) -> Arc<SignedRequest> {
+        self.request_count += 1;
+        let nonce = self.request_count.to_le_bytes();
+        let operation = Operation::Query {
+            nonce,
+            query: Query::Accounts,
+        };
+        self.cluster
+            .sign_request(Submitter::Bank(BankId(1)), &operation)
+    }
+
+    pub fn submit(&mut self, request: Arc<SignedRequest>) {
+        let (sender, now) = (self.completion_sender.clone(), self.now);
+        let callback = Box::new(move |result| sender.send((now, result)).unwrap());
+        self.dispatcher.submit(request, callback, now);
+        self.apply_effects();
+    }
+
+    /// Submits `request_count` requests evenly over `duration_ms`.
+    pub fn run(&mut self, duration_ms: u64, request_count: u64) {
+        let step_count = duration_ms / STEP.as_millis() as u64;
+        for step in 0..step_count {
+            let count_due = |step: u64| (step * request_count).div_ceil(step_count);
+            for _ in count_due(step)..count_due(step + 1) {
+                let request = self.create_request();
+                self.submit(request);
+            }
+            self.now += STEP;
+            (0..13).for_each(|index| self.step_node(NodeId(index)));
+            if self
+                .dispatcher
+                .get_deadline()
+                .is_some_and(|deadline| deadline + self.scheduling_delay <= self.now)
+            {
+                self.dispatcher.handle_tick(self.scheduling_delay, self.now);
+                self.apply_effects();
+            }
+        }
+    }
+
+    fn step_node(&mut self, node: NodeId) {
+        let (mode, now) = (self.modes[node.index()].clone(), self.now);
+        let Some(inbox) = &mut self.inboxes[node.index()] else {
+            return;
+        };
+        let dispatcher = &mut self.dispatcher;
+        let is_handshaking = matches!(inbox.first(), Some((_, Message::Handshake)));
+        let is_late = inbox
+            .first()
+            .is_some_and(|(time, _)| now >= *time + Duration::from_millis(450));
+        let is_reached = inbox.first().is_none_or(|(time, _)| now >= *time);
+        if mode == Mode::Down && is_reached || mode == Mode::DisconnectingLate && is_late {
+            dispatcher.handle_disconnected(node, NodeFailure::Unreachable("down".into()), now);
+        } else if is_handshaking && mode != Mode::Paused && now >= inbox[0].0 + HANDSHAKE_TIME {
+            inbox.remove(0);
+            inbox
+                .iter_mut()
+                .for_each(|(received_at, _)| *received_at = now);
+            dispatcher.handle_connected(node, now);
+        } else if !is_handshaking && !matches!(mode, Mode::Paused | Mode::DisconnectingLate) {
+            if let Mode::Limited(limit) = mode {
+                for (_, message) in inbox.split_off(limit.min(inbox.len())) {
+                    if let Message::Submit(digest) = message {
+                        dispatcher.handle_refusal(node, digest, Refusal::Overloaded, now);
+                    }
+                }
+            }
+            inbox.retain(|(received_at, message)| match (message, &mode) {
+                _ if now < *received_at => true,
+                (_, Mode::Refusing(_)) if now < *received_at + REFUSAL_TIME => true,
+                (Message::Submit(digest), Mode::Refusing(refusal)) => {
+                    dispatcher.handle_refusal(node, *digest, refusal.clone(), now);
+                    false
+                }
+                (Message::Submit(digest), _) => {
+                    let delay = if let Mode::Delaying(delay) = mode {
+                        delay
+                    } else {
+                        Duration::ZERO
+                    };
+                    if mode == Mode::OrderingSamples {
+                        self.executions
+                            .entry(*digest)
+                            .and_modify(|(_, lane)| *lane = node);
+                    } else if mode == Mode::TakingTurns {
+                        if let Some((time, lane)) = self.executions.get_mut(digest)
+                            && *time == *received_at + LATENCY
+                        {
+                            *lane = node.min(*lane);
+                        }
+                    } else if mode != Mode::Censoring {
+                        let execution = (*received_at + delay + LATENCY, node);
+                        let earliest = self.executions.entry(*digest).or_insert(execution);
+                        *earliest = execution.min(*earliest);
+                    }
+                    let is_delivering = !self.is_stalled && mode != Mode::WithholdingReceipts;
+                    let execution = self.executions.get(digest).filter(|(time, _)| *time <= now);
+                    let Some((_, lane)) = execution.filter(|_| is_delivering) else {
+                        return true;
+                    };
+                    dispatcher.handle_receipts(node, vec![build_receipt(*digest, *lane)], now);
+                    false
+                }
+                (_, Mode::Refusing(refusal @ (Refusal::NoQuorum { .. } | Refusal::NotReady))) => {
+                    dispatcher.handle_pong(node, Some(refusal.clone()), now);
+                    false
+                }
+                _ => {
+                    dispatcher.handle_pong(node, None, now);
+                    false
+                }
+            });
+        }
+        self.apply_effects();
+    }
+
+    fn apply_effects(&mut self) {
+        let received_at = self.now + self.scheduling_delay * TASK_COUNT_PER_ROUND_TRIP;
+        for effect in self.dispatcher.take_effects() {
+            match effect {
+                Effect::Connect(node) => {
+                    self.connect_count += 1;
+                    self.inboxes[node.index()] = Some(vec![(received_at, Message::Handshake)]);
+                }
+                Effect::Close(node) => self.inboxes[node.index()] = None,
+                Effect::Send(node, message) => {
+                    let message = match message {
+                        ClientMessage::Submit { request, .. } => Message::Submit(request.digest()),
+                        _ => Message::Ping,
+                    };
+                    self.submit_count += usize::from(matches!(message, Message::Submit(_)));
+                    self.inboxes[node.index()]
+                        .as_mut()
+                        .unwrap()
+                        .push((received_at, message));
+                }
+                Effect::Complete(callback, result) => callback(result),
+                Effect::Answer(callback, result) => callback(result),
+                Effect::SignProbe => {
+                    let request = self.create_request();
+                    self.dispatcher.submit_probe(request, self.now);
+                }
+            }
+        }
+        let completions = self.completions.try_iter();
+        self.results
+            .extend(completions.map(|(start, result)| (self.now - start, result)));
+    }
+}
+
+/// The dispatcher does not verify receipts, so this one has no signatures.
+fn build_receipt(request_digest: Digest, lane: NodeId) -> Receipt {
+    let zero = Digest::default();
+    let header = BlockHeader {
+        height: 1,
+        time: Timestamp(0),
+        chain_hash: zero,
+        state_hash: zero,
+        outcome_root: zero,
+    };
+    let path = MerklePath {
+        index: 0,
+        siblings: Vec::new(),
+    };
+    Receipt {
+        certificate: Arc::new(BlockCertificate {
+            header,
+            replies: Vec::new(),
+        }),
+        proof: OutcomeProof {
+            request_digest,
+            lane,
+            outcome: Outcome::Accounts(Vec::new()),
+            path,
+        },
+    }
+}

@@ -1,0 +1,235 @@
+//! The ways in which a call ends without an outcome.
+//!
+//! An outcome, a rejection included, is a value. None of these errors says that a transfer has
+//! failed: send it again under the same id, and the ledger answers with its one outcome.
+//! [`ClientError::kind`] tells whether that needs a correction first.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use dimora_transport::Refusal::{UnsupportedVersion, WrongCluster};
+use dimora_transport::TransportError;
+use dimora_types::{BankId, NodeId, PublicKey, Refusal, RequestError, RequestFailure, Timestamp};
+
+use crate::connection::sanitize_text;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("no answer within {timeout:?}{failures}")]
+    Timeout {
+        timeout: Duration,
+        failures: NodeFailures,
+    },
+    #[error("the cluster is unavailable: no quorum of nodes is reachable{failures}")]
+    NoQuorum { failures: NodeFailures },
+    /// f+1 nodes belong to another cluster, have other keys or speak another wire version.
+    #[error("the cluster file or this program does not match the nodes{failures}")]
+    Incompatible { failures: NodeFailures },
+    /// f+1 nodes gave a cause that a retry does not remove. This is the most common one.
+    #[error("the nodes refused the request: {0}")]
+    Refused(Refusal),
+    /// A statement starts at or before an entry that the nodes have pruned.
+    #[error(
+        "the cluster no longer stores entries 1 to {last_sequence} of this account; the oldest \
+         usable `from` is {}, and the lowest usable `after` is {last_sequence}",
+        humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(oldest_time.0))
+    )]
+    PeriodPruned {
+        last_sequence: u64,
+        oldest_time: Timestamp,
+    },
+    /// The ledger ordered the request and ignored it.
+    #[error("the ledger ignored the request ({0}): {description}", description = .0.description())]
+    Failed(RequestFailure),
+    #[error(
+        "the request was not sent, because the limit of {limit} unanswered requests is reached"
+    )]
+    TooManyPending { limit: usize },
+    #[error("the client was dropped before the answer arrived")]
+    Closed,
+    #[error("public key {0} belongs to no bank, operator or node in the cluster file")]
+    UnknownKey(PublicKey),
+    #[error("this call needs the key of a bank")]
+    NotABank,
+    #[error("an observer has no key to sign with")]
+    NoSigner,
+    #[error("the signer failed: {0}")]
+    Signer(Arc<std::io::Error>),
+    #[error(transparent)]
+    InvalidRequest(Arc<RequestError>),
+    #[error("the cursor is at entry {sequence}, and bank {bank}'s account has {entry_count}")]
+    CursorBeyondEnd {
+        bank: BankId,
+        sequence: u64,
+        entry_count: u64,
+    },
+    /// It takes more than f hostile nodes, or an incompatible version.
+    #[error("f+1 nodes agree on an invalid answer: {0}")]
+    InvalidAnswer(&'static str),
+}
+
+/// What a caller can do about a [`ClientError`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClientErrorKind {
+    /// The outcome is unknown, and the same call may succeed later.
+    Retryable,
+    /// The request was sent, so its outcome is unknown. The same call fails again until the cause,
+    /// such as a replaced key, is removed.
+    Refused,
+    /// The call's input or key is wrong, and no request was sent that could change the ledger.
+    NotSent,
+}
+
+impl ClientError {
+    pub fn kind(&self) -> ClientErrorKind {
+        match self {
+            Self::Timeout { .. }
+            | Self::NoQuorum { .. }
+            | Self::TooManyPending { .. }
+            | Self::Closed => ClientErrorKind::Retryable,
+            Self::Incompatible { .. }
+            | Self::Refused(_)
+            | Self::PeriodPruned { .. }
+            | Self::Failed(_)
+            | Self::InvalidAnswer(_) => ClientErrorKind::Refused,
+            Self::UnknownKey(_)
+            | Self::NotABank
+            | Self::NoSigner
+            | Self::Signer(_)
+            | Self::InvalidRequest(_)
+            | Self::CursorBeyondEnd { .. } => ClientErrorKind::NotSent,
+        }
+    }
+
+    /// Returns true if the same call may succeed later. False does not mean that a transfer has
+    /// failed: see [`Self::is_outcome_unknown`].
+    pub fn is_retryable(&self) -> bool {
+        self.kind() == ClientErrorKind::Retryable
+    }
+
+    /// Returns true if the request may have executed or may still execute. A node that refuses a
+    /// request can have ordered it all the same.
+    pub fn is_outcome_unknown(&self) -> bool {
+        self.kind() != ClientErrorKind::NotSent
+    }
+
+    /// Returns what to do about the transfer of a call that ended with this error.
+    pub fn advice(&self) -> &'static str {
+        match self.kind() {
+            ClientErrorKind::Retryable => {
+                "it may have settled; send it again under the same id, never under a new one"
+            }
+            ClientErrorKind::Refused => {
+                "it may have settled, and a retry fails until the cause is removed; then send it \
+                 under the same id, never under a new one"
+            }
+            ClientErrorKind::NotSent => {
+                "this attempt sent nothing; correct the cause, and send it under the same id"
+            }
+        }
+    }
+
+    /// Returns a stable name for the cause, as in the `reason` of an `unknown` transfer.
+    pub fn reason(&self) -> &'static str {
+        match self {
+            Self::Timeout { failures, .. } if failures.is_overload() => "overloaded",
+            Self::TooManyPending { .. } => "overloaded",
+            Self::Timeout { .. } => "timeout",
+            Self::NoQuorum { .. } => "no_quorum",
+            Self::Incompatible { .. } => "incompatible",
+            Self::Refused(_) | Self::PeriodPruned { .. } => "refused",
+            Self::Failed(failure) => failure.as_str(),
+            Self::Closed => "closed",
+            Self::UnknownKey(_) | Self::NotABank | Self::NoSigner => "unknown_key",
+            Self::Signer(_) => "signer_failed",
+            Self::InvalidRequest(_) | Self::CursorBeyondEnd { .. } => "invalid_request",
+            Self::InvalidAnswer(_) => "invalid_answer",
+        }
+    }
+}
+
+/// Why one node did not serve the client.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NodeFailure {
+    #[error("{0}")]
+    Unreachable(String),
+    #[error("{}", sanitize_text(&.0.to_string()))]
+    Refused(Refusal),
+    #[error("{0}")]
+    Incompatible(String),
+    /// The node sent something that no correct node sends.
+    #[error("it sent invalid data: {0}")]
+    Misbehaving(String),
+}
+
+impl From<TransportError> for NodeFailure {
+    fn from(error: TransportError) -> Self {
+        match error {
+            TransportError::Malformed(_) | TransportError::FrameTooLarge { .. } => {
+                Self::Misbehaving(error.to_string())
+            }
+            TransportError::KeyMismatch { .. }
+            | TransportError::Refused(WrongCluster { .. } | UnsupportedVersion { .. }) => {
+                Self::Incompatible(error.to_string())
+            }
+            _ => Self::Unreachable(error.to_string()),
+        }
+    }
+}
+
+/// The last failure of each node that has one. Its text groups the nodes by cause.
+#[derive(Clone, Debug, Default)]
+pub struct NodeFailures(pub Vec<(NodeId, NodeFailure)>);
+
+impl NodeFailures {
+    /// Returns the error for a cluster in which at least `weak_quorum` nodes have failed.
+    pub(crate) fn into_outage_error(self, weak_quorum: usize) -> ClientError {
+        let failures = self.0.iter().map(|(_, failure)| failure);
+        if failures
+            .filter(|it| matches!(it, NodeFailure::Incompatible(_)))
+            .count()
+            >= weak_quorum
+        {
+            ClientError::Incompatible { failures: self }
+        } else {
+            ClientError::NoQuorum { failures: self }
+        }
+    }
+
+    fn is_overload(&self) -> bool {
+        let overloaded = NodeFailure::Refused(Refusal::Overloaded);
+        2 * self
+            .0
+            .iter()
+            .filter(|(_, failure)| *failure == overloaded)
+            .count()
+            > self.0.len()
+    }
+}
+
+impl fmt::Display for NodeFailures {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (index, (_, failure)) in self.0.iter().enumerate() {
+            if self.0[..index]
+                .iter()
+                .all(|(_, earlier)| earlier != failure)
+            {
+                let group = self.0.iter().filter(|(_, other)| other == failure);
+                let nodes: Vec<_> = group.map(|(node, _)| node.to_string()).collect();
+                let noun = if nodes.len() == 1 { "node" } else { "nodes" };
+                write!(formatter, "; {noun} {}: {failure}", nodes.join(", "))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the most common of `refusals`. Its text is safe to print.
+pub(crate) fn find_most_common(refusals: &[Refusal]) -> Option<Refusal> {
+    let count = |refusal: &&Refusal| refusals.iter().filter(|other| other == refusal).count();
+    Some(match refusals.iter().max_by_key(count)? {
+        Refusal::Malformed(cause) => Refusal::Malformed(sanitize_text(cause)),
+        refusal => refusal.clone(),
+    })
+}

@@ -1,0 +1,243 @@
+//! The owner's side of a lane: admits requests and seals them into batches.
+//!
+//! This is the only place where backpressure acts (L4). An admitted request is never dropped while
+//! the process lives, whatever happens to the instances (R4).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{
+    Batch, MAX_BATCH_REQUEST_COUNT, NodeId, PeerMessage, Role, SignedRequest, Submitter,
+};
+
+use super::Replica;
+use super::resends::Stage;
+use crate::api::{Admission, Recipient};
+use crate::lane::{Load, StoredBatch, Verification};
+
+/// A batch takes no further request beyond this size.
+const TARGET_BATCH_BYTES: usize = 256 << 10;
+
+/// How far a node's own evidence may take the queue beyond the lane's budget. Each view can add a
+/// request, and a view needs no commit to end (T4).
+const MAX_EVIDENCE_BYTES: usize = 16 << 20;
+
+/// The part of a certificate's or a write's delay that is not a queue. By withholding their acks, f nodes
+/// can add the round trip to the farthest correct node.
+const DELAY_ALLOWANCE: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Default)]
+pub struct AdmissionQueue {
+    requests: VecDeque<Arc<SignedRequest>>,
+    queued_bytes: usize,
+    sealed_at: Duration,
+    /// The uptime at which the last block was delivered.
+    pub delivered_at: Duration,
+}
+
+impl AdmissionQueue {
+    /// Drops a request of `owner` itself if the queue is full. Other requests have passed admission.
+    fn push_request(&mut self, request: Arc<SignedRequest>, owner: NodeId, budget_bytes: usize) {
+        if request.submitter() != Submitter::Node(owner)
+            || self.queued_bytes < budget_bytes + MAX_EVIDENCE_BYTES
+        {
+            self.queued_bytes += request.encoded_len();
+            self.requests.push_back(request);
+        }
+    }
+
+    fn take_batch_requests(&mut self, free_bytes: usize) -> Vec<Arc<SignedRequest>> {
+        let (mut count, mut bytes) = (0, 0);
+        for request in self.requests.iter().take(MAX_BATCH_REQUEST_COUNT) {
+            if count > 0 && bytes + request.encoded_len() > TARGET_BATCH_BYTES.min(free_bytes) {
+                break;
+            }
+            count += 1;
+            bytes += request.encoded_len();
+        }
+        self.queued_bytes -= bytes;
+        self.requests.drain(..count).collect()
+    }
+}
+
+impl Replica {
+    pub(super) fn admit_request(
+        &mut self,
+        request: Arc<SignedRequest>,
+        is_resend: bool,
+    ) -> Admission {
+        // The status reports the same count, so a node that shows a quorum also admits requests.
+        let voting_node_count = self.count_voting_nodes(self.now.uptime);
+        if self.is_halted
+            || self.role != Role::Voting
+            || voting_node_count < self.committee.quorum()
+        {
+            return Admission::Unavailable {
+                role: self.role,
+                voting_node_count,
+            };
+        }
+        let stage = is_resend
+            .then(|| self.resends.find_request(&request, &self.lanes))
+            .flatten();
+        if stage == Some(Stage::Certified) {
+            self.resends.await_request(&request);
+            return Admission::AlreadyCertified;
+        }
+        // L5: only this node's own lane counts, so the other lanes cannot make it refuse a bank.
+        let lane = &self.lanes[self.node.index()];
+        let total_bytes = lane.store.pending_bytes()
+            + lane.pacing.count_unexecuted_bytes()
+            + self.admission.queued_bytes
+            + self.resends.held_bytes()
+            + request.encoded_len();
+        if total_bytes > self.config.lane_budget_bytes {
+            return Admission::Overloaded;
+        }
+        match stage {
+            Some(_) => {
+                let own_delay = self.congestion.get_queueing_delay(self.now.uptime);
+                self.resends
+                    .hold_request(request, own_delay, self.now.uptime);
+            }
+            None => self.queue_request(request),
+        }
+        Admission::Accepted
+    }
+
+    /// Sets how much of each lane this node acks until the next tick.
+    pub(super) fn pace_acks(&mut self) {
+        let loads = self
+            .lanes
+            .iter_mut()
+            .map(|lane| lane.measure_outstanding_load());
+        let greatest_count = loads.map(|load| load.operation_count).max().unwrap_or(0);
+        let durable_height = self.get_durable_height();
+        let share = self.execution_share.update_share(
+            self.replies.executed_height(),
+            durable_height,
+            greatest_count,
+            self.now.uptime,
+        );
+        for lane in &mut self.lanes {
+            let held_count = lane.measure_held_operations(self.now.uptime);
+            lane.pacing.limit = Load {
+                bytes: self.config.lane_budget_bytes,
+                operation_count: (share + held_count).min(self.execution_share.get_max_share()),
+            };
+        }
+        self.limit_lane_rates();
+    }
+
+    /// The time to this node's own certificates covers its links, and its peers' disks and verifiers.
+    fn limit_lane_rates(&mut self) {
+        let uptime = self.now.uptime;
+        let delay = (self.congestion.get_queueing_delay(uptime))
+            .max(self.commits.get_wait(uptime))
+            .saturating_sub(DELAY_ALLOWANCE)
+            .max(self.execution_share.get_delay(uptime));
+        let lanes = self.lanes.iter_mut();
+        let mut accounts: Vec<_> = lanes.map(|lane| &mut lane.pacing.rate_account).collect();
+        self.lane_rate
+            .update_accounts(&mut accounts, self.node.index(), delay, uptime);
+    }
+
+    pub(super) fn release_held_resends(&mut self) {
+        for request in self
+            .resends
+            .take_overdue_requests(&self.lanes, self.now.uptime)
+        {
+            self.queue_request(request);
+        }
+    }
+
+    pub(crate) fn queue_request(&mut self, request: Arc<SignedRequest>) {
+        (self.admission).push_request(request, self.node, self.config.lane_budget_bytes);
+    }
+
+    /// Queues those requests of an abandoned batch that this node has admitted or is awaiting.
+    pub(super) fn requeue_requests(&mut self, batch: &Batch) {
+        for request in batch.requests() {
+            if self.resends.forget_request(request) || batch.lane() == self.node {
+                self.queue_request(request.clone());
+            }
+        }
+    }
+
+    /// Returns the uptime at which this node next seals a batch, if it has a reason to.
+    pub(super) fn get_seal_deadline(&self) -> Option<Duration> {
+        let lane = &self.lanes[self.node.index()];
+        lane.get_batch_parent(&self.config)?;
+        if self.role != Role::Voting || !self.has_quorum() {
+            return None;
+        }
+        let sealed_at = self.admission.sealed_at;
+        if !self.admission.requests.is_empty() {
+            return Some(sealed_at + self.config.batch_interval);
+        }
+        // An empty batch takes the same path as any other, so it exposes a dead primary (I5) and
+        // keeps ledger time current. The nodes' turns are staggered, so that one usually suffices.
+        let undelivered_count = lane.tip().height - lane.store.delivered().height;
+        if self.announcements.are_heartbeats_requested
+            && undelivered_count < self.config.lane_window
+        {
+            return Some(sealed_at + self.config.batch_interval);
+        }
+        let interval = self.config.heartbeat_interval;
+        let idle_limit = interval + interval / 4 * u32::from(self.node.0);
+        let is_idle = self.now.uptime > self.admission.delivered_at + idle_limit;
+        (is_idle && undelivered_count == 0).then_some(sealed_at + interval)
+    }
+
+    /// Seals the queued requests into batches, or one empty batch if there are none.
+    pub(super) fn seal_batches(&mut self) {
+        self.admission.sealed_at = self.now.uptime;
+        while let Some(parent) = self.lanes[self.node.index()].get_batch_parent(&self.config) {
+            let free_bytes = self.lanes[self.node.index()].count_free_bytes(&self.config);
+            let requests = self.admission.take_batch_requests(free_bytes);
+            let batch = self.sign(Batch::new(self.node, parent, self.now.wall, requests));
+            let mut stored = StoredBatch::new(batch.clone(), false, Verification::Valid);
+            stored.persist(&mut self.outbox.writes.batches);
+            self.store_batch(stored);
+            self.congestion
+                .record_batch(batch.height(), self.now.uptime);
+            self.outbox
+                .send_after_commit(Recipient::All, PeerMessage::Batch(batch));
+            if self.admission.requests.is_empty() {
+                break;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dimora_types::{BankId, Digest, Evidence, Operation, Proof, SecretKey, View};
+
+    use super::*;
+
+    #[test]
+    fn full_queue_drops_own_evidence_and_keeps_admitted_requests() {
+        let (owner, budget_bytes) = (NodeId(1), 1000);
+        let operation = Operation::RecordEvidence(Evidence {
+            view: View(0),
+            proof: Proof::Complaints(Vec::new()),
+        });
+        let sign_request = |submitter| {
+            let key = SecretKey::from_seed([1; 32]);
+            let request = SignedRequest::sign(&Digest::default(), submitter, &key, &operation);
+            Arc::new(request.unwrap())
+        };
+        let mut queue = AdmissionQueue {
+            queued_bytes: budget_bytes + MAX_EVIDENCE_BYTES - 1,
+            ..AdmissionQueue::default()
+        };
+        let (own, bank) = (Submitter::Node(owner), Submitter::Bank(BankId(1)));
+        for submitter in [own, own, bank] {
+            queue.push_request(sign_request(submitter), owner, budget_bytes);
+        }
+        let submitters: Vec<_> = queue.requests.iter().map(|it| it.submitter()).collect();
+        assert_eq!(submitters, [own, bank]);
+    }
+}

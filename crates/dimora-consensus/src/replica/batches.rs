@@ -1,0 +1,95 @@
+//! The receivers' side of the lanes: stores, verifies, acks and certifies batches.
+
+use std::sync::Arc;
+
+use dimora_types::{CutCertificate, InstanceId, NodeId, Role, SignedBatch, admit_batch};
+
+use super::{MessageResult, Replica};
+use crate::api::Effect;
+
+use crate::lane::{StoredBatch, Verification, adopt_cut_certificate};
+
+impl Replica {
+    pub(super) fn handle_batch(&mut self, from: NodeId, batch: Arc<SignedBatch>) -> MessageResult {
+        let batch = admit_batch(&self.committee, batch)
+            .map_err(|_| "batch for an unknown lane, or over the size limit")?;
+        let lane = &self.lanes[batch.lane().index()];
+        let stored = StoredBatch::new(batch, false, Verification::NotStarted);
+        let batch = &stored.batch;
+        // A node that is far behind needs its byte budget for the blocks that it is fetching.
+        let is_useful = !self.block_sync.is_far_behind || lane.is_certified(batch.tip());
+        if !is_useful || !lane.is_admissible(&stored, &self.config) {
+            self.charge_discarded_batch(from, &stored);
+            return Ok(());
+        }
+        // The connection or a certificate usually vouches for the batch. A relay is not to blame
+        // for an invalid signature, since it has not had to check it either.
+        let is_vouched_for = from == batch.lane() || lane.is_certified(batch.tip());
+        if !is_vouched_for && !batch.verify(&self.committee) {
+            self.charge_discarded_batch(from, &stored);
+            return Ok(());
+        }
+        self.store_batch(stored);
+        Ok(())
+    }
+
+    pub(super) fn store_batch(&mut self, stored: StoredBatch) {
+        let batch = &stored.batch;
+        let transfer_count = batch.transfer_count() as u64;
+        let banks = batch.requests().iter().flat_map(|request| request.banks());
+        self.watchdog
+            .record_batch(batch.lane(), batch.height(), transfer_count, banks);
+        self.lanes[batch.lane().index()].insert(stored, &self.config);
+    }
+
+    /// An invalid batch is never counted as verified, so its lane stops there (L3).
+    pub(super) fn handle_verified(&mut self, batch: &SignedBatch, is_valid: bool) {
+        let count = &mut self.verification.outstanding_count;
+        *count = count.saturating_sub(batch.requests().len());
+        self.lanes[batch.lane().index()].record_verification(batch, is_valid);
+        if !is_valid {
+            self.report_invalid_message(batch.lane(), "batch with an invalid bank signature");
+        }
+    }
+
+    pub(super) fn handle_cut_certificate(&mut self, certificate: &CutCertificate) -> MessageResult {
+        let result = adopt_cut_certificate(&mut self.lanes, certificate, &self.committee);
+        self.report_certified_heights();
+        result
+    }
+
+    pub(super) fn report_certified_heights(&mut self) {
+        let own_height = self.lanes[self.node.index()].certified().height;
+        self.congestion
+            .record_certified(own_height, self.now.uptime);
+        self.watchdog
+            .record_certified(&self.get_certified_heights(), self.now.uptime);
+    }
+
+    pub(super) fn advance_lanes(&mut self) {
+        if let Some(lock) = self.instances[InstanceId::MASTER.index()].lock() {
+            for (lane, tip) in self.lanes.iter_mut().zip(&lock.proposal.cut.0) {
+                lane.confirm_root(*tip);
+            }
+        }
+        let mut has_certified = false;
+        for (lane, duty) in self.lanes.iter_mut().zip(&self.verification.lanes) {
+            has_certified |= lane.certify(&self.committee);
+            if self.role != Role::Voting {
+                continue;
+            }
+            if duty.is_verifier {
+                for batch in lane.start_verification(&self.config) {
+                    self.verification.outstanding_count += batch.requests().len();
+                    self.outbox.effects.push_back(Effect::VerifyBatch(batch));
+                }
+            }
+            if lane.advance_ack(&self.config, &mut self.outbox.writes.batches) {
+                self.commits.has_new_votes = true;
+            }
+        }
+        if has_certified {
+            self.report_certified_heights();
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Names the conditions that only an operator can end: a wrong clock, two processes with one key,
+//! blocks that the peers have pruned, and a rule version that this release lacks.
+//!
+//! What a node says about itself needs the claims of f+1 peers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use dimora_types::{Height, NodeId, Problem, RuleVersion};
+
+use super::Replica;
+use crate::api::{Event, HaltReason};
+use crate::tally::find_nth_highest;
+
+/// A condition is a problem once it has lasted this long. After a pause, for instance, the queued
+/// announcements make every peer's clock look slow.
+const MIN_DURATION: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+struct Condition {
+    problem: Problem,
+    since: Duration,
+    is_reported: bool,
+}
+
+/// The conditions as of the last tick, by kind and node.
+#[derive(Debug, Default)]
+pub struct Diagnosis(BTreeMap<(&'static str, NodeId), Condition>);
+
+impl Diagnosis {
+    pub fn list_problems(&self) -> Vec<Problem> {
+        let reported = self.0.values().filter(|condition| condition.is_reported);
+        reported.map(|condition| condition.problem).collect()
+    }
+}
+
+impl Replica {
+    pub(super) fn update_diagnosis(&mut self) {
+        let (previous, uptime) = (std::mem::take(&mut self.diagnosis.0), self.now.uptime);
+        for (node, problem) in self.find_conditions() {
+            let key = (problem.kind(), node);
+            let known = previous.get(&key);
+            let since = known.map_or(uptime, |condition| condition.since);
+            let is_reported = uptime >= since + MIN_DURATION;
+            if is_reported && known.is_some_and(|condition| !condition.is_reported) {
+                self.outbox.report(Event::ProblemFound(problem));
+            }
+            let condition = Condition {
+                problem,
+                since,
+                is_reported,
+            };
+            self.diagnosis.0.insert(key, condition);
+        }
+        let responsive = self.peers.get_responsive(uptime);
+        let versions = responsive.map(|(_, progress)| progress.rule_version);
+        if let Some(version) = find_nth_highest(versions, self.committee.weak_quorum())
+            && version > RuleVersion::CURRENT as u8
+            && let Err(error) = RuleVersion::try_from(version)
+        {
+            self.halt(HaltReason::RuleVersion(error));
+        }
+    }
+
+    fn find_conditions(&self) -> Vec<(NodeId, Problem)> {
+        let (clocks, uptime) = (self.read_clocks(self.now), self.now.uptime);
+        let peer_clocks = (self.peers.iter())
+            .filter_map(|(node, peer)| Some((node, peer.estimate_clock(uptime)?)));
+        let mut conditions = Vec::new();
+        for (node, clock) in peer_clocks.chain([(self.node, self.now.wall)]) {
+            if let Some(offset_ms) = clocks.find_clock_error_ms(clock) {
+                conditions.push((node, Problem::WrongClock { node, offset_ms }));
+            }
+        }
+        let witness_count = (self.peers.get_responsive(uptime))
+            .filter(|(_, progress)| progress.duplicated_nodes.contains(&self.node))
+            .count();
+        let own = (witness_count >= self.committee.weak_quorum()).then_some(self.node);
+        for node in self.list_duplicated_peers().into_iter().chain(own) {
+            conditions.push((node, Problem::DuplicateProcess { node }));
+        }
+        if let Some(height) = self.find_pruned_height() {
+            conditions.push((self.node, Problem::BlockUnavailable { height }));
+        }
+        conditions
+    }
+
+    pub(super) fn list_duplicated_peers(&self) -> Vec<NodeId> {
+        (self.peers.iter())
+            .filter(|(_, peer)| peer.processes.has_second_process(self.now.uptime))
+            .map(|(node, _)| node)
+            .collect()
+    }
+
+    /// A peer that claims the next block and withholds it must not hide the cause. So it suffices
+    /// that f+1 peers have pruned that block, and that no other has supplied it.
+    fn find_pruned_height(&self) -> Option<Height> {
+        let next_height = self.delivery.height() + 1;
+        let pruned_count = (self.peers.get_responsive(self.now.uptime))
+            .filter(|(_, progress)| progress.first_block_height > next_height)
+            .count();
+        (pruned_count >= self.committee.weak_quorum() && self.block_sync.has_asked_every_peer())
+            .then_some(next_height)
+    }
+}

@@ -1,0 +1,181 @@
+//! The end of a transfer's path: from a committed master proposal to a certified block.
+
+use std::sync::Arc;
+
+use dimora_types::{
+    BlockCertificate, BlockHeader, Committee, Height, InstanceId, NodeId, PeerMessage, Phase,
+    ProposalCertificate, Reply, SignedProposal, admit_certificate, admit_proposal,
+};
+
+use super::proposal_search::MAX_ATTESTED_DISTANCE;
+use super::{MessageResult, Replica};
+use crate::api::{Effect, Recipient};
+use crate::committed::CommitProof;
+
+/// Half a window of blocks, and at least this many, may be on their way to the disk or in the
+/// executor's queue. With fewer, a node with slow syncs logs less than a quorum may commit (W8).
+const MIN_UNEXECUTED_BLOCK_LIMIT: Height = 64;
+
+impl Replica {
+    pub(super) fn record_committed(&mut self, proposal: &Arc<SignedProposal>, proof: CommitProof) {
+        let store = &self.instances[InstanceId::MASTER.index()].proposals;
+        if let Err(reason) =
+            (self.delivery).record_committed(proposal, proof, store, &mut self.lanes)
+        {
+            return self.halt(reason);
+        }
+        self.report_certified_heights();
+        self.watchdog
+            .record_commit(InstanceId::MASTER, &proposal.cut.heights(), self.now.uptime);
+        self.prune_master_proposals();
+    }
+
+    /// T2: the commit certificates for the blocks after a revocation were checked before it. One that
+    /// needs the revoked key may cover a proposal that too few correct nodes are locked on.
+    pub(super) fn handle_keys_changed(&mut self, committee: Arc<Committee>) {
+        self.committee = committee;
+        self.delivery
+            .discard_agreement(self.replies.executed_height());
+        if let Some(certificate) = self.get_trusted_commit().cloned() {
+            self.record_committed(&certificate.proposal, CommitProof::Votes);
+        }
+    }
+
+    /// Returns the master's highest commit certificate, unless it needs a retiring or revoked key.
+    pub(super) fn get_trusted_commit(&self) -> Option<&Arc<ProposalCertificate>> {
+        self.master().committed().filter(|certificate| {
+            certificate.verify(Phase::Commit, &self.committee)
+                && !self.holds_retiring_key(certificate)
+        })
+    }
+
+    /// A proposal's voters are its only source until it is in their logs, however far behind those are.
+    fn prune_master_proposals(&mut self) {
+        let logged_height = self.get_durable_height();
+        let height = (self.delivery.committed_height()).saturating_sub(self.config.proposal_window);
+        let master = &mut self.instances[InstanceId::MASTER.index()];
+        master.prune_proposals(height.max(logged_height), logged_height);
+    }
+
+    pub(super) fn handle_block(
+        &mut self,
+        proposal: &Arc<SignedProposal>,
+        offered: Option<Arc<BlockCertificate>>,
+    ) -> MessageResult {
+        self.instances[InstanceId::MASTER.index()].extend_ancestry(proposal);
+        if !self.delivery.is_missing(proposal.height()) {
+            return Ok(());
+        }
+        let admit =
+            |committee: &Committee| admit_certificate(committee, proposal, offered.clone()?);
+        let certificate = admit(&self.committee);
+        let inherited = self.delivery.find_inherited_proof(proposal.tip());
+        let is_attested = certificate.is_some()
+            && proposal.height() <= self.delivery.height() + MAX_ATTESTED_DISTANCE;
+        let Some(proof) = inherited.or(is_attested.then_some(CommitProof::Replies)) else {
+            // A correct peer's certificate may be older than a revocation.
+            let is_forged = offered.is_some() && admit(&self.committee.with_all_keys()).is_none();
+            return if is_forged {
+                Err("invalid block certificate")
+            } else {
+                Ok(())
+            };
+        };
+        admit_proposal(&self.committee, proposal)
+            .map_err(|_| "block without its primary's signature")?;
+        if let Some(certificate) = certificate {
+            self.replies.record_certificate(certificate);
+        }
+        self.record_committed(proposal, proof);
+        Ok(())
+    }
+
+    /// A voter holds the proposals that are not in its log, even those that `delivery` has dropped.
+    fn record_stored_ancestors(&mut self) {
+        if let Some(tip) = self.delivery.find_missing_ancestor()
+            && let Some(proof) = self.delivery.find_inherited_proof(tip)
+            && let Some(proposal) = self.master().proposals.find(tip).cloned()
+        {
+            self.record_committed(&proposal, proof);
+        }
+    }
+
+    pub(super) fn is_execution_busy(&self) -> bool {
+        let limit = MIN_UNEXECUTED_BLOCK_LIMIT.max(self.config.proposal_window / 2);
+        self.delivery.height() >= self.replies.executed_height() + limit
+    }
+
+    pub(super) fn deliver_blocks(&mut self) {
+        self.record_stored_ancestors();
+        while !self.is_halted && !self.is_execution_busy() {
+            match self
+                .delivery
+                .deliver_block(&mut self.lanes, &mut self.outbox.writes)
+            {
+                Ok(Some(block)) => {
+                    self.admission.delivered_at = self.now.uptime;
+                    self.resends.record_block(block);
+                }
+                Ok(None) => break,
+                Err(reason) => return self.halt(reason),
+            }
+            for index in 0..self.lanes.len() {
+                for batch in self.lanes[index].store.take_abandoned() {
+                    self.requeue_requests(&batch);
+                }
+            }
+            self.prune_master_proposals();
+        }
+        self.send_replies();
+    }
+
+    pub(super) fn handle_executed(&mut self, header: BlockHeader) {
+        self.announcements.ledger_time = header.time;
+        self.resends.record_execution();
+        for lane in &mut self.lanes {
+            lane.pacing.unexecuted.pop_front();
+        }
+        // Peers may still need the reply for a recent block, even if its certificate is here.
+        if self.replies.record_execution(header) || !self.block_sync.is_active() {
+            self.replies.queue_own_reply(header);
+        }
+        self.send_replies();
+        self.certify_block(header.height);
+    }
+
+    /// T1: signs the headers of the executed blocks that a commit certificate covers.
+    fn send_replies(&mut self) {
+        while !self.is_halted
+            && let Some(header) = self.replies.pop_own_reply(self.delivery.agreed_height())
+        {
+            let reply = self.sign(header);
+            self.replies.record_reply(reply.clone());
+            self.outbox
+                .send_now(Recipient::All, PeerMessage::Reply(reply));
+            self.certify_block(header.height);
+        }
+    }
+
+    pub(super) fn handle_reply(&mut self, from: NodeId, reply: Arc<Reply>) -> MessageResult {
+        if reply.signer() != from {
+            return Err("reply signed by another node");
+        }
+        let height = reply.height;
+        self.replies.record_reply(reply);
+        self.certify_block(height);
+        Ok(())
+    }
+
+    fn certify_block(&mut self, height: Height) {
+        match self.replies.poll_certificate(height, &self.committee) {
+            Ok(Some(certificate)) => {
+                self.outbox.writes.certificates.push(certificate.clone());
+                self.outbox
+                    .effects
+                    .push_back(Effect::Certified(certificate));
+            }
+            Ok(None) => {}
+            Err(reason) => self.halt(reason),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! The probe with which a starting node learns what its peers have seen of it (see `recovery.rs`).
+//!
+//! A response holds two statements and one lock per instance, so no signer can make it too large to send.
+
+use std::sync::Arc;
+
+use dimora_types::{NodeId, PeerMessage, Phase, ProbeResponse, SignedStatement};
+
+use super::{MessageResult, Replica};
+use crate::lane::build_cut_certificate;
+
+impl Replica {
+    pub(super) fn handle_probe(&mut self, from: NodeId, nonce: u128) -> MessageResult {
+        if !self.peers[from].has_fetch_budget(self.now.uptime) {
+            return Ok(());
+        }
+        // The votes of an orphan statement may have been sent, so older ones bound no floor.
+        let withheld = self.commits.withheld_statement.as_ref();
+        let own_statement = (self.peers[self.node].statement.clone())
+            .filter(|shown| withheld.is_none_or(|it| it.votes == shown.votes));
+        let locks = self.instances.iter().filter_map(|instance| instance.lock());
+        let response = ProbeResponse {
+            nonce,
+            newest_statement: self.find_newest_statement(from),
+            own_statement: own_statement.filter(|_| !self.recovery.has_lost_data),
+            locks: locks.cloned().collect(),
+        };
+        self.serve_messages(from, [PeerMessage::ProbeResponse(Arc::new(response))]);
+        Ok(())
+    }
+
+    /// A node journals its locks at once, but its peers' statements only at a checkpoint, so after a
+    /// restart its certificates may show more. The thief of a former key may have signed any number.
+    fn find_newest_statement(&self, signer: NodeId) -> Option<Arc<SignedStatement>> {
+        let certified = build_cut_certificate(&self.lanes, &vec![0; self.lanes.len()]);
+        let locks = self.instances.iter().filter_map(|instance| instance.lock());
+        let mut statements: Vec<_> = (self.peers[signer].statement.iter())
+            .chain(&certified.statements)
+            .chain(locks.flat_map(|lock| &lock.statements))
+            .filter(|statement| statement.signer() == signer)
+            .collect();
+        statements.sort_by_key(|statement| std::cmp::Reverse(statement.sequence));
+        let current = statements
+            .iter()
+            .find(|it| it.verify_under_current_key(&self.committee));
+        current.or(statements.first()).copied().cloned()
+    }
+
+    pub(super) fn handle_probe_response(
+        &mut self,
+        from: NodeId,
+        response: &ProbeResponse,
+    ) -> MessageResult {
+        if response.nonce != self.recovery.nonce || self.recovery.get_role().is_none() {
+            return Ok(());
+        }
+        let all_keys = self.committee.with_all_keys();
+        let is_forged = |statement: &Option<Arc<SignedStatement>>, signer| {
+            (statement.iter()).any(|it| it.signer() != signer || !it.is_authentic(&all_keys))
+        };
+        if is_forged(&response.newest_statement, self.node)
+            || is_forged(&response.own_statement, from)
+        {
+            return Err("probe response with an invalid statement");
+        }
+        // A correct peer's lock can be older than a revocation. The response still shows whether the
+        // disk is current, but without its master lock it bounds no floor, and is requested again.
+        let mut has_master_lock = true;
+        for lock in &response.locks {
+            let _ = self.handle_certificate(Phase::Prepare, lock.clone());
+            has_master_lock &= !lock.proposal.instance.is_master()
+                || !self
+                    .master()
+                    .is_new_certificate(Phase::Prepare, &lock.proposal);
+        }
+        if let Some(statement) = &response.newest_statement {
+            self.record_own_statement(statement);
+        }
+        let statement = self.recovery.responses.entry(from).or_default();
+        *statement =
+            (statement.take()).or(response.own_statement.clone().filter(|_| has_master_lock));
+        Ok(())
+    }
+
+    fn record_own_statement(&mut self, statement: &SignedStatement) {
+        let (recovery, sequence) = (&mut self.recovery, statement.sequence);
+        if !statement.verify(&self.committee) {
+            return;
+        }
+        recovery.peer_sequence = recovery.peer_sequence.max(sequence);
+        if statement.verify_under_current_key(&self.committee) {
+            recovery.current_key_sequence = recovery.current_key_sequence.max(sequence);
+        }
+        // The peer may have forgotten that statement by the next start.
+        if recovery.peer_sequence > self.commits.sequence && !recovery.has_lost_data {
+            recovery.has_lost_data = true;
+            self.commits.request_checkpoint();
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! This node's role, and what it tells its peers and its operator about itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{
+    Height, InstanceId, InstanceStatus, NodeId, NodeStatus, PeerMessage, Progress, ReplicaStatus,
+    Role, Timestamp, convert_to_ms,
+};
+
+use super::{MessageResult, Replica};
+use crate::api::{Event, Now, Recipient};
+use crate::flow_control::FlowControl;
+use crate::instance::Instance;
+
+/// The last statement is sent again after this long, in case it was lost.
+const STATEMENT_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A node whose disk takes this long for one group commit stops counting as a voter.
+const DISK_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub struct Announcements {
+    next_progress_at: Duration,
+    statement_repeated_at: Duration,
+    has_quorum: bool,
+    pub are_heartbeats_requested: bool,
+    /// The time of the last executed block.
+    pub ledger_time: Timestamp,
+    pub first_block_height: Height,
+}
+
+impl Replica {
+    pub(super) fn handle_link(&mut self, peer: NodeId, is_connected: bool) {
+        if peer != self.node && peer.index() < self.committee.node_count() {
+            self.peers[peer].is_connected = is_connected;
+            self.peers[peer].flow_control = FlowControl::default();
+        }
+    }
+
+    pub(super) fn handle_progress(
+        &mut self,
+        from: NodeId,
+        progress: Arc<Progress>,
+    ) -> MessageResult {
+        if progress.certified_heights.len() != self.lanes.len()
+            || progress.instances.len() != self.instances.len()
+        {
+            return Err("progress with the wrong number of lanes or instances");
+        }
+        self.refute_master_progress(from, &progress.instances[InstanceId::MASTER.index()]);
+        self.peers[from].record_progress(progress, self.now.uptime);
+        Ok(())
+    }
+
+    pub(super) fn count_voting_nodes(&self, uptime: Duration) -> usize {
+        let peer_count = self
+            .peers
+            .iter()
+            .filter(|(_, peer)| peer.is_voting(uptime))
+            .count();
+        peer_count + usize::from(self.role == Role::Voting)
+    }
+
+    /// Returns true if 2f+1 nodes, this one included, were responsive and voting at the last tick.
+    pub(crate) fn has_quorum(&self) -> bool {
+        self.announcements.has_quorum
+    }
+
+    pub(super) fn is_disk_stalled(&self) -> bool {
+        self.commits.get_wait(self.now.uptime) > DISK_TIMEOUT
+    }
+
+    pub(super) fn update_role(&mut self) {
+        let uptime = self.now.uptime;
+        let is_behind = self.block_sync.is_far_behind || self.is_disk_stalled();
+        let role = self.recovery.get_role().unwrap_or(if is_behind {
+            Role::CatchingUp
+        } else {
+            Role::Voting
+        });
+        if std::mem::replace(&mut self.role, role) != role {
+            self.outbox.report(Event::RoleChanged(role));
+            self.announcements.next_progress_at = uptime;
+        }
+        let voting_node_count = self.count_voting_nodes(uptime);
+        let has_quorum = voting_node_count >= self.committee.quorum();
+        if std::mem::replace(&mut self.announcements.has_quorum, has_quorum) != has_quorum {
+            self.outbox.report(Event::QuorumChanged {
+                has_quorum,
+                voting_node_count,
+            });
+        }
+        self.announcements.are_heartbeats_requested =
+            self.peers
+                .grant_heartbeats(self.node, self.config.tick_interval, uptime);
+    }
+
+    pub(super) fn announce_progress(&mut self) {
+        let uptime = self.now.uptime;
+        if uptime >= self.announcements.next_progress_at {
+            self.announcements.next_progress_at = uptime + self.config.progress_interval;
+            let progress = Progress {
+                uptime_ms: convert_to_ms(uptime),
+                clock: self.now.wall,
+                role: self.role,
+                heartbeat_lanes: self.list_heartbeat_lanes(),
+                certified_heights: self.get_certified_heights(),
+                instances: self.instances.iter().map(Instance::get_progress).collect(),
+                block_height: self.get_durable_height(),
+                first_block_height: self.announcements.first_block_height,
+                rule_version: self.delivery.rule_version() as u8,
+                process_id: self.recovery.get_process_id(),
+                duplicated_nodes: self.list_duplicated_peers(),
+            };
+            self.outbox
+                .send_now(Recipient::All, PeerMessage::Progress(Arc::new(progress)));
+        }
+        let sent_at = self
+            .commits
+            .signed_at
+            .max(self.announcements.statement_repeated_at);
+        if uptime >= sent_at + STATEMENT_REPEAT_INTERVAL
+            && self.may_sign_statements()
+            && !self.commits.has_new_votes
+            && self.commits.get_wait(uptime).is_zero()
+            && let Some(statement) = self.peers[self.node].statement.clone()
+        {
+            self.announcements.statement_repeated_at = uptime;
+            self.outbox
+                .send_after_commit(Recipient::All, PeerMessage::Statement(statement));
+        }
+    }
+
+    pub(super) fn build_status(&self, now: Now) -> ReplicaStatus {
+        let instances = self.instances.iter().map(|instance| InstanceStatus {
+            view: instance.view(),
+            primary: instance.primary(),
+            committed_height: instance.committed_height(),
+        });
+        let mut nodes: Vec<_> = (self.peers.iter().zip(&self.lanes))
+            .map(|((_, peer), lane)| NodeStatus {
+                role: peer.get_progress(now.uptime).map(|progress| progress.role),
+                block_height: peer
+                    .last_progress()
+                    .map_or(0, |progress| progress.block_height),
+                lane_bytes: lane.store.pending_bytes() as u64,
+                invalid_message_count: peer.invalid_message_count,
+                service: None,
+            })
+            .collect();
+        nodes[self.node.index()].role = Some(self.role);
+        nodes[self.node.index()].block_height = self.get_durable_height();
+
+        ReplicaStatus {
+            node: self.node,
+            role: self.role,
+            view: self.master().view().master,
+            master_primary: self.master().primary(),
+            block_height: self.replies.executed_height(),
+            agreed_height: self.delivery.agreed_height(),
+
+            ledger_time: self.announcements.ledger_time,
+            voting_node_count: self.count_voting_nodes(now.uptime) as u32,
+            quorum: self.committee.quorum() as u32,
+            recovering_lanes: self.list_recovering_lanes(),
+            certification_baseline_ms: convert_to_ms(self.congestion.get_baseline()),
+            certification_delay_ms: convert_to_ms(self.congestion.get_queueing_delay(now.uptime)),
+            instances: instances.collect(),
+            nodes,
+            watchdog: self.watchdog.get_status(now.uptime),
+            is_measuring: true,
+            problems: self.diagnosis.list_problems(),
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Finds out at every start whether the disk is current, and rejoins safely if it is not.
+//!
+//! A node cannot tell an old disk from a current one, so it asks its peers for the newest statement
+//! that it has signed. If it has lost data, it may have forgotten votes. It then signs nothing until
+//! the master has passed its floor (see `floors.rs`).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{Height, NodeId, PeerMessage, Role, SignedStatement};
+
+use super::Replica;
+use crate::api::{Event, Recipient};
+use crate::journal::JournalRecord;
+use crate::tally::find_nth_highest;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How long the remaining peers may take to answer once 2f have.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(750);
+
+/// Sequence numbers follow the cluster's clock at this rate. No node signs statements that fast.
+const SEQUENCES_PER_MS: u64 = 1 << 10;
+
+/// More statements than a node signs between two checkpoints of a peer. A restarted peer has forgotten
+/// those, and the clock does not pass them if it was ahead at an earlier start.
+const FORGOTTEN_SEQUENCE_COUNT: u64 = 1 << 14;
+
+#[derive(Debug, Default)]
+pub struct Recovery {
+    pub nonce: u128,
+    is_damaged: bool,
+    pub has_lost_data: bool,
+    is_probe_complete: bool,
+    /// Each peer that has answered, with its own statement if the answer bounds the floors.
+    pub responses: BTreeMap<NodeId, Option<Arc<SignedStatement>>>,
+    /// The highest sequence number of this node that a peer has shown.
+    pub peer_sequence: u64,
+    /// The same under the current key alone. The thief of a former key may have signed any number.
+    pub current_key_sequence: u64,
+    /// The height of this node's own lane on its disk, at the start.
+    pub stored_lane_height: Height,
+    next_probe_at: Duration,
+    enough_responses_at: Option<Duration>,
+    /// Set when 2f+1 peers have answered.
+    pub has_floors: bool,
+    /// Since when only the floors of at most f other lanes have kept the node from voting.
+    pub last_lanes_since: Option<Duration>,
+    /// Set once this node has voted for the view of its master floor. Its statements then carry
+    /// that vote, and no new ack or vote on a proposal.
+    pub has_voted_for_floor: bool,
+}
+
+impl Recovery {
+    pub fn new(nonce: u128, is_damaged: bool) -> Self {
+        Self {
+            nonce,
+            is_damaged,
+            has_lost_data: is_damaged,
+            ..Self::default()
+        }
+    }
+
+    pub fn get_process_id(&self) -> u64 {
+        self.nonce as u64
+    }
+
+    /// Returns the node's role, or `None` once it is free to vote.
+    pub fn get_role(&self) -> Option<Role> {
+        if self.is_probe_complete {
+            self.has_lost_data.then_some(Role::Recovering)
+        } else {
+            Some(Role::Starting)
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn advance_recovery(&mut self) {
+        if !self.recovery.is_probe_complete {
+            self.complete_probe();
+        }
+        if self.recovery.get_role() == Some(Role::Recovering) {
+            self.update_floors();
+        }
+        if self.recovery.is_probe_complete {
+            self.set_floor_heights();
+            self.vote_for_floor_views();
+        }
+        if self.now.uptime < self.recovery.next_probe_at {
+            return;
+        }
+        self.recovery.next_probe_at = self.now.uptime + PROBE_INTERVAL;
+        if self.recovery.get_role().is_some() {
+            for node in self.committee.nodes().filter(|node| *node != self.node) {
+                let response = self.recovery.responses.get(&node);
+                if response
+                    .is_none_or(|statement| statement.is_none() && self.recovery.has_lost_data)
+                {
+                    let probe = PeerMessage::Probe {
+                        nonce: self.recovery.nonce,
+                    };
+                    self.outbox.send_now(Recipient::Node(node), probe);
+                }
+            }
+        }
+    }
+
+    /// Any 2f+1 nodes with intact disks can restart the cluster alone, so 2f answers suffice.
+    fn complete_probe(&mut self) {
+        let attested_time = self.read_clocks(self.now).get_attested_time();
+        let (recovery, uptime) = (&mut self.recovery, self.now.uptime);
+        let node_count = recovery.responses.len() + 1;
+        if node_count < self.committee.quorum() || attested_time.is_none() {
+            return;
+        }
+        let deadline = *recovery.enough_responses_at.get_or_insert(uptime) + STRAGGLER_TIMEOUT;
+        if node_count < self.committee.node_count() && uptime < deadline {
+            return;
+        }
+        recovery.is_probe_complete = true;
+        let (stored_sequence, peer_sequence) = (self.commits.sequence, recovery.peer_sequence);
+        // An ack carries no proof, so it takes f+1 of them to show batches that the disk lacks.
+        let statements = recovery.responses.values().flatten();
+        let ack_heights =
+            statements.map(|statement| statement.acks[self.node.index()].stored.height);
+        let acked_height = find_nth_highest(ack_heights, self.committee.weak_quorum()).unwrap_or(0);
+        // Below its floor the lane is known to lack batches, which says nothing about the votes.
+        recovery.has_lost_data |= acked_height > recovery.stored_lane_height
+            && acked_height >= self.lanes[self.node.index()].ack_floor;
+        if recovery.has_lost_data {
+            let is_damaged = recovery.is_damaged;
+            self.outbox.report(Event::DiskOutdated {
+                is_damaged,
+                stored_sequence,
+                peer_sequence,
+            });
+        } else {
+            self.resume_statements();
+        }
+        self.commits.request_checkpoint();
+    }
+
+    pub(super) fn build_start_record(&self) -> Option<JournalRecord> {
+        let lane_height = self.recovery.stored_lane_height;
+        (!self.recovery.is_probe_complete)
+            .then_some(JournalRecord::UnconfirmedStart { lane_height })
+    }
+
+    /// Schedules a statement, which shows the peers that this node has started with this disk.
+    /// Its sequence number passes those of lost statements, even ones that no peer has shown:
+    /// a peer that holds a higher one would ignore this node.
+    pub(super) fn resume_statements(&mut self) {
+        let known_sequence = self
+            .commits
+            .sequence
+            .max(self.recovery.current_key_sequence)
+            .saturating_add(FORGOTTEN_SEQUENCE_COUNT);
+        let attested_time = self.read_clocks(self.now).get_attested_time();
+        let clock_sequence = attested_time
+            .unwrap_or(self.now.wall)
+            .0
+            .saturating_mul(SEQUENCES_PER_MS);
+        self.commits.sequence = known_sequence.max(clock_sequence.min(u64::MAX / 2));
+        self.commits.has_new_votes = true;
+    }
+}

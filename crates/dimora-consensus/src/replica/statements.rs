@@ -1,0 +1,86 @@
+//! Counts the peers' statements.
+//!
+//! Whatever follows from a statement leaves with the next group commit. So statements wait until
+//! just before it, when only each peer's newest one is checked, and all of them in one batch. They
+//! are checked earlier if they claim to let the master advance.
+
+use std::sync::Arc;
+
+use dimora_types::{NodeId, Phase, Signed, SignedStatement};
+
+use super::{MessageResult, Replica};
+
+impl Replica {
+    pub(super) fn handle_statement(
+        &mut self,
+        from: NodeId,
+        statement: Arc<SignedStatement>,
+    ) -> MessageResult {
+        if statement.signer() != from {
+            return Err("statement signed by another node");
+        }
+        let newest = self
+            .unchecked_statements
+            .get(&from)
+            .or(self.peers[from].statement.as_ref());
+        // The thief of a former key may have signed the greatest sequence number.
+        if newest.is_none_or(|newest| {
+            newest.sequence < statement.sequence
+                || (newest.sequence > statement.sequence
+                    && !newest.verify_under_current_key(&self.committee))
+        }) {
+            self.unchecked_statements.insert(from, statement);
+        }
+        Ok(())
+    }
+
+    /// Returns true if the unchecked statements may complete a certificate that the master awaits.
+    pub(super) fn is_master_awaiting_statements(&self) -> bool {
+        if self.unchecked_statements.is_empty() {
+            return false;
+        }
+        let progress = self.master().get_progress();
+        let has_quorum_above = |phase, height| {
+            let statements = self.peers.iter().filter_map(|(node, peer)| {
+                self.unchecked_statements
+                    .get(&node)
+                    .or(peer.statement.as_ref())
+            });
+            let votes = statements.filter_map(|statement| statement.votes.first());
+            votes
+                .filter(|votes| votes.view == progress.view && votes.get_tip(phase).height > height)
+                .count()
+                >= self.committee.quorum()
+        };
+        self.master().has_unaccepted_proposal()
+            || has_quorum_above(Phase::Prepare, progress.prepared_height)
+            || has_quorum_above(Phase::Commit, progress.committed_height)
+    }
+
+    /// A retiring key adds no vote, since its revocation would overtake the lock (`revoked_locks.rs`).
+    pub(super) fn check_statements(&mut self) {
+        let statements = std::mem::take(&mut self.unchecked_statements);
+        Signed::verify_together(statements.values().map(Arc::as_ref), &self.committee);
+        for (peer, statement) in statements {
+            if !statement.is_authentic(&self.committee) {
+                self.report_invalid_message(peer, "invalid statement");
+            } else if !statement.is_under_retiring_key(&self.committee) {
+                self.record_statement(statement);
+            }
+        }
+    }
+
+    /// Counts every ack and vote of a node's newest statement.
+    pub(super) fn record_statement(&mut self, statement: Arc<SignedStatement>) {
+        for lane in &mut self.lanes {
+            lane.record_ack(&statement);
+        }
+        for (instance, votes) in self.instances.iter_mut().zip(&statement.votes) {
+            instance.record_votes(&statement);
+            self.view_changes.has_new_votes |= votes.voted_view > instance.view();
+        }
+        let signer = statement.signer();
+        self.peers[signer].statement = Some(statement);
+        self.needs_advance = true;
+    }
+}

@@ -1,0 +1,322 @@
+//! Moves the instances from view to view.
+//!
+//! Votes to enter a view amplify at f+1 and take effect at 2f+1 (R1). Each node then sends its lock
+//! and its certified heights to the new primary, whose new-view message starts the chain. The master's
+//! view changes go to every node, because they start the new-view timeout (`view_change_relay.rs`).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{
+    CutCertificate, InstanceId, InstanceView, NewView, NodeId, PeerMessage, Phase, Proof,
+    ProposalCertificate, Signed, Tip, ViewCertificate, ViewChange, get_rank,
+};
+
+use super::{MessageResult, Replica};
+use crate::api::{Event, Recipient};
+
+use crate::lane::build_cut_certificate;
+use crate::tally::find_nth_highest;
+
+/// The interval at which a view change is repeated until the new-view message arrives.
+pub(super) const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Debug)]
+pub struct ViewChangeState {
+    /// Set when a statement has voted for a view beyond this node's.
+    pub has_new_votes: bool,
+    /// The last master view whose first proposal this node has relayed.
+    pub relayed_view: InstanceView,
+    /// The last master view whose quorum of view changes this node has relayed, and when.
+    pub quorum_relay: Option<(InstanceView, Duration)>,
+    /// When each instance next sends its view change.
+    send_at: Vec<Duration>,
+}
+
+impl ViewChangeState {
+    pub fn new(instance_count: usize) -> Self {
+        Self {
+            has_new_votes: false,
+            relayed_view: InstanceView::default(),
+            quorum_relay: None,
+            send_at: vec![Duration::ZERO; instance_count],
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn is_awaiting_new_view(&self, id: InstanceId) -> bool {
+        self.instances[id.index()].is_awaiting_new_view()
+    }
+
+    /// Votes to enter `view`, and returns whether the vote is new.
+    pub(crate) fn vote_for_view(&mut self, id: InstanceId, view: InstanceView) -> bool {
+        let is_new = self.instances[id.index()].vote_for_view(view);
+        self.commits.has_new_votes |= is_new;
+        is_new
+    }
+
+    pub(super) fn advance_views(&mut self) {
+        if std::mem::take(&mut self.view_changes.has_new_votes) {
+            self.committee
+                .instances()
+                .for_each(|id| self.follow_view_votes(id));
+        }
+        for id in self.committee.instances() {
+            if self.is_awaiting_new_view(id) && self.instances[id.index()].primary() == self.node {
+                self.start_view(id);
+            }
+        }
+        self.relay_view_changes();
+    }
+
+    fn follow_view_votes(&mut self, id: InstanceId) {
+        let find_view = |replica: &Self, count| {
+            let votes = replica
+                .peers
+                .get_statements()
+                .map(|s| s.votes[id.index()].voted_view);
+            let view = find_nth_highest(votes, count).unwrap_or_default();
+            if id.is_master() {
+                view.master.into()
+            } else {
+                view
+            }
+        };
+        let current = self.instances[id.index()].view();
+        let view = find_view(self, self.committee.weak_quorum());
+        if self.vote_for_view(id, view) && id.is_master() {
+            self.outbox.report(Event::ReplacementVoted {
+                view: current.master,
+                rule: None,
+            });
+        }
+        let view = find_view(self, self.committee.quorum());
+        if view > current {
+            let statements = self.peers.get_statements();
+            let statements = statements
+                .filter(|s| s.votes[id.index()].voted_view >= view)
+                // A statement under a revoked key would invalidate the certificate.
+                .filter(|s| s.verify(&self.committee))
+                .cloned();
+            let certificate = ViewCertificate {
+                instance: id,
+                view,
+                statements: statements.collect(),
+            };
+            self.enter_view(id, view);
+            self.instances[id.index()].set_view_certificate(Arc::new(certificate));
+        }
+    }
+
+    pub(super) fn handle_view_certificate(
+        &mut self,
+        certificate: Arc<ViewCertificate>,
+    ) -> MessageResult {
+        let (id, view) = (certificate.instance, certificate.view);
+        if view
+            <= self
+                .instances
+                .get(id.index())
+                .ok_or("unknown instance")?
+                .view()
+        {
+            return Ok(());
+        }
+        // Votes for the next view would also prove every rotation of this one.
+        if id.is_master() && view.rotation > 0 {
+            return Ok(());
+        }
+        if !certificate.verify(&self.committee) {
+            return Err("invalid view certificate");
+        }
+        self.enter_view(id, view);
+        self.instances[id.index()].set_view_certificate(certificate);
+        Ok(())
+    }
+
+    /// Enters `view` unless the instance is in it or beyond. A new master view moves every backup,
+    /// because their primaries depend on it. The master has rotations only in data of format 1.
+    pub(super) fn enter_view(&mut self, id: InstanceId, view: InstanceView) {
+        let current = self.instances[id.index()].view();
+        if view <= current {
+            return;
+        }
+        if id.is_master() && view.master > current.master {
+            self.submit_evidence_on_leaving();
+            self.watchdog.record_view(view.master, self.now.uptime);
+            self.journal_cooldown();
+        }
+        let instance = &mut self.instances[id.index()];
+        instance.enter_view(view, self.now.uptime);
+        self.commits.has_new_votes = true;
+        self.replacement.reset_instance(id);
+        self.outbox.report(Event::ViewEntered {
+            instance: id,
+            view,
+            primary: instance.primary(),
+        });
+        self.send_view_change(id);
+        if id.is_master() {
+            self.committee
+                .instances()
+                .for_each(|backup| self.enter_view(backup, view.master.into()));
+        }
+    }
+
+    pub(super) fn repeat_view_changes(&mut self) {
+        for id in self.committee.instances() {
+            if self.is_awaiting_new_view(id)
+                && self.view_changes.send_at[id.index()] <= self.now.uptime
+            {
+                self.send_view_change(id);
+            }
+        }
+    }
+
+    fn send_view_change(&mut self, id: InstanceId) {
+        let instance = &self.instances[id.index()];
+        if !self.may_sign_view_changes() || !instance.is_memory_complete() {
+            return;
+        }
+        self.view_changes.send_at[id.index()] = self.now.uptime + REPEAT_INTERVAL;
+        let proven_heights = self
+            .lanes
+            .iter()
+            .map(|lane| lane.get_proven_height(&self.committee))
+            .collect();
+        let view_change = self.sign(instance.build_view_change(proven_heights));
+        let primary = instance.primary();
+        for node in self.committee.nodes() {
+            if node != self.node && (id.is_master() || node == primary) {
+                let message = PeerMessage::ViewChange {
+                    view_change: view_change.clone(),
+                    lock: instance.lock().cloned(),
+                    certified: self.build_missing_certificates(node),
+                };
+                self.outbox
+                    .send_after_commit(Recipient::Node(node), message);
+            }
+        }
+        self.record_view_change(view_change);
+    }
+
+    /// Returns the certificates above the heights that `peer` has announced.
+    pub(super) fn build_missing_certificates(&self, peer: NodeId) -> Arc<CutCertificate> {
+        let progress = self.peers[peer].get_progress(self.now.uptime);
+        let unknown = vec![0; self.lanes.len()];
+        let known_heights = progress.map_or(&unknown, |progress| &progress.certified_heights);
+        build_cut_certificate(&self.lanes, known_heights)
+    }
+
+    fn record_view_change(&mut self, view_change: Arc<Signed<ViewChange>>) {
+        let id = view_change.instance;
+        let heights = self.get_certified_heights();
+        self.instances[id.index()].record_view_change(view_change, &heights);
+    }
+
+    pub(super) fn handle_view_change(
+        &mut self,
+        from: NodeId,
+        view_change: Arc<Signed<ViewChange>>,
+        lock: Option<Arc<ProposalCertificate>>,
+        certified: &CutCertificate,
+    ) -> MessageResult {
+        let (id, view) = (view_change.instance, view_change.view);
+        let instance = self.instances.get(id.index()).ok_or("unknown instance")?;
+        if view < instance.view() || (view == instance.view() && !instance.is_awaiting_new_view()) {
+            return Ok(());
+        }
+        let is_primary = self.committee.get_primary(id, view) == self.node;
+        let is_direct = view_change.signer() == from;
+        let is_expected = if id.is_master() {
+            is_primary || is_direct
+        } else {
+            is_primary && is_direct
+        };
+        if !is_expected
+            || view_change.certified_heights.len() != self.lanes.len()
+            || !view_change.verify(&self.committee)
+        {
+            return Err("invalid view change");
+        }
+        if let Some(lock) = lock {
+            self.handle_certificate(Phase::Prepare, lock.clone())?;
+            self.instances[id.index()].offer_base(lock, &self.committee);
+        }
+        self.handle_cut_certificate(certified)?;
+        self.record_view_change(view_change);
+        Ok(())
+    }
+
+    /// As the new primary, sends the new-view message once the view changes allow it.
+    fn start_view(&mut self, id: InstanceId) {
+        let instance = &self.instances[id.index()];
+        if self.may_sign_view_changes()
+            && instance.is_memory_complete()
+            && instance.votes().prepare == Tip::GENESIS
+            && let Some(new_view) = instance.build_new_view(&self.get_certified_heights())
+        {
+            let new_view = self.sign(new_view);
+            self.outbox
+                .send_after_commit(Recipient::All, PeerMessage::NewView(new_view.clone()));
+            self.instances[id.index()].adopt_new_view(new_view);
+            self.recount_votes(id);
+        }
+    }
+
+    pub(super) fn handle_new_view(&mut self, new_view: Arc<Signed<NewView>>) -> MessageResult {
+        let (id, view) = (new_view.instance, new_view.view);
+        let instance = self.instances.get(id.index()).ok_or("unknown instance")?;
+        if let Some(first) = instance.new_view().filter(|_| id.is_master())
+            && first.view == view
+            && first.digest() != new_view.digest()
+        {
+            let (first, second) = (first.clone(), new_view);
+            self.report_misbehavior(Proof::ConflictingNewViews { first, second });
+            return Ok(());
+        }
+        // A node that has voted in this view and lost its root in a restart waits for a certificate:
+        // a hostile primary could offer it a second new-view message with another base.
+        let is_expected =
+            instance.is_awaiting_new_view() && instance.votes().prepare == Tip::GENESIS;
+        if view < instance.view() || (view == instance.view() && !is_expected) {
+            return Ok(());
+        }
+        let is_base_valid = |base: &_| instance.admits_base(base, view, &self.committee);
+        if !new_view.is_authentic(&self.committee, is_base_valid) {
+            // A correct primary's message may be older than a revocation.
+            let all_keys = self.committee.with_all_keys();
+            let is_forged =
+                !new_view.is_authentic(&all_keys, |base| base.verify(Phase::Prepare, &all_keys));
+            if is_forged {
+                return Err("invalid new view");
+            }
+            if let Some(base) = &new_view.base
+                && new_view.is_authentic(&self.committee, |_| true)
+            {
+                self.instances[id.index()].start_ancestry(&base.proposal);
+            }
+            return Ok(());
+        }
+        self.enter_view(id, view);
+        let instance = &mut self.instances[id.index()];
+        if let Some(base) = &new_view.base
+            && get_rank(Some(base)) > get_rank(instance.lock())
+            && base.verify(Phase::Prepare, &self.committee)
+            && instance.may_adopt_lock(base, &self.committee)
+        {
+            instance.adopt_certificate(Phase::Prepare, base.clone());
+        }
+        instance.adopt_new_view(new_view);
+        self.recount_votes(id);
+        Ok(())
+    }
+
+    /// Counts the votes that arrived before the instance had a chain in its view.
+    pub(super) fn recount_votes(&mut self, id: InstanceId) {
+        for statement in self.peers.get_statements() {
+            self.instances[id.index()].record_votes(statement);
+        }
+    }
+}

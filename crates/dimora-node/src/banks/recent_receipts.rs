@@ -1,0 +1,103 @@
+//! The receipts of the last blocks, which answer a resend of a request that has been executed.
+//!
+//! Ordering it again would mark a first attempt as a duplicate whenever its entry node stops. The
+//! key is the request's digest, which each call's nonce makes new. The index is filled only when a
+//! resend arrives.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dimora_storage::ExecutedBlock;
+use dimora_types::{BlockCertificate, Digest, Height, NodeMessage};
+
+use crate::monitor::limit::Limit;
+
+/// A client resends within 500 ms.
+const RETENTION: Duration = Duration::from_secs(2);
+pub const MAX_RECENT_OUTCOME_COUNT: usize = 1 << 18;
+
+struct RecentBlock {
+    block: Arc<ExecutedBlock>,
+    certificate: Arc<BlockCertificate>,
+    certified_at: Instant,
+}
+
+pub struct RecentReceipts {
+    /// In the order of certification.
+    blocks: VecDeque<RecentBlock>,
+    /// The number of leading `blocks` that are in `positions`.
+    indexed_count: usize,
+    /// The height and the index of each request's first outcome.
+    positions: HashMap<Digest, (Height, usize)>,
+    outcomes: Limit,
+}
+
+impl RecentReceipts {
+    pub fn new(outcomes: Limit) -> Self {
+        Self {
+            blocks: VecDeque::new(),
+            indexed_count: 0,
+            positions: HashMap::new(),
+            outcomes,
+        }
+    }
+
+    pub fn record_block(
+        &mut self,
+        block: Arc<ExecutedBlock>,
+        certificate: Arc<BlockCertificate>,
+        now: Instant,
+    ) {
+        self.outcomes
+            .set_usage(self.outcomes.usage() + block.outcomes.len());
+        self.blocks.push_back(RecentBlock {
+            block,
+            certificate,
+            certified_at: now,
+        });
+        while let Some(oldest) = self.blocks.front() {
+            if self.outcomes.usage() > self.outcomes.capacity() {
+                self.outcomes.record_hit();
+            } else if now - oldest.certified_at < RETENTION {
+                break;
+            }
+            self.drop_oldest_block();
+        }
+    }
+
+    fn drop_oldest_block(&mut self) {
+        let Some(RecentBlock { block, .. }) = self.blocks.pop_front() else {
+            return;
+        };
+        self.outcomes
+            .set_usage(self.outcomes.usage() - block.outcomes.len());
+        if self.indexed_count > 0 {
+            self.indexed_count -= 1;
+            for outcome in &block.outcomes {
+                self.positions.remove(&outcome.request_digest);
+            }
+        }
+    }
+
+    pub fn find_receipt(&mut self, request_digest: &Digest) -> Option<NodeMessage> {
+        for RecentBlock { block, .. } in self.blocks.range(self.indexed_count..) {
+            for (index, outcome) in block.outcomes.iter().enumerate() {
+                let position = (block.header.height, index);
+                self.positions
+                    .entry(outcome.request_digest)
+                    .or_insert(position);
+            }
+        }
+        self.indexed_count = self.blocks.len();
+        let &(height, index) = self.positions.get(request_digest)?;
+        let recent = self
+            .blocks
+            .iter()
+            .rfind(|it| it.block.header.height == height)?;
+        Some(NodeMessage::Receipts {
+            certificate: recent.certificate.clone(),
+            proofs: vec![recent.block.build_proof(index)?],
+        })
+    }
+}

@@ -1,0 +1,159 @@
+//! The state that all of a node's threads share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use dimora_consensus::Input;
+use dimora_transport::Endpoint;
+use dimora_types::{
+    ClusterFile, Directory, Height, NodeId, NodeSpec, PublicKey, Refusal, ReplicaStatus, Role,
+};
+use parking_lot::RwLock;
+use tokio::sync::{mpsc, watch};
+
+use crate::error::NodeError;
+use crate::maintenance::RepairInbox;
+use crate::monitor::metrics::Metrics;
+use crate::pipeline::CoreEvent;
+use crate::updates::{CommandInbox, KnownUpdates};
+
+pub struct Context {
+    pub cluster: Arc<ClusterFile>,
+    pub node: NodeId,
+    pub metrics: Metrics,
+    /// The members and their keys after the last executed block.
+    pub directory: RwLock<Arc<Directory>>,
+    /// `cluster` with the nodes' current keys and addresses.
+    pub current_nodes: watch::Sender<ClusterFile>,
+    /// The addresses from `node.toml`, which are dialled first.
+    pub peer_addresses: BTreeMap<NodeId, String>,
+    /// Receivers are notified only of a new proven update.
+    pub updates: watch::Sender<KnownUpdates>,
+    pub command_inbox: CommandInbox,
+    /// The core's most recent status.
+    pub status: watch::Sender<Arc<ReplicaStatus>>,
+    /// The height of the last reply that the core has signed, which the status shows only later.
+    pub replied_height: AtomicU64,
+    pub repair_inbox: RepairInbox,
+    /// The core's inbox. Each [`CoreEvent`] documents what bounds its number.
+    pub core_events: mpsc::UnboundedSender<CoreEvent>,
+}
+
+impl Context {
+    /// Refuses a block that no commit certificate covers yet. The node may have executed it on the word
+    /// of a key whose revocation it has missed, so it must tell a bank nothing from it (T1).
+    pub fn check_agreement(&self, height: Height) -> Result<(), Refusal> {
+        let replied_height = self.replied_height.load(Ordering::Relaxed);
+        let is_agreed = height <= replied_height.max(self.get_status().get_final_height());
+        is_agreed.then_some(()).ok_or(Refusal::NotReady)
+    }
+
+    pub fn send_to_core(&self, event: CoreEvent) {
+        // The inbox is closed only while the node stops.
+        let _ = self.core_events.send(event);
+    }
+
+    pub fn send_input(&self, input: Input) {
+        self.send_to_core(CoreEvent::Input(input));
+    }
+
+    /// Adopts the members after a block. It must precede the core's notice of that block.
+    pub fn update_directory(&self, directory: &Arc<Directory>) -> Result<(), NodeError> {
+        *self.directory.write() = directory.clone();
+        self.refresh_nodes()
+    }
+
+    /// Takes the nodes' keys and addresses from the ledger or the updates, whichever is newer.
+    pub fn refresh_nodes(&self) -> Result<(), NodeError> {
+        let mut result = Ok(());
+        // Two threads call this, so the sources are read under the lock of the result.
+        self.current_nodes.send_if_modified(|current| {
+            let own_key = current.nodes()[self.node.index()].public_key;
+            let (known, directory) = (self.updates.borrow(), self.directory.read());
+            let merged = merge_nodes(&known.cluster, &directory, self.node, &own_key);
+            let Ok(cluster) = merged.map_err(|error| result = Err(error)) else {
+                return false;
+            };
+            let has_new_keys = cluster.committee() != current.committee();
+            if has_new_keys {
+                self.send_input(Input::KeysChanged(Arc::new(cluster.committee().clone())));
+            }
+            let is_changed = has_new_keys || cluster.nodes() != current.nodes();
+            if is_changed {
+                tracing::info!("a node's key or address has changed");
+            }
+            *current = cluster;
+            is_changed
+        });
+        result
+    }
+
+    pub fn get_endpoint(&self, node: NodeId) -> Endpoint {
+        self.list_endpoints(node).swap_remove(0)
+    }
+
+    /// Returns the node's current key with each address to dial, best first.
+    pub fn list_endpoints(&self, node: NodeId) -> Vec<Endpoint> {
+        let mut endpoints = Endpoint::list_for_node(&self.current_nodes.borrow(), node);
+        if let Some(address) = self.peer_addresses.get(&node).cloned() {
+            let key = endpoints[0].key;
+            endpoints.insert(0, Endpoint { node, address, key });
+        }
+        endpoints
+    }
+
+    /// Completes once `is_changed` holds for the entry of `node`.
+    pub async fn wait_for_node_change(&self, node: NodeId, is_changed: impl Fn(&NodeSpec) -> bool) {
+        let mut nodes = self.current_nodes.subscribe();
+        // The sender is a field of `self`, so the channel is open.
+        let _ = nodes
+            .wait_for(|cluster| is_changed(&cluster.nodes()[node.index()]))
+            .await;
+    }
+
+    pub fn get_status(&self) -> Arc<ReplicaStatus> {
+        self.status.borrow().clone()
+    }
+
+    /// Returns the reason why the node cannot order a request now, if there is one.
+    pub fn check_availability(&self) -> Result<(), Refusal> {
+        let status = self.status.borrow();
+        check_availability(status.role, status.voting_node_count, status.quorum)
+    }
+}
+
+/// Takes the nodes' keys and addresses from the ledger's `directory`, unless the cluster file is
+/// newer, as it is on a node that has not yet executed the change of its own key. Updates without
+/// receipts count only as far as the ledger has executed them.
+pub fn merge_nodes(
+    cluster: &ClusterFile,
+    directory: &Directory,
+    node: NodeId,
+    own_key: &PublicKey,
+) -> Result<ClusterFile, NodeError> {
+    let merged = cluster.with_newer_nodes(directory.nodes());
+    let claimed = cluster.claimed_directory().nodes();
+    let is_own_key_claimed = claimed.entries()[node.index()].key == *own_key;
+    match merged.nodes()[node.index()].public_key {
+        key if key == *own_key => Ok(merged),
+        _ if is_own_key_claimed && claimed.revision() > directory.nodes().revision() => {
+            Err(NodeError::UnprovenKey)
+        }
+        key => Err(NodeError::KeyReplaced(key)),
+    }
+}
+
+/// A node without a quorum says so whatever its role, since that is what the bank can act on.
+pub fn check_availability(role: Role, voting_node_count: u32, quorum: u32) -> Result<(), Refusal> {
+    if voting_node_count < quorum {
+        Err(Refusal::NoQuorum {
+            voting_node_count,
+            quorum,
+        })
+    } else if role != Role::Voting {
+        Err(Refusal::NotReady)
+    } else {
+        Ok(())
+    }
+}

@@ -1,0 +1,343 @@
+//! Measures one node's storage: execution cost, restart time, disk space and commit latency.
+//!
+//! Payers and payees follow Zipf 1.2 over 2,400 banks, and references have 32 bytes. Requests are
+//! not signed, because storage does not check their signatures.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use dimora_ledger::testing::TestCluster;
+use dimora_storage::{HistoryPage, Maintenance, Reader, Retention, Store, StoreOptions};
+use dimora_types::*;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const BANK_COUNT: u32 = 2400;
+/// Random ids are below this, so that they never take the path of time-ordered ids.
+const FIRST_ORDERED_ID: u128 = 1 << 127;
+const NODE_COUNT: u8 = 13;
+/// About the size of one statement and one proposal.
+const JOURNAL_RECORD_BYTES: usize = 1600;
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 10_000_000)]
+    transfer_count: u64,
+    #[arg(long, default_value_t = 100)]
+    transfers_per_request: u64,
+    #[arg(long, default_value_t = 50)]
+    requests_per_block: u64,
+    #[arg(long)]
+    time_ordered_ids: bool,
+    /// Executes blocks without logging them, to fit many ids on a small disk.
+    #[arg(long)]
+    skip_log: bool,
+    /// Before each interval, stores ids up to the next of these counts. Needs `--skip-log`.
+    #[arg(long, value_delimiter = ',', requires = "skip_log")]
+    stored_id_counts: Vec<u64>,
+    /// Does all work on the calling thread, the two syncs of a group commit too.
+    #[arg(long)]
+    single_thread: bool,
+    #[arg(long, default_value_t = 96)]
+    id_filter_mib: u64,
+    /// In ledger time, which advances 20 ms per block.
+    #[arg(long, default_value_t = 7 * 24 * 3600)]
+    id_window_s: u64,
+    /// Prunes the log to this many sealed segments.
+    #[arg(long)]
+    local_segment_count: Option<usize>,
+    /// The number of intervals to report. The store is opened again after each.
+    #[arg(long, default_value_t = 1)]
+    interval_count: u64,
+    /// The parent of the temporary data directory.
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    directory: PathBuf,
+}
+
+struct Workload<'a> {
+    arguments: &'a Arguments,
+    cluster: TestCluster,
+    cumulative_weights: Vec<f64>,
+    next_id: u128,
+    last_block: Option<Arc<Block>>,
+}
+
+impl Workload<'_> {
+    fn draw_bank(&self) -> BankId {
+        let point = rand::random::<f64>() * self.cumulative_weights[BANK_COUNT as usize - 1];
+        BankId(
+            self.cumulative_weights
+                .partition_point(|weight| *weight < point) as u32
+                + 1,
+        )
+    }
+
+    fn build_request(&mut self, time: Timestamp) -> Result<Arc<SignedRequest>> {
+        let (payer, reference) = (self.draw_bank(), "r".repeat(32).parse::<Reference>()?);
+        let mut transfers = Vec::new();
+        while transfers.len() < self.arguments.transfers_per_request as usize {
+            let id = if self.arguments.time_ordered_ids {
+                self.next_id + 1 + transfers.len() as u128
+            } else {
+                rand::random::<u128>() >> 1
+            };
+            let (payee, amount) = (self.draw_bank(), Amount(rand::random_range(1..100_000)));
+            let transfer = Transfer::new(id.into(), payee, amount, Currency::EUR, time);
+            transfers.extend((payee != payer).then_some(Transfer {
+                reference: reference.clone(),
+                ..transfer
+            }));
+        }
+        self.next_id += transfers.len() as u128;
+        self.wrap_transfers(payer, transfers)
+    }
+
+    /// Ordered ids of rejected transfers are the fastest to store, and give the same runs.
+    fn store_ids(&mut self, store: &mut Store, id_count: u64) -> Result<()> {
+        while self.next_id - FIRST_ORDERED_ID < id_count.into() {
+            let (bank, time, first_id) = (BankId(1), self.get_time(), self.next_id + 1);
+            self.next_id += 5000;
+            let create = |id: u128| Transfer::new(id.into(), bank, Amount(0), Currency::EUR, time);
+            let request =
+                self.wrap_transfers(bank, (first_id..=self.next_id).map(create).collect())?;
+            store.executor.execute(&self.append_block(vec![request]))?;
+        }
+        // Ids never arrive this fast, so the merges that lag behind are finished first.
+        loop {
+            let start = read_background_cpu_time()?;
+            store.executor.finish_block()?;
+            std::thread::sleep(Duration::from_millis(300));
+            if read_background_cpu_time()? - start < Duration::from_millis(1) {
+                return Ok(store.executor.write_checkpoint()?);
+            }
+        }
+    }
+
+    fn get_time(&self) -> Timestamp {
+        let height = self.last_block.as_ref().map_or(0, |block| block.height());
+        Timestamp(1_800_000_000_000 + 20 * height)
+    }
+
+    fn append_block(&mut self, requests: Vec<Arc<SignedRequest>>) -> Arc<Block> {
+        let block = self
+            .cluster
+            .build_block(self.last_block.as_deref(), self.get_time(), requests);
+        self.last_block.insert(Arc::new(block)).clone()
+    }
+
+    fn wrap_transfers(
+        &self,
+        payer: BankId,
+        transfers: Vec<Transfer>,
+    ) -> Result<Arc<SignedRequest>> {
+        let key = self
+            .cluster
+            .file
+            .directory()
+            .get_bank(payer)
+            .context("unknown bank")?
+            .public_key;
+        let request = UnsignedRequest::new(
+            Submitter::Bank(payer),
+            key,
+            &Operation::Transfers(transfers),
+        )?;
+        Ok(Arc::new(request.with_signature(Signature([0; 64]))))
+    }
+
+    fn build_block(&mut self) -> Result<Arc<Block>> {
+        let time = self.get_time();
+        let requests = (0..self.arguments.requests_per_block).map(|_| self.build_request(time));
+        let requests = requests.collect::<Result<_>>()?;
+        Ok(self.append_block(requests))
+    }
+}
+
+fn main() -> Result<()> {
+    let arguments = &Arguments::parse();
+    let directory = tempfile::tempdir_in(&arguments.directory)?;
+    let mut spec = TestCluster::build_spec(NODE_COUNT, BANK_COUNT);
+    spec.banks
+        .iter_mut()
+        .for_each(|bank| bank.balances[0].amount = Amount(10u64.pow(14)));
+    spec.id_window_s = arguments.id_window_s;
+    let weights = (1..=BANK_COUNT).scan(0.0, |sum, rank| {
+        *sum += f64::from(rank).powf(-1.2);
+        Some(*sum)
+    });
+    let (cluster, cumulative_weights) = (TestCluster::from_spec(spec), weights.collect());
+    let mut workload = Workload {
+        arguments,
+        cluster,
+        cumulative_weights,
+        next_id: FIRST_ORDERED_ID,
+        last_block: None,
+    };
+    let options = StoreOptions {
+        uses_threads: !arguments.single_thread,
+        id_filter_bytes: arguments.id_filter_mib << 20,
+        ..StoreOptions::default()
+    };
+    let cluster = workload.cluster.file.clone();
+    let mut store = Store::open_directory(directory.path(), &cluster, options.clone())?;
+    for interval in 1..=arguments.interval_count {
+        let transfer_count = arguments.transfer_count / arguments.interval_count;
+        if let Some(id_count) = arguments.stored_id_counts.get(interval as usize - 1) {
+            workload.store_ids(&mut store, *id_count)?;
+        }
+        let total_count = (workload.next_id - FIRST_ORDERED_ID) as u64 + transfer_count;
+        println!("up to {total_count} transfers:");
+        run_interval(&mut store, &mut workload, transfer_count)?;
+        if arguments.skip_log {
+            store.executor.write_checkpoint()?;
+        }
+        drop(store);
+        let start = Instant::now();
+        store = Store::open_directory(directory.path(), &cluster, options.clone())?;
+        println!("  restart {:.0?}", start.elapsed());
+        print_disk_usage(directory.path(), total_count)?;
+    }
+    Ok(())
+}
+
+fn run_interval(store: &mut Store, workload: &mut Workload<'_>, transfer_count: u64) -> Result<()> {
+    let arguments = workload.arguments;
+    let (mut commit_times, mut execution_times) = (Vec::new(), Vec::new());
+    let retention = arguments
+        .local_segment_count
+        .map(|local_segment_count| Retention::Prune {
+            local_segment_count,
+        });
+    let mut maintenance = Maintenance::new(store.reader.clone(), retention.unwrap_or_default())?;
+    let background_start = read_background_cpu_time()?;
+    for _ in 0..transfer_count / (arguments.transfers_per_request * arguments.requests_per_block) {
+        let block = workload.build_block()?;
+        if !arguments.skip_log {
+            let (blocks, journal_records) =
+                (vec![block.clone()], vec![vec![0; JOURNAL_RECORD_BYTES]]);
+            let replaces_journal = block.height() % 1024 == 0;
+            let group = GroupCommit {
+                blocks,
+                journal_records,
+                replaces_journal,
+                ..GroupCommit::default()
+            };
+            let start = Instant::now();
+            store.writer.commit(&group)?;
+            commit_times.push(start.elapsed());
+            maintenance.process_sealed_segments()?;
+        }
+        let start = Instant::now();
+        let executed = store.executor.execute(&block)?;
+        execution_times.push(start.elapsed());
+        let is_expected =
+            |result: &TransferResult| !result.is_duplicate && result.status.is_success();
+        for outcome in executed.outcomes.iter().map(|result| &result.outcome) {
+            let is_right =
+                matches!(outcome, Outcome::Transfers(all) if all.iter().all(is_expected));
+            ensure!(is_right, "unexpected outcome {outcome:?}");
+        }
+    }
+    let divide = |time: Duration| time.as_nanos() / u128::from(transfer_count);
+    let execution_ns = divide(execution_times.iter().sum());
+    let background_ns = divide(read_background_cpu_time()? - background_start);
+    println!("  per transfer: execution {execution_ns} ns, background CPU {background_ns} ns");
+    print_latency("block execution", execution_times);
+    print_latency("group commit", commit_times);
+    if !arguments.skip_log && arguments.local_segment_count.is_none() {
+        for bank in [1, 100, BANK_COUNT].map(BankId) {
+            let accounts = store.executor.ledger().get_accounts(bank);
+            measure_history(&store.reader, bank, accounts[0].entry_count)?;
+        }
+    }
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let peak = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:"))
+        .unwrap_or_default();
+    println!("  peak memory {}", peak.trim());
+    Ok(())
+}
+
+fn measure_history(reader: &Reader, bank: BankId, stored_count: u64) -> Result<()> {
+    let entry_count = stored_count.min(100);
+    let mut times = Vec::new();
+    for _ in 0..20 {
+        let first_sequence = rand::random_range(0..=stored_count - entry_count) + 1;
+        let range = HistoryRange {
+            bank,
+            currency: Currency::EUR,
+            first_sequence,
+            entry_count: entry_count as u32,
+        };
+        let start = Instant::now();
+        ensure!(matches!(
+            reader.read_history(&range)?,
+            HistoryPage::Entries(_)
+        ));
+        times.push(start.elapsed());
+    }
+    print_latency(
+        &format!("page of {entry_count} entries of bank {bank}"),
+        times,
+    );
+    Ok(())
+}
+
+/// Returns the CPU time of all threads but the main one.
+fn read_background_cpu_time() -> Result<Duration> {
+    let mut total_ns = 0;
+    for task in std::fs::read_dir("/proc/self/task")? {
+        let task = task?;
+        if task.file_name().to_str() != Some(&std::process::id().to_string()) {
+            let statistics = std::fs::read_to_string(task.path().join("schedstat"))?;
+            total_ns += statistics
+                .split(' ')
+                .next()
+                .unwrap_or_default()
+                .parse::<u64>()?;
+        }
+    }
+    Ok(Duration::from_nanos(total_ns))
+}
+
+fn print_latency(name: &str, mut times: Vec<Duration>) {
+    times.sort_unstable();
+    if let Some(max) = times.last() {
+        let (p50, p99) = (times[times.len() / 2], times[times.len() * 99 / 100]);
+        println!("  {name}: p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?}");
+    }
+}
+
+fn print_disk_usage(directory: &Path, transfer_count: u64) -> Result<()> {
+    let (mut log_bytes, mut page_bytes, mut index_bytes, mut run_count) = (0, 0, 0, 0);
+    for entry in std::fs::read_dir(directory)? {
+        let entry = entry?;
+        match entry
+            .path()
+            .extension()
+            .and_then(|extension| extension.to_str())
+        {
+            Some("log") => log_bytes += entry.metadata()?.len(),
+            Some("pages") => page_bytes += entry.metadata()?.len(),
+            Some("run") => {
+                (index_bytes, run_count) = (index_bytes + entry.metadata()?.len(), run_count + 1)
+            }
+            _ => {}
+        }
+    }
+    println!(
+        "  disk {} MiB",
+        (log_bytes + page_bytes + index_bytes) >> 20
+    );
+    let [log_bytes, page_bytes, index_bytes] =
+        [log_bytes, page_bytes, index_bytes].map(|bytes| bytes as f64 / transfer_count as f64);
+    println!(
+        "  bytes per transfer: log {log_bytes:.1}, id log {page_bytes:.1}, indexes {index_bytes:.1} in {run_count} runs"
+    );
+    Ok(())
+}
