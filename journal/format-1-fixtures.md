@@ -12,3 +12,8 @@ administration, a node's key change and revocation, two ended views, a reservati
   the renewal step into the test and the changelog.
 
 Test processes chose their ports from the process id, and two checkouts on one host collided. A test now holds a listener on the last port of its block.
+
+## The second release
+
+The same script wrote `format-2` with commit b6509b0, and the same tests run on both. In it node 1 prunes and node 2 archives, since both leave files
+that a default node has not.

@@ -1,6 +1,6 @@
-//! Everything that the release with format 1 stored opens whole. `../fixtures/write-cluster` wrote
-//! the fixture: four nodes that were killed under load, after administration, a node's key change,
-//! two replacements and a reservation.
+//! Everything that a release stored opens whole. `../fixtures/write-cluster` wrote the fixture of
+//! each format: four nodes that were killed under load, after administration, a node's key change,
+//! two replacements and a reservation. In format 2, node 1 prunes and node 2 archives.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt as _;
@@ -15,12 +15,50 @@ const FIXTURE_BASE_PORT: u16 = 9300;
 /// Both imported files, and six single transfers.
 const TRANSFER_COUNT_AT_BACKUP: u64 = 506;
 
-/// Copies the fixture in the layout of a local cluster, and moves its nodes to free ports.
+/// Defines, for each of the functions, a module with one test per released format.
+macro_rules! test_each_format {
+    ($($name:ident),* $(,)?) => {$(
+        mod $name {
+            #[test]
+            fn format_1() {
+                super::$name(1);
+            }
+
+            #[test]
+            fn format_2() {
+                super::$name(2);
+            }
+        }
+    )*};
+}
+
+test_each_format!(
+    ledgers_and_backups_replay_to_their_certified_hashes,
+    receipts_and_evidence_verify,
+    a_killed_cluster_resumes_and_pays_nothing_twice,
+    administration_continues_under_the_last_operators,
+    a_backup_restores,
+    a_snapshot_restores,
+    a_backup_from_before_a_revocation_restores,
+);
+
 pub fn copy_fixture() -> Fixture {
+    copy_format(1)
+}
+
+pub fn start_fixture() -> Fixture {
+    start_format(1)
+}
+
+/// Copies the fixture in the layout of a local cluster, and moves its nodes to free ports.
+pub fn copy_format(format: u32) -> Fixture {
     let fixture = Fixture::new();
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1/.");
+    let source = format!(
+        "{}/tests/fixtures/format-{format}/.",
+        env!("CARGO_MANIFEST_DIR")
+    );
     let mut copy = Command::new("cp");
-    copy.args(["-r", source]).arg(fixture.get_path("."));
+    copy.args(["-r", &source]).arg(fixture.get_path("."));
     assert!(copy.status().unwrap().success());
     let base_port = allocate_ports(8);
     for node in 0..4 {
@@ -33,12 +71,18 @@ pub fn copy_fixture() -> Fixture {
         let http_address = format!("127.0.0.1:{}", base_port + 4 + node);
         let arguments = format!("node init --key {key} --dir node-{node} --http {http_address}");
         run_with_cluster(&fixture, &arguments).expect_code(0);
+        if let Ok(table) =
+            fs::read_to_string(fixture.get_path(&format!("node-{node}/storage.toml")))
+        {
+            let name = format!("node-{node}/node.toml");
+            fixture.write_file(&name, &(fixture.read_file(&name) + &table));
+        }
     }
     fixture
 }
 
-pub fn start_fixture() -> Fixture {
-    let fixture = copy_fixture();
+pub fn start_format(format: u32) -> Fixture {
+    let fixture = copy_format(format);
     fixture.run("local start --dir .").expect_code(0);
     run_with_cluster(&fixture, "cluster update --timeout 60s").expect_code(0);
     fixture
@@ -62,14 +106,21 @@ pub fn assert_statements_unchanged(fixture: &Fixture) {
     }
 }
 
-#[test]
-fn ledgers_and_backups_replay_to_their_certified_hashes() {
-    let fixture = copy_fixture();
-    fixture.write_file("cluster.toml", &start_fixture().read_file("cluster.toml"));
+fn ledgers_and_backups_replay_to_their_certified_hashes(format: u32) {
+    let fixture = copy_format(format);
+    fixture.write_file(
+        "cluster.toml",
+        &start_format(format).read_file("cluster.toml"),
+    );
+    // The pruning node has the second file, and nothing before it.
+    let (unpruned_count, archiving_node) = match format {
+        1 => (TRANSFER_COUNT_AT_BACKUP, "node-2/data"),
+        _ => (200, "node-2/data --archive node-2/archive"),
+    };
     for (directory, min_transfer_count) in [
         ("node-0/data", TRANSFER_COUNT_AT_BACKUP),
-        ("node-1/data", TRANSFER_COUNT_AT_BACKUP),
-        ("node-2/data", TRANSFER_COUNT_AT_BACKUP),
+        ("node-1/data", unpruned_count),
+        (archiving_node, TRANSFER_COUNT_AT_BACKUP),
         ("node-3/data", TRANSFER_COUNT_AT_BACKUP),
         ("backup", TRANSFER_COUNT_AT_BACKUP),
         ("snapshot", TRANSFER_COUNT_AT_BACKUP),
@@ -85,9 +136,8 @@ fn ledgers_and_backups_replay_to_their_certified_hashes() {
     }
 }
 
-#[test]
-fn receipts_and_evidence_verify() {
-    let fixture = start_fixture();
+fn receipts_and_evidence_verify(format: u32) {
+    let fixture = start_format(format);
     for view in 0..2 {
         run_with_cluster(
             &fixture,
@@ -138,9 +188,8 @@ fn a_revoked_key_alone_proves_no_evidence() {
     verify("evidence/view-1.json").expect_code(0);
 }
 
-#[test]
-fn a_killed_cluster_resumes_and_pays_nothing_twice() {
-    let fixture = start_fixture();
+fn a_killed_cluster_resumes_and_pays_nothing_twice(format: u32) {
+    let fixture = start_format(format);
     assert_statements_unchanged(&fixture);
     for (file, row_count) in [("first.csv", 300), ("second.csv", 200)] {
         let run = fixture.run_as_bank(1, &format!("transfer import {file} --allow-old-file"));
@@ -173,9 +222,8 @@ fn a_killed_cluster_resumes_and_pays_nothing_twice() {
     assert_eq!(rules, [Some("lag"), Some("handover")]);
 }
 
-#[test]
-fn administration_continues_under_the_last_operators() {
-    let fixture = start_fixture();
+fn administration_continues_under_the_last_operators(format: u32) {
+    let fixture = start_format(format);
     let run = |arguments: &str| run_with_cluster(&fixture, &format!("admin {arguments}"));
     let submit = |file| run(&format!("submit {file} --key operators/operator-2.key"));
     submit("commands/11.json").expect_code(0);
@@ -194,8 +242,8 @@ fn administration_continues_under_the_last_operators() {
     assert_eq!(fixture.get_balance(4), "500.00");
 }
 
-fn assert_copy_restores(directory: &str) {
-    let fixture = start_fixture();
+fn assert_copy_restores(format: u32, directory: &str) {
+    let fixture = start_format(format);
     fixture.run("local stop --dir .").expect_code(0);
     fs::remove_dir_all(fixture.get_path("node-1/data")).unwrap();
     run_with_cluster(&fixture, &format!("backup restore {directory} node-1/data")).expect_code(0);
@@ -208,17 +256,14 @@ fn assert_copy_restores(directory: &str) {
     assert_statements_unchanged(&fixture);
 }
 
-#[test]
-fn a_backup_restores() {
-    assert_copy_restores("backup");
+fn a_backup_restores(format: u32) {
+    assert_copy_restores(format, "backup");
 }
 
-#[test]
-fn a_snapshot_restores() {
-    assert_copy_restores("snapshot");
+fn a_snapshot_restores(format: u32) {
+    assert_copy_restores(format, "snapshot");
 }
 
-#[test]
-fn a_backup_from_before_a_revocation_restores() {
-    assert_copy_restores("backup-before-key-change");
+fn a_backup_from_before_a_revocation_restores(format: u32) {
+    assert_copy_restores(format, "backup-before-key-change");
 }
