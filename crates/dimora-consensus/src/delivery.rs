@@ -46,7 +46,7 @@ impl Delivery {
         let kept_count = MIN_KEPT_PROPOSAL_COUNT.max(2 * config.proposal_window);
         Self {
             tip: last_proposal.map_or(Tip::GENESIS, SignedProposal::tip),
-            rule_version: last_proposal.map_or(RuleVersion::V1, |last| last.rule_version()),
+            rule_version: last_proposal.map_or(RuleVersion::V1, |last| last.rule_version),
             committed: CommittedProposals::new(kept_count),
             agreed_height: 0,
             recent: VecDeque::new(),
@@ -153,7 +153,7 @@ impl Delivery {
         store: &ProposalStore,
         lanes: &mut [Lane],
     ) -> Result<(), HaltReason> {
-        self.rule_version = self.rule_version.max(proposal.rule_version());
+        self.rule_version = self.rule_version.max(proposal.rule_version);
         let (mut tip, mut next) = (proposal.tip(), Some(proposal));
         while let Some(proposal) = next.filter(|_| self.is_missing(tip.height)) {
             self.committed.insert(proposal.clone(), proof);

@@ -126,9 +126,10 @@ impl Ledger {
             });
         }
         self.height = expected;
-        if block.rule_version() > self.version {
-            self.upgrade(block.proposal.view.master);
+        if block.rule_version() >= RuleVersion::V2 && !self.has_version_2_rules() {
+            self.upgrade_to_version_2(block.proposal.view.master);
         }
+        self.version = self.version.max(block.rule_version());
         self.advance_time(block);
         let outcomes = Execution::new(self, store, block.proposal.view.master)
             .execute_block(block)
@@ -138,8 +139,7 @@ impl Ledger {
     }
 
     /// Migrates the state to rule version 2, before the first such block, which is in `view`.
-    fn upgrade(&mut self, view: View) {
-        self.version = RuleVersion::V2;
+    fn upgrade_to_version_2(&mut self, view: View) {
         self.books.upgrade();
         let guards = self.guards.get_mut();
         guards.add_keys(self.cluster.genesis_directory());
@@ -204,7 +204,7 @@ impl Ledger {
                 entry_count: account.entry_count,
                 uncovered_count: match self.version {
                     RuleVersion::V1 => account.entry_count,
-                    RuleVersion::V2 => history.uncovered_count,
+                    RuleVersion::V2 | RuleVersion::V3 => history.uncovered_count,
                 },
                 hash: history.hasher.hash(),
             })
@@ -249,6 +249,7 @@ impl Ledger {
         let (domain, books) = match self.version {
             RuleVersion::V1 => ("dimora/state/1", self.books.compute_version_1_digest()),
             RuleVersion::V2 => ("dimora/state/2", self.books.compute_digest()),
+            RuleVersion::V3 => ("dimora/state/3", self.books.compute_digest()),
         };
         let mut hasher = Hasher::new(domain);
         hasher

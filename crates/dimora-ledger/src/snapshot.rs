@@ -1,11 +1,11 @@
 //! The ledger's state as bytes.
 //!
-//! Both versions start with the version (u32), the cluster id, the height, ledger time, the registry
+//! All versions start with the version (u32), the cluster id, the height, ledger time, the registry
 //! and the id log's state. The version is that of the ledger's rules.
 //!
 //! - Version 1 goes on with each bank's accounts and pending transfers. Once the id log has been
 //!   compacted, the next page to compact (u64) follows.
-//! - Version 2 goes on with the next page to compact, the clock, the replay guards, the tallies of
+//! - Versions 2 and 3 go on with the next page to compact, the clock, the replay guards, the tallies of
 //!   evidence, each bank's accounts with their histories and its quota, and the pending transfers.
 //!
 //! Equal states give equal bytes. The state hash is not stored but recomputed, so comparing it with
@@ -57,7 +57,7 @@ impl Ledger {
         let mut bytes = encode(&(header, &self.registry, &self.id_log));
         let result = match self.version {
             RuleVersion::V1 => self.write_version_1(&mut bytes),
-            RuleVersion::V2 => self.write_version_2(&mut bytes),
+            RuleVersion::V2 | RuleVersion::V3 => self.write_version_2(&mut bytes),
         };
         result.expect("writing to a Vec cannot fail");
         bytes
@@ -81,7 +81,7 @@ impl Ledger {
         ledger.version = version;
         match version {
             RuleVersion::V1 => ledger.read_version_1(reader)?,
-            RuleVersion::V2 => ledger.read_version_2(reader)?,
+            RuleVersion::V2 | RuleVersion::V3 => ledger.read_version_2(reader)?,
         }
         if !bytes.is_empty() {
             return Err(SnapshotError::TrailingBytes(bytes.len()));

@@ -118,6 +118,7 @@ impl TestCluster {
         let key = derive_test_key(Submitter::Node(primary));
         let proposal = Signed::sign(
             Proposal {
+                rule_version: self.rule_version,
                 instance,
                 view,
                 parent,

@@ -31,8 +31,8 @@ pub struct VersionRange {
 impl VersionRange {
     /// The versions of the protocol between nodes that this build implements.
     pub const PEER: Self = Self {
-        oldest: 2,
-        newest: 2,
+        oldest: 3,
+        newest: 3,
     };
 
     /// The versions of the protocol between a client and a node that this build implements.

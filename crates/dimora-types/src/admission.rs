@@ -86,7 +86,7 @@ pub fn admit_block(
     if proposal.parent != parent.map_or(Tip::GENESIS, |parent| parent.tip()) {
         return Err(ChainError::WrongParent);
     }
-    if parent.is_some_and(|parent| parent.rule_version() > proposal.rule_version()) {
+    if parent.is_some_and(|parent| parent.rule_version > proposal.rule_version) {
         return Err(ChainError::LowerRuleVersion);
     }
     admit_proposal(committee, &proposal)?;

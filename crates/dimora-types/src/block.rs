@@ -50,7 +50,7 @@ impl Block {
     }
 
     pub fn rule_version(&self) -> RuleVersion {
-        self.proposal.rule_version()
+        self.proposal.rule_version
     }
 
     pub fn requests(&self) -> impl Iterator<Item = &Arc<SignedRequest>> {

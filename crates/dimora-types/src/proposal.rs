@@ -55,25 +55,74 @@ pub type SignedProposal = Signed<Proposal>;
 
 /// The element of an instance's chain. Its height is its slot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(try_from = "ProposalJson", into = "ProposalJson")]
 pub struct Proposal {
+    pub rule_version: RuleVersion,
     pub instance: InstanceId,
     pub view: InstanceView,
     pub parent: Tip,
     pub cut: Cut,
-    /// The primary's clock. A version 1 proposal has none.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// The primary's clock. It is `None` if and only if `rule_version` is 1.
     pub time: Option<Timestamp>,
 }
 
-impl Proposal {
-    pub fn rule_version(&self) -> RuleVersion {
-        match self.time {
-            None => RuleVersion::V1,
-            Some(_) => RuleVersion::V2,
+/// A proposal in an evidence file. Each proposal has exactly one such form.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ProposalJson {
+    /// Absent before version 3, where the presence of `time` implies it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    rule_version: Option<u8>,
+    instance: InstanceId,
+    view: InstanceView,
+    parent: Tip,
+    cut: Cut,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    time: Option<Timestamp>,
+}
+
+impl From<Proposal> for ProposalJson {
+    fn from(proposal: Proposal) -> Self {
+        let version = proposal.rule_version;
+        Self {
+            rule_version: (version >= RuleVersion::V3).then_some(version as u8),
+            instance: proposal.instance,
+            view: proposal.view,
+            parent: proposal.parent,
+            cut: proposal.cut,
+            time: proposal.time,
         }
     }
+}
 
+impl TryFrom<ProposalJson> for Proposal {
+    type Error = String;
+
+    fn try_from(json: ProposalJson) -> Result<Self, Self::Error> {
+        let rule_version = match (json.rule_version, json.time) {
+            (None, None) => RuleVersion::V1,
+            (None, Some(_)) => RuleVersion::V2,
+            (Some(number @ 3..), Some(_)) => {
+                RuleVersion::try_from(number).map_err(|error| error.to_string())?
+            }
+            (Some(number), _) => {
+                return Err(format!(
+                    "`rule_version` is {number}, but it must be at least 3 and requires `time`"
+                ));
+            }
+        };
+        Ok(Self {
+            rule_version,
+            instance: json.instance,
+            view: json.view,
+            parent: json.parent,
+            cut: json.cut,
+            time: json.time,
+        })
+    }
+}
+
+impl Proposal {
     pub fn height(&self) -> Height {
         self.parent.height.saturating_add(1)
     }
@@ -92,7 +141,7 @@ impl BorshSerialize for Proposal {
         match self.time {
             None => BorshSerialize::serialize(&fields, writer),
             Some(time) => {
-                let marker = VERSION_MARKER + self.rule_version() as u8;
+                let marker = VERSION_MARKER + self.rule_version as u8;
                 BorshSerialize::serialize(&(marker, fields, time), writer)
             }
         }
@@ -112,9 +161,10 @@ impl BorshDeserialize for Proposal {
         let (view, parent, cut) = BorshDeserialize::deserialize_reader(reader)?;
         let time = match version {
             RuleVersion::V1 => None,
-            RuleVersion::V2 => Some(Timestamp::deserialize_reader(reader)?),
+            RuleVersion::V2 | RuleVersion::V3 => Some(Timestamp::deserialize_reader(reader)?),
         };
         Ok(Self {
+            rule_version: version,
             instance,
             view,
             parent,

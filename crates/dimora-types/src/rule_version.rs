@@ -9,11 +9,12 @@ use std::fmt;
 pub enum RuleVersion {
     V1 = 1,
     V2 = 2,
+    V3 = 3,
 }
 
 impl RuleVersion {
     /// The version that this release proposes.
-    pub const CURRENT: Self = Self::V2;
+    pub const CURRENT: Self = Self::V3;
 }
 
 /// Data from a later release.
@@ -31,6 +32,7 @@ impl TryFrom<u8> for RuleVersion {
         match number {
             1 => Ok(Self::V1),
             2 => Ok(Self::V2),
+            3 => Ok(Self::V3),
             _ => Err(UnsupportedRuleVersion(number)),
         }
     }

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Cut, Height, NodeId, SignedProposal, Timestamp, Tip};
+use dimora_types::{Cut, Height, NodeId, RuleVersion, SignedProposal, Timestamp, Tip};
 
 use super::Instance;
 use crate::budget::Budget;
@@ -104,7 +104,7 @@ impl Instance {
         self.charged_height = self.accepted_height;
     }
 
-    /// A master proposal of rule version 1 has no time, so it is accepted only on f+1 prepares. So is
+    /// A master proposal of an earlier rule version is accepted only on f+1 prepares. So is
     /// a new tip at the height of a block, since a block's replies are no reason to sign.
     fn is_next_proposal_valid(
         &self,
@@ -125,7 +125,9 @@ impl Instance {
                 .next()
                 .is_none()
             && (!self.id.is_master()
-                || (!adds_attested_tip && proposal.time.is_some_and(admits_time)))
+                || (!adds_attested_tip
+                    && proposal.rule_version == RuleVersion::CURRENT
+                    && proposal.time.is_some_and(admits_time)))
     }
 
     pub fn accepted_height(&self) -> Height {

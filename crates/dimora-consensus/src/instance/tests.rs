@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dimora_types::{Ack, Digest, Proposal, SecretKey, Signable, Timestamp, View};
+use dimora_types::{Ack, Digest, Proposal, RuleVersion, SecretKey, Signable, Timestamp, View};
 
 use super::*;
 use crate::lane::Lane;
@@ -29,6 +29,7 @@ fn create_master() -> Instance {
 fn build_chain(view: u64, mut parent: Tip, count: Height) -> Vec<Arc<SignedProposal>> {
     let proposals = (0..count).map(|_| {
         let proposal = sign(Proposal {
+            rule_version: RuleVersion::CURRENT,
             instance: InstanceId::MASTER,
             view: View(view).into(),
             parent,

@@ -62,7 +62,7 @@ impl Instance {
             .get_candidate(chain.tip().height + 1)
             .cloned()
             && (self.proposals.find(proposal.parent))
-                .is_none_or(|parent| parent.rule_version() <= proposal.rule_version())
+                .is_none_or(|parent| parent.rule_version <= proposal.rule_version)
             && chain.append(proposal.compute_link(), proposal.digest())
         {
             self.proposals.insert(&proposal);

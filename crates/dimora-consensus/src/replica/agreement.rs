@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Cut, InstanceId, PeerMessage, Phase, Proof, Proposal, ProposalCertificate, Role,
+    Cut, InstanceId, PeerMessage, Phase, Proof, Proposal, ProposalCertificate, Role, RuleVersion,
     SignedProposal, Tip,
 };
 
@@ -224,6 +224,7 @@ impl Replica {
             None => cut != *parent_cut || self.announcements.are_heartbeats_requested,
         };
         is_useful.then(|| Proposal {
+            rule_version: RuleVersion::CURRENT,
             instance: id,
             view: instance.view(),
             parent,

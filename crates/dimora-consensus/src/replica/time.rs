@@ -3,7 +3,9 @@
 
 use std::sync::Arc;
 
-use dimora_types::{Height, InstanceId, InstanceView, ResignationReason, Role, SignedProposal};
+use dimora_types::{
+    Height, InstanceId, InstanceView, ResignationReason, Role, RuleVersion, SignedProposal,
+};
 
 use super::Replica;
 use crate::api::Now;
@@ -32,10 +34,10 @@ impl Replica {
         }
         let clocks = self.read_clocks(self.now);
         let find_reason = |proposal: &Arc<SignedProposal>| match proposal.time {
-            None => Some(ResignationReason::OldRuleVersion),
-            Some(time) => {
+            Some(time) if proposal.rule_version == RuleVersion::CURRENT => {
                 (clocks.is_proposed_time_stale(time)).then_some(ResignationReason::StaleTime)
             }
+            _ => Some(ResignationReason::OldRuleVersion),
         };
         let height = (master.get_progress().prepared_height).max(master.find_vouched_height());
         let reason = master.get_proposals_above(height).find_map(find_reason);

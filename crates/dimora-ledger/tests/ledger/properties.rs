@@ -141,7 +141,8 @@ impl Run {
             Step::AdvanceTime(duration) | Step::Run(duration) => fixture.advance_time(duration),
             Step::SetClocksBack(duration) => fixture.time = fixture.time.saturating_sub(duration),
             Step::Upgrade => {
-                (fixture.cluster.rule_version, self.model.is_version_2) = (RuleVersion::V2, true)
+                (fixture.cluster.rule_version, self.model.is_version_2) =
+                    (RuleVersion::CURRENT, true)
             }
             Step::Restart => fixture.restart(),
         }

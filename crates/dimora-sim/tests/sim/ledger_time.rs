@@ -5,7 +5,7 @@ use std::time::Duration;
 use dimora_consensus::Event;
 use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{Fault, Simulation};
-use dimora_types::{NodeId, PeerMessage, Problem, Proposal, RuleVersion, Timestamp, View};
+use dimora_types::{NodeId, PeerMessage, Problem, Proposal, RuleVersion, View};
 
 use crate::support::*;
 
@@ -147,17 +147,15 @@ impl Behavior for SendOnlyProgress {
 }
 
 /// Replaces the time in each of the node's master proposals.
-struct ReplaceTime(fn(Timestamp) -> Option<Timestamp>);
+struct AlterProposal(fn(&mut Proposal));
 
-impl Behavior for ReplaceTime {
+impl Behavior for AlterProposal {
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
         match message {
             PeerMessage::Proposal(proposal) if proposal.instance.is_master() => {
-                let altered = context.identity.sign(Proposal {
-                    time: proposal.time.and_then(self.0),
-                    ..proposal.content().clone()
-                });
-                Verdict::Replace(PeerMessage::Proposal(altered))
+                let mut content = proposal.content().clone();
+                self.0(&mut content);
+                Verdict::Replace(PeerMessage::Proposal(context.identity.sign(content)))
             }
             _ => Verdict::Pass,
         }
@@ -165,21 +163,22 @@ impl Behavior for ReplaceTime {
 }
 
 #[test]
-fn proposal_of_version_1_or_with_a_wrong_time_is_not_prepared() -> TestResult {
-    let alterations: [fn(Timestamp) -> Option<Timestamp>; 3] = [
-        |_| None,
-        |time| Some(time.saturating_add(from_s(60))),
-        |time| Some(time.saturating_sub(from_s(6))),
+fn proposal_of_an_earlier_version_or_with_a_wrong_time_is_not_prepared() -> TestResult {
+    let alterations: [fn(&mut Proposal); 4] = [
+        |it| (it.rule_version, it.time) = (RuleVersion::V1, None),
+        |it| it.rule_version = RuleVersion::V2,
+        |it| it.time = it.time.map(|time| time.saturating_add(from_s(60))),
+        |it| it.time = it.time.map(|time| time.saturating_sub(from_s(6))),
     ];
-    for alter_time in alterations {
+    for alter_proposal in alterations {
         let mut simulation = Simulation::new(build_small_config(5, 4));
         simulation.mark_faulty(NodeId(0));
-        add_behavior(&simulation, NodeId(0), ReplaceTime(alter_time));
+        add_behavior(&simulation, NodeId(0), AlterProposal(alter_proposal));
         simulation.run_for(from_s(1))?;
         simulation.check_progress(from_s(10))?;
         let first_block = simulation.history().blocks().next().unwrap();
         assert_eq!(first_block.proposal.view.master, View(1));
-        assert_eq!(first_block.rule_version(), RuleVersion::V2);
+        assert_eq!(first_block.rule_version(), RuleVersion::CURRENT);
     }
     Ok(())
 }

@@ -31,6 +31,7 @@ fn build_branch(
     let mut tip = parent.tip();
     [(); 3].map(|()| {
         let proposal = primary.sign(Proposal {
+            rule_version: RuleVersion::CURRENT,
             parent: tip,
             time: Some(time),
             ..parent.content().clone()

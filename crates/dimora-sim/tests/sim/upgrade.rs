@@ -1,4 +1,4 @@
-//! Nodes start on journals that hold a master proposal of rule version 1.
+//! Nodes start on journals that hold a master proposal of an earlier rule version.
 
 use std::sync::Arc;
 
@@ -9,16 +9,23 @@ use dimora_types::*;
 
 use crate::support::*;
 
+const EARLIER_VERSIONS: [RuleVersion; 2] = [RuleVersion::V1, RuleVersion::V2];
+
 /// Returns a cluster whose first `voter_count` nodes were killed after preparing the first proposal.
 /// The primary is the first of them.
-fn start_with_old_proposal(config: SimulationConfig, voter_count: u8) -> Simulation {
+fn start_with_old_proposal(
+    config: SimulationConfig,
+    rule_version: RuleVersion,
+    voter_count: u8,
+) -> Simulation {
     let simulation = Simulation::new(config.clone());
     let proposal = simulation.get_identity(NodeId(0)).sign(Proposal {
+        rule_version,
         instance: InstanceId::MASTER,
         view: InstanceView::default(),
         parent: Tip::GENESIS,
         cut: Cut::genesis(4),
-        time: None,
+        time: (rule_version > RuleVersion::V1).then(|| simulation.wall_time()),
     });
     let votes = Votes {
         prepare: proposal.tip(),
@@ -69,20 +76,23 @@ fn list_rule_versions(simulation: &Simulation) -> Vec<RuleVersion> {
 }
 
 #[test]
-fn primary_that_holds_an_unprepared_version_1_proposal_resigns() -> TestResult {
-    let mut simulation = start_with_old_proposal(build_small_config(1, 4), 1);
-    simulation.check_progress(from_s(3))?;
-    assert_eq!(list_rule_versions(&simulation), [RuleVersion::V2]);
-    assert_eq!(simulation.get_view(), View(1));
-    let mut events = simulation.record().events.iter();
-    assert!(!events.any(|(_, _, event)| matches!(event, Event::Complained { .. })));
+fn primary_that_holds_an_unprepared_proposal_of_an_earlier_version_resigns() -> TestResult {
+    for version in EARLIER_VERSIONS {
+        let mut simulation = start_with_old_proposal(build_small_config(1, 4), version, 1);
+        simulation.check_progress(from_s(3))?;
+        assert_eq!(list_rule_versions(&simulation), [RuleVersion::CURRENT]);
+        assert_eq!(simulation.get_view(), View(1));
+        let mut events = simulation.record().events.iter();
+        assert!(!events.any(|(_, _, event)| matches!(event, Event::Complained { .. })));
+    }
     Ok(())
 }
 
 #[test]
-fn version_1_lock_becomes_a_block_in_its_own_view_and_as_a_base() -> TestResult {
-    for is_primary_down in [false, true] {
-        let mut simulation = start_with_old_proposal(build_small_config(2, 4), 3);
+fn lock_of_an_earlier_version_becomes_a_block_in_its_own_view_and_as_a_base() -> TestResult {
+    let cases = EARLIER_VERSIONS.map(|version| [(version, false), (version, true)]);
+    for (version, is_primary_down) in cases.concat() {
+        let mut simulation = start_with_old_proposal(build_small_config(2, 4), version, 3);
         if is_primary_down {
             simulation.crash_node(NodeId(0), dimora_sim::CrashKind::Kill);
             // Without commits of view 0, the lock reaches a block only through the next view.
@@ -93,7 +103,7 @@ fn version_1_lock_becomes_a_block_in_its_own_view_and_as_a_base() -> TestResult 
         simulation.check_progress(from_s(10))?;
         assert_eq!(
             list_rule_versions(&simulation),
-            [RuleVersion::V1, RuleVersion::V2]
+            [version, RuleVersion::CURRENT]
         );
         assert_eq!(simulation.get_view(), View(is_primary_down.into()));
     }

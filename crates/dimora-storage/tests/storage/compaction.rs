@@ -42,6 +42,7 @@ fn build_block(cluster: &TestCluster, parent: Option<&SignedProposal>) -> Block 
     let (instance, view) = (InstanceId::MASTER, View(0).into());
     let parent = parent.map_or(Tip::GENESIS, |parent| parent.tip());
     let proposal = Proposal {
+        rule_version: RuleVersion::V1,
         instance,
         view,
         parent,

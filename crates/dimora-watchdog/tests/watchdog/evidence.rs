@@ -121,6 +121,7 @@ fn a_proof_must_come_from_the_masters_primary() {
         sign_as(
             node,
             Proposal {
+                rule_version: RuleVersion::V1,
                 instance,
                 view,
                 parent: Tip::GENESIS,

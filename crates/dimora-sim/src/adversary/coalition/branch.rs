@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use dimora_consensus::Recipient;
 use dimora_types::{
-    Cut, InstanceId, InstanceView, NodeId, PeerMessage, Proposal, SignedProposal, Timestamp, Tip,
+    Cut, InstanceId, InstanceView, NodeId, PeerMessage, Proposal, RuleVersion, SignedProposal,
+    Timestamp, Tip,
 };
 
 use crate::adversary::Context;
@@ -44,6 +45,7 @@ impl Branch {
         for _ in 0..count {
             self.cut.clone_from(&cut);
             let proposal = context.identity.sign(Proposal {
+                rule_version: RuleVersion::CURRENT,
                 instance: InstanceId::MASTER,
                 view: self.view,
                 parent: self.tip,
