@@ -49,8 +49,7 @@ impl CommitWriter {
         }
     }
 
-    /// Cuts an existing file at `end` and syncs it: after a process crash, what the scan found
-    /// may exist only in the page cache.
+    /// Cuts an existing file at `end`, up to which it is durable.
     pub fn resume(file: RecordFile, end: u64) -> Result<Self> {
         file.set_size(end)?;
         file.sync()?;
@@ -98,6 +97,23 @@ impl CommitWriter {
     }
 }
 
+/// Makes the commit at `offset` durable, which a scan has found as the last one in `file`.
+///
+/// It may exist only in the page cache. A sync alone does not suffice: after a failed one, Linux
+/// keeps the unwritten pages and marks them as clean.
+pub(crate) fn rewrite_commit(file: &RecordFile, offset: u64) -> Result<()> {
+    let mut scanner = CommitScanner {
+        end: offset,
+        ..CommitScanner::new(file)?
+    };
+    // The pages may have been evicted since the scan, so the bytes are checked again.
+    if scanner.read_commit()?.is_none() {
+        return Err(file.report_damage(offset));
+    }
+    file.write_at(offset, &[&scanner.header[..], &scanner.body].concat())?;
+    file.sync()
+}
+
 /// A commit whose records are all valid.
 pub(crate) struct Commit<'a> {
     pub offset: u64,
@@ -111,7 +127,11 @@ pub(crate) struct CommitScanner<'a> {
     size: u64,
     /// The end of the last valid commit.
     end: u64,
+    last_commit_offset: Option<u64>,
+    header: [u8; COMMIT_HEADER_BYTES],
     body: Vec<u8>,
+    /// False if the device cannot read a part of the commit at `end`. No torn write causes that.
+    is_readable: bool,
 }
 
 impl<'a> CommitScanner<'a> {
@@ -120,8 +140,16 @@ impl<'a> CommitScanner<'a> {
             file,
             size: file.get_size()?,
             end: FILE_HEADER_BYTES,
+            last_commit_offset: None,
+            header: [0; COMMIT_HEADER_BYTES],
             body: Vec::new(),
+            is_readable: true,
         })
+    }
+
+    /// The start of the last valid commit.
+    pub fn last_commit_offset(&self) -> Option<u64> {
+        self.last_commit_offset
     }
 
     pub fn valid_bytes(&self) -> u64 {
@@ -134,15 +162,14 @@ impl<'a> CommitScanner<'a> {
         if body_offset > self.size {
             return Ok(None);
         }
-        let mut bytes = [0; COMMIT_HEADER_BYTES];
-        self.file.read_at(offset, &mut bytes)?;
-        let header = self.parse_header(offset, &bytes);
+        self.is_readable = self.file.read_available(offset, &mut self.header)?;
+        let header = self.parse_header(offset, &self.header);
         let Some(header) = header.filter(|header| header.body_bytes <= self.size - body_offset)
         else {
             return Ok(None);
         };
         self.body.resize(header.body_bytes as usize, 0);
-        self.file.read_at(body_offset, &mut self.body)?;
+        self.is_readable &= self.file.read_available(body_offset, &mut self.body)?;
         let (mut records, mut start) = (Vec::new(), 0);
         while start < self.body.len() {
             let record = self
@@ -154,7 +181,7 @@ impl<'a> CommitScanner<'a> {
             start += record.encoded_len();
             records.push(record);
         }
-        self.end = body_offset + header.body_bytes;
+        (self.last_commit_offset, self.end) = (Some(offset), body_offset + header.body_bytes);
         Ok(Some(Commit {
             offset,
             sequences: header.sequences,
@@ -165,7 +192,9 @@ impl<'a> CommitScanner<'a> {
     /// After the scan has stopped, returns true if it stopped at a commit that had been durable.
     pub fn has_stopped_at_damage(&self) -> Result<bool> {
         // The first commit is durable before the file gets its name.
-        Ok(self.end == FILE_HEADER_BYTES || self.find_header(self.end + 1)?.is_some())
+        Ok(self.end == FILE_HEADER_BYTES
+            || !self.is_readable
+            || self.find_header(self.end + 1)?.is_some())
     }
 
     /// After the scan has stopped, moves to the next valid commit header, and returns the intact
@@ -175,9 +204,8 @@ impl<'a> CommitScanner<'a> {
             return Ok(None);
         };
         let body_offset = end.min(self.end + COMMIT_HEADER_BYTES as u64);
-        self.body = self
-            .file
-            .read_bytes(body_offset, (end - body_offset) as usize)?;
+        self.body.resize((end - body_offset) as usize, 0);
+        self.file.read_available(body_offset, &mut self.body)?;
         self.end = end;
         let (mut records, mut start) = (Vec::new(), 0);
         // The length of a damaged record is most likely intact.
@@ -206,7 +234,8 @@ impl<'a> CommitScanner<'a> {
         for chunk_offset in (first_offset..self.size).step_by(SEARCH_CHUNK_BYTES as usize) {
             let length = SEARCH_CHUNK_BYTES + COMMIT_HEADER_BYTES as u64;
             let length = length.min(self.size - chunk_offset);
-            let chunk = self.file.read_bytes(chunk_offset, length as usize)?;
+            let mut chunk = vec![0; length as usize];
+            self.file.read_available(chunk_offset, &mut chunk)?;
             for (offset, bytes) in (chunk_offset..).zip(chunk.windows(COMMIT_HEADER_BYTES)) {
                 if bytes[4..9] == PATTERN && self.parse_header(offset, bytes).is_some() {
                     return Ok(Some(offset));

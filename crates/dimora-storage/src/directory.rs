@@ -94,8 +94,12 @@ impl DataDirectory {
         Ok(names)
     }
 
+    /// It lists no directory, which takes seconds on a large ledger.
     pub fn contains_file(&self, name: &str) -> Result<bool> {
-        Ok(self.list_files()?.iter().any(|other| other == name))
+        match self.disk.open_file(name) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
+            result => result.map(|_| true).add_context("open", name),
+        }
     }
 
     /// Returns the total size of the files whose names pass `is_counted`.
@@ -179,7 +183,7 @@ impl DataDirectory {
         self.rename_file(&format!("{}{TEMPORARY_SUFFIX}", file.name), &file.name)
     }
 
-    /// Durably copies `source` into this directory, up to its size at the call.
+    /// Durably copies `source` into this directory, up to its size at the call. Damage is copied too.
     pub fn copy_file(&self, source: &RecordFile) -> Result<u64> {
         self.copy_file_as(source, &source.name)
     }
@@ -187,8 +191,9 @@ impl DataDirectory {
     pub fn copy_file_as(&self, source: &RecordFile, name: &str) -> Result<u64> {
         let (size, target) = (source.get_size()?, self.create_file(name)?);
         for offset in (0..size).step_by(COPY_CHUNK_BYTES as usize) {
-            let length = COPY_CHUNK_BYTES.min(size - offset) as usize;
-            target.write_at(offset, &source.read_bytes(offset, length)?)?;
+            let mut chunk = vec![0; COPY_CHUNK_BYTES.min(size - offset) as usize];
+            source.read_available(offset, &mut chunk)?;
+            target.write_at(offset, &chunk)?;
             target.sync()?;
         }
         self.publish_file(&target)?;
@@ -203,6 +208,12 @@ impl DataDirectory {
         self.sync()
     }
 
+    /// The rename is durable after the next [`Self::sync`].
+    pub fn rename_without_sync(&self, source: &str, target: &str) -> Result<()> {
+        let result = self.disk.rename_file(source, target);
+        result.add_context("rename", source)
+    }
+
     /// Removes a file if it exists. The removal is durable after the next [`Self::sync`].
     pub fn remove_file(&self, name: &str) -> Result<()> {
         match self.disk.remove_file(name) {
@@ -213,13 +224,12 @@ impl DataDirectory {
 
     /// Gives a file the suffix `.damaged` if it exists, and a number before it if that name is taken.
     pub fn quarantine_file(&self, name: &str) -> Result<()> {
-        let names = self.list_files()?;
-        if !names.iter().any(|other| other == name) {
+        if !self.contains_file(name)? {
             return Ok(());
         }
         let mut target = format!("{name}{DAMAGED_SUFFIX}");
         for number in 2.. {
-            if !names.contains(&target) {
+            if !self.contains_file(&target)? {
                 break;
             }
             target = format!("{name}.{number}{DAMAGED_SUFFIX}");

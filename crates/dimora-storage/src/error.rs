@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use dimora_ledger::SnapshotError;
 use dimora_types::{Digest, Directory, Height, NodeId, PublicKey};
+use rustix::io::Errno;
 
 pub(crate) type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -126,7 +127,7 @@ impl StorageError {
         matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
     }
 
-    /// Returns true if stored data is wrong or absent, as opposed to a failing device or a
+    /// Returns true if stored data is wrong, unreadable or absent, as opposed to a failed write or a
     /// wrong configuration.
     pub fn is_damage(&self) -> bool {
         match self {
@@ -138,6 +139,17 @@ impl StorageError {
             }
             other => matches!(other, Self::Damaged { .. } | Self::MissingBlock(_)),
         }
+    }
+}
+
+/// Returns true for the errors with which a read reports a bad sector or a file system's checksum
+/// mismatch.
+pub(crate) fn is_media_error(error: &io::Error) -> bool {
+    match Errno::from_io_error(error) {
+        Some(Errno::IO | Errno::BADMSG) => true,
+        #[cfg(target_os = "linux")]
+        Some(Errno::UCLEAN) => true,
+        _ => false,
     }
 }
 

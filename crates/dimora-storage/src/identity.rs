@@ -13,7 +13,7 @@ use dimora_types::{
 use crate::backup::MANIFEST_NAME;
 use crate::commit::Sequences;
 use crate::directory::{COPY_SUFFIX, DAMAGED_SUFFIX, DataDirectory};
-use crate::error::{IoContext, Result, StorageError, tolerate_damage};
+use crate::error::{IoContext, Result, StorageError, is_media_error, tolerate_damage};
 use crate::format::{is_store_file, read_newest_version};
 use crate::journal::{JOURNAL_NAME, Journal};
 use crate::log::SEGMENT_NAMES;
@@ -205,7 +205,10 @@ fn has_damaged_identity(
     };
     for name in directory.list_files()? {
         if name.starts_with(IDENTITY_NAME) {
-            let bytes = read_start(&name).add_context("read", &name)?;
+            let bytes = match read_start(&name) {
+                Err(error) if is_media_error(&error) => continue,
+                result => result.add_context("read", &name)?,
+            };
             if bytes.windows(expected.len()).any(is_similar) {
                 return Ok(true);
             }

@@ -6,7 +6,7 @@
 
 use dimora_types::encode;
 
-use crate::commit::{CommitScanner, CommitWriter, Sequences};
+use crate::commit::{CommitScanner, CommitWriter, Sequences, rewrite_commit};
 use crate::directory::DataDirectory;
 use crate::error::Result;
 use crate::record::{FILE_HEADER_BYTES, RawBytes, Record, RecordFile, RecordKind};
@@ -37,14 +37,21 @@ pub(crate) struct JournalContent {
     /// Of the last commit that counts.
     pub sequences: Sequences,
     file: RecordFile,
+    last_commit_offset: Option<u64>,
     end: u64,
 }
 
 impl JournalContent {
-    /// Cuts the torn tail, and returns the journal and its records.
+    /// Makes the last commit durable, cuts the torn tail, and returns the journal and its records.
     pub fn resume(self, directory: &DataDirectory) -> Result<(Journal, Vec<Vec<u8>>)> {
         if self.file.name == PREVIOUS_NAME {
             directory.rename_file(PREVIOUS_NAME, JOURNAL_NAME)?;
+        } else {
+            // It would pass for the journal if that were lost later.
+            directory.remove_file(PREVIOUS_NAME)?;
+        }
+        if let Some(offset) = self.last_commit_offset {
+            rewrite_commit(&self.file, offset)?;
         }
         let journal = Journal {
             commits: CommitWriter::resume(self.file, self.end)?,
@@ -56,7 +63,8 @@ impl JournalContent {
 }
 
 impl Journal {
-    /// Durably replaces the journal with one that holds `records`.
+    /// Durably replaces the journal with one that holds `records`. Votes wait meanwhile, so it takes
+    /// only two syncs: whichever renames a power loss keeps, [`Self::read`] finds a whole journal.
     pub fn replace(
         directory: &DataDirectory,
         records: &[Vec<u8>],
@@ -72,11 +80,11 @@ impl Journal {
         journal.commits.file.sync()?;
         let has_previous = directory.contains_file(JOURNAL_NAME)?;
         if has_previous {
-            directory.rename_file(JOURNAL_NAME, PREVIOUS_NAME)?;
+            directory.rename_without_sync(JOURNAL_NAME, PREVIOUS_NAME)?;
         }
         directory.rename_file(SPARE_NAME, JOURNAL_NAME)?;
         if has_previous {
-            directory.rename_file(PREVIOUS_NAME, SPARE_NAME)?;
+            directory.rename_without_sync(PREVIOUS_NAME, SPARE_NAME)?;
         }
         Ok(journal)
     }
@@ -141,7 +149,7 @@ impl Journal {
             }
             sequences = commit.sequences;
         }
-        let end = scanner.valid_bytes();
+        let (last_commit_offset, end) = (scanner.last_commit_offset(), scanner.valid_bytes());
         if sequences.journal < log.journal || scanner.has_stopped_at_damage()? {
             return Err(file.report_damage(end));
         }
@@ -158,6 +166,7 @@ impl Journal {
             orphan_records,
             orphan_offset,
             sequences,
+            last_commit_offset,
             file,
             end,
         })

@@ -16,12 +16,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{Digest, decode, encode};
 
 use crate::disk::DiskFile;
-use crate::error::{IoContext, Result, StorageError};
+use crate::error::{IoContext, Result, StorageError, is_media_error};
 use crate::format::{get_format_version, is_derived};
 
 pub(crate) const FILE_HEADER_BYTES: u64 = 56;
 pub(crate) const RECORD_HEADER_BYTES: usize = 9;
 const MAGIC: [u8; 8] = *b"DIMORA\0\0";
+
+/// The unit in which the page cache reads, and so fails.
+const PAGE_BYTES: usize = 4096;
 
 /// A record above this length is checked against the file size before it is allocated.
 const LARGE_RECORD_BYTES: usize = 1 << 20;
@@ -188,10 +191,35 @@ impl RecordFile {
             .add_context("write", &self.name)
     }
 
+    /// An unreadable sector is damage.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        self.file
-            .read_at(offset, buffer)
-            .add_context("read", &self.name)
+        match self.read_available(offset, buffer)? {
+            true => Ok(()),
+            false => Err(self.report_damage(offset)),
+        }
+    }
+
+    /// Fills the unreadable pages with zeros, which fail every checksum, and returns false if there
+    /// is one. Each page gets a second attempt.
+    pub fn read_available(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
+        let try_read = |offset, buffer: &mut [u8]| match self.file.read_at(offset, buffer) {
+            Err(error) if is_media_error(&error) => Ok(false),
+            result => result.map(|()| true).add_context("read", &self.name),
+        };
+        if try_read(offset, buffer)? {
+            return Ok(true);
+        }
+        let first_length = (PAGE_BYTES - offset as usize % PAGE_BYTES).min(buffer.len());
+        let (first_page, rest) = buffer.split_at_mut(first_length);
+        let (mut page_offset, mut is_complete) = (offset, true);
+        for page in [first_page].into_iter().chain(rest.chunks_mut(PAGE_BYTES)) {
+            if !try_read(page_offset, page)? {
+                page.fill(0);
+                is_complete = false;
+            }
+            page_offset += page.len() as u64;
+        }
+        Ok(is_complete)
     }
 
     pub fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>> {

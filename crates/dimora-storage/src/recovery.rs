@@ -11,7 +11,7 @@
 
 use dimora_types::{Height, RecoveredState};
 
-use crate::commit::Sequences;
+use crate::commit::{Sequences, rewrite_commit};
 use crate::error::{Result, tolerate_damage};
 use crate::executor::Executor;
 use crate::format::get_format_version;
@@ -38,9 +38,10 @@ pub(crate) fn recover(
     let directory = &log.directory;
     let newest_height = log.list_segments().pop();
     let mut scan = log.activate_last_segment()?;
-    if let Some(scan) = &scan {
-        // A checkpoint that replay writes must not be ahead of the durable log.
-        scan.segment.file.sync()?;
+    if let Some(scan) = &scan
+        && let Some(offset) = scan.last_commit_offset
+    {
+        rewrite_commit(&scan.segment.file, offset)?;
     }
     let height = executor.ledger().height();
     if height + 1 < log.get_first_height() {

@@ -172,13 +172,16 @@ impl MaintenanceThread {
     }
 
     fn scrub_segment(&mut self) -> Result<Duration, StorageError> {
-        match self.maintenance.scrub_next_segment()? {
+        let result = self.maintenance.scrub_next_segment();
+        // The pass goes on behind a segment that it cannot open.
+        match result.inspect_err(|_| self.unrepaired_count += 1)? {
             ScrubStep::Intact { size_bytes } => Ok(Duration::from_secs_f64(
                 size_bytes as f64 / self.scrub_bytes_per_s,
             )),
             ScrubStep::Damaged(heights) => {
-                self.unrepaired_count += i64::from(!self.repair_blocks(heights)?);
-                Ok(Duration::ZERO)
+                let result = self.repair_blocks(heights);
+                self.unrepaired_count += i64::from(!matches!(result, Ok(true)));
+                result.map(|_| Duration::ZERO)
             }
             ScrubStep::AwaitingSeal => Ok(MIN_PASS_DELAY),
             ScrubStep::PassComplete => {

@@ -164,6 +164,8 @@ pub(crate) struct SegmentScan {
     pub last_proposal: Option<Arc<SignedProposal>>,
     pub sequences: Sequences,
     pub valid_bytes: u64,
+    /// The start of the last valid commit.
+    pub last_commit_offset: Option<u64>,
     /// Of the first commit that had been durable and is invalid.
     pub damage_offset: Option<u64>,
     /// The offsets of the batches that no block points at.
@@ -183,6 +185,7 @@ impl SegmentScan {
             last_proposal: None,
             sequences: Sequences::default(),
             valid_bytes: 0,
+            last_commit_offset: None,
             damage_offset: None,
             unreferenced_batches: BTreeSet::new(),
         };
@@ -195,6 +198,7 @@ impl SegmentScan {
                     .try_for_each(|record| scan.add_record(record))?;
             }
             scan.valid_bytes = scanner.valid_bytes();
+            scan.last_commit_offset = scanner.last_commit_offset();
             if scanner.has_stopped_at_damage()? {
                 scan.damage_offset.get_or_insert(scan.valid_bytes);
             }

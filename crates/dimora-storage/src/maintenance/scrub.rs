@@ -7,7 +7,7 @@ use dimora_types::Height;
 
 use super::{Maintenance, Retention, save_table};
 use crate::error::{Result, tolerate_damage};
-use crate::log::read_table;
+use crate::log::{LogReader, SegmentScan, read_table};
 
 /// A gap in the log is fetched from its end in segments of this many blocks.
 const MAX_FETCHED_BLOCK_COUNT: u64 = 1024;
@@ -62,7 +62,7 @@ impl Maintenance {
             return Ok(ScrubStep::PassComplete);
         };
         self.scrubbed_from = heights.start;
-        let Some(scan) = tolerate_damage(log.scan_segment(heights.start))? else {
+        let Some(scan) = scan_from_device(log, heights.start)? else {
             return Ok(ScrubStep::Damaged(heights));
         };
         let (size_bytes, blocks) = (scan.segment.file.get_size()?, &scan.segment.table.blocks);
@@ -91,7 +91,7 @@ impl Maintenance {
     /// A commit that is being written looks like a torn tail, which is no damage.
     fn scrub_active_segment(&mut self, first_height: Height) -> Result<ScrubStep> {
         let log = &self.reader.log;
-        let scan = tolerate_damage(log.scan_segment(first_height))?;
+        let scan = scan_from_device(log, first_height)?;
         let Some(scan) = scan.filter(|scan| scan.damage_offset.is_none()) else {
             log.is_seal_requested.store(true, Ordering::Relaxed);
             return Ok(ScrubStep::AwaitingSeal);
@@ -116,4 +116,13 @@ impl Maintenance {
         self.scrubbed_from = self.scrubbed_from.min(start);
         Ok(ScrubStep::Damaged(start..gap.end))
     }
+}
+
+/// Drops the segment from the page cache first, which could hide damage until the next reboot.
+/// Returns `None` if the file is missing or its header is damaged.
+fn scan_from_device(log: &LogReader, first_height: Height) -> Result<Option<SegmentScan>> {
+    tolerate_damage(log.open_segment_file(first_height).and_then(|(_, file)| {
+        file.release_cache();
+        SegmentScan::scan_file(file, first_height)
+    }))
 }

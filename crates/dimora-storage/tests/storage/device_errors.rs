@@ -1,0 +1,93 @@
+//! Failed syncs and unreadable sectors.
+
+use std::sync::Arc;
+
+use dimora_storage::*;
+use dimora_types::encode;
+
+use crate::faulty_disk::FaultyDisk;
+use crate::script::{Script, create_options, list_files, read_file};
+
+fn open_store(script: &Script, disk: &FaultyDisk) -> Result<Store, StorageError> {
+    let options = create_options();
+    Store::open(Arc::new(disk.clone()), &script.cluster.file, options)
+}
+
+#[test]
+fn a_commit_whose_sync_has_failed_is_durable_after_the_next_start() {
+    let script = Script::new(9);
+    for failed_height in 1..=8 {
+        let disk = FaultyDisk::default();
+        let mut store = open_store(&script, &disk).unwrap();
+        script.advance_store(&mut store, failed_height - 1);
+        disk.set_sync_failure(true);
+        let group = script.build_group(failed_height);
+        store.writer.commit(&group).unwrap_err();
+        drop(store);
+        // A start during the outage may fail too.
+        drop(open_store(&script, &disk));
+        disk.set_sync_failure(false);
+        script.advance_store(&mut open_store(&script, &disk).unwrap(), 9);
+
+        disk.evict_cache();
+        let Store {
+            recovered, reader, ..
+        } = open_store(&script, &disk).unwrap();
+        assert!(!recovered.is_damaged && !recovered.is_log_damaged);
+        assert_eq!(recovered.journal_records.last(), Some(&encode(&9u64)));
+        assert_eq!(script.repair_store(&reader), 0, "{failed_height}");
+    }
+}
+
+/// The page cache may hide damage on the device until the next reboot.
+#[test]
+fn the_scrub_reads_the_device() {
+    let script = Script::new(12);
+    let disk = FaultyDisk::new(script.write_disk());
+    let reader = open_store(&script, &disk).unwrap().reader;
+    let name = list_files(&disk, ".log").remove(0);
+    let file = disk.open_file(&name).unwrap();
+    file.write_at(500, &read_file(&disk, &name)[500..600])
+        .unwrap();
+    disk.set_sync_failure(true);
+    file.sync().unwrap_err();
+    disk.set_sync_failure(false);
+    assert_eq!(script.repair_store(&reader), 1);
+}
+
+#[test]
+fn an_unreadable_sector_anywhere_heals() {
+    let script = Script::new(16);
+    let source = FaultyDisk::default();
+    script.write_certified_blocks(&source.inner, 13);
+    let last_segment = list_files(&source, ".log").pop().unwrap();
+    for name in list_files(&source, "") {
+        for offset in (0..read_file(&source, &name).len() as u64).step_by(512) {
+            let (disk, context) = (FaultyDisk::default(), format!("{name} at {offset}"));
+            disk.inner.restore_image(source.inner.copy_image());
+            disk.mark_unreadable(&name, offset);
+            let mut store = open_store(&script, &disk).expect(&context);
+            assert_eq!(store.recovered.is_damaged, name == "journal", "{context}");
+            let is_log_damaged = store.recovered.is_log_damaged;
+            assert_eq!(is_log_damaged, name == last_segment, "{context}");
+            script.advance_store(&mut store, 16);
+            script.repair_store(&store.reader);
+            script.check_reads(&store.reader);
+            let options = VerifyOptions::default();
+            verify_ledger(Arc::new(disk), &script.cluster.file, options, |_, _| {})
+                .expect(&context);
+        }
+    }
+}
+
+/// A listing takes seconds once a ledger has years of segments, and every vote waits for a commit.
+#[test]
+fn a_group_commit_lists_no_directory() {
+    let (script, disk) = (Script::new(16), FaultyDisk::default());
+    let mut writer = open_store(&script, &disk).unwrap().writer;
+    let listing_count = disk.get_listing_count();
+    for height in 1..=16 {
+        writer.commit(&script.build_group(height)).unwrap();
+    }
+    assert_eq!(disk.get_listing_count(), listing_count);
+}

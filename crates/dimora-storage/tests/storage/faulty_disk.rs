@@ -1,0 +1,166 @@
+//! A simulated disk with the faults of a real device under a page cache: writes that a failed sync
+//! leaves in the cache only, and sectors that cannot be read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use dimora_sim::SimulatedDisk;
+use dimora_storage::{Disk, DiskFile};
+use parking_lot::Mutex;
+
+const SECTOR_BYTES: u64 = 512;
+const EIO: i32 = 5;
+
+/// Clones share the content and the faults.
+#[derive(Clone, Default)]
+pub struct FaultyDisk {
+    pub inner: SimulatedDisk,
+    state: Arc<Mutex<DiskState>>,
+}
+
+#[derive(Default)]
+struct DiskState {
+    files: BTreeMap<String, Arc<Mutex<FileState>>>,
+    fails_syncs: bool,
+    listing_count: usize,
+}
+
+#[derive(Default)]
+struct FileState {
+    dirty_offsets: BTreeSet<u64>,
+    /// The bytes that a failed sync has marked as clean without writing them.
+    cached_offsets: BTreeSet<u64>,
+    unreadable_sectors: BTreeSet<u64>,
+}
+
+struct FaultyFile {
+    inner: Arc<dyn DiskFile>,
+    state: Arc<Mutex<FileState>>,
+    disk: Arc<Mutex<DiskState>>,
+}
+
+impl FaultyDisk {
+    pub fn new(inner: SimulatedDisk) -> Self {
+        let state = Arc::default();
+        Self { inner, state }
+    }
+
+    pub fn set_sync_failure(&self, fails_syncs: bool) {
+        self.state.lock().fails_syncs = fails_syncs;
+    }
+
+    /// Drops the page cache, as a reboot does.
+    pub fn evict_cache(&self) {
+        for name in self.list_files().unwrap() {
+            self.open_file(&name).unwrap().release_cache();
+        }
+    }
+
+    /// Reads of the sector at `offset` fail until it is written.
+    pub fn mark_unreadable(&self, name: &str, offset: u64) {
+        let state = self.get_file_state(name);
+        state
+            .lock()
+            .unreadable_sectors
+            .insert(offset / SECTOR_BYTES);
+    }
+
+    pub fn get_listing_count(&self) -> usize {
+        self.state.lock().listing_count
+    }
+
+    fn get_file_state(&self, name: &str) -> Arc<Mutex<FileState>> {
+        let files = &mut self.state.lock().files;
+        files.entry(name.to_owned()).or_default().clone()
+    }
+
+    fn wrap_file(&self, name: &str, inner: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
+        Arc::new(FaultyFile {
+            inner,
+            state: self.get_file_state(name),
+            disk: self.state.clone(),
+        })
+    }
+}
+
+impl Disk for FaultyDisk {
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(self.wrap_file(name, self.inner.create_file(name)?))
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(self.wrap_file(name, self.inner.open_file(name)?))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.state.lock().listing_count += 1;
+        self.inner.list_files()
+    }
+
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
+        self.inner.rename_file(source, target)?;
+        let files = &mut self.state.lock().files;
+        let state = files.remove(source).unwrap_or_default();
+        files.insert(target.to_owned(), state);
+        Ok(())
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.state.lock().files.remove(name);
+        self.inner.remove_file(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.inner.sync_directory()
+    }
+}
+
+fn list_sectors(offset: u64, length: usize) -> std::ops::Range<u64> {
+    offset / SECTOR_BYTES..(offset + length as u64).div_ceil(SECTOR_BYTES)
+}
+
+impl DiskFile for FaultyFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let (state, sectors) = (self.state.lock(), list_sectors(offset, buffer.len()));
+        if state.unreadable_sectors.range(sectors).next().is_some() {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
+        self.inner.read_at(offset, buffer)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (mut state, sectors) = (self.state.lock(), list_sectors(offset, bytes.len()));
+        let offsets = offset..offset + bytes.len() as u64;
+        state.unreadable_sectors.retain(|it| !sectors.contains(it));
+        state.cached_offsets.retain(|it| !offsets.contains(it));
+        state.dirty_offsets.extend(offsets);
+        self.inner.write_at(offset, bytes)
+    }
+
+    fn get_size(&self) -> io::Result<u64> {
+        self.inner.get_size()
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.state.lock().cached_offsets.split_off(&size);
+        self.inner.set_size(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.inner.sync()?;
+        let mut state = self.state.lock();
+        let mut dirty_offsets = std::mem::take(&mut state.dirty_offsets);
+        if dirty_offsets.is_empty() || !self.disk.lock().fails_syncs {
+            return Ok(());
+        }
+        state.cached_offsets.append(&mut dirty_offsets);
+        Err(io::Error::from_raw_os_error(EIO))
+    }
+
+    fn release_cache(&self) {
+        for offset in std::mem::take(&mut self.state.lock().cached_offsets) {
+            self.inner.write_at(offset, &[0]).unwrap();
+        }
+    }
+}
