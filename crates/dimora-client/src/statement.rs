@@ -115,7 +115,7 @@ impl StatementReader {
     }
 
     /// Returns the number of entries whose ledger time is before `time`, by binary search. An entry
-    /// whose time was later undone counts at the time to which the ledger fell. It fails with
+    /// of a clock error counts at its [corrected time](dimora_types::TimeFalls::correct_time). It fails with
     /// [`ClientError::PeriodPruned`] only if an entry at or after `time` may be pruned.
     pub async fn count_entries_before(&self, time: Timestamp) -> Result<u64, ClientError> {
         let extract_falls = |outcome: &Outcome| match outcome {

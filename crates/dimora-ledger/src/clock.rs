@@ -22,7 +22,7 @@ pub(crate) struct Step {
     /// The ledger time after the step. Whatever has this time or a later one followed the step.
     pub end_time: Timestamp,
     pub size_ms: u64,
-    opened_at_running_ms: u64,
+    pub opened_at_running_ms: u64,
 }
 
 impl Step {
@@ -70,23 +70,39 @@ impl Clock {
         self.id_horizon
     }
 
+    pub fn running_ms(&self) -> u64 {
+        self.running_ms
+    }
+
+    /// Oldest first.
+    pub fn open_steps(&self) -> &[Step] {
+        &self.steps.open
+    }
+
+    pub fn compute_confirmed_time(&self) -> Timestamp {
+        let sizes = self.steps.open.iter().map(|step| step.size_ms);
+        let open_ms = sizes.fold(0, u64::saturating_add);
+        Timestamp(self.time.0.saturating_sub(open_ms))
+    }
+
+    /// The falls under rule version 2. From version 3 on, the timeline has them.
     pub fn falls(&self) -> &TimeFalls {
         &self.steps.falls
     }
 
-    /// Applies the stamp of block `height`. Returns the undone part of each step, newest first.
-    pub fn apply_stamp(
-        &mut self,
-        height: Height,
-        stamp: Timestamp,
-        id_window: Duration,
-    ) -> Vec<Step> {
+    /// Records that time fell in block `height`, under rule version 2.
+    pub fn record_fall(&mut self, height: Height) {
+        self.steps.get_mut().falls.record_fall(height, self.time);
+    }
+
+    /// Applies the stamp of a block. Returns the undone part of each step, newest first.
+    pub fn apply_stamp(&mut self, stamp: Timestamp, id_window: Duration) -> Vec<Step> {
         let mut undone_steps = Vec::new();
         let rise = stamp.duration_since(self.time);
         if rise > MAX_GRADUAL_RISE {
             self.open_step(stamp, convert_to_ms(rise));
         } else if self.time.duration_since(stamp) > MAX_GRADUAL_RISE {
-            undone_steps = self.undo_steps(height, stamp);
+            undone_steps = self.undo_steps(stamp);
         } else {
             self.time = self.time.max(stamp);
             self.running_ms = self.running_ms.saturating_add(convert_to_ms(rise));
@@ -98,13 +114,7 @@ impl Clock {
         if !self.steps.open.iter().all(is_open) {
             self.steps.get_mut().open.retain(is_open);
         }
-        let open_ms: u64 = self
-            .steps
-            .open
-            .iter()
-            .map(|step| step.size_ms)
-            .fold(0, u64::saturating_add);
-        let confirmed_time = Timestamp(self.time.0.saturating_sub(open_ms));
+        let confirmed_time = self.compute_confirmed_time();
         self.id_horizon = self
             .id_horizon
             .max(confirmed_time.saturating_sub(ID_RETENTION_MARGIN));
@@ -128,7 +138,7 @@ impl Clock {
         }
     }
 
-    fn undo_steps(&mut self, height: Height, stamp: Timestamp) -> Vec<Step> {
+    fn undo_steps(&mut self, stamp: Timestamp) -> Vec<Step> {
         let (steps, mut undone_steps) = (self.steps.get_mut(), Vec::new());
         while self.time > stamp
             && let Some(step) = steps.open.last_mut()
@@ -141,9 +151,6 @@ impl Clock {
             if step.size_ms == 0 {
                 steps.open.pop();
             }
-        }
-        if !undone_steps.is_empty() {
-            steps.falls.record_fall(height, self.time);
         }
         undone_steps
     }

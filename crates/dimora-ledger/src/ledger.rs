@@ -17,6 +17,7 @@ use crate::id_log::IdLog;
 use crate::registry::{Registry, ReplayGuards};
 use crate::store::LedgerStore;
 use crate::tally::Tally;
+use crate::timeline::Timeline;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ExecuteError<E> {
@@ -34,6 +35,9 @@ pub struct Ledger {
     /// The highest version of any executed block.
     pub(crate) version: RuleVersion,
     pub(crate) clock: Clock,
+    pub(crate) timeline: Hashed<Timeline>,
+    /// For each bank, the latest time at which it read `not_found` while it was suspended.
+    pub(crate) suspended_read_times: Hashed<BTreeMap<BankId, Timestamp>>,
     pub(crate) registry: Hashed<Registry>,
     pub(crate) guards: Hashed<ReplayGuards>,
     pub(crate) tallies: Hashed<BTreeMap<View, Tally>>,
@@ -101,6 +105,8 @@ impl Ledger {
             height,
             version: RuleVersion::V1,
             clock: Clock::from_confirmed_time(time),
+            timeline: Hashed::default(),
+            suspended_read_times: Hashed::default(),
             registry: Hashed::new(registry),
             guards: Hashed::default(),
             tallies: Hashed::default(),
@@ -129,6 +135,9 @@ impl Ledger {
         if block.rule_version() >= RuleVersion::V2 && !self.has_version_2_rules() {
             self.upgrade_to_version_2(block.proposal.view.master);
         }
+        if block.rule_version() >= RuleVersion::V3 && !self.has_version_3_rules() {
+            self.upgrade_to_version_3();
+        }
         self.version = self.version.max(block.rule_version());
         self.advance_time(block);
         let outcomes = Execution::new(self, store, block.proposal.view.master)
@@ -151,14 +160,32 @@ impl Ledger {
             .retain(|ended_view| *ended_view < view);
     }
 
+    /// Migrates the state from rule version 2, before the first block of version 3.
+    fn upgrade_to_version_3(&mut self) {
+        let timeline = Timeline::from_clock(&self.clock);
+        (self.books.pending).assign_segments(|time| timeline.find_segment(time));
+        self.timeline = Hashed::new(timeline);
+    }
+
     fn advance_time(&mut self, block: &Block) {
         let id_window = self.cluster.id_window();
         let stamp = block
             .proposal
             .time
             .unwrap_or_else(|| block.compute_time(self.time()));
-        if self.has_version_2_rules() {
-            for step in self.clock.apply_stamp(self.height, stamp, id_window) {
+        if self.has_version_3_rules() {
+            let (time, running_ms) = (self.time(), self.clock.running_ms());
+            self.clock.apply_stamp(stamp, id_window);
+            if self.time() != time && self.clock.running_ms() == running_ms {
+                (self.timeline.get_mut()).record_jump(self.height, time, stamp, &self.clock);
+                self.apply_corrections();
+            }
+        } else if self.has_version_2_rules() {
+            let undone_steps = self.clock.apply_stamp(stamp, id_window);
+            if !undone_steps.is_empty() {
+                self.clock.record_fall(self.height);
+            }
+            for step in undone_steps {
                 self.books.pending.undo_step(&step);
             }
         } else {
@@ -171,6 +198,20 @@ impl Ledger {
     #[inline]
     pub(crate) fn has_version_2_rules(&self) -> bool {
         self.version >= RuleVersion::V2
+    }
+
+    #[inline]
+    pub(crate) fn has_version_3_rules(&self) -> bool {
+        self.version >= RuleVersion::V3
+    }
+
+    /// Passes the timeline's corrections to the reservations. A reservation's record is retained for
+    /// an id window past its uncorrected expiry, so a correction may postpone it by no more.
+    pub(crate) fn apply_corrections(&mut self) {
+        let limit_ms = i64::try_from(self.cluster.id_window().as_millis()).unwrap_or(i64::MAX);
+        let corrections = (self.timeline.list_corrections())
+            .map(|(segment, correction_ms)| (segment, correction_ms.min(limit_ms)));
+        self.books.pending.set_corrections(corrections.collect());
     }
 
     /// The height of the last executed block.
@@ -190,8 +231,12 @@ impl Ledger {
         self.clock.id_horizon()
     }
 
-    pub fn time_falls(&self) -> &TimeFalls {
-        self.clock.falls()
+    pub fn time_falls(&self) -> TimeFalls {
+        if self.has_version_3_rules() {
+            self.timeline.list_falls()
+        } else {
+            self.clock.falls().clone()
+        }
     }
 
     /// Returns the running hash of each account, by ascending bank and currency.
@@ -262,6 +307,15 @@ impl Ledger {
                 .add(&self.clock.compute_digest())
                 .add(&self.guards.compute_digest("dimora/guards/1"))
                 .add(&self.tallies.compute_digest("dimora/tallies/1"));
+        }
+        if self.has_version_3_rules() {
+            hasher
+                .add(&self.timeline.compute_digest("dimora/timeline/1"))
+                .add(
+                    &self
+                        .suspended_read_times
+                        .compute_digest("dimora/read-times/1"),
+                );
         }
         self.state_hash = hasher.finish();
     }

@@ -19,6 +19,7 @@ mod snapshot;
 mod store;
 mod tally;
 pub mod testing;
+mod timeline;
 
 pub use history::{AccountHistory, HISTORY_CHUNK_ENTRY_COUNT, HistoryHasher};
 pub use id_log::{
@@ -29,4 +30,4 @@ pub use ledger::{ExecuteError, Ledger};
 pub use limits::*;
 pub use memory_store::{MemoryPages, MemoryStore};
 pub use snapshot::{SNAPSHOT_VERSION, SnapshotError};
-pub use store::{LedgerStore, Posting, PostingSide, TransferSource};
+pub use store::{LedgerStore, NO_BANK, Posting, PostingSide, TransferSource};

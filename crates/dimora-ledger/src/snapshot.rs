@@ -5,8 +5,10 @@
 //!
 //! - Version 1 goes on with each bank's accounts and pending transfers. Once the id log has been
 //!   compacted, the next page to compact (u64) follows.
-//! - Versions 2 and 3 go on with the next page to compact, the clock, the replay guards, the tallies of
+//! - Version 2 goes on with the next page to compact, the clock, the replay guards, the tallies of
 //!   evidence, each bank's accounts with their histories and its quota, and the pending transfers.
+//! - Version 3 is version 2 with the segment of each pending transfer after it, and goes on with the
+//!   timeline and the read times of suspended banks.
 //!
 //! Equal states give equal bytes. The state hash is not stored but recomputed, so comparing it with
 //! a certified block header authenticates a snapshot from an untrusted peer.
@@ -57,7 +59,8 @@ impl Ledger {
         let mut bytes = encode(&(header, &self.registry, &self.id_log));
         let result = match self.version {
             RuleVersion::V1 => self.write_version_1(&mut bytes),
-            RuleVersion::V2 | RuleVersion::V3 => self.write_version_2(&mut bytes),
+            RuleVersion::V2 => self.write_version_2(&mut bytes),
+            RuleVersion::V3 => self.write_version_3(&mut bytes),
         };
         result.expect("writing to a Vec cannot fail");
         bytes
@@ -81,7 +84,8 @@ impl Ledger {
         ledger.version = version;
         match version {
             RuleVersion::V1 => ledger.read_version_1(reader)?,
-            RuleVersion::V2 | RuleVersion::V3 => ledger.read_version_2(reader)?,
+            RuleVersion::V2 => ledger.read_version_2(reader)?,
+            RuleVersion::V3 => ledger.read_version_3(reader)?,
         }
         if !bytes.is_empty() {
             return Err(SnapshotError::TrailingBytes(bytes.len()));
@@ -144,10 +148,25 @@ impl Ledger {
             (accounts, self.books.get_quota(bank)).serialize(bytes)?;
         }
         (self.books.pending.len() as u64).serialize(bytes)?;
-        self.books
-            .pending
-            .iter()
-            .try_for_each(|element| element.serialize(bytes))
+        for (payer, pending) in self.books.pending.iter() {
+            (payer, pending).serialize(bytes)?;
+            if self.has_version_3_rules() {
+                pending.segment.serialize(bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_version_3(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
+        self.write_version_2(bytes)?;
+        (&self.timeline, &self.suspended_read_times).serialize(bytes)
+    }
+
+    fn read_version_3(&mut self, reader: &mut &[u8]) -> io::Result<()> {
+        self.read_version_2(reader)?;
+        (self.timeline, self.suspended_read_times) = BorshDeserialize::deserialize(reader)?;
+        self.apply_corrections();
+        Ok(())
     }
 
     fn read_version_2(&mut self, reader: &mut &[u8]) -> io::Result<()> {
@@ -169,7 +188,10 @@ impl Ledger {
             }
         }
         for _ in 0..u64::deserialize(reader)? {
-            let (payer, pending) = <(BankId, PendingTransfer)>::deserialize(reader)?;
+            let (payer, mut pending) = <(BankId, PendingTransfer)>::deserialize(reader)?;
+            if self.has_version_3_rules() {
+                pending.segment = BorshDeserialize::deserialize(reader)?;
+            }
             if self.directory().get_bank(payer).is_none() {
                 return Err(build_format_error(format!(
                     "payer {payer} is not registered"

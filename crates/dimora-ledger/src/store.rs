@@ -7,6 +7,9 @@ use dimora_types::{
 
 use crate::id_log::{PageRecords, RecordLocation};
 
+/// The payer in the key of a record of a read. Every other key has a registered bank.
+pub const NO_BANK: BankId = BankId(0);
+
 /// Everything that is written here can be rebuilt by executing the blocks again.
 pub trait LedgerStore {
     type Error;

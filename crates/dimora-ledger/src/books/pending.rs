@@ -1,5 +1,4 @@
-//! The pending transfers of all banks. Every operation but [`PendingSet::undo_step`] costs a
-//! logarithm of their number.
+//! The pending transfers of all banks. An operation on one of them costs a logarithm of their number.
 //!
 //! They are a list in which the last one takes the index of a removed one. The order is part of the
 //! state, so no choice of ids can unbalance the hash tree.
@@ -11,13 +10,36 @@ use dimora_types::{BankId, Digest, Timestamp, Transfer, TransferId, TransferKey,
 
 use crate::clock::Step;
 use crate::digest_tree::DigestTree;
+use crate::timeline::SegmentId;
 
 /// A two-phase transfer whose amount is reserved.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PendingTransfer {
     pub transfer: Transfer,
+    /// It and `expires_at` are ledger times of `segment`, without that segment's correction.
     pub reserved_at: Timestamp,
     pub expires_at: Timestamp,
+    /// It is 0 before rule version 3, whose encodings lack it.
+    #[borsh(skip)]
+    pub segment: SegmentId,
+}
+
+/// Pending transfers whose expiries get the same correction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct ExpiryGroup {
+    segment: SegmentId,
+    has_signed_expiry: bool,
+}
+
+type Expiries = BTreeSet<(Timestamp, TransferId)>;
+
+impl PendingTransfer {
+    fn get_group(&self) -> ExpiryGroup {
+        ExpiryGroup {
+            segment: self.segment,
+            has_signed_expiry: self.transfer.expires_at.is_some(),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -32,8 +54,11 @@ pub(crate) struct PendingSet {
     elements: Vec<Element>,
     tree: DigestTree,
     indexes: BTreeMap<TransferKey, usize>,
-    expiries: BTreeMap<BankId, BTreeSet<(Timestamp, TransferId)>>,
-    /// The first element of each payer's `expiries`.
+    /// The uncorrected expiries. No group is empty.
+    expiries: BTreeMap<BankId, BTreeMap<ExpiryGroup, Expiries>>,
+    /// A copy of the timeline's corrections, in milliseconds.
+    corrections: BTreeMap<SegmentId, i64>,
+    /// The first corrected expiry of each payer.
     next_expiries: BTreeSet<(Timestamp, TransferKey)>,
 }
 
@@ -43,7 +68,8 @@ impl PendingSet {
     }
 
     pub fn count_for_payer(&self, payer: BankId) -> usize {
-        self.expiries.get(&payer).map_or(0, BTreeSet::len)
+        let groups = self.expiries.get(&payer);
+        groups.map_or(0, |groups| groups.values().map(BTreeSet::len).sum())
     }
 
     pub fn get(&self, key: &TransferKey) -> Option<&PendingTransfer> {
@@ -79,12 +105,15 @@ impl PendingSet {
             id: pending.transfer.id,
         };
         self.remove(&key);
-        self.update_expiries(payer, |expiries| {
+        self.update_expiries(payer, pending.get_group(), |expiries| {
             expiries.insert((pending.expires_at, key.id))
         });
         self.tree.mark_changed(self.len());
         self.indexes.insert(key, self.len());
-        let digest = hash_value("dimora/pending/1", &pending);
+        let digest = match pending.segment {
+            0 => hash_value("dimora/pending/1", &pending),
+            segment => hash_value("dimora/pending/2", &(&pending, segment)),
+        };
         self.elements.push(Element {
             key,
             digest,
@@ -100,7 +129,7 @@ impl PendingSet {
         }
         self.tree.mark_changed(index);
         self.tree.mark_changed(self.len());
-        self.update_expiries(key.payer, |expiries| {
+        self.update_expiries(key.payer, pending.get_group(), |expiries| {
             expiries.remove(&(pending.expires_at, key.id))
         });
         Some(pending)
@@ -115,7 +144,43 @@ impl PendingSet {
         expired.map(|(_, key)| *key)
     }
 
-    /// Moves the reservations that followed `step` back by its size.
+    /// Returns the current ledger time at which `pending` expires.
+    pub fn compute_expiry(&self, pending: &PendingTransfer) -> Timestamp {
+        self.correct_expiry(pending.get_group(), pending.expires_at)
+    }
+
+    /// Returns the estimate of the true time at which `pending` was reserved.
+    pub fn compute_reservation_time(&self, pending: &PendingTransfer) -> Timestamp {
+        let correction_ms = self.get_correction_ms(pending.segment);
+        Timestamp(pending.reserved_at.0.saturating_add_signed(correction_ms))
+    }
+
+    /// Takes time in proportion to the number of groups, since it changes no transfer.
+    pub fn set_corrections(&mut self, corrections: BTreeMap<SegmentId, i64>) {
+        if corrections != self.corrections {
+            self.corrections = corrections;
+            let payers = self.expiries.keys();
+            self.next_expiries = payers
+                .filter_map(|payer| self.find_next_expiry(*payer))
+                .collect();
+        }
+    }
+
+    /// Sets the segment of each transfer from its `reserved_at`, in the upgrade to rule version 3.
+    pub fn assign_segments(&mut self, find_segment: impl Fn(Timestamp) -> SegmentId) {
+        for Element { key, pending, .. } in std::mem::take(self).elements {
+            let segment = find_segment(pending.reserved_at);
+            self.insert(
+                key.payer,
+                PendingTransfer {
+                    segment,
+                    ..*pending
+                },
+            );
+        }
+    }
+
+    /// Moves the reservations that followed `step` back by its size, under rule version 2.
     pub fn undo_step(&mut self, step: &Step) {
         let moved = self
             .elements
@@ -151,19 +216,41 @@ impl PendingSet {
             })
     }
 
+    fn get_correction_ms(&self, segment: SegmentId) -> i64 {
+        self.corrections.get(&segment).copied().unwrap_or(0)
+    }
+
+    /// No correction postpones the expiry that the payer has signed.
+    fn correct_expiry(&self, group: ExpiryGroup, expires_at: Timestamp) -> Timestamp {
+        let limit_ms = if group.has_signed_expiry { 0 } else { i64::MAX };
+        let correction_ms = self.get_correction_ms(group.segment).min(limit_ms);
+        Timestamp(expires_at.0.saturating_add_signed(correction_ms))
+    }
+
+    fn find_next_expiry(&self, payer: BankId) -> Option<(Timestamp, TransferKey)> {
+        let groups = self.expiries.get(&payer)?.iter();
+        let firsts = groups.filter_map(|(group, expiries)| {
+            let &(time, id) = expiries.first()?;
+            Some((self.correct_expiry(*group, time), TransferKey { payer, id }))
+        });
+        firsts.min()
+    }
+
     fn update_expiries(
         &mut self,
         payer: BankId,
-        update: impl FnOnce(&mut BTreeSet<(Timestamp, TransferId)>) -> bool,
+        group: ExpiryGroup,
+        update: impl FnOnce(&mut Expiries) -> bool,
     ) {
-        let expiries = self.expiries.entry(payer).or_default();
-        let to_next_expiry =
-            |&(time, id): &(Timestamp, TransferId)| (time, TransferKey { payer, id });
-        if let Some(first) = expiries.first() {
-            self.next_expiries.remove(&to_next_expiry(first));
+        if let Some(next_expiry) = self.find_next_expiry(payer) {
+            self.next_expiries.remove(&next_expiry);
         }
+        let groups = self.expiries.entry(payer).or_default();
+        let expiries = groups.entry(group).or_default();
         update(expiries);
-        self.next_expiries
-            .extend(expiries.first().map(to_next_expiry));
+        if expiries.is_empty() {
+            groups.remove(&group);
+        }
+        self.next_expiries.extend(self.find_next_expiry(payer));
     }
 }

@@ -59,13 +59,17 @@ impl<S: LedgerStore> Execution<'_, S> {
             }
             AdminAction::ResumeBank { bank } | AdminAction::SetBankKey { bank, .. } => {
                 self.update_directory(&command.action)?;
+                // No request under a former key can execute again.
+                let is_new_key = matches!(command.action, AdminAction::SetBankKey { .. });
                 if self.ledger.books.get_quota(*bank).is_some() {
                     let quota = self.ledger.books.get_quota_mut(*bank);
                     quota.restricted_record_count = 0;
-                    // No request under a former key can execute again.
-                    if matches!(command.action, AdminAction::SetBankKey { .. }) {
+                    if is_new_key {
                         quota.unrecorded_times = None;
                     }
+                }
+                if is_new_key {
+                    self.ledger.suspended_read_times.get_mut().remove(bank);
                 }
                 Ok(())
             }

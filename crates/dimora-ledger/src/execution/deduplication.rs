@@ -21,8 +21,11 @@ use crate::store::{LedgerStore, TransferSource};
 pub(super) enum Lookup {
     /// The transfer must not execute, and this is its result.
     Answered(TransferResult),
-    /// The key has no outcome yet. Its record must be retained at least until this time.
-    New { retain_until: Timestamp },
+    /// The key has no outcome yet. Its record must be retained at least until `retain_until`.
+    New {
+        retain_until: Timestamp,
+        has_expired: bool,
+    },
 }
 
 /// It is fixed for one request, so that a chain's plan and its execution see the same.
@@ -98,7 +101,11 @@ impl<S: LedgerStore> Execution<'_, S> {
                 TransferStatus::Unknown(UnknownReason::RecordLimit),
             )));
         } else {
-            return Ok(Lookup::New { retain_until });
+            let has_expired = self.has_expired(&key, transfer)?;
+            return Ok(Lookup::New {
+                retain_until,
+                has_expired,
+            });
         };
         // Time may rise or fall to where the submission executes, and a record without an outcome
         // passes its retention on to the key's later outcome. Rule version 1 rewrites it each time.
@@ -117,15 +124,21 @@ impl<S: LedgerStore> Execution<'_, S> {
     /// unrecorded.
     #[inline]
     fn charge_record(&mut self, payer: BankId, transfer: &Transfer) -> bool {
+        let (ledger, id_window) = (&self.ledger, self.ledger.cluster.id_window());
+        let is_far_ahead =
+            |time: Timestamp| transfer.created_at > time.saturating_add(MAX_RECORDED_LEAD);
+        // While the nodes' clocks are slow, every correct payer seems to be ahead.
         let is_restricted = self.payer.is_suspended
-            || transfer.created_at > self.ledger.time().saturating_add(MAX_RECORDED_LEAD);
+            || (is_far_ahead(ledger.time())
+                && is_far_ahead(
+                    ledger
+                        .timeline
+                        .compute_latest_time(&ledger.clock, id_window),
+                ));
         if !is_restricted || !self.ledger.has_version_2_rules() {
             return true;
         }
-        let oldest_executable = self
-            .ledger
-            .id_horizon()
-            .saturating_sub(self.ledger.cluster.id_window());
+        let oldest_executable = self.ledger.id_horizon().saturating_sub(id_window);
         let quota = self.ledger.books.get_quota_mut(payer);
         if quota.restricted_record_count >= MAX_RESTRICTED_RECORD_COUNT {
             quota.add_unrecorded_time(transfer.created_at, oldest_executable);
@@ -190,7 +203,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         Ok(())
     }
 
-    fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
+    pub(super) fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
         let time = self.ledger.time();
         let location = self.ledger.id_log.append_record(&key, &record, time);
         self.store.put_record(key, record, location);

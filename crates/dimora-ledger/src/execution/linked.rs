@@ -44,7 +44,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         let mut planned_count = 0;
         for (index, (source, transfer)) in chain.iter().enumerate() {
             let is_repeated = !ids.insert(transfer.id);
-            match self.look_up_transfer(
+            let has_expired = match self.look_up_transfer(
                 TransferKey {
                     payer,
                     id: transfer.id,
@@ -52,20 +52,22 @@ impl<S: LedgerStore> Execution<'_, S> {
                 *source,
                 transfer,
             )? {
-                Lookup::New { .. } if !is_repeated => {}
+                Lookup::New { has_expired, .. } if !is_repeated => has_expired,
                 Lookup::Answered(result) if !is_repeated && result.status.is_success() => continue,
                 _ => return Ok(Some((index, RejectReason::LinkedTransferFailed))),
-            }
+            };
             let payer_key = (payer, transfer.currency);
             let payee_key = (transfer.payee, transfer.currency);
-            let plan = self.check_transfer(payer, transfer).and_then(|()| {
-                let stored = self.get_account_pair(payer, transfer);
-                let accounts = AccountPair {
-                    payer: *planned.get(&payer_key).unwrap_or(&stored.payer),
-                    payee: *planned.get(&payee_key).unwrap_or(&stored.payee),
-                };
-                self.plan_transfer(payer, transfer, accounts, planned_count)
-            });
+            let plan = self
+                .check_transfer(payer, transfer, has_expired)
+                .and_then(|()| {
+                    let stored = self.get_account_pair(payer, transfer);
+                    let accounts = AccountPair {
+                        payer: *planned.get(&payer_key).unwrap_or(&stored.payer),
+                        payee: *planned.get(&payee_key).unwrap_or(&stored.payee),
+                    };
+                    self.plan_transfer(payer, transfer, accounts, planned_count)
+                });
             match plan {
                 Ok(pair) => planned.extend([(payer_key, pair.payer), (payee_key, pair.payee)]),
                 Err(reason) => return Ok(Some((index, reason))),

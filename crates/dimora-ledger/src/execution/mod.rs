@@ -4,6 +4,7 @@
 //! A hostile lane can order any self-consistently signed request, at any time and many times. So
 //! each request is authenticated here, and each operation is safe to replay.
 
+mod absence;
 mod admin;
 mod command;
 mod deduplication;

@@ -27,7 +27,11 @@ impl<S: LedgerStore> Execution<'_, S> {
                     record.status == TransferStatus::Unknown(UnknownReason::CreatedTooLongAgo)
                 };
                 let record = self.get_retained_record(key, None)?;
-                Outcome::Transfer(record.filter(|record| !is_too_old(record)))
+                let record = record.filter(|record| !is_too_old(record));
+                if record.is_none() {
+                    self.record_absence(key)?;
+                }
+                Outcome::Transfer(record)
             }
             (Query::Transfer(key), Some(bank)) => {
                 self.expire_if_overdue(key)?;
@@ -42,7 +46,7 @@ impl<S: LedgerStore> Execution<'_, S> {
             (Query::GetBank(bank), _) => {
                 Outcome::Bank(directory.get_bank(*bank).cloned().map(Box::new))
             }
-            (Query::TimeFalls, _) => Outcome::TimeFalls(self.ledger.time_falls().clone()),
+            (Query::TimeFalls, _) => Outcome::TimeFalls(self.ledger.time_falls()),
             (Query::AdminSequence, _) => {
                 Outcome::AdminSequence(self.ledger.registry.next_sequence())
             }

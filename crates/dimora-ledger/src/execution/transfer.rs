@@ -75,12 +75,15 @@ impl<S: LedgerStore> Execution<'_, S> {
             payer,
             id: transfer.id,
         };
-        let mut retain_until = match self.look_up_transfer(key, source, transfer)? {
+        let (mut retain_until, has_expired) = match self.look_up_transfer(key, source, transfer)? {
             Lookup::Answered(result) => return Ok(result),
-            Lookup::New { retain_until } => retain_until,
+            Lookup::New {
+                retain_until,
+                has_expired,
+            } => (retain_until, has_expired),
         };
         let plan = chain_failure.map_or(Ok(()), Err).and_then(|()| {
-            self.check_transfer(payer, transfer)?;
+            self.check_transfer(payer, transfer, has_expired)?;
             self.plan_transfer(payer, transfer, self.get_account_pair(payer, transfer), 0)
         });
         let status = match plan {
@@ -110,6 +113,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         &self,
         payer: BankId,
         transfer: &Transfer,
+        has_expired: bool,
     ) -> Result<(), RejectReason> {
         if transfer.amount == Amount::ZERO {
             return Err(RejectReason::ZeroAmount);
@@ -124,10 +128,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         if !self.ledger.registry.supply.contains_key(&transfer.currency) {
             return Err(RejectReason::UnsupportedCurrency);
         }
-        if transfer
-            .expires_at
-            .is_some_and(|expires_at| expires_at <= self.ledger.time())
-        {
+        if has_expired {
             return Err(RejectReason::Expired);
         }
         Ok(())

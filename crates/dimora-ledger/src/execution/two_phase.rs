@@ -55,6 +55,7 @@ impl<S: LedgerStore> Execution<'_, S> {
             transfer: transfer.clone(),
             reserved_at,
             expires_at,
+            segment: self.ledger.timeline.current_segment(),
         };
         self.ledger.books.pending.insert(payer, pending);
         expires_at
@@ -91,7 +92,7 @@ impl<S: LedgerStore> Execution<'_, S> {
     pub(super) fn expire_if_overdue(&mut self, key: &TransferKey) -> Result<(), S::Error> {
         if self.has_expiry_backlog
             && let Some(pending) = self.ledger.books.pending.get(key)
-            && pending.expires_at <= self.ledger.time()
+            && self.ledger.books.pending.compute_expiry(pending) <= self.ledger.time()
         {
             self.end_reservation(*key, Err(RejectReason::Expired))?;
         }
@@ -112,7 +113,8 @@ impl<S: LedgerStore> Execution<'_, S> {
                 None => self.build_result(TransferStatus::Unknown(UnknownReason::NotFound)),
             });
         };
-        if resolution.created_at.saturating_add(MAX_CLOCK_SKEW) < pending.reserved_at {
+        let reserved_at = self.ledger.books.pending.compute_reservation_time(pending);
+        if resolution.created_at.saturating_add(MAX_CLOCK_SKEW) < reserved_at {
             return Ok(self.build_result(TransferStatus::Unknown(UnknownReason::StaleResolution)));
         }
         let verdict = match resolution.decision {

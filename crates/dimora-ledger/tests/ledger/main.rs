@@ -16,5 +16,6 @@ mod quotas;
 mod snapshot;
 mod time;
 mod transfers;
+mod true_time;
 mod two_phase;
 mod upgrade;

@@ -103,6 +103,8 @@ fn generate_step() -> impl Strategy<Value = Step> {
 
 struct Run {
     fixture: Fixture,
+    /// The rule version after `Step::Upgrade`.
+    final_version: RuleVersion,
     model: Model,
     requests: Vec<Arc<SignedRequest>>,
     /// The transfers, as (request, index), that have had a result other than `unknown`.
@@ -141,8 +143,7 @@ impl Run {
             Step::AdvanceTime(duration) | Step::Run(duration) => fixture.advance_time(duration),
             Step::SetClocksBack(duration) => fixture.time = fixture.time.saturating_sub(duration),
             Step::Upgrade => {
-                (fixture.cluster.rule_version, self.model.is_version_2) =
-                    (RuleVersion::CURRENT, true)
+                (fixture.cluster.rule_version, self.model.is_version_2) = (self.final_version, true)
             }
             Step::Restart => fixture.restart(),
         }
@@ -237,18 +238,41 @@ fn shift_times(operation: &mut Operation, now: Timestamp) {
 }
 
 #[test]
+fn version_2_matches_the_model_and_no_replay_moves_money() {
+    check_random_histories(RuleVersion::V2, |_| {});
+}
+
+/// The model moves reservations as version 2 does, so no history here has both a fall of time and a
+/// reservation. `true_time.rs` covers those.
+#[test]
 fn the_ledger_matches_the_model_and_no_replay_moves_money() {
+    check_random_histories(RuleVersion::CURRENT, |steps| {
+        if steps.len() % 2 == 0 {
+            return steps.retain(|step| !matches!(step, Step::SetClocksBack(_)));
+        }
+        for step in steps {
+            if let Step::Submit(_, Operation::Transfers(transfers)) = step {
+                transfers.iter_mut().for_each(|it| it.is_two_phase = false);
+            }
+        }
+    });
+}
+
+fn check_random_histories(final_version: RuleVersion, restrict_steps: fn(&mut Vec<Step>)) {
     let config = Config {
         rng_seed: RngSeed::Fixed(1),
         failure_persistence: None,
         ..Config::default()
     };
     let reasons = std::cell::RefCell::new(BTreeSet::new());
-    let result =
-        TestRunner::new(config).run(&prop::collection::vec(generate_step(), 1..200), |steps| {
+    let result = TestRunner::new(config).run(
+        &prop::collection::vec(generate_step(), 1..200),
+        |mut steps| {
+            restrict_steps(&mut steps);
             let (fixture, model) = (Fixture::with_version_1(), Model::new());
             let mut run = Run {
                 fixture,
+                final_version,
                 model,
                 requests: Vec::new(),
                 answered: BTreeSet::new(),
@@ -261,7 +285,8 @@ fn the_ledger_matches_the_model_and_no_replay_moves_money() {
                 run.check_accounts();
             }
             Ok(())
-        });
+        },
+    );
     result.unwrap_or_else(|error| panic!("{error}"));
 
     // The table tests cover the limits that these small amounts cannot reach.

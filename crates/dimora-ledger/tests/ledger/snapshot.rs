@@ -64,6 +64,25 @@ fn build_version_2_fixture() -> Fixture {
     fixture
 }
 
+/// Adds the parts of rule version 3: a corrected reservation, and reads of `not_found`.
+fn build_version_3_fixture() -> Fixture {
+    let mut fixture = build_version_2_fixture();
+    fixture.cluster.rule_version = RuleVersion::V3;
+    fixture.advance_time(ID_WINDOW / 8);
+    let pending = Transfer {
+        is_two_phase: true,
+        ..fixture.build_transfer(5, 3, 20)
+    };
+    fixture.send_transfer(2, &pending);
+    let suspension = AdminAction::SuspendBank { bank: BankId(4) };
+    fixture.execute_action(suspension).unwrap();
+    fixture.time = fixture.time.saturating_sub(ID_WINDOW / 8);
+    for bank in [3, 4] {
+        fixture.execute_query(bank, Query::Transfer(build_key(bank, 1)));
+    }
+    fixture
+}
+
 /// A failure means that stored snapshots and certified state hashes have become invalid.
 #[test]
 fn the_snapshot_format_and_the_state_hash_are_stable() {
@@ -93,6 +112,7 @@ fn the_snapshot_format_and_the_state_hash_are_stable() {
 fn no_altered_or_truncated_snapshot_has_the_certified_state_hash() {
     check_altered_snapshots(build_version_1_fixture());
     check_altered_snapshots(build_version_2_fixture());
+    check_altered_snapshots(build_version_3_fixture());
 }
 
 fn check_altered_snapshots(

@@ -105,7 +105,7 @@ impl IdIndex {
         self.add_entry(key, location.page_number);
     }
 
-    /// `key.payer` must be a registered bank, since those have dense ids.
+    /// `key.payer` must be a registered bank or `NO_BANK`, since those have dense ids.
     #[inline]
     fn add_entry(&mut self, key: &TransferKey, page_number: u64) {
         let payer_index = key.payer.0 as usize;

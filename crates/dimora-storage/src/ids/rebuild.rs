@@ -66,7 +66,9 @@ impl IdIndex {
 
     fn index_page(&mut self, number: u64, page: &[u8], ledger: &Ledger) -> Result<()> {
         for (key, _) in decode_page(number, page)? {
-            if ledger.directory().get_bank(key.payer).is_none() {
+            if key.payer != dimora_ledger::NO_BANK
+                && ledger.directory().get_bank(key.payer).is_none()
+            {
                 return Err(StorageError::Damaged {
                     file: format!("page {number} of the id log"),
                     offset: 0,

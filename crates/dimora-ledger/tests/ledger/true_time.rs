@@ -1,0 +1,356 @@
+//! A passing error of the nodes' clocks, in either direction, changes no later outcome. The tests
+//! know the true time, and the ledger does not.
+
+use std::time::Duration;
+
+use dimora_ledger::{DEFAULT_PENDING_TIMEOUT, MAX_RESTRICTED_RECORD_COUNT};
+use dimora_types::TransferStatus::*;
+use dimora_types::*;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom as _;
+use rand::{RngExt as _, SeedableRng as _};
+
+use crate::fixture::*;
+
+const EXPIRED: TransferStatus = Rejected(RejectReason::Expired);
+
+struct Cluster {
+    fixture: Fixture,
+    true_time: Timestamp,
+    error_s: i64,
+}
+
+fn add_seconds(time: Timestamp, seconds: i64) -> Timestamp {
+    Timestamp(time.0.saturating_add_signed(seconds * 1000))
+}
+
+impl Cluster {
+    fn start() -> Self {
+        let mut fixture = Fixture::new();
+        fixture.execute_block(Vec::new());
+        Self {
+            true_time: fixture.time,
+            fixture,
+            error_s: 0,
+        }
+    }
+
+    /// Resumes after `outage_s` seconds without blocks, with clocks that are `error_s` ahead.
+    fn resume(&mut self, outage_s: i64, error_s: i64) {
+        (self.true_time, self.error_s) = (add_seconds(self.true_time, outage_s), error_s);
+        self.fixture.time = add_seconds(self.true_time, error_s);
+        self.fixture.execute_block(Vec::new());
+    }
+
+    fn run_for(&mut self, seconds: i64) {
+        self.fixture.run_for(Duration::from_secs(seconds as u64));
+        self.true_time = add_seconds(self.true_time, seconds);
+    }
+
+    /// Returns a transfer that is created at ledger time, and expires `lifetime_s` later.
+    fn build_transfer(&self, id: u128, lifetime_s: Option<i64>) -> Transfer {
+        let created_at = self.fixture.ledger.time();
+        Transfer {
+            created_at,
+            expires_at: lifetime_s.map(|seconds| add_seconds(created_at, seconds)),
+            ..self.fixture.build_transfer(id, 2, 1)
+        }
+    }
+
+    fn reserve_amount(&mut self, id: u128, lifetime_s: Option<i64>) {
+        let transfer = Transfer {
+            is_two_phase: true,
+            ..self.build_transfer(id, lifetime_s)
+        };
+        assert_eq!(self.fixture.send_transfer(1, &transfer).status, Pending);
+    }
+
+    fn read_status(&mut self, id: u128) -> Option<TransferStatus> {
+        match (self.fixture).execute_query(1, Query::Transfer(build_key(1, id))) {
+            Outcome::Transfer(record) => record.map(|record| record.status),
+            outcome => panic!("expected a transfer, got {outcome:?}"),
+        }
+    }
+
+    fn assert_expires_after(&mut self, id: u128, seconds: i64) {
+        self.run_for(seconds - 1);
+        assert_eq!(self.read_status(id), Some(Pending));
+        self.run_for(1);
+        assert_eq!(self.read_status(id), Some(EXPIRED));
+    }
+}
+
+#[test]
+fn a_reservation_keeps_its_expiry_through_slow_clocks() {
+    for (lifetime_s, outage_s) in [(Some(3600), 0), (None, 0), (Some(3600), 20)] {
+        let mut cluster = Cluster::start();
+        cluster.reserve_amount(1, lifetime_s);
+        cluster.resume(0, -7200);
+        cluster.run_for(3);
+        cluster.resume(outage_s, 0);
+        cluster.assert_expires_after(1, 3597 - outage_s);
+    }
+}
+
+#[test]
+fn a_reservation_expires_on_time_while_the_clocks_are_slow() {
+    let mut cluster = Cluster::start();
+    cluster.reserve_amount(1, Some(60));
+    cluster.resume(0, -7200);
+    cluster.assert_expires_after(1, 60);
+}
+
+#[test]
+fn a_reservation_of_fast_clocks_gains_nothing_from_an_outage() {
+    for error_s in [30, 3600] {
+        for errors_s in [[error_s, 0], [0, 0]] {
+            let mut cluster = Cluster::start();
+            cluster.run_for(10);
+            cluster.resume(0, error_s);
+            cluster.reserve_amount(1, Some(300));
+            cluster.resume(0, errors_s[0]);
+            cluster.run_for(10);
+            cluster.resume(100, errors_s[0]);
+            cluster.resume(0, errors_s[1]);
+            cluster.assert_expires_after(1, 190);
+        }
+    }
+}
+
+#[test]
+fn a_reservation_between_joined_steps_expires_on_time() {
+    let mut cluster = Cluster::start();
+    for _ in 0..600 {
+        cluster.resume(60, 0);
+    }
+    cluster.resume(0, 1800);
+    cluster.reserve_amount(1, Some(300));
+    cluster.resume(0, 1900);
+    cluster.resume(0, 0);
+    cluster.assert_expires_after(1, 300);
+}
+
+#[test]
+fn a_reservation_of_version_2_is_corrected_after_the_upgrade() {
+    let mut fixture = Fixture::new();
+    fixture.cluster.rule_version = RuleVersion::V2;
+    let mut cluster = Cluster {
+        true_time: fixture.time,
+        fixture,
+        error_s: 0,
+    };
+    for (id, error_s) in [(1, 0), (2, 600)] {
+        cluster.resume(0, error_s);
+        cluster.reserve_amount(id, None);
+        cluster.run_for(60);
+    }
+    cluster.fixture.restart();
+    cluster.fixture.cluster.rule_version = RuleVersion::V3;
+    cluster.resume(30, 600);
+    cluster.resume(0, 0);
+    cluster.assert_expires_after(1, 3600 - 150);
+    cluster.assert_expires_after(2, 60);
+}
+
+#[test]
+fn an_entry_keeps_its_period_through_slow_clocks() {
+    let mut cluster = Cluster::start();
+    let mut blocks = Vec::new();
+    for error_s in [0, -7200, 0] {
+        cluster.resume(0, error_s);
+        cluster.run_for(3);
+        blocks.push((
+            cluster.fixture.ledger.height(),
+            cluster.fixture.ledger.time(),
+        ));
+    }
+    let falls = cluster.fixture.ledger.time_falls();
+    let times = blocks.iter().map(|it| falls.correct_time(it.0, it.1));
+    assert_eq!(
+        times.collect::<Vec<_>>(),
+        [3, 3, 9].map(|seconds| add_seconds(START_TIME, seconds))
+    );
+}
+
+/// The fall undoes exactly the outage, like the end of a forward error.
+#[test]
+fn a_fall_that_stops_at_confirmed_time_changes_no_entry_and_no_expiry() {
+    let mut cluster = Cluster::start();
+    cluster.run_for(ID_WINDOW.as_secs() as i64);
+    cluster.resume(120, 0);
+    cluster.reserve_amount(1, Some(600));
+    let (height, time) = (cluster.fixture.ledger.height(), cluster.true_time);
+    cluster.resume(0, -7200);
+    cluster.run_for(60);
+    cluster.resume(0, 0);
+    let falls = cluster.fixture.ledger.time_falls();
+    assert_eq!(falls.correct_time(height, time), time);
+    cluster.assert_expires_after(1, 540);
+}
+
+#[test]
+#[should_panic(expected = "ledger time stays ahead after a gradual error")]
+fn ledger_time_follows_the_correction_of_a_gradual_error() {
+    let mut cluster = Cluster::start();
+    cluster.run_for(ID_WINDOW.as_secs() as i64);
+    for error_s in (0..=600).step_by(5) {
+        cluster.resume(1, error_s);
+    }
+    cluster.resume(1, 0);
+    let time = cluster.fixture.ledger.time();
+    assert_eq!(
+        time, cluster.true_time,
+        "ledger time stays ahead after a gradual error"
+    );
+}
+
+#[test]
+fn an_attempt_never_settles_after_a_final_not_found() {
+    let bank = BankId(1);
+    for is_suspended in [false, true] {
+        let mut cluster = Cluster::start();
+        let [attempt, unread] = [1, 2].map(|id| cluster.build_transfer(id, Some(300)));
+        let fixture = &mut cluster.fixture;
+        if is_suspended {
+            (fixture.execute_action(AdminAction::SuspendBank { bank })).unwrap();
+        }
+        // The second read is earlier in ledger time, and must not replace the first.
+        for error_s in [3600, 0] {
+            cluster.resume(0, error_s);
+            assert_eq!(cluster.read_status(1), None);
+        }
+        let fixture = &mut cluster.fixture;
+        if is_suspended {
+            (fixture.execute_action(AdminAction::ResumeBank { bank })).unwrap();
+        }
+        fixture.restart();
+        assert_eq!(fixture.send_transfer(1, &attempt).status, EXPIRED);
+        let expected = if is_suspended { EXPIRED } else { Settled };
+        assert_eq!(fixture.send_transfer(1, &unread).status, expected);
+    }
+}
+
+#[test]
+fn slow_clocks_do_not_use_up_the_record_limit() {
+    let mut cluster = Cluster::start();
+    let transfers: Vec<_> = (0..=u128::from(MAX_RESTRICTED_RECORD_COUNT))
+        .map(|id| cluster.build_transfer(id, None))
+        .collect();
+    cluster.resume(0, -200_000);
+    for chunk in transfers.chunks(8192) {
+        cluster.fixture.send_transfers(1, chunk);
+    }
+    cluster.resume(0, 0);
+    let result = cluster.fixture.send_transfer(1, transfers.last().unwrap());
+    assert_eq!(result.status, Settled);
+}
+
+/// What a random history has done, in true time.
+#[derive(Default)]
+struct History {
+    /// The id and the true expiry of each reservation that no fast clock has passed.
+    reservations: Vec<(u128, Timestamp)>,
+    /// The height and the ledger time of blocks, and whether the clocks were right.
+    blocks: Vec<(Height, Timestamp, bool)>,
+    /// Delayed attempts, each with true if its `not_found` is final.
+    attempts: Vec<(Transfer, bool)>,
+    next_id: u128,
+}
+
+impl History {
+    fn take_id(&mut self) -> u128 {
+        self.next_id += 1;
+        self.next_id
+    }
+
+    fn add_activity(&mut self, cluster: &mut Cluster, random: &mut StdRng) {
+        let (time, is_right) = (cluster.fixture.ledger.time(), cluster.error_s == 0);
+        (self.blocks).push((cluster.fixture.ledger.height(), time, is_right));
+        // What expires during a forward error stays expired.
+        if cluster.error_s > 0 {
+            self.reservations.retain(|(_, expiry)| *expiry > time);
+        }
+        for (attempt, is_final) in &mut self.attempts {
+            let id = u128::from_be_bytes(attempt.id.0);
+            *is_final |= cluster.read_status(id).is_none() && attempt.expires_at < Some(time);
+        }
+        let lifetime_s = *[None, Some(100), Some(2000), Some(9000)]
+            .choose(random)
+            .unwrap();
+        // A signed expiry of slow clocks has passed once they are right.
+        let lifetime_s = lifetime_s.filter(|_| cluster.error_s >= 0);
+        let id = self.take_id();
+        cluster.reserve_amount(id, lifetime_s);
+        let lifetime_s = lifetime_s.unwrap_or(DEFAULT_PENDING_TIMEOUT.as_secs() as i64);
+        // A correction postpones an expiry by at most the id window.
+        if cluster.true_time.duration_since(time) <= ID_WINDOW {
+            (self.reservations).push((id, add_seconds(cluster.true_time, lifetime_s)));
+        }
+        if is_right {
+            let attempt = cluster.build_transfer(self.take_id(), Some(900));
+            self.attempts.push((attempt, false));
+        }
+    }
+
+    /// The clocks are right. Returns the number of attempts that only their read made expire.
+    fn check_outcomes(&mut self, cluster: &mut Cluster, seed: u64) -> usize {
+        let now = cluster.true_time;
+        assert_eq!(cluster.fixture.ledger.time(), now, "seed {seed}");
+        for &(id, expiry) in &self.reservations {
+            let expected = if expiry <= now { EXPIRED } else { Pending };
+            let status = cluster.read_status(id);
+            assert_eq!(status, Some(expected), "seed {seed}, id {id}");
+        }
+        self.reservations.retain(|(_, expiry)| *expiry > now);
+        let falls = cluster.fixture.ledger.time_falls();
+        let mut previous_time = Timestamp(0);
+        for &(height, time, is_right) in &self.blocks {
+            let corrected_time = falls.correct_time(height, time);
+            assert!(
+                corrected_time >= previous_time && (!is_right || corrected_time == time),
+                "seed {seed}, block {height}"
+            );
+            previous_time = corrected_time;
+        }
+        let mut read_expiry_count = 0;
+        for (attempt, is_final) in self.attempts.drain(..) {
+            let status = cluster.fixture.send_transfer(1, &attempt).status;
+            let is_late = attempt.expires_at <= Some(now);
+            let expected = if is_final || is_late {
+                EXPIRED
+            } else {
+                Settled
+            };
+            assert_eq!(status, expected, "seed {seed}, {attempt:?}");
+            read_expiry_count += usize::from(is_final && !is_late);
+        }
+        read_expiry_count
+    }
+}
+
+/// Errors are shorter than the periods between them, and outages occur in both.
+#[test]
+fn no_history_of_passing_errors_and_outages_changes_a_later_outcome() {
+    const ERRORS_S: [i64; 9] = [0, 40, -40, 660, -660, 3100, -3100, 400_000, -400_000];
+    const OUTAGES_S: [i64; 5] = [0, 0, 25, 170, 1400];
+    let mut read_expiry_count = 0;
+    for seed in 0..150 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mut cluster, mut history) = (Cluster::start(), History::default());
+        for _ in 0..4 {
+            let error_s = *ERRORS_S.choose(&mut random).unwrap();
+            for (error_s, durations_s) in [(0, 100..200), (error_s, 1..20)] {
+                for outage_s in [0, *OUTAGES_S.choose(&mut random).unwrap()] {
+                    cluster.resume(outage_s, error_s);
+                    if error_s == 0 {
+                        read_expiry_count += history.check_outcomes(&mut cluster, seed);
+                    }
+                    cluster.run_for(random.random_range(durations_s.clone()));
+                    history.add_activity(&mut cluster, &mut random);
+                }
+                cluster.fixture.restart();
+            }
+        }
+    }
+    assert!(read_expiry_count > 20, "{read_expiry_count} attempts");
+}

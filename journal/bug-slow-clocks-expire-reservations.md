@@ -1,0 +1,39 @@
+# Slow clocks expired reservations early, and an outage made others late
+
+**Found by** a model that tested the `core` area on real processes.
+
+**Symptoms.** After the clocks were 2 h slow for 3 s, a reservation with an hour left expired at once. And one
+that was made under fast clocks gained the length of any outage before their correction.
+
+**Cause.** Rule version 2 took every fall of time for the end of a forward error. It undid the newest steps,
+genuine outages included, and rewrote the reservations that followed them. Nothing moved them back.
+
+**Fix** (rule version 3, `timeline.rs`). One jump cannot be classified: "outage, then slow clocks" and "fast
+clocks, then a correction" give the same stamps. So nothing is rewritten. The ledger keeps the jumps, and at each one
+selects the cheapest explanation in which the present is right. A reservation keeps its segment, and its expiry is
+corrected when it is compared. A fall therefore no longer rehashes the reservations, which took 1.6 s for a million,
+and no longer depends on the 256 open steps.
+
+**What failed**, in 5,000 random histories against true time unless it says argued:
+
+| attempt | fault |
+|---|---|
+| undo a fall when time returns (argued) | a repeated forward error looks the same, and then misdates the right period between the two |
+| bound an error's outages by any later segment | an outage longer than the error cancelled the correction |
+| use each explanation at once | a second slow error made the first look right, and released reservations early. Now a jump lowers an expiry by no more than time falls |
+| apply that bound only at falls | 240 histories released early |
+| no upper bound on a slow error | in 36 histories a default expiry gained an outage |
+
+**What remains.** One history of the 5,000 ended a reservation of a forward error at its uncorrected expiry, 11 minutes
+late: a later slow error made that forward error look right. A reservation of fast clocks keeps its remaining lifetime
+and not its signed expiry, as the documents promise; the two differ if the payer's clock was right.
+
+An error that builds up in rises of at most 10 s is still confirmed. Following its correction would put ledger time
+below the id horizon, where `not_found` in a receipt within the id window could hide a forgotten payment. Keeping ids an
+hour longer would allow a fall of an hour, but then every slow error of 5 to 60 minutes refuses payments, where today
+time only stands still. `ledger_time_follows_the_correction_of_a_gradual_error` is expected to fail.
+
+**Cost.** 41 bytes of state per jump, for the last 512, and 8 per reservation in a snapshot.
+
+**Tests.** `dimora-ledger/tests/ledger/true_time.rs`: `a_reservation_keeps_its_expiry_through_slow_clocks`,
+`a_reservation_of_fast_clocks_gains_nothing_from_an_outage` and the random histories. They fail under version 2.
