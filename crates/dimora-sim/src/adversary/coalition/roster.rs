@@ -86,10 +86,12 @@ impl Roster {
         self.is_member(self.committee.get_master_primary(view))
     }
 
-    /// Returns the number of views before `view` that members have led since the attack began.
-    fn count_earlier_terms(&self, view: View) -> usize {
+    /// Returns the number of views before `view` that members have led since the attack began, up to
+    /// `max_count`. A mutated message can name any view.
+    fn count_earlier_terms(&self, view: View, max_count: usize) -> usize {
         let views = (self.first_view.0..view.0).map(View);
-        views.filter(|view| self.is_led_by_member(*view)).count()
+        let terms = views.filter(|view| self.is_led_by_member(*view));
+        terms.take(max_count).count()
     }
 
     /// Returns the number of correct nodes that form a quorum with the members.
@@ -130,11 +132,42 @@ impl Roster {
     /// Returns the plan for `view`, if a member leads it and the strategy has any.
     pub fn get_term(&self, view: View) -> Option<&Term> {
         let terms = &self.spec.strategy.terms;
-        let last_term = terms.last().filter(|_| self.is_led_by_member(view))?;
-        Some(
-            terms
-                .get(self.count_earlier_terms(view))
-                .unwrap_or(last_term),
-        )
+        let last_index = (terms.len().checked_sub(1)).filter(|_| self.is_led_by_member(view))?;
+        terms.get(self.count_earlier_terms(view, last_index))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dimora_types::Digest;
+
+    use super::*;
+
+    #[test]
+    fn last_term_applies_to_the_greatest_view() {
+        let keys = [0, 1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
+        let nodes = keys.each_ref().map(|key| (key.public_key(), "region"));
+        let committee = Arc::new(Committee::new(Digest::default(), &nodes).unwrap());
+        let (view, [key, bank_key, ..]) = (View(u64::MAX), keys);
+        let strategy = Strategy {
+            tactics: Vec::new(),
+            terms: vec![Term::default(); 2],
+        };
+        let bank = (BankId(1), bank_key);
+        let member = Identity {
+            node: committee.get_master_primary(view),
+            key,
+            committee: committee.clone(),
+        };
+        let roster = Roster {
+            spec: CoalitionSpec::new(strategy, [], bank.clone(), &Config::default()),
+            committee,
+            members: vec![member],
+            bank,
+            correct_nodes: Vec::new(),
+            first_view: View(0),
+        };
+        let last_term = &roster.spec.strategy.terms[1];
+        assert!(std::ptr::eq(roster.get_term(view).unwrap(), last_term));
     }
 }
