@@ -36,6 +36,10 @@ impl CommittedProposals {
         }
     }
 
+    pub fn kept_count(&self) -> Height {
+        self.kept_count
+    }
+
     pub fn get(&self, height: Height) -> Option<&Arc<SignedProposal>> {
         self.proposals.get(&height).map(|(proposal, _)| proposal)
     }

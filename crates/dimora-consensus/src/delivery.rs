@@ -145,6 +145,12 @@ impl Delivery {
         self.committed.find_missing_ancestor(self.tip.height)
     }
 
+    /// Returns true if the gap above the last block is no longer than the distance between two anchors.
+    pub fn has_near_gap(&self) -> bool {
+        let max_height = self.tip.height + 2 * self.committed.kept_count();
+        (self.find_missing_ancestor()).is_some_and(|tip| tip.height <= max_height)
+    }
+
     /// Records a committed proposal, and those of its ancestors that `store` holds.
     pub fn record_committed(
         &mut self,

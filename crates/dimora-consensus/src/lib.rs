@@ -29,4 +29,6 @@ mod tally;
 pub use api::*;
 pub use config::*;
 pub use journal::JournalRecord;
-pub use replica::{Inspection, MAX_BLOCK_FETCH_COUNT, Replica, ReplicaOptions, TableSizes};
+pub use replica::{
+    Inspection, MAX_BLOCK_FETCH_COUNT, MAX_QUEUED_RANGE_COUNT, Replica, ReplicaOptions, TableSizes,
+};

@@ -36,7 +36,7 @@ pub enum Problem {
     DuplicateProcess { node: NodeId },
     #[error(
         "no reachable node holds block {height}, so catching up cannot end; \
-         restore this node from a newer backup"
+         restore this node from a newer backup, or go back to a data directory that holds the block"
     )]
     BlockUnavailable { height: Height },
     #[error(

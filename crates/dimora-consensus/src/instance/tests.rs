@@ -154,3 +154,37 @@ fn views_without_a_commit_add_one_proposal_each_once_four_windows_are_stored() {
     // Of the earlier views only the proposals at the committed height stay, until that is logged.
     assert_eq!(master.proposals.get_journaled().count(), 512 + 6);
 }
+
+/// Returns the proposals of `view_count` views, each of which has a window of them and no commit.
+fn build_backlog(view_count: u64) -> Vec<Arc<SignedProposal>> {
+    let chains = (0..view_count).map(|view| build_chain(view, Tip::GENESIS, WINDOW));
+    chains.flatten().collect()
+}
+
+#[test]
+fn restart_opens_no_window_once_four_are_stored() {
+    for (view_count, expected_height) in [(3, WINDOW), (4, 1)] {
+        let mut master = create_master();
+        start_view(&mut master, 9, None, 0);
+        master.restore_proposals(build_backlog(view_count));
+        let chain = build_chain(9, Tip::GENESIS, WINDOW);
+        assert_eq!(
+            offer_proposals(&mut master, &chain, 0..=5000),
+            expected_height
+        );
+    }
+}
+
+/// Known issue: each of those proposals may be the ancestor of a hidden lock.
+#[test]
+#[should_panic(expected = "each view without a commit adds a proposal")]
+fn views_without_a_commit_stay_within_five_windows_of_proposals() {
+    let mut master = create_master();
+    master.restore_proposals(build_backlog(5));
+    start_view(&mut master, 5, None, 0);
+    offer_proposals(&mut master, &build_chain(5, Tip::GENESIS, 1), 0..=100);
+    assert!(
+        master.proposals.get_journaled().count() as Height <= 5 * WINDOW,
+        "each view without a commit adds a proposal"
+    );
+}

@@ -45,14 +45,17 @@ impl Instance {
         );
     }
 
-    /// Takes a proposal from the journal, after the view and the root have been restored.
-    pub fn restore_proposal(&mut self, proposal: Arc<SignedProposal>) {
-        self.proposals.insert(&proposal);
-        self.proposals.mark_journaled(proposal.tip());
-        if proposal.view == self.votes.view {
-            self.proposals.set_candidate(proposal);
-            self.extend_chain();
+    /// Takes the proposals from the journal, after the view and the root have been restored.
+    pub fn restore_proposals(&mut self, proposals: Vec<Arc<SignedProposal>>) {
+        for proposal in proposals {
+            self.proposals.insert(&proposal);
+            self.proposals.mark_journaled(proposal.tip());
+            if proposal.view == self.votes.view {
+                self.proposals.set_candidate(proposal);
+                self.extend_chain();
+            }
         }
+        self.update_proposal_backlog();
     }
 
     fn extend_chain(&mut self) {

@@ -37,7 +37,8 @@ impl Proposer {
 impl Replica {
     pub(super) fn handle_proposal(&mut self, proposal: Arc<SignedProposal>) -> MessageResult {
         if !proposal.is_authentic(&self.committee) {
-            return Err("invalid proposal");
+            return self
+                .check_revoked_signers("invalid proposal", |keys| proposal.is_authentic(keys));
         }
         self.check_contradiction(&proposal);
         // After its revocation a proposal could not be relayed, so a retiring key adds none.
@@ -65,11 +66,9 @@ impl Replica {
             return Ok(());
         }
         if !certificate.verify(phase, &self.committee) {
-            // A correct peer's certificate may be older than a revocation.
-            if !certificate.verify(phase, &self.committee.with_all_keys()) {
-                return Err("invalid proposal certificate");
-            }
-            return Ok(());
+            return self.check_revoked_signers("invalid proposal certificate", |keys| {
+                certificate.verify(phase, keys)
+            });
         }
         // Correct nodes have voted in the certificate's view, so a quorum has voted to enter it.
         self.enter_view(id, view);

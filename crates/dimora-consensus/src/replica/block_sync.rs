@@ -19,6 +19,10 @@ use crate::tally::find_nth_highest;
 const START_DISTANCE: Height = 64;
 
 const MAX_RANGE_COUNT: usize = 8;
+
+/// The ranges that one peer queues for another. It drops further ones.
+pub const MAX_QUEUED_RANGE_COUNT: usize = 4;
+
 const TARGET_RANGE_BYTES: usize = 2 << 20;
 
 /// How long the oldest range, or without one the next block, may take.
@@ -40,7 +44,11 @@ pub struct BlockSync {
     wait_totals: Vec<Duration>,
     /// The timeouts since the node last advanced.
     stall_count: Height,
+    /// The block height that f+1 peers claim.
+    pub target_height: Height,
     pub walk: Option<WalkStep>,
+    /// The source of the proposals above the last block, and the height of that block.
+    pub lookahead: Option<(NodeId, Height)>,
 }
 
 impl BlockSync {
@@ -51,12 +59,19 @@ impl BlockSync {
             waiting_since: (0, Duration::ZERO),
             wait_totals: vec![Duration::ZERO; node_count],
             stall_count: 0,
+            target_height: 0,
             walk: None,
+            lookahead: None,
         }
     }
 
     pub fn is_active(&self) -> bool {
-        !self.ranges.is_empty()
+        !self.ranges.is_empty() || self.lookahead.is_some()
+    }
+
+    fn count_ranges(&self, peer: NodeId) -> usize {
+        let ranges = self.ranges.iter();
+        ranges.filter(|(_, source)| *source == peer).count()
     }
 
     pub fn cancel_ranges(&mut self) {
@@ -91,10 +106,19 @@ impl Replica {
         let target = find_nth_highest(claims, self.committee.weak_quorum()).unwrap_or(0);
         let is_behind = (self.peers.get_responsive(uptime)).any(|(_, it)| it.block_height > height);
         let is_waiting = is_behind && !self.is_execution_busy();
+        let needs_ranges = target > height + START_DISTANCE.min(self.config.proposal_window);
+        let needs_proposals =
+            needs_ranges && self.is_before_revocation() && self.delivery.is_missing(height + 1);
         let sync = &mut self.block_sync;
+        sync.target_height = target;
+        (sync.lookahead).take_if(|(_, above_height)| !needs_proposals || *above_height < height);
+        let oldest_source = (sync.ranges.front().map(|range| range.1)).or(sync
+            .lookahead
+            .filter(|_| sync.stall_count == 0)
+            .map(|it| it.0));
         if !is_behind {
             sync.wait_totals.fill(Duration::ZERO);
-        } else if is_waiting && let Some(&(_, peer)) = sync.ranges.front() {
+        } else if is_waiting && let Some(peer) = oldest_source {
             sync.charge_wait(peer, self.config.tick_interval);
         }
         sync.is_far_behind =
@@ -107,27 +131,37 @@ impl Replica {
         if sync.waiting_since.0 < height {
             sync.stall_count = 0;
         }
+        let has_near_gap = needs_proposals && self.delivery.has_near_gap();
         if has_advanced || !is_waiting {
             sync.waiting_since = (height, uptime);
-            self.walk_proposals(false);
+            self.walk_proposals(has_near_gap);
         } else if uptime >= sync.waiting_since.1 + RANGE_TIMEOUT {
             sync.waiting_since = (height, uptime);
-            if let Some(&(_, slow_peer)) = sync.ranges.front() {
+            if let Some(slow_peer) = oldest_source {
                 sync.charge_timeout(slow_peer);
             }
             let timeout_count = sync.stall_count;
             sync.stall_count += 1;
             // These come first, because the retry may occupy the only idle peer.
             self.search_certificate(timeout_count);
-            self.walk_proposals(timeout_count > 0);
+            self.walk_proposals(timeout_count > 0 || has_near_gap);
             self.retry_oldest_range();
         } else {
             let is_stalled = sync.stall_count > 1;
-            self.walk_proposals(is_stalled);
+            self.walk_proposals(is_stalled || has_near_gap);
         }
-        if target > height + START_DISTANCE.min(self.config.proposal_window) {
+        if needs_proposals && !has_near_gap {
+            self.fetch_next_proposals();
+        }
+        if needs_ranges {
             self.request_ranges(target);
         }
+    }
+
+    /// Returns true if the next blocks' certificates may need a revoked key. The end of a range would then
+    /// be discarded, so the node first fetches the proposals, and then only ranges that those prove.
+    fn is_before_revocation(&self) -> bool {
+        self.delivery.height() < self.committee.last_revoked_height()
     }
 
     /// All outstanding ranges fit in half of what one lane may hold.
@@ -172,12 +206,18 @@ impl Replica {
                 .ranges
                 .back()
                 .map_or(self.delivery.height(), |r| r.0);
-            let last_height = target.min(requested_height + self.get_range_length());
+            let mut last_height = target.min(requested_height + self.get_range_length());
+            if self.is_before_revocation() {
+                let mut heights = requested_height + 1..=last_height;
+                let first_missing = heights.find(|height| self.delivery.is_missing(*height));
+                last_height = first_missing.map_or(last_height, |height| height - 1);
+            }
             // A node that lags only in execution has the data already.
             if last_height <= requested_height || self.delivery.has_data(last_height, &self.lanes) {
                 return;
             }
-            let Some(peer) = self.select_block_source(last_height, |_| true) else {
+            let has_room = |peer| self.block_sync.count_ranges(peer) < MAX_QUEUED_RANGE_COUNT;
+            let Some(peer) = self.select_block_source(last_height, has_room) else {
                 return;
             };
             self.request_range(peer, requested_height + 1, last_height);
@@ -205,12 +245,7 @@ impl Replica {
                     && is_eligible(*node)
             })
             .min_by_key(|(node, _)| {
-                let range_count = sync
-                    .ranges
-                    .iter()
-                    .filter(|(_, source)| source == node)
-                    .count();
-                2 * sync.wait_totals[node.index()] + RANGE_TIMEOUT * range_count as u32
+                2 * sync.wait_totals[node.index()] + RANGE_TIMEOUT * sync.count_ranges(*node) as u32
             })?;
         Some(peer)
     }

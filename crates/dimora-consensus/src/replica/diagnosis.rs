@@ -1,5 +1,5 @@
 //! Names the conditions that only an operator can end: a wrong clock, two processes with one key,
-//! blocks that the peers have pruned, and a rule version that this release lacks.
+//! blocks that the peers have pruned or lost, and a rule version that this release lacks.
 //!
 //! What a node says about itself needs the claims of f+1 peers.
 
@@ -15,6 +15,9 @@ use crate::tally::find_nth_highest;
 /// A condition is a problem once it has lasted this long. After a pause, for instance, the queued
 /// announcements make every peer's clock look slow.
 const MIN_DURATION: Duration = Duration::from_secs(2);
+
+/// How long a committed block may take to reach a log.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 struct Condition {
@@ -79,7 +82,7 @@ impl Replica {
         for node in self.list_duplicated_peers().into_iter().chain(own) {
             conditions.push((node, Problem::DuplicateProcess { node }));
         }
-        if let Some(height) = self.find_pruned_height() {
+        if let Some(height) = self.find_pruned_height().or(self.find_lost_height()) {
             conditions.push((self.node, Problem::BlockUnavailable { height }));
         }
         conditions
@@ -90,6 +93,19 @@ impl Replica {
             .filter(|(_, peer)| peer.processes.has_second_process(self.now.uptime))
             .map(|(node, _)| node)
             .collect()
+    }
+
+    /// Returns the next height if it is committed, and stays out of the logs of this node and of 2f peers.
+    /// Restores that keep the journals can leave a block in none but the replaced directories.
+    fn find_lost_height(&self) -> Option<Height> {
+        let (height, uptime) = (self.delivery.height(), self.now.uptime);
+        let lacking_count = (self.peers.get_responsive(uptime))
+            .filter(|(_, progress)| progress.block_height <= height)
+            .count();
+        let is_overdue = self.delivery.committed_height() > height
+            && !self.is_execution_busy()
+            && uptime >= self.admission.delivered_at + DELIVERY_TIMEOUT;
+        (is_overdue && lacking_count + 1 >= self.committee.quorum()).then_some(height + 1)
     }
 
     /// A peer that claims the next block and withholds it must not hide the cause. So it suffices

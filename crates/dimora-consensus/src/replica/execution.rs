@@ -7,7 +7,6 @@ use dimora_types::{
     ProposalCertificate, Reply, SignedProposal, admit_certificate, admit_proposal,
 };
 
-use super::proposal_search::MAX_ATTESTED_DISTANCE;
 use super::{MessageResult, Replica};
 use crate::api::{Effect, Recipient};
 use crate::committed::CommitProof;
@@ -70,16 +69,12 @@ impl Replica {
             |committee: &Committee| admit_certificate(committee, proposal, offered.clone()?);
         let certificate = admit(&self.committee);
         let inherited = self.delivery.find_inherited_proof(proposal.tip());
-        let is_attested = certificate.is_some()
-            && proposal.height() <= self.delivery.height() + MAX_ATTESTED_DISTANCE;
+        let is_attested =
+            certificate.is_some() && proposal.height() <= self.get_max_attested_height();
         let Some(proof) = inherited.or(is_attested.then_some(CommitProof::Replies)) else {
-            // A correct peer's certificate may be older than a revocation.
-            let is_forged = offered.is_some() && admit(&self.committee.with_all_keys()).is_none();
-            return if is_forged {
-                Err("invalid block certificate")
-            } else {
-                Ok(())
-            };
+            return self.check_revoked_signers("invalid block certificate", |keys| {
+                offered.is_none() || admit(keys).is_some()
+            });
         };
         admit_proposal(&self.committee, proposal)
             .map_err(|_| "block without its primary's signature")?;
@@ -100,9 +95,12 @@ impl Replica {
         }
     }
 
+    /// A node that catches up acks nothing, so its unexecuted bytes need the same bound here (L5).
     pub(super) fn is_execution_busy(&self) -> bool {
+        let lane_bytes = (self.lanes.iter()).map(|lane| lane.pacing.count_unexecuted_bytes());
         let limit = MIN_UNEXECUTED_BLOCK_LIMIT.max(self.config.proposal_window / 2);
         self.delivery.height() >= self.replies.executed_height() + limit
+            || lane_bytes.sum::<usize>() >= self.lanes.len() * self.config.lane_budget_bytes
     }
 
     pub(super) fn deliver_blocks(&mut self) {

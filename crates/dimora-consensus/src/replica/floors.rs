@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use dimora_types::{Height, InstanceView, NodeId, Rank, get_next_epoch_origin, get_rank};
+use dimora_types::{Height, NodeId, Rank, get_next_epoch_origin, get_rank};
 
 use super::Replica;
 use crate::instance::Instance;
@@ -35,12 +35,10 @@ impl Replica {
         if is_first_update {
             self.set_lane_floors();
         }
-        // This node can have entered a view only if 2f others had voted for it, and every 2f+1 peers
+        // This node can have signed for a view only after 2f others had entered it, and every 2f+1 peers
         // include a correct one of those. Further answers lower a bound that a false one has raised.
         for instance in &mut self.instances {
-            let views = statements
-                .iter()
-                .map(|s| s.votes[instance.id().index()].voted_view);
+            let views = (statements.iter()).map(|s| s.votes[instance.id().index()].view);
             let view = find_nth_highest(views, spare_count + 1).unwrap_or_default();
             if is_first_update || instance.vote_floor.is_none_or(|floor| floor.0 != view) {
                 instance.vote_floor = Some((view, UNKNOWN_HEIGHT));
@@ -48,6 +46,7 @@ impl Replica {
         }
         if self.master().is_memory_complete() && self.check_lane_floors() {
             self.recovery.has_lost_data = false;
+            self.recovery.is_awaiting_checkpoint = true;
             self.resume_statements();
             self.commits.request_checkpoint();
         }
@@ -97,28 +96,6 @@ impl Replica {
             let (view, height) = get_rank(instance.lock());
             if instance.vote_floor == Some((view, UNKNOWN_HEIGHT)) {
                 instance.vote_floor = Some((view, height + 2 * self.config.proposal_window));
-            }
-        }
-    }
-
-    /// A floor can lie in a view that too few nodes have voted for, and that the cluster would never
-    /// enter. This node's vote makes f+1 once every peer has answered. It is cast for the next view
-    /// only, so that false answers cost at most one view change.
-    pub(super) fn vote_for_floor_views(&mut self) {
-        for id in self.committee.instances() {
-            let view = self.instances[id.index()].view();
-            let is_next = |floor_view: &InstanceView| match id.is_master() {
-                true => *floor_view > view && floor_view.master <= view.master.next(),
-                false => *floor_view == view.next_rotation(),
-            };
-            let floor = self.instances[id.index()].vote_floor;
-            if let Some(next_view) = floor.map(|floor| floor.0).filter(is_next) {
-                self.vote_for_view(id, next_view);
-                if id.is_master()
-                    && !std::mem::replace(&mut self.recovery.has_voted_for_floor, true)
-                {
-                    self.resume_statements();
-                }
             }
         }
     }

@@ -38,6 +38,8 @@ pub struct CommitState {
     /// The journal's growth since the last checkpoint, and the uptime of that checkpoint.
     journal_bytes: usize,
     checkpoint_at: Option<Duration>,
+    /// Set if the group commit in flight is the checkpoint that ends a recovery.
+    ends_recovery: bool,
 }
 
 impl CommitState {
@@ -146,6 +148,7 @@ impl Replica {
         if is_checkpoint {
             records = self.build_checkpoint();
             self.commits.checkpoint_at = Some(self.now.uptime);
+            self.commits.ends_recovery = self.recovery.is_awaiting_checkpoint;
         }
         let writes = &mut self.outbox.writes;
         writes.journal_records = records.iter().map(encode).collect();
@@ -213,6 +216,9 @@ impl Replica {
 
     pub(super) fn handle_durable(&mut self) {
         self.commits.completed_at.get_or_insert(self.now.uptime);
+        if std::mem::take(&mut self.commits.ends_recovery) {
+            self.recovery.is_awaiting_checkpoint = false;
+        }
         let blocks = self.commits.in_flight.take().into_iter().flatten();
         self.outbox.effects.extend(blocks.map(Effect::Execute));
     }

@@ -1,8 +1,8 @@
 //! Routes each peer message to its handler, and counts the invalid ones.
 
-use dimora_types::{NodeId, PeerMessage, Phase};
+use dimora_types::{Committee, NodeId, PeerMessage, Phase};
 
-use super::Replica;
+use super::{MessageResult, Replica};
 use crate::api::Event;
 
 impl Replica {
@@ -51,6 +51,17 @@ impl Replica {
         if let Err(cause) = result {
             self.report_invalid_message(from, cause);
         }
+    }
+
+    /// Takes a message that does not verify, and returns `cause` unless it does with the revoked keys.
+    /// Nodes execute a revocation at different times, so a correct peer can still send such a message.
+    pub(super) fn check_revoked_signers(
+        &self,
+        cause: &'static str,
+        verify: impl FnOnce(&Committee) -> bool,
+    ) -> MessageResult {
+        let is_genuine = verify(&self.committee.with_all_keys());
+        is_genuine.then_some(()).ok_or(cause)
     }
 
     pub(super) fn report_invalid_message(&mut self, peer: NodeId, cause: &'static str) {

@@ -34,6 +34,7 @@ mod verification;
 mod view_change;
 mod view_change_relay;
 
+pub use block_sync::MAX_QUEUED_RANGE_COUNT;
 pub use inspection::{Inspection, TableSizes};
 pub use serve::MAX_BLOCK_FETCH_COUNT;
 
@@ -135,7 +136,7 @@ impl Replica {
     }
 
     fn may_sign_statements(&self) -> bool {
-        self.may_sign_view_changes() || self.recovery.has_voted_for_floor
+        self.may_sign_view_changes() || self.recovery.is_awaiting_checkpoint
     }
 
     fn get_certified_heights(&self) -> Vec<Height> {
@@ -167,7 +168,6 @@ impl Replica {
         self.assign_verification();
         self.pace_acks();
         self.release_held_resends();
-        self.repeat_view_changes();
         self.sync_blocks();
         self.check_log();
         self.repair_gaps();

@@ -51,7 +51,7 @@ impl Replica {
         from: NodeId,
         response: &ProbeResponse,
     ) -> MessageResult {
-        if response.nonce != self.recovery.nonce || self.recovery.get_role().is_none() {
+        if response.nonce != self.recovery.nonce || !self.recovery.is_probing() {
             return Ok(());
         }
         let all_keys = self.committee.with_all_keys();

@@ -91,9 +91,9 @@ impl Replica {
                 voting_node_count,
             });
         }
-        self.announcements.are_heartbeats_requested =
-            self.peers
-                .grant_heartbeats(self.node, self.config.tick_interval, uptime);
+        // Without a quorum no empty batch is ordered, so a request for them costs the peer nothing.
+        self.announcements.are_heartbeats_requested = has_quorum
+            && (self.peers).grant_heartbeats(self.node, self.config.tick_interval, uptime);
     }
 
     pub(super) fn announce_progress(&mut self) {

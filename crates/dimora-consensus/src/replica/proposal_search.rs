@@ -2,6 +2,9 @@
 //!
 //! The node looks ahead for a block with a certificate. Meanwhile it walks the proposals back from the
 //! lowest one that it knows to be committed, until it reaches its last block. Neither fetches a batch.
+//!
+//! After a restart of all nodes none holds a commit certificate, and the next one may need this node's vote.
+//! So the search also goes down from the peers' last blocks, whose certificates hold no former key.
 
 use std::time::Duration;
 
@@ -14,9 +17,7 @@ use super::serve::{MAX_BLOCK_FETCH_COUNT, MAX_PROPOSAL_FETCH_COUNT};
 /// How far above the last block the node looks for a certificate.
 const SEARCH_DISTANCE: Height = 1024;
 
-/// No fetch relies on replies further above the last block. A forged block there would keep the node
-/// from voting, and no commit would ever contradict it.
-pub const MAX_ATTESTED_DISTANCE: Height = SEARCH_DISTANCE + MAX_BLOCK_FETCH_COUNT as Height;
+const MAX_ATTESTED_DISTANCE: Height = SEARCH_DISTANCE + MAX_BLOCK_FETCH_COUNT as Height;
 
 /// The outstanding fetch of a walk.
 #[derive(Clone, Copy, Debug)]
@@ -28,16 +29,50 @@ pub struct WalkStep {
 }
 
 impl Replica {
-    /// Looks further ahead with each of the `timeout_count` timeouts of the next block.
+    /// Returns the greatest height at which replies prove a block. A forged block above the true ones would
+    /// keep the node from voting, and no commit would ever contradict it.
+    pub(super) fn get_max_attested_height(&self) -> Height {
+        let near_height = self.delivery.height() + MAX_ATTESTED_DISTANCE;
+        match self.block_sync.has_asked_every_peer() {
+            true => near_height.max(self.block_sync.target_height),
+            false => near_height,
+        }
+    }
+
+    /// Looks at other heights with each of the `timeout_count` timeouts of the next block.
     pub(super) fn search_certificate(&mut self, timeout_count: Height) {
-        let count = Height::from(MAX_BLOCK_FETCH_COUNT);
-        let first_height = self.delivery.height() + 1 + timeout_count * count % SEARCH_DISTANCE;
+        let (count, height) = (Height::from(MAX_BLOCK_FETCH_COUNT), self.delivery.height());
+        let first_height = height + 1 + timeout_count * count % SEARCH_DISTANCE;
         let missing = self.delivery.find_missing_ancestor();
         if timeout_count > 0
             && missing.is_none_or(|tip| tip.height >= first_height + SEARCH_DISTANCE)
-            && let Some(peer) = self.select_idle_source(first_height)
         {
+            self.search_proposals(first_height);
+        }
+        let far_heights = height + MAX_ATTESTED_DISTANCE..self.get_max_attested_height();
+        if self.delivery.committed_height() == height && !far_heights.is_empty() {
+            let step_count = timeout_count + 1 - self.lanes.len() as Height;
+            let depth = step_count * count % (far_heights.end - far_heights.start);
+            self.search_proposals(far_heights.end + 1 - count - depth);
+        }
+    }
+
+    fn search_proposals(&mut self, first_height: Height) {
+        if let Some(peer) = self.select_idle_source(first_height) {
+            let count = MAX_BLOCK_FETCH_COUNT.into();
             self.fetch_proposals(peer, FetchId::default(), first_height, count);
+        }
+    }
+
+    /// Fetches the proposals above the last block, once. Their highest valid certificate proves the rest.
+    pub(super) fn fetch_next_proposals(&mut self) {
+        let height = self.delivery.height();
+        if self.block_sync.lookahead.is_none()
+            && let Some(peer) = self.select_idle_source(height + 1)
+        {
+            let id = (self.peers[peer].flow_control).open_block_fetch(self.now.uptime);
+            self.fetch_proposals(peer, id, height + 1, MAX_PROPOSAL_FETCH_COUNT.into());
+            self.block_sync.lookahead = Some((peer, height));
         }
     }
 

@@ -27,6 +27,10 @@ const SEQUENCES_PER_MS: u64 = 1 << 10;
 /// those, and the clock does not pass them if it was ahead at an earlier start.
 const FORGOTTEN_SEQUENCE_COUNT: u64 = 1 << 14;
 
+/// Ahead of the clock, two starts on lost disks can be shown the same number. Each adds the time modulo
+/// this period, so that they continue at different ones. That adds at most 16 s to the lead.
+const SEQUENCE_OFFSET_PERIOD_MS: u64 = 1 << 24;
+
 #[derive(Debug, Default)]
 pub struct Recovery {
     pub nonce: u128,
@@ -47,9 +51,9 @@ pub struct Recovery {
     pub has_floors: bool,
     /// Since when only the floors of at most f other lanes have kept the node from voting.
     pub last_lanes_since: Option<Duration>,
-    /// Set once this node has voted for the view of its master floor. Its statements then carry
-    /// that vote, and no new ack or vote on a proposal.
-    pub has_voted_for_floor: bool,
+    /// Set from the passing of the floors until the checkpoint that holds them and a new statement is
+    /// durable. A crash before that repeats the recovery, so the node must not yet count as voting.
+    pub is_awaiting_checkpoint: bool,
 }
 
 impl Recovery {
@@ -66,10 +70,15 @@ impl Recovery {
         self.nonce as u64
     }
 
+    /// Returns true while the node needs its peers' responses.
+    pub fn is_probing(&self) -> bool {
+        !self.is_probe_complete || self.has_lost_data
+    }
+
     /// Returns the node's role, or `None` once it is free to vote.
     pub fn get_role(&self) -> Option<Role> {
         if self.is_probe_complete {
-            self.has_lost_data.then_some(Role::Recovering)
+            (self.has_lost_data || self.is_awaiting_checkpoint).then_some(Role::Recovering)
         } else {
             Some(Role::Starting)
         }
@@ -81,18 +90,17 @@ impl Replica {
         if !self.recovery.is_probe_complete {
             self.complete_probe();
         }
-        if self.recovery.get_role() == Some(Role::Recovering) {
+        if self.recovery.is_probe_complete && self.recovery.has_lost_data {
             self.update_floors();
         }
         if self.recovery.is_probe_complete {
             self.set_floor_heights();
-            self.vote_for_floor_views();
         }
         if self.now.uptime < self.recovery.next_probe_at {
             return;
         }
         self.recovery.next_probe_at = self.now.uptime + PROBE_INTERVAL;
-        if self.recovery.get_role().is_some() {
+        if self.recovery.is_probing() {
             for node in self.committee.nodes().filter(|node| *node != self.node) {
                 let response = self.recovery.responses.get(&node);
                 if response
@@ -158,11 +166,13 @@ impl Replica {
             .max(self.recovery.current_key_sequence)
             .saturating_add(FORGOTTEN_SEQUENCE_COUNT);
         let attested_time = self.read_clocks(self.now).get_attested_time();
-        let clock_sequence = attested_time
-            .unwrap_or(self.now.wall)
-            .0
-            .saturating_mul(SEQUENCES_PER_MS);
-        self.commits.sequence = known_sequence.max(clock_sequence.min(u64::MAX / 2));
+        let time_ms = attested_time.unwrap_or(self.now.wall).0;
+        let clock_sequence = time_ms.saturating_mul(SEQUENCES_PER_MS).min(u64::MAX / 2);
+        self.commits.sequence = if known_sequence <= clock_sequence {
+            clock_sequence
+        } else {
+            known_sequence.saturating_add(time_ms % SEQUENCE_OFFSET_PERIOD_MS)
+        };
         self.commits.has_new_votes = true;
     }
 }

@@ -135,16 +135,13 @@ impl Replica {
 
     fn restore_records(&mut self, mut records: Vec<JournalRecord>) {
         // Roots come first, then the proposals that extend them.
-        records.sort_by_key(|record| match record {
-            JournalRecord::Lock(_) => 1,
-            JournalRecord::Proposal(_) => 2,
-            _ => 0,
-        });
+        records.sort_by_key(|record| matches!(record, JournalRecord::Lock(_)));
+        let mut proposals = vec![Vec::new(); self.instances.len()];
         for record in records {
             match record {
                 JournalRecord::Statement(_) | JournalRecord::WithheldStatement(_) => {}
                 JournalRecord::Proposal(proposal) => {
-                    self.instances[proposal.instance.index()].restore_proposal(proposal);
+                    proposals[proposal.instance.index()].push(proposal);
                 }
                 JournalRecord::Lock(lock) => {
                     let instance = &mut self.instances[lock.proposal.instance.index()];
@@ -177,6 +174,9 @@ impl Replica {
                 JournalRecord::DataLost => self.recovery.has_lost_data = true,
                 JournalRecord::Floors { lanes, instances } => self.set_floors(lanes, instances),
             }
+        }
+        for (instance, proposals) in self.instances.iter_mut().zip(proposals) {
+            instance.restore_proposals(proposals);
         }
         for statement in self.peers.get_statements().cloned().collect::<Vec<_>>() {
             self.record_statement(statement);

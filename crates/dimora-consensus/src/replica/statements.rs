@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use dimora_types::{NodeId, Phase, Signed, SignedStatement};
+use dimora_types::{NodeId, PeerMessage, Phase, Signed, SignedStatement};
 
 use super::{MessageResult, Replica};
 
@@ -16,6 +16,9 @@ impl Replica {
         from: NodeId,
         statement: Arc<SignedStatement>,
     ) -> MessageResult {
+        if statement.signer() == self.node {
+            return self.pass_lost_statement(&statement);
+        }
         if statement.signer() != from {
             return Err("statement signed by another node");
         }
@@ -23,14 +26,37 @@ impl Replica {
             .unchecked_statements
             .get(&from)
             .or(self.peers[from].statement.as_ref());
-        // The thief of a former key may have signed the greatest sequence number.
-        if newest.is_none_or(|newest| {
+        // The thief of a former key may have signed any sequence number. A node that was hostile may have
+        // signed the greatest one, which all its later statements then have.
+        let is_newer = |newest: &Arc<SignedStatement>| {
             newest.sequence < statement.sequence
-                || (newest.sequence > statement.sequence
-                    && !newest.verify_under_current_key(&self.committee))
-        }) {
-            self.unchecked_statements.insert(from, statement);
+                || statement.sequence == u64::MAX
+                || !newest.verify_under_current_key(&self.committee)
+        };
+        match newest {
+            Some(newest) if *newest == statement => {}
+            Some(newest) if !is_newer(newest) => {
+                // The signer may have lost that statement, and would then be ignored from now on.
+                self.serve_messages(from, [PeerMessage::Statement(newest.clone())]);
+            }
+            _ => drop(self.unchecked_statements.insert(from, statement)),
         }
+        Ok(())
+    }
+
+    /// Continues above a statement of this node that a peer has returned, unless it is an earlier one.
+    fn pass_lost_statement(&mut self, statement: &Arc<SignedStatement>) -> MessageResult {
+        if !self.may_sign_statements()
+            || statement.sequence < self.commits.sequence
+            || self.peers[self.node].statement.as_ref() == Some(statement)
+        {
+            return Ok(());
+        }
+        if !statement.verify_under_current_key(&self.committee) {
+            return self.check_revoked_signers("invalid statement", |keys| statement.verify(keys));
+        }
+        self.commits.sequence = statement.sequence;
+        self.resume_statements();
         Ok(())
     }
 
@@ -63,7 +89,10 @@ impl Replica {
         Signed::verify_together(statements.values().map(Arc::as_ref), &self.committee);
         for (peer, statement) in statements {
             if !statement.is_authentic(&self.committee) {
-                self.report_invalid_message(peer, "invalid statement");
+                let verify = |keys: &_| statement.is_authentic(keys);
+                if let Err(cause) = self.check_revoked_signers("invalid statement", verify) {
+                    self.report_invalid_message(peer, cause);
+                }
             } else if !statement.is_under_retiring_key(&self.committee) {
                 self.record_statement(statement);
             }

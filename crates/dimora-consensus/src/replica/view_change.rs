@@ -1,8 +1,8 @@
 //! Moves the instances from view to view.
 //!
-//! Votes to enter a view amplify at f+1 and take effect at 2f+1 (R1). Each node then sends its lock
-//! and its certified heights to the new primary, whose new-view message starts the chain. The master's
-//! view changes go to every node, because they start the new-view timeout (`view_change_relay.rs`).
+//! Votes to enter a view amplify at f+1 and take effect at 2f+1 (R1). Once 2f+1 nodes have entered,
+//! each sends its lock and its certified heights to the new primary, whose new-view message starts the chain.
+//! The master's view changes go to every node, because they start the new-view timeout (`view_change_relay.rs`).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use dimora_types::{
 
 use super::{MessageResult, Replica};
 use crate::api::{Event, Recipient};
-
+use crate::instance::Instance;
 use crate::lane::build_cut_certificate;
 use crate::tally::find_nth_highest;
 
@@ -62,6 +62,7 @@ impl Replica {
                 .instances()
                 .for_each(|id| self.follow_view_votes(id));
         }
+        self.send_view_changes();
         for id in self.committee.instances() {
             if self.is_awaiting_new_view(id) && self.instances[id.index()].primary() == self.node {
                 self.start_view(id);
@@ -128,7 +129,9 @@ impl Replica {
             return Ok(());
         }
         if !certificate.verify(&self.committee) {
-            return Err("invalid view certificate");
+            return self.check_revoked_signers("invalid view certificate", |keys| {
+                certificate.verify(keys)
+            });
         }
         self.enter_view(id, view);
         self.instances[id.index()].set_view_certificate(certificate);
@@ -156,7 +159,7 @@ impl Replica {
             view,
             primary: instance.primary(),
         });
-        self.send_view_change(id);
+        self.view_changes.send_at[id.index()] = self.now.uptime;
         if id.is_master() {
             self.committee
                 .instances()
@@ -164,7 +167,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn repeat_view_changes(&mut self) {
+    fn send_view_changes(&mut self) {
         for id in self.committee.instances() {
             if self.is_awaiting_new_view(id)
                 && self.view_changes.send_at[id.index()] <= self.now.uptime
@@ -174,9 +177,22 @@ impl Replica {
         }
     }
 
+    /// Returns true if 2f peers have entered the view of `instance` or a later one. Only then may this node
+    /// promise to leave the earlier views, since a recovery learns of that promise from them (`floors.rs`).
+    fn has_quorum_entered(&self, instance: &Instance) -> bool {
+        let statements = self.peers.get_statements();
+        let entered = statements.filter(|it| {
+            it.signer() != self.node && it.votes[instance.id().index()].view >= instance.view()
+        });
+        entered.count() + 1 >= self.committee.quorum()
+    }
+
     fn send_view_change(&mut self, id: InstanceId) {
         let instance = &self.instances[id.index()];
-        if !self.may_sign_view_changes() || !instance.is_memory_complete() {
+        if !self.may_sign_view_changes()
+            || !instance.is_memory_complete()
+            || !self.has_quorum_entered(instance)
+        {
             return;
         }
         self.view_changes.send_at[id.index()] = self.now.uptime + REPEAT_INTERVAL;
@@ -234,11 +250,12 @@ impl Replica {
         } else {
             is_primary && is_direct
         };
-        if !is_expected
-            || view_change.certified_heights.len() != self.lanes.len()
-            || !view_change.verify(&self.committee)
-        {
+        if !is_expected || view_change.certified_heights.len() != self.lanes.len() {
             return Err("invalid view change");
+        }
+        if !view_change.verify(&self.committee) {
+            return self
+                .check_revoked_signers("invalid view change", |keys| view_change.verify(keys));
         }
         if let Some(lock) = lock {
             self.handle_certificate(Phase::Prepare, lock.clone())?;
@@ -285,13 +302,9 @@ impl Replica {
         }
         let is_base_valid = |base: &_| instance.admits_base(base, view, &self.committee);
         if !new_view.is_authentic(&self.committee, is_base_valid) {
-            // A correct primary's message may be older than a revocation.
-            let all_keys = self.committee.with_all_keys();
-            let is_forged =
-                !new_view.is_authentic(&all_keys, |base| base.verify(Phase::Prepare, &all_keys));
-            if is_forged {
-                return Err("invalid new view");
-            }
+            self.check_revoked_signers("invalid new view", |keys| {
+                new_view.is_authentic(keys, |base| base.verify(Phase::Prepare, keys))
+            })?;
             if let Some(base) = &new_view.base
                 && new_view.is_authentic(&self.committee, |_| true)
             {

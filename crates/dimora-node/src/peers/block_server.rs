@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_consensus::{Input, build_block_messages};
+use dimora_consensus::{Input, MAX_QUEUED_RANGE_COUNT, build_block_messages};
 use dimora_storage::{Reader, StorageError};
 use dimora_transport::Channel;
 use dimora_types::{BatchFilter, FetchId, Height, NodeId, PeerMessage, Tip, encode};
@@ -20,8 +20,6 @@ use super::send_queue::Frame;
 use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::monitor::limit::Limit;
-
-const MAX_QUEUED_RANGE_COUNT: usize = 4;
 
 /// One turn at the reader takes no further block beyond this cost.
 const TURN_COST_BYTES: usize = 512 << 10;

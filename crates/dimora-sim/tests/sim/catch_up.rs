@@ -1,11 +1,13 @@
 //! Hostile peers must not be able to keep a node from catching up.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use dimora_consensus::Input;
+use dimora_consensus::{Effect, Input};
 use dimora_sim::adversary::{Behavior, Context};
-use dimora_sim::{CrashKind, Load, Simulation, SimulationConfig};
+use dimora_sim::{CrashKind, DiskDamage, Load, Simulation, SimulationConfig, Violation};
 use dimora_types::{Fetch, Height, NodeId, PeerMessage};
 
 use crate::support::*;
@@ -88,6 +90,7 @@ fn lost_ends_of_ranges_are_requested_again() -> TestResult {
 struct QueueRanges {
     service_time: Duration,
     queue: VecDeque<(Input, Duration)>,
+    dropped_count: Arc<AtomicUsize>,
 }
 
 impl Behavior for QueueRanges {
@@ -107,6 +110,8 @@ impl Behavior for QueueRanges {
         if self.queue.len() < capacity {
             let start = self.queue.back().map_or(context.now.uptime, |it| it.1);
             self.queue.push_back((input, start + duration));
+        } else {
+            self.dropped_count.fetch_add(1, Ordering::Relaxed);
         }
         None
     }
@@ -148,5 +153,120 @@ fn repeated_ranges_do_not_fill_the_queues_of_slow_peers() -> TestResult {
             "service_time {service_time:?}"
         );
     }
+    Ok(())
+}
+
+/// Returns how long `node` takes to reach the block that node 0 has now.
+fn measure_catch_up(simulation: &mut Simulation, node: NodeId) -> Result<Duration, Violation> {
+    let (target_height, start) = (get_block_height(simulation, NodeId(0)), simulation.now());
+    assert!(simulation.run_until(from_s(60), |it| get_block_height(it, node) >= target_height)?);
+    Ok(simulation.now() - start)
+}
+
+/// Timeouts at two of the three peers leave the third with by far the lowest wait total.
+#[test]
+fn earlier_timeouts_do_not_make_the_ranges_overflow_the_queue_of_one_peer() -> TestResult {
+    let config = SimulationConfig::new(1, 4).with_interval(from_ms(20));
+    let (mut simulation, node) = (Simulation::new(config), NodeId(3));
+    simulation.start_load(Load::new(100.0));
+    simulation.crash_node(node, CrashKind::Kill);
+    simulation.run_for(from_s(30))?;
+    let hide_blocks = AlterProgress(|progress| progress.first_block_height = Height::MAX);
+    let is_range = |it: &_| matches!(it, PeerMessage::Fetch(Fetch::Blocks { count: 1.., .. }));
+    let behaviors: [Box<dyn Behavior>; 3] = [
+        Box::new(hide_blocks),
+        Box::new(DropInputs(is_range)),
+        Box::new(DropInputs(is_range)),
+    ];
+    let handles = (0..3).map(|index| simulation.get_adversary(NodeId(index)).clone());
+    let started: Vec<_> = (handles.zip(behaviors))
+        .map(|(handle, behavior)| (handle.start_custom(behavior), handle))
+        .collect();
+    simulation.start_node(node);
+    simulation.run_for(from_s(10))?;
+    started.iter().for_each(|(id, handle)| handle.stop(*id));
+    let queue = QueueRanges::default();
+    let dropped_count = queue.dropped_count.clone();
+    add_behavior(&simulation, NodeId(0), queue);
+    assert!(get_block_height(&simulation, node) + 1000 < simulation.history().height());
+    measure_catch_up(&mut simulation, node)?;
+    assert_eq!(dropped_count.load(Ordering::Relaxed), 0);
+    Ok(())
+}
+
+/// One revoked key is in some certificates, and two are in all. The run without one is the control.
+#[test]
+fn blocks_from_before_a_revocation_are_fetched_without_timeouts() -> TestResult {
+    let mut durations = Vec::new();
+    for revoked_count in 0..3 {
+        let config = SimulationConfig::new(2, 4).with_interval(from_ms(20));
+        let (mut simulation, node) = (Simulation::new(config), NodeId(3));
+        simulation.start_load(Load::new(100.0));
+        simulation.crash_node(node, CrashKind::Kill);
+        simulation.run_for(from_s(100))?;
+        simulation.start_node(node);
+        simulation.check_progress(from_s(30))?;
+        for index in 0..revoked_count {
+            simulation.replace_node_key(NodeId(index), from_s(30))?;
+        }
+        simulation.damage_disk(node, DiskDamage::Wipe);
+        simulation.update_cluster_file(node);
+        simulation.start_node(node);
+        durations.push(measure_catch_up(&mut simulation, node)?);
+    }
+    let limit = 4 * durations[0] + from_s(1);
+    assert!(durations.iter().all(|it| *it < limit), "{durations:?}");
+    Ok(())
+}
+
+/// Records the most bytes of batches in blocks that the node has passed to its log and not executed.
+#[derive(Default)]
+struct MeasureUnexecutedBytes {
+    block_sizes: VecDeque<usize>,
+    max_bytes: Arc<AtomicUsize>,
+}
+
+impl Behavior for MeasureUnexecutedBytes {
+    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
+        if matches!(input, Input::Executed(_)) {
+            self.block_sizes.pop_front();
+        }
+        Some(input)
+    }
+
+    fn filter_effect(&mut self, effect: Effect, _: &mut Context) -> Option<Effect> {
+        if let Effect::Persist { writes, .. } = &effect {
+            for block in &writes.blocks {
+                let sizes = block.batches.iter().map(|batch| batch.payload_bytes());
+                self.block_sizes.push_back(sizes.sum());
+            }
+            (self.max_bytes).fetch_max(self.block_sizes.iter().sum(), Ordering::Relaxed);
+        }
+        Some(effect)
+    }
+}
+
+#[test]
+fn blocks_that_await_execution_stay_within_the_byte_budgets_of_the_lanes() -> TestResult {
+    let mut config = SimulationConfig::new(3, 4).with_interval(from_ms(20));
+    let lane_budget_bytes = 64 << 10;
+    config.consensus.lane_budget_bytes = lane_budget_bytes;
+    config.execution_time_per_transfer = Duration::from_micros(100);
+    let (mut simulation, node) = (Simulation::new(config), NodeId(3));
+    simulation.start_load(Load {
+        size: 100..=100,
+        ..Load::new(30.0)
+    });
+    simulation.crash_node(node, CrashKind::Kill);
+    simulation.run_for(from_s(15))?;
+    let behavior = MeasureUnexecutedBytes::default();
+    let max_bytes = behavior.max_bytes.clone();
+    add_behavior(&simulation, node, behavior);
+    simulation.start_node(node);
+    measure_catch_up(&mut simulation, node)?;
+    // The block that reaches the limit is smaller than one more budget.
+    let max_bytes = max_bytes.load(Ordering::Relaxed);
+    let expected_bytes = 2 * lane_budget_bytes..5 * lane_budget_bytes;
+    assert!(expected_bytes.contains(&max_bytes), "{max_bytes}");
     Ok(())
 }

@@ -1,11 +1,9 @@
 //! A node names the conditions that only an operator can end, and no f nodes can make it.
 
-use std::sync::Arc;
-
 use dimora_consensus::{Effect, Event, Input};
-use dimora_sim::adversary::{Behavior, Context, Verdict};
+use dimora_sim::adversary::{Behavior, Context};
 use dimora_sim::{CrashKind, DiskDamage, Fault, Property, Simulation};
-use dimora_types::{Height, NodeId, PeerMessage, Problem, Progress};
+use dimora_types::{Height, NodeId, Problem};
 
 use crate::support::*;
 
@@ -16,19 +14,6 @@ fn list_problems(simulation: &Simulation, node: u8) -> Vec<Problem> {
 fn count_logged_problems(simulation: &Simulation) -> usize {
     let events = simulation.record().events.iter();
     (events.filter(|(_, _, event)| matches!(event, Event::ProblemFound(_)))).count()
-}
-
-struct AlterProgress(fn(&mut Progress));
-
-impl Behavior for AlterProgress {
-    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
-        let PeerMessage::Progress(progress) = message else {
-            return Verdict::Pass;
-        };
-        let mut progress = Progress::clone(progress);
-        self.0(&mut progress);
-        Verdict::Replace(PeerMessage::Progress(Arc::new(progress)))
-    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod backups;
 mod bounded_state;
+mod carried_journal;
 mod catch_up;
 mod coalition;
 mod collusion;
@@ -17,6 +18,7 @@ mod held_lanes;
 mod hidden_tips;
 mod hostile_nodes;
 mod hostile_requests;
+mod interrupted_recovery;
 mod key_change;
 mod lane_epochs;
 mod lane_isolation;

@@ -93,10 +93,23 @@ fn vote_floor_starts_from_a_lock_of_its_own_view() -> TestResult {
     let config = build_small_config(4, 4);
     let window = config.consensus.proposal_window;
     let (mut simulation, _) = start_cluster(config)?;
-    deliver_complaints(&simulation, NodeId(3), (0..3).map(NodeId), &[]);
-    simulation.run_for(from_s(1))?;
+    // The peers enter view 1, but have no lock of it when they answer the probe.
+    let filters = [0, 1, 3].map(|index| {
+        let adversary = simulation.get_adversary(NodeId(index)).clone();
+        let filter = DropInputs(|message| matches!(message, PeerMessage::ViewChange { .. }));
+        (adversary.start_custom(Box::new(filter)), adversary)
+    });
+    simulation.resign_primary(simulation.get_master_primary());
+    simulation.run_for(from_ms(300))?;
     let observations = observe_node(&simulation);
-    wipe_and_recover(&mut simulation)?;
+    simulation.damage_disk(NODE, DiskDamage::Wipe);
+    simulation.start_node(NODE);
+    simulation.await_role(NODE, Role::Recovering, from_s(1))?;
+    let last_block = simulation.history().blocks().last().unwrap();
+    let views = (simulation.get_view(), last_block.proposal.view.master);
+    assert_eq!(views, (View(1), View(0)));
+    (filters.iter()).for_each(|(id, adversary)| adversary.stop(*id));
+    simulation.await_role(NODE, Role::Voting, from_s(30))?;
     simulation.run_for(from_ms(100))?;
     let mut blocks = simulation.history().blocks();
     let first_block = blocks.find(|block| block.proposal.view.master == View(1));

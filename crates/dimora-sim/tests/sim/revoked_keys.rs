@@ -245,3 +245,88 @@ fn node_with_a_new_key_and_an_empty_disk_recovers_in_an_idle_cluster() -> TestRe
     }
     Ok(())
 }
+
+/// No certificate near the last block of node 6 holds without a revoked key, and the power loss leaves
+/// no node a commit certificate. The run without the revocations is the control.
+#[test]
+fn node_that_has_missed_a_rotation_of_keys_completes_a_quorum_after_a_power_loss() -> TestResult {
+    for revoked_count in [0, 4] {
+        let mut config = build_small_config(17, 7);
+        // The statements in a recent checkpoint could complete a commit certificate.
+        config.consensus.checkpoint_bytes = usize::MAX;
+        let (mut simulation, _) = start_cluster(config)?;
+        let node = NodeId(6);
+        simulation.crash_node(node, CrashKind::Kill);
+        assert!(simulation.run_until(from_s(120), |it| it.history().height() > 1200)?);
+        for index in 0..revoked_count {
+            simulation.replace_node_key(NodeId(index), from_s(30))?;
+        }
+        simulation.check_progress(from_s(10))?;
+        simulation.update_cluster_file(node);
+        for peer in (0..6).map(NodeId) {
+            simulation.crash_node(peer, CrashKind::PowerLoss);
+        }
+        simulation.run_for(from_s(2))?;
+        (2..7).for_each(|index| simulation.start_node(NodeId(index)));
+        simulation.check_progress(from_s(30))?;
+    }
+    Ok(())
+}
+
+/// Nodes execute a revocation at different times, so a correct peer can still relay what the key has signed.
+#[test]
+fn peer_is_not_blamed_for_relaying_messages_under_a_revoked_key() -> TestResult {
+    let (mut simulation, _) = start_cluster(build_small_config(18, 4))?;
+    let signers = [0, 1, 2].map(|index| simulation.get_identity(NodeId(index)));
+    let proposal = (simulation.history().blocks().last().unwrap().proposal).clone();
+    simulation.replace_node_key(NodeId(0), from_s(30))?;
+    simulation.check_progress(from_s(10))?;
+    let (node, from, instance) = (NodeId(3), NodeId(1), InstanceId::MASTER);
+    let mut later_views = (simulation.get_view().0 + 1..).map(View);
+    let view = later_views.find(|view| simulation.committee().get_master_primary(*view) == node);
+    let view = InstanceView::from(view.unwrap());
+    let votes = Votes {
+        voted_view: view,
+        ..Votes::default()
+    };
+    let statement = Statement {
+        sequence: u64::MAX / 2,
+        acks: vec![Ack::default(); 4],
+        votes: vec![votes; 2],
+    };
+    let certificate = ViewCertificate {
+        instance,
+        view,
+        statements: (signers.iter().map(|it| it.sign(statement.clone()))).collect(),
+    };
+    let view_change = signers[0].sign(ViewChange {
+        instance,
+        view,
+        lock_rank: Rank::default(),
+        certified_heights: vec![0; 4],
+    });
+    let messages = [
+        (from, PeerMessage::Proposal(proposal)),
+        (from, PeerMessage::ViewCertificate(Arc::new(certificate))),
+        (
+            from,
+            PeerMessage::ViewChange {
+                view_change,
+                lock: None,
+                certified: Arc::default(),
+            },
+        ),
+        // It was read from the old connection, and is checked only at the next group commit.
+        (
+            NodeId(0),
+            PeerMessage::Statement(signers[0].sign(statement)),
+        ),
+    ];
+    let inputs = messages.map(|(from, message)| Input::Message { from, message });
+    let previous_view = simulation.get_view();
+    add_behavior(&simulation, node, InjectInputs(inputs.to_vec()));
+    simulation.check_progress(from_s(10))?;
+    assert_eq!(simulation.record().invalid_message_count, 0);
+    assert_eq!(simulation.get_view(), previous_view);
+    Ok(())
+}

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::{Event, Input};
-use dimora_sim::adversary::{Behavior, Context};
+use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{CrashKind, Load, LoadId, Mix, Simulation, SimulationConfig, Violation};
 use dimora_types::{
-    Complaint, Finding, Height, HeldBatch, NodeId, PeerMessage, Rule, Signed, convert_to_ms,
+    Complaint, Finding, Height, HeldBatch, NodeId, PeerMessage, Progress, Rule, Signed,
+    convert_to_ms,
 };
 
 pub type TestResult = Result<(), Violation>;
@@ -137,5 +138,19 @@ impl Behavior for InjectInputs {
         self.0
             .drain(..)
             .for_each(|input| context.inject_input(input));
+    }
+}
+
+/// Alters each announcement that the node sends.
+pub struct AlterProgress(pub fn(&mut Progress));
+
+impl Behavior for AlterProgress {
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
+        let PeerMessage::Progress(progress) = message else {
+            return Verdict::Pass;
+        };
+        let mut progress = Progress::clone(progress);
+        self.0(&mut progress);
+        Verdict::Replace(PeerMessage::Progress(Arc::new(progress)))
     }
 }

@@ -1,0 +1,19 @@
+# Restores that kept the journals stalled the ledger with no way back
+
+**Found by** a model that reviewed the storage ([review-storage-3.md](review-storage-3.md)), by reading.
+
+**How it showed.** In the simulator, all nodes went back to an earlier log with their journals. All showed `voting` and no problem, and no block
+followed. The guide said that `data.old` had the only copy of the blocks and an outdated journal.
+
+**Cause.** A node votes without the blocks that its journal names, and the diagnosis knew only pruned blocks. The guide had no way back.
+
+**Fix.** A node reports `block_unavailable` when a committed block stays out of its log and those of 2f peers. The guide goes back to `data.old` with
+the newer journal, which a start treats like a log that has lost its last commits.
+
+**Not taken.** Signing nothing until the log has reached the journal would keep `data.old` current. But a node with a damaged log must vote at once,
+or damage on f+1 nodes would stall the ledger.
+
+**Cost.** None. The way back is still a step of the owners.
+
+**Test.** `carried_journal::stall_without_the_later_blocks_is_named_and_ends_on_the_replaced_disks` in `dimora-sim`. Without the change it fails at
+the missing report.
