@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import tomllib
 from collections.abc import Iterator
@@ -9,11 +10,18 @@ from contextlib import contextmanager
 
 from playwright.sync_api import Page, ViewportSize, expect
 
-from browser.harness import DESKTOP, PHONE, BrowserTestCase
+from browser.harness import DESKTOP, PHONE, TIMEOUT_MS, BrowserTestCase
 
 HANDOVER_COUNT = 18
 OBSERVER = 0
 STATUS_COMMAND = "dimora status --cluster cluster.toml --json --wait 60s"
+
+# True if the line of settled transfers, or of waits, ends before the time axis does.
+HAS_GAP_AT_END = """plot => {
+  const [line, axis] = ["path.settled", "line.grid"].map(
+    (selector) => document.querySelector(`${plot} ${selector}`).getBBox());
+  return line.width > 0 && line.x + line.width < axis.x + axis.width - 5;
+}"""
 
 
 class StatusPageTest(BrowserTestCase):
@@ -70,6 +78,10 @@ class StatusPageTest(BrowserTestCase):
             expect(page.locator("summary").last).to_contain_text("View 0, handover")
             expect(page.locator("summary", has_not_text="UTC")).to_have_count(0)
             expect(page.locator("#nodes td", has_text=version)).to_have_count(13)
+            replacement = page.locator("details", has_text=", replacement: node").first
+            replacement.evaluate("element => element.open = true")
+            measured = replacement.locator('td[data-heading="measured"]').first
+            expect(measured).to_have_text(re.compile(r"^\d+ ms$"))
             self.check_layout(page, "status")
 
     def test_first_screen_of_a_phone_names_an_outage_and_its_nodes(self) -> None:
@@ -81,6 +93,8 @@ class StatusPageTest(BrowserTestCase):
             expect(page.locator("#summary dd").first).to_have_text("–")
             for text in page.locator("span.bad").all_inner_texts():
                 self.assertTrue(text.startswith("⚠"), text)
+            for plot in ["#rate-plot", "#lag-plot"]:
+                page.wait_for_function(HAS_GAP_AT_END, arg=plot, timeout=TIMEOUT_MS)
             self.check_layout(page, "outage")
 
     def test_stale_figures_are_dimmed_and_show_their_age(self) -> None:

@@ -7,9 +7,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_transport::{Channel, Connection, Endpoint, TransportError, UpdateSource};
+use dimora_transport::{
+    Channel, Connection, Endpoint, TransportError, UpdateSource, race_attempts,
+};
 use dimora_types::{
-    ClusterUpdate, MAX_CLIENT_MESSAGE_BYTES, NodeId, PublicKey, Receipt, SignedRequest,
+    ClusterFile, ClusterUpdate, MAX_CLIENT_MESSAGE_BYTES, NodeId, PublicKey, Receipt, SignedRequest,
 };
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -26,6 +28,32 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 impl Client {
     /// Makes [`Self::cluster`] as current as one correct node's file, by asking at least f+1 nodes.
     pub async fn update_cluster(&self) -> Result<(), ClientError> {
+        self.repeat_until_nodes_are_stable(|| self.ask_for_updates())
+            .await
+    }
+
+    /// Runs `ask_nodes` again whenever a node's key or address has changed during it, since it may
+    /// have failed at that node only for lack of the update.
+    pub async fn repeat_until_nodes_are_stable<F: Future>(
+        &self,
+        ask_nodes: impl Fn() -> F,
+    ) -> F::Output {
+        loop {
+            let previous = self.cluster();
+            let result = ask_nodes().await;
+            let cluster = self.cluster();
+            if cluster.nodes() == previous.nodes() {
+                return result;
+            }
+            for node in cluster.committee().nodes() {
+                if cluster.nodes()[node.index()] != previous.nodes()[node.index()] {
+                    (self.session()).update(|dispatcher, _| dispatcher.handle_node_change(node));
+                }
+            }
+        }
+    }
+
+    async fn ask_for_updates(&self) -> Result<(), ClientError> {
         let cluster = self.cluster();
         let committee = cluster.committee();
         // A node sends its updates before any answer.
@@ -94,8 +122,8 @@ impl Client {
     }
 }
 
-/// Returns a connection and the key that the node has proved. If that is not the key of the
-/// cluster file, the node is first asked for the updates that explain it.
+/// Returns a connection and the key that the node has proved. It starts again whenever an update
+/// changes the node's key or address.
 pub(crate) async fn connect_to_node(
     session: &Session,
     node: NodeId,
@@ -103,28 +131,46 @@ pub(crate) async fn connect_to_node(
     loop {
         let cluster = session.context.cluster();
         let endpoints = Endpoint::list_for_node(&cluster, node);
-        let key = endpoints[0].key;
-        let dialer = &session.dialer;
-        let failure = match dialer
-            .connect_any(&endpoints, Channel::Client, MAX_CLIENT_MESSAGE_BYTES)
-            .await
-        {
-            Ok(_) if cluster.committee().is_revoked(&key) => {
-                NodeFailure::Incompatible("it has a key that the cluster file revokes".to_owned())
+        let is_changed =
+            |it: &ClusterFile| it.nodes()[node.index()] != cluster.nodes()[node.index()];
+        let connect = |endpoint| connect_to_endpoint(session, endpoint);
+        tokio::select! {
+            () = session.context.wait_for_cluster(is_changed) => {}
+            result = race_attempts(endpoints.iter().map(connect).collect()) => {
+                if !is_changed(&session.context.cluster()) {
+                    return Ok((result?, endpoints[0].key));
+                }
             }
-            Ok(connection) => return Ok((connection, key)),
-            Err(error @ TransportError::KeyMismatch { .. }) => error.into(),
-            Err(error) => return Err(error.into()),
-        };
-        fetch_updates(session, &endpoints).await?;
-        if session.context.cluster().committee().get_key(node) == Some(&key) {
-            return Err(failure);
         }
     }
 }
 
-async fn fetch_updates(session: &Session, endpoints: &[Endpoint]) -> Result<(), NodeFailure> {
-    let mut source = UpdateSource::connect(&session.dialer, endpoints).await?;
+/// A server with another key than the cluster file's is asked for the updates that explain it,
+/// whatever becomes of the node's other addresses.
+async fn connect_to_endpoint(
+    session: &Session,
+    endpoint: &Endpoint,
+) -> Result<Connection, NodeFailure> {
+    let connection = (session.dialer).connect(endpoint, Channel::Client, MAX_CLIENT_MESSAGE_BYTES);
+    let failure = match connection.await {
+        Ok(_)
+            if session
+                .context
+                .cluster()
+                .committee()
+                .is_revoked(&endpoint.key) =>
+        {
+            NodeFailure::Incompatible("it has a key that the cluster file revokes".to_owned())
+        }
+        Err(error @ TransportError::KeyMismatch { .. }) => error.into(),
+        result => return Ok(result?),
+    };
+    fetch_updates(session, endpoint).await?;
+    Err(failure)
+}
+
+async fn fetch_updates(session: &Session, endpoint: &Endpoint) -> Result<(), NodeFailure> {
+    let mut source = UpdateSource::connect(&session.dialer, std::slice::from_ref(endpoint)).await?;
     let mut sequence = session.context.cluster().chain().last_sequence();
     loop {
         let updates = source.fetch_page(sequence, false).await?;

@@ -16,7 +16,7 @@ use crate::error::NodeError;
 use crate::maintenance::RepairInbox;
 use crate::monitor::metrics::Metrics;
 use crate::pipeline::CoreEvent;
-use crate::updates::{CommandInbox, KnownUpdates};
+use crate::updates::{CommandInbox, KnownUpdates, OfferInbox};
 
 pub struct Context {
     pub cluster: Arc<ClusterFile>,
@@ -31,6 +31,7 @@ pub struct Context {
     /// Receivers are notified only of a new proven update.
     pub updates: watch::Sender<KnownUpdates>,
     pub command_inbox: CommandInbox,
+    pub offer_inbox: OfferInbox,
     /// The core's most recent status.
     pub status: watch::Sender<Arc<ReplicaStatus>>,
     /// The height of the last reply that the core has signed, which the status shows only later.

@@ -113,6 +113,7 @@ impl Node {
                 pending: Vec::new(),
             }),
             command_inbox: Default::default(),
+            offer_inbox: Default::default(),
             status: watch::Sender::new(Arc::new(core.get_status(clock.read()))),
             replied_height: Default::default(),
             repair_inbox: Default::default(),

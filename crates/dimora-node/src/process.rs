@@ -19,6 +19,7 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// not be called from an asynchronous task.
 pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     let _log_guard = start_logging(config.log_format);
+    abort_on_panic();
     raise_open_file_limit();
     SocketBudget::check_open_file_limit(config.cluster.nodes().len())?;
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -43,6 +44,15 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     })
 }
 
+/// A runtime catches the panic of a task, so a build that unwinds would go on without that task.
+fn abort_on_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |info| {
+        print_panic(info);
+        std::process::abort();
+    }));
+}
+
 /// Returns the soft limit on open files.
 pub fn get_open_file_limit() -> usize {
     let limit = getrlimit(Resource::Nofile).current;
@@ -55,5 +65,31 @@ pub fn raise_open_file_limit() {
     limit.current = limit.maximum;
     if let Err(error) = setrlimit(Resource::Nofile, limit) {
         tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt as _;
+
+    use rustix::process::{Rlimit, Signal};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn panic_of_a_detached_task_ends_the_process() {
+        const CHILD_VARIABLE: &str = "DIMORA_TEST_PANIC";
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            let (current, maximum) = (Some(0), Some(0));
+            setrlimit(Resource::Core, Rlimit { current, maximum }).unwrap();
+            abort_on_panic();
+            return drop(tokio::spawn(async { panic!("in a task") }).await);
+        }
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        command
+            .arg("panic_of_a_detached_task")
+            .env(CHILD_VARIABLE, "1");
+        let status = command.output().unwrap().status;
+        assert_eq!(status.signal(), Some(Signal::ABORT.as_raw()));
     }
 }

@@ -11,9 +11,9 @@ const MAX_CLIENT_COUNT: usize = 49_152;
 const MAX_HANDSHAKE_COUNT: usize = 4096;
 const MAX_HTTP_COUNT: usize = 64;
 
-/// Storage and the runtimes keep this many descriptors, or half of a smaller limit, or a twentieth
-/// of a larger one.
-const RESERVED_FILE_COUNT: usize = 256;
+/// Storage and the runtimes keep a quarter of the descriptors within this range, but at least a
+/// twentieth and at most half. The id log of a large ledger alone holds up to 400.
+const RESERVED_FILE_COUNTS: (usize, usize) = (256, 1024);
 
 /// Each peer has a control and a bulk connection in each direction.
 const PEER_SOCKET_COUNT: usize = 2;
@@ -44,7 +44,8 @@ impl SocketBudget {
 
     fn divide(file_limit: usize, node_count: usize) -> Self {
         let file_limit = file_limit.clamp(get_min_file_limit(node_count), 1 << 20);
-        let reserved_count = RESERVED_FILE_COUNT.min(file_limit / 2).max(file_limit / 20);
+        let reserved_count = (file_limit / 4).clamp(RESERVED_FILE_COUNTS.0, RESERVED_FILE_COUNTS.1);
+        let reserved_count = reserved_count.clamp(file_limit / 20, file_limit / 2);
         let peer_count = PEER_SOCKET_COUNT * (node_count - 1);
         let shared_count = file_limit - reserved_count - 2 * peer_count;
         let http_count = MAX_HTTP_COUNT.min(shared_count / 20);
@@ -72,7 +73,8 @@ mod tests {
                 let budget = SocketBudget::divide(file_limit, node_count);
                 let peer_count = PEER_SOCKET_COUNT * (node_count - 1);
                 let socket_count = budget.accepted_count + budget.http_count + 1 + peer_count;
-                assert!(socket_count + 80 <= file_limit, "{budget:?}");
+                let storage_count = (file_limit / 4).clamp(80, 1024);
+                assert!(socket_count + storage_count <= file_limit, "{budget:?}");
                 let served_count = budget.client_count + budget.handshake_count + peer_count;
                 assert!(served_count < budget.accepted_count, "{budget:?}");
                 assert!(budget.http_count > 0 && budget.handshake_count > 0);

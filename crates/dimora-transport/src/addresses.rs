@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use dimora_types::{ClusterFile, NodeId};
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::time::timeout;
 
 use crate::dialer::{Dialer, Endpoint};
@@ -42,20 +42,23 @@ impl Dialer {
     }
 }
 
-/// Starts `attempts` in order, and returns the first success, or else the last error.
-pub(crate) async fn race_attempts(
-    attempts: Vec<impl Future<Output = Result<Connection, TransportError>>>,
-) -> Result<Connection, TransportError> {
+/// Starts `attempts` in order, and returns the first success, or else the first attempt's error.
+/// That is the error of the newest address, whereas a former one is expected to fail.
+pub async fn race_attempts<T, E: From<TransportError>>(
+    attempts: Vec<impl Future<Output = Result<T, E>>>,
+) -> Result<T, E> {
+    let add_index = |(index, attempt)| FutureExt::map(attempt, move |result| (index, result));
+    let attempts: Vec<_> = attempts.into_iter().enumerate().map(add_index).collect();
     let mut waiting = attempts.into_iter();
     let mut running = FuturesUnordered::new();
-    let mut last_error = TransportError::Closed;
+    let mut first_error = TransportError::Closed.into();
     loop {
         running.extend(waiting.next());
         match timeout(ATTEMPT_DELAY, running.next()).await {
-            Ok(Some(Ok(connection))) => return Ok(connection),
-            Ok(Some(Err(error))) => last_error = error,
-            Ok(None) => return Err(last_error),
-            Err(_) => {}
+            Ok(Some((_, Ok(connection)))) => return Ok(connection),
+            Ok(Some((0, Err(error)))) => first_error = error,
+            Ok(None) => return Err(first_error),
+            Ok(Some(_)) | Err(_) => {}
         }
     }
 }

@@ -21,6 +21,7 @@ mod tls;
 mod updates;
 
 pub use acceptor::{Acceptor, Incoming};
+pub use addresses::race_attempts;
 pub use connector::{BoxedStream, ByteStream, ConnectFuture, Connector, TcpConnector};
 pub use dialer::{Dialer, Endpoint};
 pub use error::TransportError;

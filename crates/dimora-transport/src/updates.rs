@@ -31,14 +31,31 @@ impl UpdateSource {
             after_sequence,
             includes_pending,
         };
+        Ok(match self.send_query(query).await? {
+            Some(Answer::Updates(updates)) => updates,
+            _ => Vec::new(),
+        })
+    }
+
+    /// Returns the server's last update once it has verified `updates`, or `None` if it refuses.
+    pub async fn offer_updates(
+        &mut self,
+        updates: Vec<ClusterUpdate>,
+    ) -> Result<Option<u64>, TransportError> {
+        Ok(
+            match self.send_query(NodeQuery::OfferUpdates(updates)).await? {
+                Some(Answer::UpdateSequence(sequence)) => Some(sequence),
+                _ => None,
+            },
+        )
+    }
+
+    async fn send_query(&mut self, query: NodeQuery) -> Result<Option<Answer>, TransportError> {
         let message = ClientMessage::Query { id: 0, query };
         self.0.writer.write_message(&message).await?;
         Ok(match self.0.reader.read_message().await? {
-            NodeMessage::Answer {
-                result: Ok(Answer::Updates(updates)),
-                ..
-            } => updates,
-            _ => Vec::new(),
+            NodeMessage::Answer { result, .. } => result.ok(),
+            _ => None,
         })
     }
 }

@@ -29,6 +29,8 @@ pub const MAX_PAGE_ENTRY_COUNT: usize = 1000;
 pub const MAX_PAGE_EVIDENCE_COUNT: usize = 2;
 /// The limit on the updates in one message. The largest update has about 6 KiB.
 pub const MAX_PAGE_UPDATE_COUNT: usize = 256;
+/// The limit on the updates in one [`NodeQuery::OfferUpdates`], which fits an unregistered key's frame.
+pub const MAX_OFFERED_UPDATE_COUNT: usize = 8;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ClientMessage {
@@ -70,6 +72,11 @@ pub enum NodeQuery {
         currency: Currency,
         sequence: u64,
     },
+    /// Open to any key: proven updates for a node that may reach none of its peers without them.
+    OfferUpdates(
+        #[borsh(deserialize_with = "decode_list::<MAX_OFFERED_UPDATE_COUNT, _>")]
+        Vec<ClusterUpdate>,
+    ),
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
@@ -126,6 +133,8 @@ pub enum Answer {
     ),
     Reply(Box<Reply>),
     EntryTime(Timestamp),
+    /// The sequence number of the node's last proven update.
+    UpdateSequence(u64),
 }
 
 /// Why one node does not serve a submission or a query. It is never an outcome of the ledger.

@@ -15,7 +15,7 @@ pub const MAX_NORMAL_WAIT_MS: u64 = 1000;
 pub struct ServiceStatus {
     /// The version of the node's software.
     pub version: Label,
-    /// The whole ledger's rates. `None` unless the node votes in a quorum.
+    /// The whole ledger's rates. `None` unless [`Self::is_voting`].
     pub rates: Option<TransferRates>,
     /// Requests of this node's banks that it recently declined for a transient cause. It is
     /// rounded up, so it is 0 only if there were none.
@@ -52,6 +52,12 @@ pub struct TransferRates {
 }
 
 impl ServiceStatus {
+    /// The definition of "voting" for operators: the node has that role, hears a quorum, and is at
+    /// most [`MAX_BLOCK_GAP_MS`] behind the ledger. Only then does it know the ledger's rates.
+    pub fn is_voting(&self) -> bool {
+        self.rates.is_some()
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.last_block_age_ms > MAX_BLOCK_GAP_MS
     }

@@ -83,11 +83,11 @@ impl BankTable {
         self.update_banks(banks, delay, time, |_| {});
     }
 
-    /// Forgets the episodes, which describe the previous primary.
+    /// Forgets the episodes and delays, which describe the previous primary.
     pub fn reset_view(&mut self) {
-        self.banks
-            .iter_mut()
-            .for_each(|statistics| statistics.late_episodes = 0);
+        for statistics in &mut self.banks {
+            (statistics.late_episodes, statistics.delay_ms) = (0, 0);
+        }
     }
 
     /// Returns the estimated share of batches that contain `bank`, above 0 and below 1.
@@ -144,5 +144,19 @@ impl BankTable {
             }
             update(statistics);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_primary_is_not_shown_with_the_delays_of_the_previous_one() {
+        let (mut table, time) = (BankTable::new(10), Duration::from_secs(2));
+        table.record_held(&[BankId(3)], Duration::from_secs(1), time);
+        assert_eq!(table.list_worst_banks(5, time).len(), 1);
+        table.reset_view();
+        assert!(table.list_worst_banks(5, time).is_empty());
     }
 }

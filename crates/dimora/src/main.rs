@@ -26,7 +26,10 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::exit::{CommandResult, ExitStatus};
-use crate::output::Output;
+use crate::output::{BrokenPipe, Output};
+
+/// The exit code of a process that SIGPIPE ends.
+const BROKEN_PIPE_EXIT_CODE: u8 = 141;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -115,13 +118,14 @@ impl Command {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> ExitCode {
     let Arguments { json, command } = Arguments::parse();
-    let status = command
-        .run(Output { is_json: json })
-        .await
-        .unwrap_or_else(|error| {
+    let status = match command.run(Output { is_json: json }).await {
+        Ok(status) => status,
+        Err(error) if error.is::<BrokenPipe>() => return ExitCode::from(BROKEN_PIPE_EXIT_CODE),
+        Err(error) => {
             output::print_diagnostic(format_args!("error: {error:#}"));
             ExitStatus::from_error(&error)
-        });
+        }
+    };
     ExitCode::from(status as u8)
 }
 

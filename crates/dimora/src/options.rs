@@ -96,9 +96,8 @@ impl ClientOptions {
         self.create_client_in(self.cluster.create_context()?)
     }
 
-    /// Fetches the updates of `cluster` first, since they can change the key's role. It writes no file.
-    pub async fn create_current_client(&self, cluster: ClusterFile) -> Result<Client> {
-        let context = ClusterContext::new(cluster);
+    /// Fetches the updates of `context` first, since they can change the key's role.
+    pub async fn create_current_client(&self, context: Arc<ClusterContext>) -> Result<Client> {
         let config = ClientConfig {
             timeout: self.timeout,
             ..ClientConfig::default()

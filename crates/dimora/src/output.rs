@@ -7,8 +7,10 @@ pub use dimora_gateway::time::format_time;
 use dimora_types::{BankId, ClusterFile};
 use serde::Serialize;
 
-/// The exit code of a process that SIGPIPE ends.
-const BROKEN_PIPE_EXIT_CODE: i32 = 141;
+/// The reader of standard output has gone, as after `| head`.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
+pub struct BrokenPipe;
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -33,9 +35,7 @@ pub fn print_line(text: impl Display) -> anyhow::Result<()> {
 
 pub fn print_text(text: impl Display) -> anyhow::Result<()> {
     match write!(io::stdout().lock(), "{text}") {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
-            std::process::exit(BROKEN_PIPE_EXIT_CODE)
-        }
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(BrokenPipe.into()),
         result => Ok(result?),
     }
 }

@@ -16,6 +16,11 @@ impl Dispatcher {
         self.send_parked(now);
     }
 
+    /// The node has a new key or address, so its failures under the former ones say nothing.
+    pub fn handle_node_change(&mut self, node: NodeId) {
+        self.router.health_mut(node).clear_failure();
+    }
+
     pub fn handle_disconnected(&mut self, node: NodeId, failure: NodeFailure, now: Duration) {
         let health = self.router.health(node);
         // A node may close a connection that is idle.

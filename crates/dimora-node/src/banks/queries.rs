@@ -122,6 +122,19 @@ impl QuerySession {
                     .read_page(after_sequence, includes_pending);
                 Ok(Some(Answer::Updates(page)))
             }
+            NodeQuery::OfferUpdates(updates) => {
+                // A node that executes blocks derives the updates, and spends no time on offers.
+                context
+                    .check_availability()
+                    .err()
+                    .ok_or(Refusal::NotAuthorized)?;
+                self.spawn_query(id, quota, async move {
+                    let sequence = service.context.offer_inbox.offer_updates(updates).await;
+                    sequence
+                        .map(Answer::UpdateSequence)
+                        .ok_or(Refusal::NotReady)
+                })
+            }
             NodeQuery::History(range) => {
                 authorize(Submitter::Bank(range.bank))?;
                 if range.entry_count as usize > MAX_PAGE_ENTRY_COUNT {

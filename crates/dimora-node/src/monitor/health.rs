@@ -56,6 +56,14 @@ impl Health {
                 format!("A quorum answers, but this node has executed no block for {age_s} s.");
             return create(HealthState::Stalled, "Payments are stalled", detail);
         }
+        if own_service.is_some_and(|service| !service.is_voting()) {
+            let detail = "It executes older blocks than the other nodes.".to_owned();
+            return create(
+                HealthState::NotVoting,
+                "This node is behind the ledger",
+                detail,
+            );
+        }
         let nodes = status.nodes.iter().enumerate();
         let services = nodes
             .filter(|(_, node)| node.role == Some(Role::Voting))

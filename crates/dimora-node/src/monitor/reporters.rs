@@ -29,7 +29,7 @@ async fn follow_core(context: Arc<Context>) {
     while status.changed().await.is_ok() {
         let is_available = context.check_availability().is_ok();
         let service = &context.metrics.service;
-        service.record_core_report(is_available, Instant::now());
+        service.record_core_report(&context.get_status(), is_available, Instant::now());
     }
 }
 

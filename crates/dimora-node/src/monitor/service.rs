@@ -1,18 +1,19 @@
 //! Completes the core's status with what only the node knows: how banks are served here, and what
 //! each peer says about its own service.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_storage::ExecutedBlock;
 use dimora_types::{
-    Height, InstanceMeasurement, NodeId, PeerMessage, Problem, ReplicaStatus, ServiceStatus,
-    convert_to_ms,
+    Height, InstanceMeasurement, MAX_BLOCK_GAP_MS, NodeId, PeerMessage, Problem, ReplicaStatus,
+    Role, ServiceStatus, convert_to_ms,
 };
 use parking_lot::Mutex;
 
 use super::activity::{Activity, TransferCounts};
+use super::page_data::estimate_ledger_height;
 use crate::context::Context;
 
 /// A peer sends its service status each second.
@@ -49,6 +50,9 @@ struct State {
     storage: StorageFigures,
     outdated_disk_found_at: Option<Instant>,
     voting_period: Option<VotingPeriod>,
+    /// The ledger's recent heights. The first is the one that a voting node must have executed.
+    ledger_heights: VecDeque<(Instant, Height)>,
+    is_behind: bool,
     peer_reports: BTreeMap<NodeId, (Instant, Arc<ServiceStatus>)>,
 }
 
@@ -66,6 +70,8 @@ impl ServiceMonitor {
             storage: StorageFigures::default(),
             outdated_disk_found_at: None,
             voting_period: None,
+            ledger_heights: VecDeque::new(),
+            is_behind: false,
             peer_reports: BTreeMap::new(),
         })))
     }
@@ -107,8 +113,26 @@ impl ServiceMonitor {
     }
 
     /// Must be called for each status that the core publishes.
-    pub(super) fn record_core_report(&self, is_available: bool, now: Instant) {
+    pub(super) fn record_core_report(
+        &self,
+        status: &ReplicaStatus,
+        is_available: bool,
+        now: Instant,
+    ) {
         let mut state = self.0.lock();
+        let heights = &mut state.ledger_heights;
+        // Without a quorum of peers, this node does not know the ledger's height.
+        if status.voting_node_count >= status.quorum {
+            heights.push_back((now, estimate_ledger_height(status)));
+        }
+        let max_gap = Duration::from_millis(MAX_BLOCK_GAP_MS);
+        while heights
+            .get(1)
+            .is_some_and(|(time, _)| now - *time >= max_gap)
+        {
+            heights.pop_front();
+        }
+        state.is_behind = (heights.front()).is_none_or(|(_, height)| status.block_height < *height);
         let previous = state.get_voting_period(now);
         state.voting_period = is_available.then_some(VotingPeriod {
             started_at: previous.map_or(now, |period| period.started_at),
@@ -121,7 +145,7 @@ impl ServiceMonitor {
         let (activity, storage) = (&state.activity, state.storage);
         ServiceStatus {
             version: (env!("CARGO_PKG_VERSION").parse()).expect("a version is a valid label"),
-            rates: is_available.then(|| activity.compute_rates(now)),
+            rates: (is_available && !state.is_behind).then(|| activity.compute_rates(now)),
             refused_per_s: activity.compute_refusal_rate(now),
             max_wait_ms: convert_to_ms(activity.find_max_wait(now)),
             last_block_age_ms: convert_to_ms(activity.get_last_block_age(now)),
@@ -147,6 +171,10 @@ impl ServiceMonitor {
             }
         }
         let period = state.get_voting_period(now).filter(|_| is_available);
+        // Until then a peer's report may be from the time without a quorum.
+        if period.is_some_and(|it| now - it.started_at >= PEER_REPORT_TIMEOUT) {
+            discount_idle_voters(status);
+        }
         status.is_measuring = period.is_some_and(|it| now - it.started_at >= WATCHDOG_WARM_UP);
         if !status.is_measuring {
             status
@@ -155,6 +183,23 @@ impl ServiceMonitor {
                 .fill(InstanceMeasurement::default());
             status.watchdog.worst_banks.clear();
         }
+    }
+}
+
+/// Shows as catching up each peer that has the voting role, but is behind or hears no quorum.
+fn discount_idle_voters(status: &mut ReplicaStatus) {
+    for (index, node) in status.nodes.iter_mut().enumerate() {
+        if index != status.node.index()
+            && node.role == Some(Role::Voting)
+            && node.service.as_ref().is_some_and(|it| !it.is_voting())
+        {
+            node.role = Some(Role::CatchingUp);
+            status.voting_node_count -= 1;
+        }
+    }
+    // New blocks prove that a quorum votes, although some of it may be behind.
+    if status.get_own_service().is_some_and(|it| !it.is_stalled()) {
+        status.voting_node_count = status.voting_node_count.max(status.quorum);
     }
 }
 

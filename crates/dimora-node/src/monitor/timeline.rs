@@ -19,7 +19,8 @@ pub struct Sample {
     /// Empty while the watchdog does not measure.
     instances: Vec<InstanceMeasurement>,
     worst_bank_delay_ms: u64,
-    settled_per_s: u64,
+    /// `None` while the node does not know the ledger's rates.
+    settled_per_s: Option<u64>,
     refused_per_s: u64,
     /// `None` while the node admits no request.
     max_wait_ms: Option<u64>,
@@ -46,9 +47,7 @@ impl Timeline {
                 Vec::new()
             },
             worst_bank_delay_ms: worst_bank_delays.max().unwrap_or(0),
-            settled_per_s: service
-                .and_then(|it| it.rates)
-                .map_or(0, |it| it.settled_per_s),
+            settled_per_s: service.and_then(|it| it.rates).map(|it| it.settled_per_s),
             refused_per_s: service.map_or(0, |it| it.refused_per_s),
             max_wait_ms: service.and_then(|it| it.rates.map(|_| it.max_wait_ms)),
         });

@@ -1,11 +1,13 @@
 //! Collects the receipts of the cluster file's updates, which the node serves to its clients.
 //!
 //! Nodes exchange updates as each other's clients, outside agreement. So a node also learns of a
-//! key change that it has not executed yet.
+//! key change that it has not executed yet. The node that dials both fetches and offers, so one
+//! direction suffices: a node with an old cluster file may know no current address of any peer.
 
 mod file;
 mod inbox;
 mod log;
+mod offers;
 #[cfg(test)]
 mod tests;
 
@@ -16,22 +18,26 @@ use std::time::Duration;
 
 use dimora_storage::Reader;
 use dimora_transport::{Dialer, TransportError, UpdateSource};
-use dimora_types::{ClusterFile, ClusterUpdate, Height, MAX_PAGE_UPDATE_COUNT, NodeId};
+use dimora_types::{
+    ClusterFile, ClusterUpdate, Height, MAX_OFFERED_UPDATE_COUNT, MAX_PAGE_UPDATE_COUNT, NodeId,
+    ReplicaStatus, Role,
+};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 pub use self::file::load_updates;
 pub use self::inbox::CommandInbox;
 use self::inbox::list_commands;
 use self::log::UpdateLog;
+pub use self::offers::OfferInbox;
 use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::error::NodeError;
 
 /// The delay between two exchanges with a peer doubles from the first to the second while an update
-/// lacks its receipt, and is the third otherwise.
+/// lacks its receipt or the peer is not seen voting, and is the third otherwise.
 const MIN_POLL_DELAY: Duration = Duration::from_millis(20);
 const MAX_POLL_DELAY: Duration = Duration::from_secs(2);
 const IDLE_POLL_DELAY: Duration = Duration::from_secs(60);
@@ -89,6 +95,7 @@ impl UpdateService {
     pub async fn run(self: Arc<Self>) -> Result<(), NodeError> {
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().follow_ledger());
+        tasks.spawn(self.clone().adopt_offers());
         let nodes = self.context.cluster.committee().nodes();
         for peer in nodes.filter(|peer| *peer != self.context.node) {
             tasks.spawn(self.clone().poll_peer(peer));
@@ -100,7 +107,7 @@ impl UpdateService {
     async fn follow_ledger(self: Arc<Self>) -> Result<(), NodeError> {
         loop {
             let report = self.context.command_inbox.take_report().await;
-            let last_sequence = self.log.lock().cluster().chain().last_sequence();
+            let last_sequence = self.get_last_sequence();
             let executed = report
                 .executed
                 .iter()
@@ -129,6 +136,25 @@ impl UpdateService {
         }
     }
 
+    async fn adopt_offers(self: Arc<Self>) -> Result<(), NodeError> {
+        loop {
+            let (updates, answer) = self.context.offer_inbox.take_offer().await;
+            let previous_sequence = self.get_last_sequence();
+            self.log.lock().adopt_proven(&updates);
+            if self.get_last_sequence() > previous_sequence {
+                self.publish_updates()?;
+                self.poll_signal.send_replace(());
+            }
+            // The connection may have closed.
+            let _ = answer.send(self.get_last_sequence());
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn get_last_sequence(&self) -> u64 {
+        self.log.lock().cluster().chain().last_sequence()
+    }
+
     fn is_waiting(&self) -> bool {
         let log = self.log.lock();
         log.has_gap() || !log.pending().is_empty()
@@ -136,29 +162,47 @@ impl UpdateService {
 
     async fn poll_peer(self: Arc<Self>, peer: NodeId) -> Result<(), NodeError> {
         let mut signal = self.poll_signal.subscribe();
+        let mut status = self.context.status.subscribe();
+        // Either node may lack the update with the other's key or address.
+        let is_missing =
+            |status: &Arc<ReplicaStatus>| status.nodes[peer.index()].role != Some(Role::Voting);
         let mut delay = MIN_POLL_DELAY;
         loop {
-            let result = timeout(EXCHANGE_TIMEOUT, self.fetch_updates(peer)).await;
+            let result = timeout(EXCHANGE_TIMEOUT, self.exchange_updates(peer)).await;
             self.publish_updates()?;
-            let has_answered = matches!(result, Ok(Ok(())));
-            let max_delay = match self.is_waiting() {
-                true => MAX_POLL_DELAY,
-                false => IDLE_POLL_DELAY,
+            let is_idle = matches!(result, Ok(Ok(()))) && !self.is_waiting();
+            let wait_for_turn = async {
+                sleep(delay).await;
+                if is_idle {
+                    let _ = timeout(IDLE_POLL_DELAY, status.wait_for(is_missing)).await;
+                }
             };
-            if has_answered && !self.is_waiting() {
-                delay = IDLE_POLL_DELAY;
-            }
-            delay = match timeout(delay, signal.changed()).await {
-                Ok(_) => MIN_POLL_DELAY,
-                Err(_) => max_delay.min(2 * delay),
+            delay = tokio::select! {
+                _ = signal.changed() => MIN_POLL_DELAY,
+                () = wait_for_turn => MAX_POLL_DELAY.min(2 * delay),
             };
         }
     }
 
-    async fn fetch_updates(&self, peer: NodeId) -> Result<(), TransportError> {
+    async fn exchange_updates(&self, peer: NodeId) -> Result<(), TransportError> {
         let endpoints = self.context.list_endpoints(peer);
         let mut source = UpdateSource::connect(&self.dialer, &endpoints).await?;
-        let mut sequence = self.log.lock().cluster().chain().last_sequence();
+        self.fetch_updates(&mut source).await?;
+        // The first offer is empty, and only asks for the peer's last sequence number.
+        let (mut page, mut previous_sequence) = (Vec::new(), None);
+        while let Some(sequence) = source.offer_updates(page).await?
+            && Some(sequence) > previous_sequence
+            && sequence < self.get_last_sequence()
+        {
+            page = self.context.updates.borrow().read_page(sequence, false);
+            page.truncate(MAX_OFFERED_UPDATE_COUNT);
+            previous_sequence = Some(sequence);
+        }
+        Ok(())
+    }
+
+    async fn fetch_updates(&self, source: &mut UpdateSource) -> Result<(), TransportError> {
+        let mut sequence = self.get_last_sequence();
         let mut awaited = Vec::new();
         loop {
             let page = source.fetch_page(sequence, true).await?;

@@ -1,14 +1,34 @@
 //! Refuses the slips that no later command could undo, before the command is sent.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
-use dimora_client::Client;
-use dimora_types::{AdminAction, NodeId, OperatorSet, Role, SignedCommand};
+use dimora_client::{Client, Verified};
+use dimora_types::{AdminAction, Height, NodeId, OperatorSet, SignedCommand};
+
+use crate::status::fetch_status;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// `copies` are the command with all signatures that have been collected.
-pub async fn check_command(copies: &[SignedCommand], client: &Client) -> Result<()> {
+pub async fn check_command(
+    copies: &[SignedCommand],
+    next_sequence: &Verified<u64>,
+    client: &Client,
+) -> Result<()> {
     match &copies[0].action {
         AdminAction::SetOperators(operators) => check_new_operators(copies, operators, client),
-        AdminAction::SetNodeKey { node, .. } => check_remaining_quorum(*node, client).await,
+        AdminAction::SetNodeKey { node, .. } => {
+            let (sequence, expected) = (copies[0].sequence, next_sequence.value);
+            // An earlier command could still execute first, and stop another node.
+            ensure!(
+                sequence == expected,
+                "it has number {sequence}, and a node's key changes only under the next number, \
+                 {expected}"
+            );
+            let height = next_sequence.receipt.certificate.header.height;
+            check_remaining_quorum(*node, height, client).await
+        }
         _ => Ok(()),
     }
 }
@@ -34,20 +54,26 @@ fn check_new_operators(
 }
 
 /// The node stops when its key changes. If the key is mistyped, the others must order the correction.
-async fn check_remaining_quorum(node: NodeId, client: &Client) -> Result<()> {
-    let cluster = client.cluster();
-    let others = cluster.committee().nodes().filter(|other| *other != node);
-    let statuses = futures::future::join_all(others.map(|other| client.get_status(other))).await;
-    let count = statuses
-        .iter()
-        .flatten()
-        .filter(|it| it.role == Role::Voting)
-        .count();
-    let quorum = cluster.committee().quorum();
-    ensure!(
-        count >= quorum,
-        "node {node} stops when its key changes, and only {count} other nodes vote, where the \
-         ledger needs {quorum}; bring those back first"
-    );
-    Ok(())
+///
+/// Block `height` follows every earlier command, so a node that has executed it was stopped by none.
+async fn check_remaining_quorum(node: NodeId, height: Height, client: &Client) -> Result<()> {
+    let started_at = Instant::now();
+    loop {
+        let status = fetch_status(client).await;
+        let others = status.nodes.iter().filter(|other| other.node != node);
+        let count = others
+            .filter(|other| other.is_voting && other.recovering_lanes.is_empty())
+            .filter(|other| other.block_height >= Some(height))
+            .count();
+        let quorum = status.quorum;
+        if count >= quorum {
+            return Ok(());
+        }
+        ensure!(
+            started_at.elapsed() < client.timeout(),
+            "node {node} stops when its key changes, and only {count} other nodes vote, where the \
+             ledger needs {quorum}; bring those back first"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }

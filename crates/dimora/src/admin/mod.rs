@@ -11,18 +11,17 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
 use clap::{Args, Subcommand};
-use dimora_client::{Client, ClientError};
+use dimora_client::{Client, ClientError, Verified};
 use dimora_types::{AdminAction, AliasIndex, Outcome, Query, SignedCommand};
 use serde_json::json;
 
 use self::action::ActionOptions;
 pub use self::action::describe_action;
 use self::command_file::{encode_command_file, print_command, read_command_file};
-use crate::cluster::store_updates;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::{OutputFile, read_key_file};
 use crate::options::{ClientOptions, ClusterOptions};
-use crate::output::{Output, print_diagnostic};
+use crate::output::Output;
 
 pub const EXAMPLE: &str = "\
 Example:
@@ -101,23 +100,18 @@ impl Command {
 
 async fn print_sequence(options: &ClientOptions, output: Output) -> anyhow::Result<()> {
     // The next command is created offline, from a file that should be current.
-    let path = &options.cluster.cluster;
-    let client = options
-        .create_current_client(options.cluster.read()?)
-        .await?;
-    if let Err(error) = store_updates(&client.cluster(), path) {
-        print_diagnostic(format_args!("warning: {error:#}"));
-    }
-    let sequence = fetch_next_sequence(&client).await?;
+    let context = options.cluster.create_context()?;
+    let client = options.create_current_client(context).await?;
+    let sequence = fetch_next_sequence(&client).await?.value;
     output.print(&json!({ "sequence": sequence }), sequence)
 }
 
-async fn fetch_next_sequence(client: &Client) -> Result<u64, ClientError> {
+async fn fetch_next_sequence(client: &Client) -> Result<Verified<u64>, ClientError> {
     let answer = client.read(Query::AdminSequence, |outcome| match outcome {
         Outcome::AdminSequence(sequence) => Some(*sequence),
         _ => None,
     });
-    Ok(answer.await?.value)
+    answer.await
 }
 
 impl CreateOptions {

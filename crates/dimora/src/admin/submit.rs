@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, ensure};
 use clap::Args;
-use dimora_client::Client;
-use dimora_types::{ClusterFile, Operation, Outcome, ReceiptFile, SignedCommand, Submitter};
+use dimora_client::{Client, ClusterContext};
+use dimora_types::{
+    AdminAction, AdminError, ClusterFile, Height, Operation, OperatorSet, Outcome, ReceiptFile,
+    SignedCommand, Submitter,
+};
 use serde_json::json;
 
 use super::action::describe_action;
@@ -36,26 +39,46 @@ pub struct SubmitOptions {
 
 impl SubmitOptions {
     pub async fn submit_command(self, output: Output) -> CommandResult {
-        let stored = self.client.cluster.read()?;
-        let copies = read_copies(&self.files, &stored)?;
-        let client = self.client.create_current_client(stored).await?;
+        let context = match self.keep_cluster_file {
+            true => ClusterContext::new(self.client.cluster.read()?),
+            false => self.client.cluster.create_context()?,
+        };
+        let copies = read_copies(&self.files, &context.cluster())?;
+        let client = self.client.create_current_client(context.clone()).await;
+        let client = match (client, find_executed_height(&copies[0], &context.cluster())) {
+            (Ok(client), _) => client,
+            // The command may have removed its submitter, or stopped a node of the quorum.
+            (Err(error), Some(height)) => {
+                if self.receipt.is_some() {
+                    print_diagnostic(format_args!("warning: no receipt was written: {error:#}"));
+                }
+                return Ok(print_result(
+                    &copies[0],
+                    &Ok(height),
+                    &context.cluster(),
+                    output,
+                ));
+            }
+            (Err(error), None) => return Err(error),
+        };
         let is_operator = matches!(client.submitter(), Some(Submitter::Operator(_)));
         ensure!(
             is_operator,
             "{} is not the key of an operator",
             self.client.key.display()
         );
+        let next_sequence = fetch_next_sequence(&client).await?;
         let cluster = &client.cluster();
-        let mut command = copies[0].clone();
-        // An earlier number is decided, perhaps under operators that have been replaced since.
-        if command.sequence >= fetch_next_sequence(&client).await? {
-            command = merge_copies(&copies, cluster);
+        let command = merge_copies(&copies, cluster);
+        // An earlier number is decided, and the ledger only returns its result.
+        if command.sequence >= next_sequence.value {
             (command.verify(cluster.cluster_id(), cluster.directory().operators())).map_err(
                 |error| {
                     ExitStatus::Rejected.into_error(format!("the command was not sent: {error}"))
                 },
             )?;
-            (check_command(&copies, &client).await).context("the command was not sent")?;
+            let check = check_command(&copies, &next_sequence, &client);
+            check.await.context("the command was not sent")?;
         }
         let receipt_file = self
             .receipt
@@ -72,37 +95,22 @@ impl SubmitOptions {
             ))
         })?;
         let Outcome::Admin(result) = &answer.value else {
-            bail!(
-                "the ledger's outcome is not that of a command: {:?}",
+            return Err(ExitStatus::Unknown.into_error(format!(
+                "the ledger's outcome is {:?}, which says nothing about the command, so submit the \
+                 same file again",
                 answer.value
-            );
+            )));
         };
-        let (sequence, description) = (
-            command.sequence,
-            describe_action(&command.action, cluster.directory()),
-        );
-        let (report, text, status) = match result {
-            Ok(height) => (
-                json!({ "sequence": sequence, "status": "executed", "height": height }),
-                format!("Command {sequence} executed in block {height}: {description}"),
-                ExitStatus::Success,
-            ),
-            Err(error) => (
-                json!({ "sequence": sequence, "status": "rejected", "reason": error.to_string() }),
-                format!("Command {sequence} rejected: {error}"),
-                ExitStatus::Rejected,
-            ),
-        };
-        output.print(&report, text)?;
 
         // The ledger has answered, so a local failure must not change the exit status.
+        let status = print_result(&command, result, cluster, output);
         if let Some(file) = receipt_file {
             warn_on_failure(file.commit(&serde_json::to_vec_pretty(&answer.to_receipt_file())?));
         }
         if !self.keep_cluster_file {
             let is_update = result.is_ok() && command.action.changes_directory();
             warn_on_failure(
-                self.record_updates(&client, is_update.then_some(sequence))
+                self.record_updates(&client, is_update.then_some(command.sequence))
                     .await,
             );
         }
@@ -117,6 +125,40 @@ impl SubmitOptions {
         }
         store_updates(&client.cluster(), &self.client.cluster.cluster)
     }
+}
+
+/// Returns the exit status of `result`, even if standard output fails.
+fn print_result(
+    command: &SignedCommand,
+    result: &Result<Height, AdminError>,
+    cluster: &ClusterFile,
+    output: Output,
+) -> ExitStatus {
+    let sequence = command.sequence;
+    let description = describe_action(&command.action, cluster.directory());
+    let (report, text, status) = match result {
+        Ok(height) => (
+            json!({ "sequence": sequence, "status": "executed", "height": height }),
+            format!("Command {sequence} executed in block {height}: {description}"),
+            ExitStatus::Success,
+        ),
+        Err(error) => (
+            json!({ "sequence": sequence, "status": "rejected", "reason": error.to_string() }),
+            format!("Command {sequence} rejected: {error}"),
+            ExitStatus::Rejected,
+        ),
+    };
+    let printed = output.print(&report, &text);
+    warn_on_failure(printed.with_context(|| format!("cannot print the result, {text:?}")));
+    status
+}
+
+/// Returns the block that executed `command`, if one of the cluster file's updates proves it.
+fn find_executed_height(command: &SignedCommand, cluster: &ClusterFile) -> Option<Height> {
+    let mut updates = cluster.updates()[cluster.accepted_count()..].iter();
+    let update = updates.find(|update| update.command.sequence == command.sequence)?;
+    let receipt = update.receipt.as_ref()?;
+    (update.command.compute_digest() == command.compute_digest()).then_some(receipt.height)
 }
 
 fn is_command_receipt(text: &str) -> bool {
@@ -144,9 +186,23 @@ fn read_copies(paths: &[PathBuf], cluster: &ClusterFile) -> Result<Vec<SignedCom
     Ok(copies)
 }
 
-/// Returns the command with each valid signature of a current operator that any copy has.
+/// Returns the operators whose signatures count for command `sequence`.
+fn find_operators(cluster: &ClusterFile, sequence: u64) -> &OperatorSet {
+    let commands = cluster.updates().iter().map(|update| &update.command);
+    let mut earlier = commands.filter(|command| command.sequence < sequence).rev();
+    let last_set = earlier.find_map(|command| match &command.action {
+        AdminAction::SetOperators(operators) => Some(operators),
+        _ => None,
+    });
+    last_set.unwrap_or(&cluster.spec().operators)
+}
+
+/// Returns the command with each signature of any copy that counts for it.
 fn merge_copies(copies: &[SignedCommand], cluster: &ClusterFile) -> SignedCommand {
-    let (cluster_id, operators) = (cluster.cluster_id(), cluster.directory().operators());
+    let (cluster_id, operators) = (
+        cluster.cluster_id(),
+        find_operators(cluster, copies[0].sequence),
+    );
     let valid = copies
         .iter()
         .flat_map(|copy| copy.find_valid_signatures(cluster_id, operators));

@@ -58,13 +58,15 @@ impl UpdateOptions {
     async fn update_cluster_file(self) -> Result<ClusterFile> {
         let path = &self.cluster.cluster;
         let client = create_observer(ClusterContext::new(self.cluster.read()?), self.timeout);
-        client.update_cluster().await?;
-        if let Some(last) = client.cluster().unproven_updates().last() {
+        let result = client.update_cluster().await;
+        if let (Ok(()), Some(last)) = (&result, client.cluster().unproven_updates().last()) {
             // The error below says more than this timeout does.
             let _ = client.wait_for_update(last.command.sequence).await;
         }
         let cluster = ClusterFile::clone(&client.cluster());
+        // Even one node's updates are proven, and they may hold the other nodes' addresses.
         store_updates(&cluster, path)?;
+        result?;
         if let Some(first) = cluster.unproven_updates().first() {
             return Err(ExitStatus::Unknown.into_error(format!(
                 "the nodes have supplied no receipt for command {}, so its update does not count; \

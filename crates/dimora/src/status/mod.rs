@@ -75,6 +75,10 @@ pub fn create_observer(context: Arc<ClusterContext>, timeout: Duration) -> Clien
 }
 
 pub async fn fetch_status(client: &Client) -> StatusReport {
+    (client.repeat_until_nodes_are_stable(|| ask_nodes(client))).await
+}
+
+async fn ask_nodes(client: &Client) -> StatusReport {
     let started_at = Instant::now();
     let nodes: Vec<_> = client.cluster().committee().nodes().collect();
     let mut answers = join_all(nodes.iter().map(|node| client.get_status(*node))).await;

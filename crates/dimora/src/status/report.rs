@@ -65,6 +65,8 @@ pub struct NodeReport {
     pub error: Option<String>,
     /// True if f+1 nodes see this one vote.
     pub is_seen_voting: bool,
+    /// True if the node answers that it hears a quorum, is seen voting and is not behind.
+    pub is_voting: bool,
     pub view: Option<View>,
     pub block_height: Option<Height>,
     /// In ledger time. `None` if the node does not know the time of its last block.
@@ -100,8 +102,7 @@ impl StatusReport {
         matches!(self.state, LedgerState::Flowing | LedgerState::Delayed)
             && self.voting_node_count == self.nodes.len()
             && !(self.problems.iter()).any(|problem| problem.kind == "block_unavailable")
-            && (self.nodes.iter())
-                .all(|node| node.role.is_some() && node.recovering_lanes.is_empty())
+            && (self.nodes.iter()).all(|node| node.is_voting && node.recovering_lanes.is_empty())
     }
 
     /// `answers` has one element per node.
@@ -114,7 +115,16 @@ impl StatusReport {
         };
         let view = claims.find_vouched(|status| status.view);
         let ledger_time = claims.find_vouched(|status| status.ledger_time);
-        let voting_node_count = claims.count_voting_nodes();
+        let nodes: Vec<_> = (committee.nodes().zip(answers))
+            .map(|(node, answer)| build_node_report(cluster, &claims, node, answer))
+            .collect();
+        // A node that is behind can complete a quorum, but it is no margin.
+        let max_count = nodes
+            .iter()
+            .filter(|node| node.is_voting)
+            .count()
+            .max(quorum);
+        let voting_node_count = claims.count_voting_nodes().min(max_count);
         let worst_banks =
             (claims.find_worst_banks().into_iter()).map(|(bank, delay_ms)| BankReport {
                 bank: format_bank(cluster, bank),
@@ -138,9 +148,7 @@ impl StatusReport {
             instances: (committee.instances())
                 .filter_map(|instance| build_instance_report(&claims, instance, view?))
                 .collect(),
-            nodes: (committee.nodes().zip(answers))
-                .map(|(node, answer)| build_node_report(cluster, &claims, node, answer))
-                .collect(),
+            nodes,
             worst_banks: worst_banks.collect(),
             problems: list_problems(answers),
         }
@@ -190,23 +198,26 @@ fn build_node_report(
     let ledger_height = claims.find_vouched(|status| status.block_height);
     let behind_blocks =
         (ledger_height.zip(status)).map(|(height, it)| height.saturating_sub(it.block_height));
+    let is_behind = behind_blocks > Some(0) && behind.is_none_or(|it| it >= BEHIND_THRESHOLD);
+    let is_seen_voting = claims.is_vouched(|status| {
+        (status.nodes.get(node.index())).is_some_and(|it| it.role == Some(Role::Voting))
+    });
+    let service = status.and_then(ReplicaStatus::get_own_service);
     NodeReport {
         node,
         address: spec.address.clone(),
         region: spec.region.clone(),
         role: status.map(|status| status.role),
         error: answer.as_ref().err().map(ToString::to_string),
-        is_seen_voting: claims.is_vouched(|status| {
-            (status.nodes.get(node.index())).is_some_and(|it| it.role == Some(Role::Voting))
-        }),
+        is_seen_voting,
+        is_voting: is_seen_voting && !is_behind && service.is_some_and(ServiceStatus::is_voting),
         view: status.map(|status| status.view),
         block_height: status.map(|status| status.block_height),
         behind_ms: behind.map(|behind| behind.as_millis()),
         behind_blocks,
-        is_behind: behind_blocks > Some(0)
-            && behind.is_none_or(|behind| behind >= BEHIND_THRESHOLD),
+        is_behind,
         recovering_lanes: status.map_or(Vec::new(), |it| it.recovering_lanes.clone()),
-        service: status.and_then(ReplicaStatus::get_own_service).cloned(),
+        service: service.cloned(),
     }
 }
 

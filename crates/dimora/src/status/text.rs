@@ -216,6 +216,9 @@ impl NodeReport {
         if self.is_behind {
             text += &format!(", {} behind", self.behind_blocks.unwrap_or(0));
         }
+        if self.role == Some(Role::Voting) && !self.is_voting {
+            text += ", not in a quorum";
+        }
         if !self.recovering_lanes.is_empty() {
             text += &format!(", {} lanes recovering", self.recovering_lanes.len());
         }

@@ -1,3 +1,5 @@
+use std::process::Stdio;
+
 use serde_json::Value;
 
 use crate::fixture::{Fixture, Run};
@@ -176,4 +178,46 @@ fn new_operators_replace_the_old_ones() {
     cluster.write_file("cluster.toml", &old_file);
     run_as_operator(&cluster, 1, "sequence")
         .expect_error(2, "belongs to no bank, operator or node");
+}
+
+#[test]
+fn executed_command_exits_with_0_and_has_its_receipt_if_standard_output_fails() {
+    let cluster = Fixture::start_cluster(4);
+    let (reader, closed_pipe) = std::io::pipe().unwrap();
+    drop(reader);
+    let full_disk = std::fs::File::options().write(true).open("/dev/full");
+    for stdout in [Stdio::from(full_disk.unwrap()), closed_pipe.into()] {
+        let name = create_command(&cluster, "fund --bank bank-1 --amount 5+EUR");
+        for operator in [1, 2] {
+            run_as_operator(&cluster, operator, &format!("sign {name}")).expect_code(0);
+        }
+        let options = format!("{CLUSTER} --key operators/operator-1.key --receipt receipt-{name}");
+        let mut command = cluster.build_command(&format!("admin submit {name} {options}"));
+        Run::from(command.stdout(stdout).output().unwrap()).expect_error(0, "executed in block");
+        cluster
+            .run(&format!("verify receipt receipt-{name} {CLUSTER}"))
+            .expect_code(0);
+    }
+    assert_eq!(cluster.get_balance(1), "1000010.00");
+}
+
+#[test]
+fn repeated_change_of_operators_returns_its_result_to_new_and_removed_ones() {
+    let cluster = Fixture::start_cluster(4);
+    let mut action = "set-operators --threshold 17".to_owned();
+    for number in 4..36 {
+        cluster
+            .run(&format!("keygen --output operators/operator-{number}.key"))
+            .expect_code(0);
+        action += &format!(" --operator operators/operator-{number}.key.pub");
+    }
+    let name = create_command(&cluster, &action);
+    for operator in 1..36 {
+        run_as_operator(&cluster, operator, &format!("sign {name}")).expect_code(0);
+    }
+    let submit = |operator| run_as_operator(&cluster, operator, &format!("submit {name}"));
+    let result = submit(1).expect_json(0);
+    for operator in [4, 1] {
+        assert_eq!(submit(operator).expect_json(0), result);
+    }
 }

@@ -14,6 +14,8 @@ mod gateway_streams;
 mod guide;
 mod import;
 mod import_agents;
+mod margin;
+mod moves;
 mod node_replacement;
 mod open_files;
 mod outages;

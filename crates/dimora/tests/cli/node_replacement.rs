@@ -46,14 +46,14 @@ fn run_under_load(cluster: &Fixture, steps: impl FnOnce()) {
 }
 
 /// Starts the nodes that are down. A node that is still exiting is started by a later attempt.
-fn start_all_nodes(cluster: &Fixture) {
+pub fn start_all_nodes(cluster: &Fixture) {
     wait_until("all 4 nodes vote", || {
         cluster.run("local start --dir .");
         cluster.get_status()["voting_node_count"] == 4
     });
 }
 
-fn kill_node(cluster: &Fixture, node: u64) {
+pub fn kill_node(cluster: &Fixture, node: u64) {
     cluster.signal_node(node, Signal::KILL);
     wait_until("the node is down", || {
         cluster.get_status()["nodes"][node as usize]["role"].is_null()
@@ -208,6 +208,7 @@ pub fn replace_key(cluster: &Fixture, node: u64) {
     let height = &execute_command(cluster, &action).expect_json(0)["height"];
     let paths = [format!("new-{node}.key"), format!("node-{node}/node.key")];
     fs::rename(cluster.get_path(&paths[0]), cluster.get_path(&paths[1])).unwrap();
+    fs::remove_file(cluster.get_path(&format!("new-{node}.key.pub"))).unwrap();
     start_all_nodes(cluster);
     let view = end_view(cluster);
     let action = format!("revoke-node-key --node {node} --last-height {height} --last-view {view}");

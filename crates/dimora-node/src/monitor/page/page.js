@@ -8,7 +8,7 @@
  * @property {number} time
  * @property {Measurement[]} instances
  * @property {number} worst_bank_delay_ms
- * @property {number} settled_per_s
+ * @property {number | null} settled_per_s
  * @property {number} refused_per_s
  * @property {number | null} max_wait_ms
  */
@@ -190,18 +190,20 @@ function renderPlots(overview) {
   const markers = overview.markers
     .toSorted((a, b) => getRank(a) - getRank(b) || b.view - a.view)
     .flatMap(({ view, kind, time }) => (time === null ? [] : [{ time, label: `view ${view} ${kind}` }]));
+  /** @type {[number, number]} */
+  const timeRange = [samples[0].time, newest.time];
   const rates = [
-    createSeries("settled", (sample) => sample.settled_per_s),
+    createSeries("settled", (sample) => sample.settled_per_s ?? undefined),
     ...createInstanceSeries("transfers_per_s"),
     createSeries("refused", (sample) => sample.refused_per_s),
   ];
-  drawPlot(getElement("rate-plot"), rates, markers, 10);
+  drawPlot(getElement("rate-plot"), rates, markers, 10, timeRange);
   const delays = [
     createSeries("settled", (sample) => sample.max_wait_ms ?? undefined),
     createSeries("bank", (sample) => (sample.instances.length > 0 ? sample.worst_bank_delay_ms : undefined)),
     ...createInstanceSeries("lag_ms"),
   ];
-  drawPlot(getElement("lag-plot"), delays, markers, LAG_MARGIN_MS);
+  drawPlot(getElement("lag-plot"), delays, markers, LAG_MARGIN_MS, timeRange);
 }
 
 /** It has a timer of its own, because a request to a frozen node takes seconds to fail. */

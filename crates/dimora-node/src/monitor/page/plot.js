@@ -43,13 +43,12 @@ function roundUpStep(value) {
  * @param {Series[]} series
  * @param {Marker[]} markers
  * @param {number} minTop The value axis reaches at least this far, so that noise looks small.
+ * @param {[number, number]} timeRange The time axis ends now, also if every series has ended earlier.
  */
-function drawPlot(svg, series, markers, minTop) {
+function drawPlot(svg, series, markers, minTop, [startTime, endTime]) {
   svg.replaceChildren();
   const points = series.flatMap((line) => line.points);
-  if (points.length === 0) return;
-  const endTime = Math.max(...points.map(([time]) => time));
-  const spanMs = Math.max(MIN_SPAN_MS, ...points.map(([time]) => endTime - time));
+  const spanMs = Math.max(MIN_SPAN_MS, endTime - startTime);
   const maxValue = Math.max(minTop, ...points.map(([, value]) => value));
   const valueStep = roundUpStep(maxValue / (GRID_LINE_COUNT + 1));
   const topValue = Math.ceil(maxValue / valueStep) * valueStep;

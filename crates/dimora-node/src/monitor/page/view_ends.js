@@ -19,6 +19,17 @@ let oldestListedView = Infinity;
 /** It is -1 until the node has answered. */
 let currentView = -1;
 
+/**
+ * The indented lines of `text` are the measurements, which become a table so that a narrow screen keeps their headings.
+ * @param {string} text
+ */
+function createExplanation(text) {
+  const [before, table, after] = text.split(/((?:^ {2}.*\n)+)/m);
+  if (table === undefined) return [createElement("pre", [text])];
+  const [headings, ...rows] = table.trim().split("\n").map((line) => line.trim().split(/ {2,}/));
+  return [createElement("pre", [before]), createTable(headings, rows), createElement("pre", [after])];
+}
+
 /** @param {number} view */
 function createViewEntry(view) {
   const end = viewEnds.get(view);
@@ -32,7 +43,7 @@ function createViewEntry(view) {
     href: `api/evidence/${view}`,
     download: `evidence-${view}.json`,
   });
-  const children = [createElement("summary", [title]), createElement("pre", [explanation]), link];
+  const children = [createElement("summary", [title]), ...createExplanation(explanation), link];
   return createElement("details", children, view === currentView - 1 ? { ...key, open: "" } : key);
 }
 
