@@ -33,6 +33,8 @@ pub struct Batch {
     #[borsh(skip)]
     transfer_count: usize,
     #[borsh(skip)]
+    operation_count: usize,
+    #[borsh(skip)]
     link: OnceLock<Link>,
 }
 
@@ -49,6 +51,7 @@ impl Batch {
             timestamp,
             payload_bytes: requests.iter().map(|it| it.encoded_len()).sum(),
             transfer_count: requests.iter().map(|it| it.transfer_count()).sum(),
+            operation_count: requests.iter().map(|it| it.operation_count()).sum(),
             requests,
             link: OnceLock::new(),
         }
@@ -82,6 +85,11 @@ impl Batch {
 
     pub fn transfer_count(&self) -> usize {
         self.transfer_count
+    }
+
+    /// The sum of [`SignedRequest::operation_count`].
+    pub fn operation_count(&self) -> usize {
+        self.operation_count
     }
 
     pub fn link(&self) -> Link {

@@ -12,6 +12,7 @@ use crate::hash::hash_short_input;
 use crate::ids::{BankId, Height, Timestamp};
 use crate::money::Amount;
 use crate::outcome::TransferStatus;
+use crate::reference::Reference;
 use crate::rule_version::RuleVersion;
 use crate::transfer::Transfer;
 use crate::varint::{read_varint, write_varint};
@@ -100,6 +101,19 @@ impl PaymentDetails {
             Fingerprint::Long(_) => RuleVersion::V2,
         };
         *self == Self::new(transfer, version)
+    }
+
+    /// Returns true if these details are of rule version 1, and match `transfer` with spaces after
+    /// its reference. The programs of that version did not trim a fixed-width field.
+    pub fn matches_padded(&self, transfer: &Transfer) -> bool {
+        let mut paddings = std::iter::successors(Some(transfer.clone()), |shorter| {
+            let reference = Reference::new(&format!("{} ", shorter.reference)).ok()?;
+            Some(Transfer {
+                reference,
+                ..shorter.clone()
+            })
+        });
+        !self.fingerprint.is_long() && paddings.any(|padded| self.matches(&padded))
     }
 }
 

@@ -57,6 +57,7 @@ pub struct UnsignedRequest {
     /// The offset of the operation in `body`.
     operation_offset: u8,
     transfer_count: u16,
+    resolution_count: u16,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -113,9 +114,12 @@ impl UnsignedRequest {
             <(u8, RequestNonce)>::deserialize_reader(&mut reader)?;
         }
         let operation_offset = (body.len() - reader.len()) as u8;
-        let transfer_count = match reader {
-            [TAG_TRANSFERS, transfers @ ..] => validate_transfers(transfers)?,
-            operation => Operation::try_from_slice(operation).map(|_| 0)?,
+        let (transfer_count, resolution_count) = match reader {
+            [TAG_TRANSFERS, transfers @ ..] => (validate_transfers(transfers)?, 0),
+            operation => match Operation::try_from_slice(operation)? {
+                Operation::Resolve(resolutions) => (0, resolutions.len() as u16),
+                _ => (0, 0),
+            },
         };
         let digest = Hasher::new("dimora/request/1").add_bytes(&body).finish();
         Ok(Self {
@@ -125,6 +129,7 @@ impl UnsignedRequest {
             sender_length,
             operation_offset,
             transfer_count,
+            resolution_count,
         })
     }
 }
@@ -245,6 +250,13 @@ impl SignedRequest {
     /// The number of transfers: 0 unless the operation is [`Operation::Transfers`].
     pub fn transfer_count(&self) -> usize {
         self.content.transfer_count.into()
+    }
+
+    /// The number of transfers or resolutions, and 1 for any other request.
+    pub fn operation_count(&self) -> usize {
+        (self.content.transfer_count + self.content.resolution_count)
+            .max(1)
+            .into()
     }
 
     /// Decodes the transfers one by one, without allocating.

@@ -37,7 +37,7 @@ impl<'a> FromIterator<&'a Arc<SignedBatch>> for Load {
     fn from_iter<T: IntoIterator<Item = &'a Arc<SignedBatch>>>(batches: T) -> Self {
         let loads = batches.into_iter().map(|batch| Self {
             bytes: compute_batch_size(batch),
-            operation_count: batch.transfer_count().max(batch.requests().len()),
+            operation_count: batch.operation_count(),
         });
         loads.fold(Self::default(), Self::add_load)
     }
@@ -98,5 +98,37 @@ impl Lane {
         let unexecuted = self.pacing.unexecuted.iter().copied();
         self.pacing.outstanding = unexecuted.fold(pending, Load::add_load);
         self.pacing.outstanding
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dimora_types::{
+        BankId, Batch, Decision, Digest, NodeId, Operation, Resolution, SecretKey, Signed,
+        SignedRequest, Submitter, Timestamp, Tip, TransferKey,
+    };
+
+    use super::*;
+
+    #[test]
+    fn each_resolution_counts_against_the_share_of_execution() {
+        let (key, cluster_id) = (SecretKey::from_seed([1; 32]), Digest::default());
+        let resolution = Resolution {
+            key: TransferKey {
+                payer: BankId(2),
+                id: 7.into(),
+            },
+            decision: Decision::Accept,
+            created_at: Timestamp(0),
+        };
+        let requests = [8192, 3].map(|count| {
+            let operation = Operation::Resolve(vec![resolution; count]);
+            let request =
+                SignedRequest::sign(&cluster_id, Submitter::Bank(BankId(1)), &key, &operation);
+            Arc::new(request.unwrap())
+        });
+        let batch = Batch::new(NodeId(0), Tip::GENESIS, Timestamp(0), requests.to_vec());
+        let batch = Arc::new(Signed::sign(batch, NodeId(0), &key, &cluster_id));
+        assert_eq!(Load::from_iter([&batch]).operation_count, 8195);
     }
 }

@@ -76,7 +76,9 @@ impl<S: LedgerStore> Execution<'_, S> {
             }
             let mut result = repeat_result(&record);
             match (
-                record.details.matches(transfer),
+                record.details.matches(transfer)
+                    || (self.ledger.has_version_3_rules()
+                        && record.details.matches_padded(transfer)),
                 self.ledger.has_version_2_rules(),
             ) {
                 (true, _) => {}

@@ -88,3 +88,28 @@ fn evidence_that_version_1_recorded_in_advance_is_replaced() {
     }
     assert_eq!(end_view(&mut fixture).unwrap().rule, Rule::Lag);
 }
+
+/// Under rule version 1 the programs signed a reference as it was written, and now they trim it.
+#[test]
+fn a_trimmed_resend_matches_the_padded_reference_of_a_version_1_record() {
+    let mut fixture = Fixture::with_version_1();
+    let base = fixture.build_transfer(0, 2, 10);
+    let build_transfer = |id: u128, reference: &str| Transfer {
+        id: id.into(),
+        reference: reference.parse().unwrap(),
+        ..base.clone()
+    };
+    let padded = format!("{:35}", "INVOICE 4711");
+    fixture.send_transfer(1, &build_transfer(1, &padded));
+    fixture.cluster.rule_version = RuleVersion::CURRENT;
+    fixture.send_transfer(1, &build_transfer(2, &padded));
+    let conflict = Conflict(FirstStatus::Settled);
+    for (id, reference, expected) in [
+        (1, "INVOICE 4711", Settled),
+        (1, "INVOICE 471", conflict),
+        (2, "INVOICE 4711", conflict),
+    ] {
+        let result = fixture.send_transfer(1, &build_transfer(id, reference));
+        assert_eq!((result.status, result.is_duplicate), (expected, true));
+    }
+}
