@@ -114,7 +114,7 @@ fn compute_forms(alias: &str) -> impl Iterator<Item = Form> + use<> {
 
 /// Returns true for what remains of a space after NFKD, for the blank Braille pattern, and for
 /// Unicode's default ignorable code points, which have no glyph.
-fn is_blank(character: char) -> bool {
+pub fn is_blank(character: char) -> bool {
     matches!(character,
         ' ' | '\u{ad}' | '\u{34f}' | '\u{61c}' | '\u{115f}'..='\u{1160}' | '\u{1680}'
         | '\u{17b4}'..='\u{17b5}' | '\u{180b}'..='\u{180f}' | '\u{200b}'..='\u{200f}'

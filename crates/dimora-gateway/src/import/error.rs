@@ -150,13 +150,18 @@ pub enum Problem {
     #[error("the quote that opens column {number} does not close at the end of the cell")]
     UnclosedQuote { number: usize },
     #[error(
+        "column {number} has a quote without its pair; restore the missing one, or enclose the \
+         cell in quotes and double the quote inside it"
+    )]
+    StrayQuote { number: usize },
+    #[error(
         "the row has {actual} cells and the first below the header has {expected}, one of which \
          exceeds the header; quote a cell that contains the delimiter"
     )]
     CellCount { actual: usize, expected: usize },
     #[error(
         "amount {amount:?} is followed by {next:?}, so a delimiter may have split or shifted it; \
-         put the amount in quotes, and end the row where the header ends"
+         write the amount with its decimals, or put it and the next cell in quotes"
     )]
     ShiftedAmount { amount: String, next: String },
     #[error(
@@ -165,10 +170,15 @@ pub enum Problem {
     )]
     CutRow(String),
     #[error(
-        "amount {0:?} lacks the decimals that other rows have, so a stray or missing delimiter \
-         may have shifted the row; write its decimals"
+        "the row has {actual} cells and the header has {expected}, so a missing cell or delimiter \
+         may have changed the payment; give every row all its cells, the empty ones too"
     )]
-    UnpaddedAmount(String),
+    ShortRow { actual: usize, expected: usize },
+    #[error(
+        "the row has no cell for the unknown column {0:?}, so the header may contain a transfer; \
+         end the header after its last column"
+    )]
+    AbsentUnknownColumn(String),
     #[error(
         "the title {0:?} may state a scale, another currency, a later date or that the rows are \
          not to be paid, and a title is not obeyed"
@@ -176,6 +186,11 @@ pub enum Problem {
     InstructionInTitle(String),
     #[error("the title states a total of {stated}, but the total of the rows is {actual}")]
     TitleTotal { stated: String, actual: String },
+    #[error(
+        "the title {label:?} is followed by {text:?}, which is not a number, so the rows cannot be \
+         compared with it; put the number in the same row, or delete the title"
+    )]
+    UnreadableTotal { label: String, text: String },
     #[error(
         "column {name:?} is not known, and its value {text:?} could change the payment; \
          if it cannot, pass --ignore-column {name:?}"

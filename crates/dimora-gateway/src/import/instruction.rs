@@ -9,7 +9,6 @@ use uuid::{Uuid, uuid};
 
 use super::dates::TimeRange;
 use super::error::Problem;
-use super::number::{NumberError, normalize_cell_number};
 
 const TEXT_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a0");
 const MESSAGE_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a1");
@@ -51,60 +50,6 @@ pub fn derive_text_id(text: &str) -> TransferId {
         )
         .into()
     })
-}
-
-/// Trims `text` and derives its id. It refuses text that a spreadsheet or a conversion has visibly
-/// altered, because the same payment would be paid again under its unaltered id.
-pub fn parse_text_id(text: &str) -> Result<TransferId, Problem> {
-    let text = text.trim();
-    check_formula_wrapper(text)?;
-    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
-    let is_rounded = text.contains(['+', '.', ','])
-        && text.contains(['e', 'E'])
-        && normalize_cell_number(text, None) != Err(NumberError::Malformed);
-    let has_zero_decimals = (text.split_once(['.', ',']))
-        .is_some_and(|(integer, fraction)| is_digits(integer) && matches!(fraction, "0" | "00"));
-    let has_digit_groups = text.split_once(',').is_some_and(|(first, rest)| {
-        let is_group = |group: &str| group.len() == 3 && is_digits(group);
-        first.len() <= 3 && is_digits(first) && rest.split(',').all(is_group)
-    });
-    let is_formula = (text.strip_prefix('=')).is_some_and(|it| it.contains('"') || is_digits(it));
-    let is_error_value = text.starts_with("##")
-        || text.strip_prefix("Err:").is_some_and(is_digits)
-        || (text.starts_with('#') && (text.ends_with(['!', '?']) || text == "#N/A"));
-    let is_invisible = |it: char| {
-        it.is_control()
-            || matches!(it, '\u{a0}' | '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202f}')
-            || matches!(it, '\u{2060}'..='\u{2069}' | '\u{feff}' | '\u{fffd}')
-    };
-    let is_null = matches!(
-        text,
-        "NULL" | "null" | "NaN" | "nan" | "None" | "undefined" | "N/A" | "<NA>" | "\\N"
-    );
-    // UTF-8 that was read as Windows-1252, as in `Ã¼` for `ü`.
-    let is_misdecoded = text.contains("â€")
-        || (text.split(['Â', 'Ã']).skip(1)).any(|rest| {
-            rest.starts_with(|it| matches!(it, '\u{a1}'..='\u{bf}' | '„' | 'œ' | 'Ÿ' | '‰'))
-        });
-    let has_typographic_dash =
-        text.contains(|it| matches!(it, '\u{2010}'..='\u{2015}' | '\u{2212}'));
-    let cause = match text {
-        "" => return Err(Problem::EmptyText),
-        _ if is_rounded => "is a number that a spreadsheet has rounded; format the column as text",
-        _ if has_zero_decimals => "is a number with added decimals; format the column as text",
-        _ if has_digit_groups => "is a number with digit grouping; format the column as text",
-        _ if is_error_value => "is a spreadsheet's error value",
-        _ if is_null => "is a program's text for a missing value",
-        _ if is_misdecoded => "was decoded in the wrong encoding",
-        _ if has_typographic_dash => "has a typographic dash, which may have been a hyphen",
-        _ if is_formula || text.starts_with(['\'', '"', '‘', '’', '“', '„']) => {
-            "starts like a formula or like quoted text; write the plain value"
-        }
-        _ if text.contains(is_invisible) => "has an invisible or replaced character",
-        _ => return Ok(derive_text_id(text)),
-    };
-    let text = text.to_owned();
-    Err(Problem::AlteredText { text, cause })
 }
 
 /// Refuses `="0042"`, which a spreadsheet shows and saves as `0042`.

@@ -14,14 +14,14 @@ mod options;
 mod pacs;
 mod payment_file;
 mod submission;
+mod text_id;
 
 pub use csv::{TableRow, read_table};
 pub use dates::{TimeRange, choose_creation_time, generate_dated_id};
 pub use error::{ImportError, Location, Problem};
-pub use instruction::{
-    Instruction, OriginalIds, derive_text_id, normalize_reference, parse_text_id,
-};
+pub use instruction::{Instruction, OriginalIds, derive_text_id, normalize_reference};
 pub use number::{DecimalSeparator, NumberError};
 pub use options::{Encoding, ImportOptions};
 pub use payment_file::{FileFormat, MAX_FILE_TRANSFER_COUNT, PaymentFile};
 pub use submission::{Submission, SubmissionError};
+pub use text_id::parse_text_id;

@@ -4,8 +4,12 @@
 
 use std::str::FromStr;
 
+use dimora_types::{Amount, Currency};
+
 /// Separators that only ever group digits.
 const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '\u{2019}'];
+/// A control sum adds amounts of any currency, and no ISO 4217 currency has more decimals than this.
+const SUM_DECIMAL_COUNT: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DecimalSeparator {
@@ -30,12 +34,24 @@ pub enum NumberError {
     #[error("is not a positive decimal number such as 1250.50")]
     Malformed,
     #[error(
-        "is ambiguous: it has either a thousands separator or three decimal places; \
+        "is ambiguous: its last separator may group digits or start the decimals; \
          remove the thousands separator or set --decimal-separator"
     )]
     Ambiguous,
     #[error("is in exponent notation and may have lost digits; write it in full")]
     Rounded,
+}
+
+/// Returns `amount` in units of 10^-`SUM_DECIMAL_COUNT` of a major unit.
+pub fn convert_to_sum_units(amount: Amount, currency: Currency) -> u128 {
+    u128::from(amount.0) * 10u128.pow(SUM_DECIMAL_COUNT - currency.decimal_count())
+}
+
+/// Formats a sum of [`convert_to_sum_units`] as a normalized number.
+pub fn format_sum(sum: u128) -> String {
+    let (scale, width) = (10u128.pow(SUM_DECIMAL_COUNT), SUM_DECIMAL_COUNT as usize);
+    let text = format!("{}.{:0width$}", sum / scale, sum % scale);
+    text.trim_end_matches('0').trim_end_matches('.').to_owned()
 }
 
 /// Normalizes an `xs:decimal`, which has a decimal point and no grouping.

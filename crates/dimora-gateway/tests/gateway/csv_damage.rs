@@ -2,11 +2,6 @@
 
 use crate::support::*;
 
-fn import_in_euros(input: &str) -> Result<Vec<String>, String> {
-    let instructions = import_with_options(input, &build_euro_options());
-    (instructions.map(|it| list_payments(&it))).map_err(|error| error.to_string())
-}
-
 #[test]
 fn unquoted_delimiter_does_not_change_an_amount_or_an_id() {
     for input in [
@@ -34,16 +29,24 @@ fn unquoted_delimiter_does_not_change_an_amount_or_an_id() {
         "id,payee,amount,reference\nA,b,1.25,x\nB,b,7 250,10\n",
         "id,payee,currency,amount,reference\nA,b,JPY,1,x\nB,b,JPY,7,250\n",
         "payee,amount,reference,id,note\nb,1,x,A,\nb,5,Rent, May,B,\n",
+        "id,payee,reference,amount,note\nA,b,Invoices 6,7,8\nB,b,x,9.25,10\n",
+        "id,payee,amount,reference\nA,b,7,250\nB,b,8.5,251\nC,b,9,\n",
+        "id,payee,amount,reference\nA,b,100,101\nB,b,200,102\nC,b,9,4711\n",
+        "id,payee,amount,reference\nB,b,1234,567\n",
+        "id,payee,amount,reference\nB,b,4,310.75 Euro\n",
+        "id,payee,amount,reference\nB,b,2,5 Mio\n",
+        "id,payee,amount,reference\nB,b,\"12\",500.00\n",
     ] {
         let error = import_in_euros(input).unwrap_err();
         assert!(error.contains("delimiter"), "{input}: {error}");
     }
     for input in [
         "id,payee,amount,reference\nA,b,7,2501\n",
-        "id,payee,reference,amount,note\nA,b,Invoices 6,7,8\nB,b,x,9.25,10\n",
-        "id,payee,amount,reference\nA,b,7,250\nB,b,8.5,251\nC,b,9,\n",
-        "id,payee,amount,reference\nA,b,7.00,x\nB,b,1500,251\nC,b,9,\"252\"\nD,b,9,12 May\n",
-        "id,payee,amount,reference\nA,b,\"7\",250.10\n",
+        "id,amount,payee\nA,7,25\n",
+        "id,payee,amount,invoice,currency\nA,b,7,25,EUR\n",
+        "id,payee,amount,reference\nA,b,7,123 Main Street\n",
+        "id,payee,amount,reference\nA,b,7.00,x\nB,b,1500,2510\nC,b,9,\"252\"\nD,b,9,12 May\n",
+        "id,payee,amount,reference\nA,b,\"7\",\"250.10\"\n",
         "id,payee,amount,reference\nA,b,7.00,Rent,\nB,b,8.00,,\n",
     ] {
         assert!(import_in_euros(input).unwrap()[0].contains("|7.00 EUR|"));
@@ -65,6 +68,11 @@ fn truncated_file_is_refused_or_pays_the_same() {
         "id,payee,amount,currency\nB,bank-12,34500.25,USD\n",
         "id,amount,payee\nB,34500.25,bank-12\n",
         "amount,payee,id\n34500.25,bank-12,INV-1001\n",
+        "id,payee,amount\nA,b,100\nB,b,12500\n",
+        "id,payee,amount\nA,b,1.5\nB,b,12.55\n",
+        "id;payee;amount\nA;b;7\nB;b;1.250,00\n",
+        "id,payee,currency,amount\nA,b,JPY,100\nB,b,EUR,12500\n",
+        "id,payee,currency,amount\nA,b,EUR,1.25\nB,b,KWD,12.345\n",
     ] {
         let expected = import_in_euros(input).unwrap();
         let row_start = input.trim_end().rfind('\n').unwrap() + 1;
@@ -80,10 +88,8 @@ fn truncated_file_is_refused_or_pays_the_same() {
 fn complete_last_row_needs_no_line_end() {
     for input in [
         "id,payee,amount\nA,b,125.00",
-        "id;payee;amount\nA;b;125,00",
+        "id;payee;amount\nA;b;125,00\nB;b;7,50",
         "id,payee,amount\nA,b,\"125\"",
-        "id,payee,amount\nA,b,125\nB,b,12500",
-        "id,payee,amount\nA,b,125.0\nB,b,12.5",
         "id,payee,amount\nA,b,125 EUR",
         "id,payee,amount,currency\nA,b,125,EUR",
         "id,payee,amount,currency,,\nA,b,125,EUR,,",
@@ -181,5 +187,126 @@ fn control_totals_in_a_title_must_match_the_rows() {
         "Total amount: 1,207.50",
     ] {
         assert_eq!(import_file(build(title)).len(), 2);
+    }
+}
+
+#[test]
+fn stray_quotes_do_not_merge_rows_or_cells() {
+    for input in [
+        "id,payee,amount,currency,reference\nA,b,10.00,EUR,\"\nB,c,9000.00,EUR,\"\n",
+        "id\tpayee\treference\tamount\nA\tb\t\"\t10.00\nB\tc\t\"\t9000.00\n",
+        "id,payee,reference,amount\nA,b,\"Spring sale,10.00\nB,c,Monitor 27\",9000.00\n",
+        "id,payee,reference,note,amount,invoice\nA,b,\",\",10.00,4711\n",
+        "id,payee,amount\nPAY-1\",\"b\",\"50.00\"\n",
+    ] {
+        let error = import_in_euros(input).unwrap_err();
+        assert!(error.contains("quote"), "{input}: {error}");
+    }
+    let input =
+        "id,payee,reference,amount\nA,b,Hotel \"Star\" Ltd,7.00\nB,b,\"Orders\n71, 72, 75\",8.00\n";
+    assert_eq!(import_in_euros(input).unwrap().len(), 2);
+}
+
+#[test]
+fn short_row_is_refused_if_a_missing_cell_could_change_its_payment() {
+    for input in [
+        "id,payee,currency,reference,amount,invoice no\nA,b,EUR,Rent,99.95,4710\nB,c,EUR,12.55,4711\n",
+        "id,payee,currency,reference,amount,note\nA,b,EUR,Rent,100.50\n",
+        "id,payee,currency,reference,amount,note\nB,c,EUR,Fee for 1,250.00,25.00\n",
+        "id,payee,amount,reference\nA,b,200,Rent\nB,b,1004711\n",
+    ] {
+        let error = import_in_euros(input).unwrap_err();
+        assert!(error.contains("delimiter"), "{input}: {error}");
+    }
+    for input in [
+        "id,payee,amount,reference\nA,b,7.00,Rent\nB,b,8.50\n",
+        "id,payee,amount,reference\nA,b,7\nB,b,8\n",
+        "id,note,payee,amount,currency,reference\nA,x,b,7,EUR,Rent\nB,,b,8,EUR\n",
+    ] {
+        assert_eq!(import_in_euros(input).unwrap().len(), 2, "{input}");
+    }
+}
+
+#[test]
+fn amount_with_two_readings_is_refused() {
+    let build =
+        |amount, currency| format!("id,payee,amount,currency\nA,b,\"{amount}\",{currency}\n");
+    for (amount, currency) in [
+        ("INR.500", "INR"),
+        ("EUR,75", "EUR"),
+        ("€.500", "EUR"),
+        ("1'250,000", "MXN"),
+        ("$1250.000", "CLP"),
+        ("100,0000", "JPY"),
+    ] {
+        assert_refused(build(amount, currency), "ambiguous");
+    }
+    assert_refused(build("1.25E+02", "EUR"), "may have lost digits");
+    assert_refused(build("1.250", "KWD") + "B,b,\"12,50\",EUR\n", "ambiguous");
+    for (amount, currency, expected) in [
+        ("$.50", "USD", 50),
+        ("kr.50", "DKK", 5000),
+        ("1.2505E+03", "EUR", 125_050),
+    ] {
+        assert_eq!(import_file(build(amount, currency))[0].amount.0, expected);
+    }
+}
+
+#[test]
+fn control_total_is_compared_in_any_spelling_or_refused() {
+    let rows = |count| (0..count).map(|index| format!("R{index},b,12.50,EUR\n"));
+    for (delimiter, title) in [
+        (",", "Number of payments,\"1,200\""),
+        (",", "Number of payments: 1,200"),
+        (";", "Number of payments;1.200"),
+        (",", "Number of payments 1200"),
+        (",", "Control total: 15,000.00"),
+        (";", "Control total;15000.00;EUR"),
+        (";", "Total amount (EUR);15.000,00"),
+        (";", "Total;€15 000"),
+        (",", "Control total,EUR,15000.00"),
+        (",", "Number of payments,1200,Control total,15000.00"),
+    ] {
+        let build = |count| {
+            let table = "id,payee,amount,currency\n".to_owned() + &rows(count).collect::<String>();
+            format!("{title}\n{}", table.replace(',', delimiter))
+        };
+        assert_eq!(import_file(build(1200)).len(), 1200, "{title}");
+        assert_refused(build(700), "the total of the rows is");
+    }
+    let build = |title| format!("{title}\nid,payee,amount,currency\nA,b,7.00,EUR\nB,b,8,JPY\n");
+    for title in [
+        "Number of payments: two",
+        "Number of payments,Control total\n2,15",
+    ] {
+        assert_refused(build(title), "is not a number");
+    }
+    assert_refused(
+        build("Control total: 9.00 EUR"),
+        "the total of the rows is 7",
+    );
+    for title in [
+        "Control total: 7.00 EUR\nControl total: 8 JPY",
+        "Control total: 15",
+        "Total amount by supplier",
+        "Total: see below",
+    ] {
+        assert_eq!(import_file(build(title)).len(), 2, "{title}");
+    }
+}
+
+#[test]
+fn transfer_in_or_above_the_header_is_refused() {
+    let header = "id,payee,amount,currency,reference";
+    for start in [
+        "id,payee,amount,currency,\"note\nA,b,500.00,EUR,\"rent\"".to_owned(),
+        "id,payee,amount,currency,\"note\nA,b,500.00,EUR,27\"".to_owned(),
+        format!("\"May\nA,b,500.00,EUR,27\"\n{header}"),
+        format!("A,b,\"1,250\",EUR,rent\n{header}"),
+        format!("A,,500.00,EUR,rent\n{header}"),
+        format!("A,b,-500.00,,rent\n{header}"),
+        format!("A,b,500.00,EUR,{}\n{header}", "x".repeat(141)),
+    ] {
+        assert_refused(format!("{start}\nZ,c,7.00,EUR,\n"), "row 1: ");
     }
 }

@@ -43,6 +43,11 @@ pub fn assert_refused(input: impl AsRef<[u8]>, expected: &str) {
     );
 }
 
+pub fn import_in_euros(input: &str) -> Result<Vec<String>, String> {
+    let instructions = import_with_options(input, &build_euro_options());
+    (instructions.map(|it| list_payments(&it))).map_err(|error| error.to_string())
+}
+
 pub fn build_agent(name: &str, bic: &str) -> String {
     format!("<{name}><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></{name}>")
 }

@@ -3,7 +3,7 @@
 use dimora_types::{Amount, Currency};
 
 use crate::import::error::Problem;
-use crate::import::number::{DecimalSeparator, normalize_cell_number};
+use crate::import::number::{DecimalSeparator, NumberError, normalize_cell_number};
 
 /// Each symbol in lowercase, with the currencies that use it.
 const CURRENCY_SYMBOLS: [(&str, &str); 41] = [
@@ -63,6 +63,18 @@ pub fn parse_amount(
             currency,
         });
     }
+    // `EUR.500` and `€.500` are written for 500, and `$.50` for 50 cents.
+    let is_cents = unit.ends_with('$') && number.len() == ".50".len();
+    if number.starts_with(['.', ',']) && !cell.starts_with(number) && !is_cents {
+        let cause = "is ambiguous: its separator may belong to the currency; \
+            remove it, or write a 0 before it";
+        let text = cell.to_owned();
+        return Err(Problem::AlteredText { text, cause });
+    }
+    if is_rounded_by_format(number, currency) {
+        let (text, cause) = (cell.to_owned(), NumberError::Rounded);
+        return Err(Problem::Number { text, cause });
+    }
     let digits = number.trim_start_matches('+').trim_start();
     let is_padded = digits.len() > 3 && digits.starts_with('0');
     if is_padded && currency.decimal_count() > 0 && digits.bytes().all(|it| it.is_ascii_digit()) {
@@ -78,6 +90,26 @@ pub fn parse_amount(
         cause,
     })?;
     Ok(Amount::parse_positive(&number, currency)?)
+}
+
+/// A spreadsheet's scientific format keeps two decimals, so it writes `1.25E+02` for 125.49 too.
+fn is_rounded_by_format(number: &str, currency: Currency) -> bool {
+    number
+        .split_once(['e', 'E'])
+        .is_some_and(|(mantissa, exponent)| {
+            let lost_digit_count = |it: i64| it + i64::from(currency.decimal_count()) - 2;
+            mantissa.trim_start_matches('+').len() == "1.25".len()
+                && (exponent.parse::<i8>()).is_ok_and(|it| lost_digit_count(it.into()) > 0)
+        })
+}
+
+/// Returns `text` without the code or symbol of any currency before or after its number.
+pub fn strip_currency_unit(text: &str) -> &str {
+    let (number, unit) = split_unit(text);
+    let symbol = unit.to_lowercase();
+    let is_currency = unit.parse::<Currency>().is_ok()
+        || CURRENCY_SYMBOLS.iter().any(|(other, _)| *other == symbol);
+    if is_currency { number } else { text }
 }
 
 /// Returns true if `unit` is the code or a symbol of `currency`.

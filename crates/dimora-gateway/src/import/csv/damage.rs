@@ -4,9 +4,10 @@
 use dimora_types::Currency;
 
 use super::amount::{is_currency_unit, split_unit};
-use super::columns::{is_listed, split_words};
+use super::columns::{ColumnKind, is_listed, split_words};
 use super::header::Header;
 use super::rows::Row;
+use super::title::is_amount_unit;
 use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::number::{NumberError, normalize_cell_number};
 
@@ -19,32 +20,19 @@ const TOTAL_WORDS: &str = "total totals subtotal subtotals grandtotal sum summe 
 pub struct DamageDetector {
     /// The number of cells in the first row below the header.
     first_cell_count: Option<usize>,
-    /// An amount such as `12.50` shows that the file's author writes all decimals.
-    has_padded_amount: bool,
-    /// The column after the amount has text or is omitted in some row, so digits in it are unusual.
-    has_text_after_amount: bool,
-    /// The column after the amount has digits that cannot be a part of the amount in some row.
-    has_number_after_amount: bool,
-    /// The first row whose whole amount could continue in the next cell.
-    split_row: Option<ImportError>,
-    /// The first row whose whole amount could be the cell after a missing one.
+    has_mixed_cell_counts: bool,
+    /// The first short row that is refused if the rows differ in length.
     short_row: Option<ImportError>,
 }
 
 impl DamageDetector {
     pub fn check_shape(&mut self, row: &Row<'_>, header: &Header) -> Result<(), Problem> {
         row.check_quotes()?;
-        for (index, cell) in row.iter_cells().enumerate() {
-            let number = index + 1;
-            if index >= header.columns.len() && !cell.is_empty() {
-                let text = cell.to_owned();
-                return Err(Problem::ExtraCell { number, text });
-            }
-            if row.is_quoted(index)
-                && (cell.split(['\r', '\n']).skip(1)).any(|line| is_transfer_row(line, header))
-            {
-                return Err(Problem::OpenQuote { number });
-            }
+        check_enclosed_rows(row, header)?;
+        let mut extra_cells = row.iter_cells().enumerate().skip(header.columns.len());
+        if let Some((index, cell)) = extra_cells.find(|(_, cell)| !cell.is_empty()) {
+            let (number, text) = (index + 1, cell.to_owned());
+            return Err(Problem::ExtraCell { number, text });
         }
         // A delimiter may end every row. In one row alone, it is an empty cell that was shifted.
         let first_cell_count = *self.first_cell_count.get_or_insert(row.cell_count());
@@ -55,70 +43,98 @@ impl DamageDetector {
                 expected: first_cell_count,
             });
         }
+        // A header that has lost its line end has the cells of the first transfer as columns.
+        let mut absent_columns = header.columns.iter().skip(row.cell_count());
+        if let Some(column) =
+            absent_columns.find(|it| it.kind == ColumnKind::Unknown && !it.name.is_empty())
+        {
+            return Err(Problem::AbsentUnknownColumn(column.name.clone()));
+        }
+        self.has_mixed_cell_counts |= first_cell_count != row.cell_count();
         check_amount_position(row, header)
     }
 
-    /// In `A,bank-2,12,50` and in `A,bank-2,4711`, the number of cells shows no damage. Such a row is
-    /// refused unless the file's other rows have the same form.
-    pub fn check_decimals(
+    /// A row may omit its last cells only if a missing cell or delimiter elsewhere could not give
+    /// the same text. `row` must have been parsed as a payment in `currency`.
+    pub fn check_short_row(
         &mut self,
         row: &Row<'_>,
         header: &Header,
         currency: Currency,
     ) -> Result<(), ImportError> {
-        let (amount, next) = (row.get_cell(header.amount), row.get_cell(header.amount + 1));
-        let (number, _) = split_unit(amount);
-        let location = Location::Row(row.number);
-        self.has_padded_amount |=
-            number.ends_with('0') && find_decimal_separator(number, currency).is_some();
-        // `1,000` and `980,00`: no reference consists of zeros.
-        let is_zero = next.len() > 1 && next.bytes().all(|byte| byte == b'0');
-        self.has_text_after_amount |=
-            !is_digits(next) && (!next.is_empty() || row.cell_count() <= header.amount + 1);
-
-        let is_whole = !row.is_quoted(header.amount) && !number.contains(['.', ',']);
-        let is_split = header.delimiter == b','
-            && can_continue(number, next, currency)
-            && !row.is_quoted(header.amount + 1);
-        // In `Invoices 7,8,9.00`, the amount's column has the end of the text before it.
-        let is_displaced = || {
-            let previous = header.amount.checked_sub(1);
-            previous.is_some_and(|index| header.columns[index].kind.is_free_text())
-                && find_decimal_separator(next, currency).is_some()
-                && is_number(next)
-        };
-        if is_whole && (is_split || is_displaced()) {
-            let (amount, next) = (amount.to_owned(), next.to_owned());
-            let error = Problem::ShiftedAmount { amount, next }.at(location);
-            if is_zero {
+        let last_required = header.id.max(header.payee).max(header.amount);
+        let first_unverified = count_verified_cells(row, header);
+        if row.cell_count() < header.columns.len() && first_unverified <= last_required {
+            let (actual, expected) = (row.cell_count(), header.columns.len());
+            let error = Problem::ShortRow { actual, expected }.at(Location::Row(row.number));
+            let mut columns = header.columns[first_unverified..last_required].iter();
+            if columns.any(|column| column.kind.is_free_text()) {
                 return Err(error);
             }
-            self.split_row.get_or_insert(error);
-        } else {
-            self.has_number_after_amount |= is_digits(next);
-            if is_whole
-                && currency.decimal_count() > 0
-                && row.cell_count() < header.columns.len()
-                // A valid currency after the amount shows that no cell before it is missing.
-                && header.currency.is_none_or(|index| index < header.amount)
-                && is_digits(amount)
-            {
-                let problem = || Problem::UnpaddedAmount(amount.to_owned()).at(location);
-                self.short_row.get_or_insert_with(problem);
+            let (number, _) = split_unit(row.get_cell(header.amount));
+            // A shift would put the real amount in the payee's cell, which must name a bank.
+            // No reference supplies all the decimals of an amount that has absorbed it.
+            let is_amount_verified = last_required == header.amount
+                && header.payee + 1 == header.amount
+                && header.reference == Some(header.amount + 1)
+                && !is_number(row.get_cell(header.payee))
+                && find_decimal_separator(number, currency).is_some();
+            if !is_amount_verified {
+                self.short_row.get_or_insert(error);
             }
         }
-        let is_split_unusual = self.has_padded_amount || self.has_text_after_amount;
-        let error = (self.split_row.take_if(|_| is_split_unusual))
-            .or_else(|| self.short_row.take_if(|_| self.has_padded_amount));
+        let error = self.short_row.take_if(|_| self.has_mixed_cell_counts);
         error.map_or(Ok(()), Err)
     }
+}
 
-    /// Refuses a row such as `A,bank-2,12,50` unless another row has shown that the column after the
-    /// amount holds numbers. The caller has passed every row to `check_decimals`.
-    pub fn check_split_row(self) -> Result<(), ImportError> {
-        let error = self.split_row.filter(|_| !self.has_number_after_amount);
-        error.map_or(Ok(()), Err)
+/// Returns the number of cells up to the last currency or date. Both are validated, so no cell
+/// before them is missing or split.
+fn count_verified_cells(row: &Row<'_>, header: &Header) -> usize {
+    let mut columns = header.columns.iter().enumerate();
+    let index = columns.rposition(|(index, column)| {
+        matches!(column.kind, ColumnKind::Currency | ColumnKind::Date(_))
+            && !row.get_cell(index).is_empty()
+    });
+    index.map_or(0, |index| index + 1)
+}
+
+/// Refuses a row such as `A,bank-2,12,50`. Its number of cells shows no damage, because a row may
+/// omit its last cell. `row` must have been parsed as a payment in `currency`.
+pub fn check_split_amount(
+    row: &Row<'_>,
+    header: &Header,
+    currency: Currency,
+) -> Result<(), Problem> {
+    // A row omits only optional cells, so a split would have moved a last id or payee further.
+    let ends_in_required_cell = [header.id, header.payee].contains(&(row.cell_count() - 1));
+    if ends_in_required_cell
+        || count_verified_cells(row, header) > header.amount
+        || row.is_quoted(header.amount + 1)
+    {
+        return Ok(());
     }
+    let (amount, next) = (row.get_cell(header.amount), row.get_cell(header.amount + 1));
+    let (number, _) = split_unit(amount);
+    let is_whole = can_be_whole(number, currency);
+    let is_split = header.delimiter == b',' && is_whole && can_continue(next, currency);
+    // In `Invoices 7,8,9.00` and `Fee for 1,250.00,9.00`, the amount's column has the end of the
+    // text before it.
+    let is_displaced = header.amount.checked_sub(1).is_some_and(|previous| {
+        let is_digit_group = split_digits(amount).0.len() == 3
+            && (row.get_cell(previous)).ends_with(|it: char| it.is_ascii_digit());
+        header.columns[previous].kind.is_free_text()
+            && !row.is_quoted(previous)
+            && !row.is_quoted(header.amount)
+            && (is_whole || (header.delimiter == b',' && is_digit_group))
+            && find_decimal_separator(next, currency).is_some()
+            && is_number(next)
+    });
+    if is_split || is_displaced {
+        let (amount, next) = (amount.to_owned(), next.to_owned());
+        return Err(Problem::ShiftedAmount { amount, next });
+    }
+    Ok(())
 }
 
 /// Refuses a row that its author has commented out, which would be paid under an altered id.
@@ -149,15 +165,42 @@ fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-/// Returns true if `next` could be the decimals or the next digit group of the whole `number`.
-fn can_continue(number: &str, next: &str, currency: Currency) -> bool {
-    // `1,200.-` is a whole amount.
-    let (digits, unit) = split_unit(next.strip_suffix(".-").unwrap_or(next));
-    let is_group = digits.len() == 3 && number.len() <= 3;
-    is_digits(digits)
-        && next.starts_with(digits)
-        && (unit.is_empty() || is_currency_unit(unit, currency))
-        && (is_group || digits.len() <= currency.decimal_count() as usize)
+/// Returns true if `number` has no separator, or only points that can group digits, as in `1.234`.
+fn can_be_whole(number: &str, currency: Currency) -> bool {
+    let mut groups = number.split('.');
+    let is_first_group = (groups.next()).is_some_and(|it| it.len() <= 3 && !it.starts_with('0'));
+    !number.contains(',')
+        && find_decimal_separator(number, currency).is_none()
+        && groups.all(|group| is_first_group && group.len() == 3)
+}
+
+/// Returns true if `next` could start with the decimals or the next digit group of a whole amount.
+fn can_continue(next: &str, currency: Currency) -> bool {
+    let (digits, rest) = split_digits(next);
+    let decimal_count = currency.decimal_count() as usize;
+    // `1234,567` lacks a group separator, or has an unrounded third decimal.
+    let is_group = digits.len() == 3;
+    // A database's money type has four decimals, as in `12,5000`.
+    let is_fraction = (1..=4).contains(&digits.len())
+        && digits.bytes().skip(decimal_count).all(|byte| byte == b'0')
+        && decimal_count > 0;
+    let has_decimals = (rest.strip_prefix('.')).is_some_and(|it| !split_digits(it).0.is_empty());
+    (is_group && has_decimals) || ((is_group || is_fraction) && is_amount_suffix(rest, currency))
+}
+
+/// Returns the leading digits of `text`, and the rest.
+fn split_digits(text: &str) -> (&str, &str) {
+    text.split_at(text.bytes().take_while(u8::is_ascii_digit).count())
+}
+
+/// Returns true if `text` can follow the digits of an amount, as `.--`, ` Euro`, `k` and `E+03` do.
+fn is_amount_suffix(text: &str, currency: Currency) -> bool {
+    let is_amount_word = |word: &str| {
+        !word.contains(char::is_alphanumeric)
+            || is_currency_unit(word, currency)
+            || is_amount_unit(word)
+    };
+    text.starts_with("E+") || text.split([' ', '.', '-', '(', ')']).all(is_amount_word)
 }
 
 /// Returns the decimal separator of `number` if it has all the decimals of `currency`.
@@ -191,11 +234,65 @@ fn check_amount_position(row: &Row<'_>, header: &Header) -> Result<(), Problem> 
     Ok(())
 }
 
-/// Returns true if `line`, which is inside a quoted cell, has the cells of a transfer.
+/// Refuses a quoted cell that hides a transfer's row, or a part of one.
+pub fn check_enclosed_rows(row: &Row<'_>, header: &Header) -> Result<(), Problem> {
+    let mut indexes = 0..row.cell_count();
+    let index = indexes.find(|&index| row.is_quoted(index) && has_enclosed_row(row, index, header));
+    index.map_or(Ok(()), |index| {
+        Err(Problem::OpenQuote { number: index + 1 })
+    })
+}
+
+/// Reads the quotes of the cell at `index` as text, as its author did if they are ditto marks.
+/// Returns true if the cell then contains a transfer's row, or spans from one to another.
+fn has_enclosed_row(row: &Row<'_>, index: usize, header: &Header) -> bool {
+    let delimiter = char::from(header.delimiter);
+    let text = row.get_untrimmed_cell(index);
+    let starts_with_ditto = text.trim_start_matches(' ').starts_with(delimiter);
+    let mut lines = text.split(['\r', '\n']);
+    let (Some(first_line), Some(last_line)) = (lines.next(), lines.clone().next_back()) else {
+        // Two ditto marks in one row merge its cells.
+        return starts_with_ditto && row.cell_count() < header.columns.len();
+    };
+    let cells: Vec<_> = row
+        .iter_cells()
+        .map(|cell| cell.replace(delimiter, ""))
+        .collect();
+    let outer_rows = [
+        [&cells[..index], &[first_line.to_owned()]].concat(),
+        [&[last_line.to_owned()], &cells[index + 1..]].concat(),
+    ];
+    let delimiter = delimiter.to_string();
+    let [is_first_transfer, is_last_transfer] =
+        outer_rows.map(|cells| is_transfer_row(&cells.join(&delimiter), header));
+    starts_with_ditto
+        || lines.any(|line| is_transfer_row(line, header))
+        || (is_last_transfer && (is_first_transfer || row.number <= header.row_number))
+}
+
+/// Returns true if `row`, which is above the header, is a transfer with at most one missing cell.
+pub fn is_defective_transfer(row: &Row<'_>, header: &Header) -> bool {
+    let is_amount = |cell: &str| is_number(cell.trim_matches(['-', '(', ')']));
+    let has_amount = is_amount(row.get_cell(header.amount));
+    let has_currency = (header.currency).is_some_and(|index| is_currency(row.get_cell(index)));
+    let [has_id, has_payee] = [header.id, header.payee].map(|it| !row.get_cell(it).is_empty());
+    let matches = [has_id, has_payee, has_amount, has_currency];
+    let is_shifted = row.cell_count() > header.columns.len()
+        && has_id
+        && row.iter_cells().any(is_amount)
+        && row.iter_cells().any(is_currency);
+    matches.into_iter().filter(|it| *it).count() >= 3 || is_shifted
+}
+
+fn is_currency(cell: &str) -> bool {
+    cell.to_uppercase().parse::<Currency>().is_ok()
+}
+
+/// Returns true if `line`, with its quotes read as text, has the cells of a transfer.
 fn is_transfer_row(line: &str, header: &Header) -> bool {
     let cells: Vec<_> = line.split(char::from(header.delimiter)).collect();
     let get_cell = |index: usize| cells.get(index).map_or("", |cell| cell.trim());
-    let is_currency = |index| get_cell(index).to_uppercase().parse::<Currency>().is_ok();
+    let is_currency = |index| is_currency(get_cell(index));
     let has_all_cells = cells.len() >= header.columns.len();
     let has_payee = get_cell(header.payee).contains(char::is_alphabetic);
     is_number(get_cell(header.amount))

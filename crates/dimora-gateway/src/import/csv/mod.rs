@@ -3,13 +3,14 @@
 //! Invariant: every row below the header is blank, becomes one transfer, or fails the import. Every
 //! filled cell is obeyed, is in an ignored column, or fails the import.
 
-mod amount;
+pub(super) mod amount;
 pub(super) mod columns;
 mod control_totals;
 mod damage;
 mod harmless_names;
 mod header;
 mod rows;
+mod separators;
 pub(super) mod stop_phrases;
 mod table;
 pub(super) mod title;
@@ -22,9 +23,13 @@ use dimora_types::Timestamp;
 use self::amount::parse_amount;
 use self::columns::{ColumnKind, is_listed};
 use self::control_totals::ControlTotals;
-use self::damage::{DamageDetector, check_comment, check_total_label};
+use self::damage::{
+    DamageDetector, check_comment, check_enclosed_rows, check_split_amount, check_total_label,
+    is_defective_transfer,
+};
 pub use self::header::{Header, find_header};
 use self::rows::{Row, RowReader};
+use self::separators::SeparatorChecker;
 use self::stop_phrases::is_stop_cell;
 pub use self::table::{TableRow, read_table};
 use self::title::{TitleValues, is_instruction};
@@ -33,9 +38,8 @@ use super::ImportOptions;
 use super::agents::{AgentCheck, AliasKind, Party};
 use super::dates::TimeRange;
 use super::error::{ImportError, Location, Problem, name_field};
-use super::instruction::{
-    Instruction, OriginalIds, check_formula_wrapper, normalize_reference, parse_text_id,
-};
+use super::instruction::{Instruction, OriginalIds, check_formula_wrapper, normalize_reference};
+use super::text_id::parse_text_id;
 
 const FALSE_WORDS: &str = "false no n 0 nein falsch non faux falso nee";
 
@@ -48,16 +52,19 @@ pub fn read_csv(
 ) -> Result<(), ImportError> {
     let mut rows = RowReader::new(input, header.delimiter);
     let mut detector = DamageDetector::default();
-    let mut truncation = TruncationDetector::default();
+    let mut truncation = TruncationDetector::new(options.decimal_separator);
+    let mut separators = SeparatorChecker::new(options.decimal_separator);
     let mut titles = TitleValues::default();
     let mut totals = ControlTotals::default();
     while let Some(row) = rows.read_row()? {
         let locate = |problem: Problem| problem.at(Location::Row(row.number));
         if row.number < header.row_number {
-            check_title(&row, header, options, now).map_err(locate)?;
+            check_title(&row, header, options, now, &mut totals).map_err(locate)?;
             titles.add_title(row.iter_cells());
-            totals.add_title(&row);
-        } else if row.number > header.row_number && row.iter_cells().any(|cell| !cell.is_empty()) {
+        } else if row.number == header.row_number {
+            row.check_quotes().map_err(locate)?;
+            check_enclosed_rows(&row, header).map_err(locate)?;
+        } else if row.iter_cells().any(|cell| !cell.is_empty()) {
             detector.check_shape(&row, header).map_err(locate)?;
             let mut instruction = parse_payment(&row, header, options).map_err(locate)?;
             check_comment(&row).map_err(locate)?;
@@ -70,13 +77,15 @@ pub fn read_csv(
             checks.extend(titles.list_checks(&instruction.payee));
             let end = truncation.check_row(&row, header, instruction.currency);
             end.map_err(locate)?;
-            detector.check_decimals(&row, header, instruction.currency)?;
+            check_split_amount(&row, header, instruction.currency).map_err(locate)?;
+            detector.check_short_row(&row, header, instruction.currency)?;
+            let amount = row.get_cell(header.amount);
+            separators.check_amount(amount, instruction.currency, row.number)?;
             totals.add_transfer(instruction.amount, instruction.currency);
             accept(instruction, checks)?;
         }
     }
-    detector.check_split_row()?;
-    totals.check_totals(header.delimiter, options.decimal_separator)
+    totals.check_totals()
 }
 
 fn check_title(
@@ -84,9 +93,14 @@ fn check_title(
     header: &Header,
     options: &ImportOptions,
     now: Timestamp,
+    totals: &mut ControlTotals,
 ) -> Result<(), Problem> {
+    check_enclosed_rows(row, header)?;
+    let has_total = totals.add_title(row, header.delimiter)?;
     // Sorting a sheet together with its header moves transfers above it.
-    if parse_payment(row, header, options).is_ok() {
+    if parse_payment(row, header, options).is_ok()
+        || (!has_total && is_defective_transfer(row, header))
+    {
         return Err(Problem::TransferAboveHeader);
     }
     let mut cells = row.iter_cells();

@@ -36,13 +36,17 @@ impl<'a> Row<'a> {
 
     /// Returns the cell in `column`, or the empty string if the row is shorter.
     pub fn get_cell(&self, column: usize) -> &'a str {
+        self.get_untrimmed_cell(column).trim()
+    }
+
+    pub fn get_untrimmed_cell(&self, column: usize) -> &'a str {
         let Some(cell) = self.cells.get(column) else {
             return "";
         };
         let start = column
             .checked_sub(1)
             .map_or(0, |previous| self.cells[previous].end);
-        self.text[start..cell.end].trim()
+        &self.text[start..cell.end]
     }
 
     pub fn iter_cells(&self) -> impl Iterator<Item = &'a str> {
@@ -53,12 +57,26 @@ impl<'a> Row<'a> {
         self.cells.get(column).is_some_and(|cell| cell.is_quoted)
     }
 
+    /// Refuses a quote without its pair, so that no single lost or added quote goes unnoticed.
     pub fn check_quotes(&self) -> Result<(), Problem> {
-        let index = self.cells.iter().position(|cell| cell.has_open_quote);
-        index.map_or(Ok(()), |index| {
-            Err(Problem::UnclosedQuote { number: index + 1 })
-        })
+        for (index, cell) in self.cells.iter().enumerate() {
+            let number = index + 1;
+            if cell.has_open_quote {
+                return Err(Problem::UnclosedQuote { number });
+            }
+            if !cell.is_quoted && has_stray_quote(self.get_cell(index)) {
+                return Err(Problem::StrayQuote { number });
+            }
+        }
+        Ok(())
     }
+}
+
+/// `text` is an unquoted cell. It may have a quotation, as in `Hotel "Star"`.
+fn has_stray_quote(text: &str) -> bool {
+    text.split_once('"').is_some_and(|(start, rest)| {
+        start.ends_with(char::is_alphanumeric) || rest.matches('"').count().is_multiple_of(2)
+    })
 }
 
 /// Follows the bytes of a cell that starts with a quote.

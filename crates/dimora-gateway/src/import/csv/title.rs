@@ -114,6 +114,14 @@ fn list_stated_currencies(parts: &[&str]) -> Vec<Currency> {
     codes.filter(|_| has_statement).collect()
 }
 
+/// Returns true if `word` can follow a number as its currency or its scale.
+pub fn is_amount_unit(word: &str) -> bool {
+    let word = word.to_lowercase();
+    is_listed("k m mn bn mrd", &word)
+        || is_listed(SCALE_WORDS, &word)
+        || (CURRENCY_NAMES.iter()).any(|(names, _)| is_listed(names, &word))
+}
+
 /// `default_currency` is that of the rows that have none.
 pub fn is_instruction(title: &str, default_currency: Option<Currency>, now: Timestamp) -> bool {
     (split_words(title).iter()).any(|word| is_listed(SCALE_WORDS, word))

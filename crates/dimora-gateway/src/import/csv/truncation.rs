@@ -8,42 +8,33 @@ use super::damage::find_decimal_separator;
 use super::header::{Column, Header};
 use super::rows::Row;
 use crate::import::error::Problem;
+use crate::import::number::DecimalSeparator;
 
-/// Compares the last row with the rows before it.
-#[derive(Default)]
 pub struct TruncationDetector {
+    stated_decimal_separator: Option<char>,
     /// The decimal separator of the last amount that had one.
     previous_decimal_separator: Option<char>,
-    first_form: Option<AmountForm>,
-    has_mixed_forms: bool,
-}
-
-/// How an amount ends.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct AmountForm {
-    /// The last point or comma, and the number of bytes after it.
-    fraction: Option<(u8, usize)>,
-    has_unit: bool,
-}
-
-impl AmountForm {
-    fn new(number: &str, unit: &str) -> Self {
-        let index = number.rfind(['.', ',']);
-        Self {
-            fraction: index.map(|index| (number.as_bytes()[index], number.len() - index - 1)),
-            has_unit: !unit.is_empty(),
-        }
-    }
 }
 
 impl TruncationDetector {
+    pub fn new(separator: Option<DecimalSeparator>) -> Self {
+        Self {
+            stated_decimal_separator: separator.map(|it| match it {
+                DecimalSeparator::Point => '.',
+                DecimalSeparator::Comma => ',',
+            }),
+            previous_decimal_separator: None,
+        }
+    }
+
     pub fn check_row(
         &mut self,
         row: &Row<'_>,
         header: &Header,
         currency: Currency,
     ) -> Result<(), Problem> {
-        let is_amount_complete = self.record_amount(row.get_cell(header.amount), currency);
+        let is_amount_complete =
+            self.record_amount(row.get_cell(header.amount), currency, header.delimiter);
         if row.has_line_end {
             return Ok(());
         }
@@ -65,24 +56,23 @@ impl TruncationDetector {
         }
     }
 
-    /// Returns true if `cell` ends in a unit, in all decimals of `currency`, or in the same way as
-    /// every earlier amount.
-    fn record_amount(&mut self, cell: &str, currency: Currency) -> bool {
+    /// Returns true if no longer amount starts with `cell`: it ends in a unit, or in all decimals
+    /// of `currency`.
+    fn record_amount(&mut self, cell: &str, currency: Currency, delimiter: u8) -> bool {
         let (number, unit) = split_unit(cell);
         let decimals = find_decimal_separator(number, currency);
-        let previous_separator = self.previous_decimal_separator;
+        let known_separator = (self.stated_decimal_separator).or(self.previous_decimal_separator);
         // A separator before fewer than three digits does not group them.
         let separator = number.chars().rev().take(3).find(|it| ".,".contains(*it));
-        self.previous_decimal_separator = decimals.or(separator).or(previous_separator);
-
-        let form = AmountForm::new(number, unit);
-        let is_first = self.first_form.is_none();
-        self.has_mixed_forms |= *self.first_form.get_or_insert(form) != form;
+        self.previous_decimal_separator = decimals.or(separator).or(known_separator);
 
         let has_trailing_unit = !unit.is_empty() && cell.ends_with(unit);
-        // `1.25` is the start of `1.250,00` in a file whose other amounts have a comma.
-        let has_all_decimals =
-            decimals.is_some_and(|it| previous_separator.is_none_or(|other| other == it));
-        has_trailing_unit || has_all_decimals || (!is_first && !self.has_mixed_forms)
+        // `1.25` is the start of `1.250,00`, which a comma-delimited file would have in quotes.
+        let can_group_digits = delimiter != b','
+            && !number.starts_with('0')
+            && number.rfind(['.', ',']).is_some_and(|index| index <= 3);
+        let has_all_decimals = decimals
+            .is_some_and(|it| known_separator.map_or(!can_group_digits, |other| other == it));
+        has_trailing_unit || has_all_decimals
     }
 }

@@ -10,12 +10,11 @@ use crate::import::agents::AgentCheck;
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::instruction::{Instruction, OriginalIds, normalize_reference};
-use crate::import::number::normalize_xml_number;
+use crate::import::number::{convert_to_sum_units, format_sum, normalize_xml_number};
+use crate::import::text_id::check_identifier;
 
 /// In order of preference.
 const REFERENCE_PATHS: [&str; 2] = ["RmtInf/Ustrd", "RmtInf/Strd/CdtrRefInf/Ref"];
-/// `CtrlSum` adds amounts of any currency, and no ISO 4217 currency has more decimals than this.
-const SUM_DECIMAL_COUNT: u32 = 4;
 
 pub struct Message<'a> {
     name: String,
@@ -25,7 +24,7 @@ pub struct Message<'a> {
     dates: Option<TimeRange>,
     now: Timestamp,
     transaction_count: u64,
-    /// In units of 10^-`SUM_DECIMAL_COUNT`.
+    /// See [`convert_to_sum_units`].
     sum: u128,
     currencies: Vec<Currency>,
 }
@@ -65,7 +64,7 @@ impl<'a> Message<'a> {
         let amount = fields.get_field("IntrBkSttlmAmt").ok_or(Problem::Missing);
         let (amount, currency) = name_field("IntrBkSttlmAmt", amount.and_then(parse_amount))?;
         self.transaction_count += 1;
-        self.sum += u128::from(amount.0) * 10u128.pow(SUM_DECIMAL_COUNT - currency.decimal_count());
+        self.sum += convert_to_sum_units(amount, currency);
         if !self.currencies.contains(&currency) {
             self.currencies.push(currency);
         }
@@ -87,6 +86,15 @@ impl<'a> Message<'a> {
         } else if self.application_header.is_possible_duplicate {
             return Err(Problem::UnidentifiedDuplicate);
         } else {
+            let identifiers = [
+                ("MsgId", &original.message_id),
+                ("PmtId/InstrId", &original.instruction_id),
+                ("PmtId/EndToEndId", &original.end_to_end_id),
+                ("PmtId/TxId", &original.transaction_id),
+            ];
+            for (path, text) in identifiers {
+                name_field(path, check_identifier(text))?;
+            }
             original.derive_id(self.transaction_count)
         };
         let (path, reference) = REFERENCE_PATHS
@@ -117,9 +125,7 @@ impl<'a> Message<'a> {
     }
 
     pub fn check_control_totals(&self) -> Result<(), ImportError> {
-        let scale = 10u128.pow(SUM_DECIMAL_COUNT);
-        let width = SUM_DECIMAL_COUNT as usize;
-        let sum = format!("{}.{:0width$}", self.sum / scale, self.sum % scale);
+        let sum = format_sum(self.sum);
         let totals = [
             ("NbOfTxs", &self.transaction_count.to_string()),
             ("CtrlSum", &sum),
