@@ -65,6 +65,16 @@ pub enum Problem {
     NulByte,
     #[error("the XML declaration's {0}")]
     UnknownEncoding(String),
+    #[error(
+        "the text is UTF-8, but --encoding or the XML declaration names {0}, which would alter \
+         its ids and references; set --encoding utf-8"
+    )]
+    UnexpectedUtf8(&'static str),
+    #[error(
+        "this XML declaration names another encoding than the start of the file has; \
+         import the documents separately"
+    )]
+    SecondEncoding,
     #[error("a file holds at most {max_count} {items}")]
     TooMany { items: &'static str, max_count: u64 },
     #[error("id {id} was already used by {first_use}; each transfer needs its own id")]
@@ -217,6 +227,17 @@ pub enum Problem {
     Entity { name: String },
     #[error("elements are nested more than {max_depth} deep")]
     TooDeep { max_depth: usize },
+    #[error("the path or the namespace of an element exceeds {max_bytes} bytes")]
+    NameTooLong { max_bytes: usize },
+    #[error("an element has more than {max_count} attributes")]
+    TooManyAttributes { max_count: usize },
+    #[error("the text {0:?} is not the value of an element, and could be another message")]
+    StrayText(String),
+    #[error(
+        "the envelope's {0:?} is not known with this value, and could change the payment or be \
+         another message; if it cannot, pass --ignore-column {0:?}"
+    )]
+    UnknownEnvelopeValue(String),
     #[error("a tag, comment or text exceeds {max_bytes} bytes")]
     TokenTooLong { max_bytes: u64 },
     #[error("expected a pacs.008 or pacs.009 message, found {0}")]

@@ -4,20 +4,32 @@ use std::io::{self, Read};
 
 use dimora_types::{Currency, Timestamp};
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use quick_xml::events::Event;
+use quick_xml::events::{BytesDecl, Event};
 
+use super::csv::columns::split_words;
 use super::error::{ImportError, Location, Problem};
 use super::number::DecimalSeparator;
 
-/// An XML declaration ends within this many bytes.
-const MAX_DECLARATION_BYTES: u64 = 1024;
+/// This many bytes decide the encoding.
+const PREFIX_BYTES: u64 = 32 * 1024;
 
 /// A character encoding. Its text is a WHATWG label, such as `windows-1252`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Encoding(
     /// `None` for UTF-8, so that an invalid byte is reported instead of replaced.
     Option<&'static encoding_rs::Encoding>,
 );
+
+impl Encoding {
+    pub(super) fn from_declaration(declaration: &BytesDecl<'_>) -> Result<Self, Problem> {
+        let Some(Ok(label)) = declaration.encoding() else {
+            return Ok(Self::default());
+        };
+        let Self(encoding) = label.parse().map_err(Problem::UnknownEncoding)?;
+        // A declaration that is legible as ASCII is not in UTF-16, whatever it says.
+        Ok(Self(encoding.filter(|it| it.is_ascii_compatible())))
+    }
+}
 
 impl std::str::FromStr for Encoding {
     type Err = String;
@@ -39,7 +51,7 @@ pub struct ImportOptions {
     pub decimal_separator: Option<DecimalSeparator>,
     /// The currency of CSV rows that have none.
     pub currency: Option<Currency>,
-    /// CSV columns that cannot change a payment, whatever their names suggest.
+    /// CSV columns and elements of an XML envelope that cannot change a payment, whatever their names suggest.
     pub ignored_columns: Vec<String>,
     /// When the file was first sent. An earlier date in the file takes precedence.
     pub created_at: Option<Timestamp>,
@@ -54,12 +66,8 @@ impl ImportOptions {
         mut input: R,
     ) -> Result<impl Read + use<R>, ImportError> {
         let mut prefix = Vec::new();
-        (input.by_ref().take(MAX_DECLARATION_BYTES)).read_to_end(&mut prefix)?;
-        let encoding = match self.encoding {
-            Some(encoding) => encoding,
-            None => read_declared_encoding(&prefix)
-                .map_err(|cause| Problem::UnknownEncoding(cause).at(Location::File))?,
-        };
+        (input.by_ref().take(PREFIX_BYTES)).read_to_end(&mut prefix)?;
+        let encoding = (self.choose_encoding(&prefix)).map_err(|it| it.at(Location::File))?;
         Ok(DecodeReaderBytesBuilder::new()
             .encoding(encoding.0)
             .bom_override(true)
@@ -67,16 +75,38 @@ impl ImportOptions {
             .strip_bom(true)
             .build(io::Cursor::new(prefix).chain(input)))
     }
+
+    fn choose_encoding(&self, prefix: &[u8]) -> Result<Encoding, Problem> {
+        // The decoder follows a UTF-16 mark by itself, but keeps a stated encoding at a UTF-8 mark.
+        if encoding_rs::Encoding::for_bom(prefix).is_some() {
+            return Ok(Encoding::default());
+        }
+        let mut reader = quick_xml::Reader::from_reader(prefix.trim_ascii_start());
+        let encoding = match (self.encoding, reader.read_event()) {
+            (Some(encoding), _) => encoding,
+            (None, Ok(Event::Decl(declaration))) => Encoding::from_declaration(&declaration)?,
+            (None, _) => Encoding::default(),
+        };
+        match encoding.0 {
+            Some(other) if other.is_ascii_compatible() && is_multibyte_utf8(prefix) => {
+                Err(Problem::UnexpectedUtf8(other.name()))
+            }
+            _ => Ok(encoding),
+        }
+    }
+
+    pub(super) fn is_ignored(&self, name: &str) -> bool {
+        let is_same = |ignored: &String| split_words(ignored) == split_words(name);
+        !name.is_empty() && self.ignored_columns.iter().any(is_same)
+    }
 }
 
-fn read_declared_encoding(prefix: &[u8]) -> Result<Encoding, String> {
-    let mut reader = quick_xml::Reader::from_reader(prefix.trim_ascii_start());
-    if let Ok(Event::Decl(declaration)) = reader.read_event()
-        && let Some(Ok(label)) = declaration.encoding()
-    {
-        let Encoding(encoding) = label.parse()?;
-        // A declaration that is legible as ASCII is not in UTF-16, whatever it says.
-        return Ok(Encoding(encoding.filter(|it| it.is_ascii_compatible())));
-    }
-    Ok(Encoding(None))
+/// Returns true if `prefix`, which may end inside a character, is UTF-8 and is not ASCII.
+fn is_multibyte_utf8(prefix: &[u8]) -> bool {
+    let length = match str::from_utf8(prefix) {
+        Ok(_) => prefix.len(),
+        Err(error) if error.error_len().is_none() => error.valid_up_to(),
+        Err(_) => return false,
+    };
+    !prefix[..length].is_ascii()
 }

@@ -105,7 +105,7 @@ impl PaymentFile {
                 ignored_columns = header.list_ignored_columns();
                 read_csv(text, &header, options, read_wall_clock(), accept)
             }
-            FileFormat::Iso20022 => read_pacs(text, read_wall_clock(), accept),
+            FileFormat::Iso20022 => read_pacs(text, options, read_wall_clock(), accept),
         };
         check_limit("bytes", MAX_FILE_BYTES - input.limit(), MAX_FILE_BYTES - 1)?;
         result?;

@@ -44,3 +44,42 @@ fn xml_is_read_in_its_declared_encoding() {
     assert_eq!(import_file(declare("UTF-16")), import_file(&xml));
     assert_refused(declare("EBCDIC"), "\"EBCDIC\" is not an encoding");
 }
+
+#[test]
+fn later_declaration_must_name_the_same_encoding() {
+    let build = |label, number| {
+        let transaction = build_transaction(&format!("<TxId>T{number}</TxId>"), "1", "");
+        format!(
+            "<?xml version='1.0' encoding='{label}'?>\n{}\n",
+            build_pacs008("", &transaction)
+        )
+    };
+    for (first, second) in [("ISO-8859-1", "UTF-8"), ("UTF-8", "ISO-8859-1")] {
+        assert_refused(build(first, 1) + &build(second, 2), "another encoding");
+    }
+    let input = format!("\u{feff}{}\u{feff}{}", build("UTF-8", 1), build("utf-8", 2));
+    assert_eq!(import_file(input).len(), 2);
+}
+
+#[test]
+fn utf8_is_never_read_in_another_encoding() {
+    let csv = "id,payee,amount,currency,reference\nRÉF-1,bank-2,1.50,EUR,März\n";
+    let xml = build_pacs008("", &build_transaction("<TxId>Ü1</TxId>", "1", ""));
+    for label in ["windows-1252", "iso-8859-2", "shift_jis"] {
+        let options = ImportOptions {
+            encoding: label.parse().ok(),
+            ..ImportOptions::default()
+        };
+        let error = import_with_options(csv, &options).unwrap_err();
+        assert!(error.to_string().contains("the text is UTF-8"), "{error}");
+        let marked = import_with_options(format!("\u{feff}{csv}"), &options);
+        assert_eq!(marked.unwrap(), import_file(csv));
+
+        let declared = format!("<?xml version='1.0' encoding='{label}'?>{xml}");
+        assert_refused(&declared, "the text is UTF-8");
+        assert_eq!(
+            import_file(format!("\u{feff}{declared}")),
+            import_file(&xml)
+        );
+    }
+}

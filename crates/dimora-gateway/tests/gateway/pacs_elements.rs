@@ -1,5 +1,7 @@
 //! An element that could change a payment is obeyed or refused.
 
+use dimora_gateway::import::ImportOptions;
+
 use crate::support::*;
 
 /// Returns the elements of `path` around `text`.
@@ -172,7 +174,7 @@ fn envelope_that_states_another_use_of_its_message_is_refused() {
         "</Item>",
     );
     assert_refused(input, "BizSvc");
-    let start = "<Item status='approved' isTest='false'><Rejected/><SubFormat>Input</SubFormat>";
+    let start = "<Item status='approved' isTest='false'><Header/><SubFormat>Input</SubFormat>";
     assert_eq!(import_file(wrap(start, "</Item>")).len(), 1);
 }
 
@@ -211,4 +213,104 @@ fn envelope_flag_that_withholds_its_message_is_refused() {
     ] {
         assert_eq!(import_file(wrap(flag)).len(), 1);
     }
+}
+
+#[test]
+fn second_message_is_never_dropped() {
+    let payment = build_message("", "");
+    let cancellation = "<Undrlyg><TxInf><Id>1</Id></TxInf></Undrlyg>";
+    for (other, cause) in [
+        (
+            format!(
+                "<Req xmlns='urn:iso:std:iso:20022:tech:xsd:camt.056.001.08'>{cancellation}</Req>"
+            ),
+            "found camt.056",
+        ),
+        (
+            format!("<Document xmlns='urn:swift:xsd:camt.056.001.08'>{cancellation}</Document>"),
+            "found camt.056",
+        ),
+        (nest("FIToFIPmtCxlReq", cancellation), "an earlier payment"),
+        (
+            format!("<Message><![CDATA[{payment}]]></Message>"),
+            "another message",
+        ),
+        (
+            format!("<Ref><![CDATA[{payment}]]></Ref>"),
+            "another message",
+        ),
+        (nest("Payload", "PERvY3VtZW50Pg=="), "another message"),
+        (
+            "{1:F01DIMOZZ01AXXX}{4::32A:270109EUR700,00-}".to_owned(),
+            "another message",
+        ),
+        (
+            nest("AppHdr/Sgntr", &payment) + &payment.replace("M1", "M2"),
+            "inside another",
+        ),
+        (
+            payment.replace("pacs.008", "pacs.003").replace("M1", "M2"),
+            "found pacs.003",
+        ),
+    ] {
+        assert_refused(format!("<Batch>{payment}{other}</Batch>"), cause);
+        assert_refused(format!("{payment}{other}"), cause);
+    }
+}
+
+#[test]
+fn envelope_value_is_refused_unless_it_is_listed_or_ignored_by_name() {
+    let wrap = |value: &str| format!("<AcmeOutbox>{value}{}</AcmeOutbox>", build_message("", ""));
+    for (name, value) in [
+        ("Environment", "<Environment>SIT</Environment>"),
+        ("Mode", "<Mode>rehearsal</Mode>"),
+        ("Test", "<Test/>"),
+        ("Status", "<Status>awaiting second signature</Status>"),
+        ("simulate", "<Header simulate='yes'/>"),
+        ("RequestType", "<RequestType>camt.056.001.08</RequestType>"),
+    ] {
+        assert_refused(wrap(value), &format!("--ignore-column {name:?}"));
+        let options = ImportOptions {
+            ignored_columns: vec![name.to_owned()],
+            ..ImportOptions::default()
+        };
+        import_with_options(wrap(value), &options).unwrap();
+    }
+    assert_refused(
+        wrap(&nest("PyldDesc/PyldData/PssblDplctFlg", "true")),
+        "possible duplicate",
+    );
+    assert_refused(wrap(&nest("CancelRequestId", "7")), "an earlier payment");
+    assert_refused(
+        wrap(&nest("AppHdr/MsgDefIdr", "pacs.008.001.08ADV")),
+        "does not settle",
+    );
+    let late_sender = build_message("", "") + &nest("Sender", "DIMOZZ03");
+    assert_refused(nest("Batch", &late_sender), "no message follows");
+    let swift_header = "<Revision>2.0.13</Revision><Header><Message>\
+        <SenderReference>R1</SenderReference><MessageIdentifier>pacs.008.001.08</MessageIdentifier>\
+        <Format>MX</Format><Sender><DN>ou=xxx,o=dimozz01,o=swift</DN></Sender>\
+        <NetworkInfo><Priority>Normal</Priority><IsPossibleDuplicate>false</IsPossibleDuplicate>\
+        <Service>swift.finplus</Service></NetworkInfo></Message></Header>";
+    assert_eq!(import_file(wrap(swift_header)).len(), 1);
+}
+
+#[test]
+fn header_elements_may_be_in_their_own_namespace() {
+    let header = "<AppHdr xmlns:h='urn:iso:std:iso:20022:tech:xsd:head.001.001.02'>\
+                  <h:CpyDplct>COPY</h:CpyDplct></AppHdr>";
+    let input = format!(
+        "<E xmlns='urn:vendor'>{header}{}</E>",
+        build_message("", "")
+    );
+    assert_refused(&input, "a copy");
+    assert_eq!(
+        import_file(
+            input
+                .replace("CpyDplct", "BizMsgIdr")
+                .replace("<h:Biz", "<h:BizSvc>x</h:BizSvc><h:Biz")
+        )
+        .len(),
+        1
+    );
 }

@@ -202,3 +202,18 @@ fn entities_depth_and_size_are_limited() {
         "RmtInf/Ustrd: the reference has 141 characters",
     );
 }
+
+#[test]
+fn work_for_one_element_is_limited() {
+    let (payment, long_text) = (build_single_transfer(""), "a".repeat(2000));
+    let attributes: String = (0..100)
+        .map(|index| format!(" xmlns:n{index}='urn:n'"))
+        .collect();
+    for (start, end, cause) in [
+        (long_text.clone(), long_text.as_str(), "exceeds 1024 bytes"),
+        (format!("a xmlns='{long_text}'"), "a", "exceeds 1024 bytes"),
+        (format!("a{attributes}"), "a", "more than 64 attributes"),
+    ] {
+        assert_refused(format!("<{start}>{payment}</{end}>"), cause);
+    }
+}

@@ -81,7 +81,12 @@ fn identifiers_that_disagree_pay_nothing() {
     assert_eq!(fixture.get_balance(1), "1000000.00");
 
     let payee = format!("{BIC_2}{}<Nm>Second Bank plc</Nm>", build_member_id(2));
-    import(&[("DbtrAgt", FOREIGN_BIC), ("CdtrAgt", &payee)]).expect_code(0);
+    import(&[
+        ("InstgAgt", BIC_1),
+        ("DbtrAgt", FOREIGN_BIC),
+        ("CdtrAgt", &payee),
+    ])
+    .expect_code(0);
     import(&[("InstgAgt", BIC_1), ("DbtrAgt", BIC_3), ("CdtrAgt", BIC_2)]).expect_code(0);
     assert_eq!(fixture.get_balance(2), "1000002.00");
 }
@@ -132,4 +137,35 @@ fn party_name_column_may_not_name_another_member() {
     }
     import("Beneficiary Name", "Harbour Estates").expect_code(0);
     assert_eq!(fixture.get_balance(2), "1000001.00");
+}
+
+#[test]
+fn message_of_another_sender_is_not_paid() {
+    let fixture = Fixture::start_cluster(4);
+    let build_header = |bic| format!("<AppHdr><Fr>{}</Fr></AppHdr>", build_agent("FIId", bic));
+    let payee = ("CdtrAgt", BIC_2);
+    for (header, agents, cause) in [
+        (
+            String::new(),
+            &[("DbtrAgt", FOREIGN_BIC), payee][..],
+            "DbtrAgt",
+        ),
+        (build_header(FOREIGN_BIC), &[payee], "AppHdr/Fr"),
+        (
+            String::new(),
+            &[("PrvsInstgAgt1", BIC_3), ("DbtrAgt", BIC_3), payee],
+            "InstgAgt",
+        ),
+    ] {
+        import_message(&fixture, &header, agents).expect_error(2, cause);
+    }
+    assert_eq!(fixture.get_balance(1), "1000000.00");
+    import_message(
+        &fixture,
+        &build_header(BIC_1),
+        &[("DbtrAgt", FOREIGN_BIC), payee],
+    )
+    .expect_code(0);
+    let unknown_agent = ("DbtrAgt", "<Othr><Id>NOTPROVIDED</Id></Othr>");
+    import_message(&fixture, "", &[unknown_agent, payee]).expect_code(0);
 }

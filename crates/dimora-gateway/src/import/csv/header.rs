@@ -1,6 +1,6 @@
 //! Finds the header row of a CSV file, and with it the delimiter and the columns.
 
-use super::columns::{ColumnKind, classify_column, split_words};
+use super::columns::{ColumnKind, classify_column};
 use super::rows::{Row, RowReader};
 use crate::import::ImportOptions;
 use crate::import::error::{ImportError, Location, Problem};
@@ -89,12 +89,9 @@ pub fn is_same_name(cell: &str, name: &str) -> bool {
 }
 
 fn parse_header(row: &Row<'_>, delimiter: u8, options: &ImportOptions) -> Result<Header, Problem> {
-    let ignored_names: Vec<_> = (options.ignored_columns.iter())
-        .map(|name| split_words(name))
-        .collect();
     let build_column = |name: &str| Column {
         name: name.to_owned(),
-        kind: if !name.is_empty() && ignored_names.contains(&split_words(name)) {
+        kind: if options.is_ignored(name) {
             ColumnKind::Ignored
         } else {
             classify_column(name)

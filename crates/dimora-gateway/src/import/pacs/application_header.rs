@@ -11,6 +11,8 @@ use crate::import::error::{Problem, name_field};
 const REFUSED_SERVICE_WORDS: [&str; 9] = [
     "adv", "advice", "inst", "instant", "sctinst", "test", "pilot", "uat", "training",
 ];
+/// Words that may follow the type in `MsgDefIdr`, as in `pacs.009.001.08COV`.
+const SETTLING_VARIANTS: [&str; 5] = ["core", "cov", "stp", "ch", "xsd"];
 
 /// The default stands for a message without a header.
 #[derive(Default)]
@@ -51,12 +53,20 @@ impl ApplicationHeader {
     /// `message_type` is `pacs.008` or `pacs.009`.
     pub fn check_message_type(&self, message_type: &str) -> Result<(), Problem> {
         let declared = self.fields.get_text("MsgDefIdr");
-        if declared.is_empty() || declared.contains(message_type) {
+        let is_same_type = declared
+            .split_once(message_type)
+            .is_some_and(|(_, suffix)| {
+                let mut words = suffix.split(|it: char| !it.is_alphabetic());
+                words.all(|it| {
+                    it.is_empty() || SETTLING_VARIANTS.contains(&it.to_lowercase().as_str())
+                })
+            });
+        if declared.is_empty() || is_same_type {
             return Ok(());
         }
         let problem = Problem::RefusedCode {
             code: declared.to_owned(),
-            reason: "the message below the header is of another type",
+            reason: "the message below the header is of another type, or the variant does not settle",
         };
         name_field("AppHdr/MsgDefIdr", Err(problem))
     }

@@ -1,10 +1,11 @@
-//! Recognises an envelope that says that its messages are not payments to make now.
-//!
-//! An error is the reason for the refusal.
+//! Decides for each element and attribute around the messages whether it is obeyed, harmless or
+//! refused. A value whose name is not listed here is refused.
 
 use dimora_types::{Label, Timestamp};
 
 use super::application_header::is_set;
+use super::schema::{find_message_type, is_readable_type};
+use crate::import::ImportOptions;
 use crate::import::agents::{AgentCheck, Party};
 use crate::import::csv::columns::{is_listed, split_words};
 use crate::import::csv::stop_phrases::is_stop_phrase;
@@ -12,9 +13,28 @@ use crate::import::csv::title::SCALE_WORDS;
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::Problem;
 
+/// A value whose name ends in one of these words identifies, counts or routes a message.
+const HARMLESS_LAST_WORDS: &str = "id ident identifier idr ref reference uuid version revision \
+    count seq sequence session timestamp format priority network";
+const HARMLESS_NAMES: &str = "CreDt CreDtTm CreationDate CreationTime Created CreatedAt FDtTm \
+    FType NumCTBlk NumRFRBlk NumPCRBlk NumROIBlk NumSRBlk FileName MessageType MsgType \
+    MessageNature MessageCreator MessageContext RequestType RequestSubtype \
+    IsNotificationRequested IsSigningRequested mustUnderstand encodingStyle schemaLocation \
+    noNamespaceSchemaLocation";
+/// The content of these elements is harmless too.
+const HARMLESS_SUBTREES: &str = "Signature Sgntr LAU SecurityInfo Security PyldDesc";
+/// An element whose name ends in one of these words may be empty.
+const CONTAINER_LAST_WORDS: &str = "header hdr message messages body info trailer footer";
+/// A name with one of these words concerns an earlier payment.
+const REVERSAL_WORDS: &str = "cancel cancellation cxl recall reversal rejection original orgnl";
+/// A longer value is no identifier, and could be an encoded message.
+const MAX_VALUE_BYTES: usize = 256;
+const MAX_PARTY_ALIAS_COUNT: usize = 64;
+
 /// How envelopes mark a copy or a repeat outside a business application header.
-const ENVELOPE_FLAGS: [&str; 7] = [
+const ENVELOPE_FLAGS: [&str; 8] = [
     "CpyDplct",
+    "PssblDplctFlg",
     "PssblDplct",
     "PossibleDuplicate",
     "IsPossibleDuplicate",
@@ -26,14 +46,140 @@ const ENVELOPE_FLAGS: [&str; 7] = [
 /// Words in the name of a value that says when to pay, unlike an expiry.
 const START_TIME_WORDS: &str = "before execute execution value settlement sttlm scheduled release";
 const SENDER_NAMES: &str = "Sender SenderBIC SndgInst Payer From";
-const RECEIVER_NAMES: &str = "Receiver ReceiverBIC RcvgInst Payee";
+const RECEIVER_NAMES: &str = "Receiver ReceiverBIC RcvgInst Payee To";
 const TRUE_WORDS: &str = "true t 1 yes y";
 const FALSE_WORDS: &str = "false f 0 no n";
 /// The last word in the name of a flag that must not be false.
 const RELEASE_WORDS: &str = "approved authorised authorized released production prod live";
 /// Words in the name of a number that is neither a flag nor a member id.
 const COUNTER_WORDS: &str = "count session sequence seq";
+const DRY_RUN_WORDS: &str = "dry dryrun sandbox";
 const STATE_REASON: &str = "the envelope says that its messages are not payments to make now";
+
+/// What an element makes of the values inside it.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Scope {
+    #[default]
+    Plain,
+    Harmless,
+    Ignored,
+    Sender,
+    Receiver,
+}
+
+#[derive(Default)]
+struct PartyAliases {
+    /// They apply to the messages up to the next party of this kind.
+    of_message: Vec<Label>,
+    /// Named since the start of the last message.
+    unused: Vec<Label>,
+}
+
+pub struct Envelope<'a> {
+    options: &'a ImportOptions,
+    now: Timestamp,
+    /// One for each open element.
+    scopes: Vec<Scope>,
+    senders: PartyAliases,
+    receivers: PartyAliases,
+}
+
+impl<'a> Envelope<'a> {
+    pub fn new(options: &'a ImportOptions, now: Timestamp) -> Self {
+        Self {
+            options,
+            now,
+            scopes: Vec::new(),
+            senders: PartyAliases::default(),
+            receivers: PartyAliases::default(),
+        }
+    }
+
+    pub fn open_element(
+        &mut self,
+        name: &str,
+        attributes: &[(String, String)],
+    ) -> Result<(), Problem> {
+        self.push_scope(name);
+        for (name, value) in attributes.iter().filter(|it| !it.0.starts_with("xml")) {
+            let name = name.rsplit(':').next().unwrap_or_default();
+            self.push_scope(name);
+            self.close_element(name, Some(value))?;
+        }
+        Ok(())
+    }
+
+    /// `text` is `None` if the element has child elements.
+    pub fn close_element(&mut self, name: &str, text: Option<&str>) -> Result<(), Problem> {
+        let (scope, text) = (self.scopes.pop().unwrap_or_default(), text.map(str::trim));
+        if scope == Scope::Ignored {
+            return Ok(());
+        }
+        check_envelope_value(name, text, self.now).map_err(Problem::RefusedElement)?;
+        let aliases = match (scope, text) {
+            (Scope::Plain, _) if has_word(name, REVERSAL_WORDS) => {
+                return Err(Problem::RefusedElement("it concerns an earlier payment"));
+            }
+            (Scope::Plain, Some("")) if self.scopes.is_empty() => return Ok(()),
+            (Scope::Plain, Some(text)) if !is_known_value(name, text, self.now) => {
+                return Err(Problem::UnknownEnvelopeValue(name.to_owned()));
+            }
+            (Scope::Sender, _) => &mut self.senders.unused,
+            (Scope::Receiver, _) => &mut self.receivers.unused,
+            _ => return Ok(()),
+        };
+        if !has_word(name, COUNTER_WORDS) {
+            aliases.extend(list_aliases(text.unwrap_or_default()));
+            aliases.truncate(MAX_PARTY_ALIAS_COUNT);
+        }
+        Ok(())
+    }
+
+    /// `path` has the elements around the message, such as `/Batch/Rejected/Document`.
+    pub fn start_message(&mut self, path: &str) -> Result<(), Problem> {
+        let mut names = path.split('/').filter(|it| !self.options.is_ignored(it));
+        if names.any(has_state_word) {
+            return Err(Problem::RefusedElement(STATE_REASON));
+        }
+        for party in [&mut self.senders, &mut self.receivers] {
+            if !party.unused.is_empty() {
+                party.of_message = std::mem::take(&mut party.unused);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn list_checks(&self, payee: &Label) -> impl Iterator<Item = AgentCheck> {
+        let senders =
+            (self.senders.of_message.iter()).map(|it| ("the envelope's sender", Party::Payer, it));
+        let receivers = (self.receivers.of_message.iter())
+            .map(|it| ("the envelope's receiver", Party::Payee(payee.clone()), it));
+        (senders.chain(receivers))
+            .filter_map(|(field, party, it)| AgentCheck::for_free_text(field, party, it.as_str()))
+    }
+
+    /// A party that follows the last message would otherwise be dropped.
+    pub fn check_party_use(&self) -> Result<(), Problem> {
+        let is_new =
+            |it: &PartyAliases| it.unused.iter().any(|alias| !it.of_message.contains(alias));
+        if is_new(&self.senders) || is_new(&self.receivers) {
+            let reason = "no message follows the envelope's last sender or receiver";
+            return Err(Problem::RefusedElement(reason));
+        }
+        Ok(())
+    }
+
+    fn push_scope(&mut self, name: &str) {
+        let scope = match self.scopes.last().copied().unwrap_or_default() {
+            _ if self.options.is_ignored(name) => Scope::Ignored,
+            Scope::Plain | Scope::Harmless if is_listed(SENDER_NAMES, name) => Scope::Sender,
+            Scope::Plain | Scope::Harmless if is_listed(RECEIVER_NAMES, name) => Scope::Receiver,
+            Scope::Plain if is_listed(HARMLESS_SUBTREES, name) => Scope::Harmless,
+            parent => parent,
+        };
+        self.scopes.push(scope);
+    }
+}
 
 /// Swift appends `!p`, `!x` or the like to the name of a pilot or test service.
 pub fn is_test_service(service: &str) -> bool {
@@ -44,50 +190,55 @@ fn has_state_word(name: &str) -> bool {
     split_words(name).iter().any(|word| is_stop_phrase(word))
 }
 
-/// `path` has the elements around a message, such as `/Batch/Rejected/Document`.
-pub fn check_envelope_path(path: &str) -> Result<(), &'static str> {
-    if has_state_word(path) {
-        return Err(STATE_REASON);
+fn has_word(name: &str, list: &str) -> bool {
+    split_words(name).iter().any(|word| is_listed(list, word))
+}
+
+/// Returns true if the value identifies or routes a message, or says that it is to be paid now.
+/// It has passed `check_envelope_value`.
+fn is_known_value(name: &str, text: &str, now: Timestamp) -> bool {
+    let (words, value) = (split_words(name), text.to_lowercase());
+    let ends_in = |list| words.last().is_some_and(|word| is_listed(list, word));
+    let is_harmless_name = is_listed(HARMLESS_NAMES, name) || ends_in(HARMLESS_LAST_WORDS);
+    let is_identifier = text.len() <= MAX_VALUE_BYTES
+        && !text.contains(['<', '\n'])
+        && !text.starts_with("{1:")
+        && find_message_type(text).is_none_or(is_readable_type);
+    match name {
+        "TstCode" | "Service" => true,
+        "SubFormat" => text == "Input",
+        _ if ENVELOPE_FLAGS.contains(&name) => true,
+        _ if is_harmless_name => is_identifier || name.ends_with("chemaLocation"),
+        _ if text.is_empty() => ends_in(CONTAINER_LAST_WORDS),
+        _ if has_state_word(name) || has_word(name, DRY_RUN_WORDS) => {
+            is_listed(FALSE_WORDS, &value)
+        }
+        _ if ends_in(RELEASE_WORDS) => is_listed(TRUE_WORDS, &value),
+        _ if ends_in("status environment") => is_listed(RELEASE_WORDS, &value),
+        _ if ends_in("direction") => is_listed("out outgoing outbound outward", &value),
+        _ => {
+            has_word(name, START_TIME_WORDS)
+                && TimeRange::parse(text, DateKind::Settlement, now).is_ok()
+        }
     }
-    Ok(())
 }
 
-/// Returns the checks of `text` if the value at `path` is, or is inside, the envelope's sender.
-pub fn build_sender_checks(path: &str, text: &str) -> Vec<AgentCheck> {
-    (list_party_aliases(SENDER_NAMES, path, text).into_iter())
-        .filter_map(|alias| AgentCheck::for_free_text("the envelope's sender", Party::Payer, alias))
-        .collect()
-}
-
-/// Returns the aliases in `text` if the value at `path` is, or is inside, the envelope's receiver.
-pub fn list_receiver_aliases(path: &str, text: &str) -> Vec<Label> {
-    (list_party_aliases(RECEIVER_NAMES, path, text).into_iter())
-        .filter_map(|alias| alias.parse().ok())
-        .collect()
-}
-
-fn list_party_aliases<'a>(party_names: &str, path: &str, text: &'a str) -> Vec<&'a str> {
-    let (name, text) = (path.rsplit('/').next().unwrap_or_default(), text.trim());
-    let is_counter = split_words(name)
-        .iter()
-        .any(|word| is_listed(COUNTER_WORDS, word));
-    if is_counter || !path.split('/').any(|name| is_listed(party_names, name)) {
-        return Vec::new();
-    }
+fn list_aliases(text: &str) -> impl Iterator<Item = Label> {
     // A distinguished name has the BIC in `o=`, and a 12-character Swift address starts with it.
     let organizations = text
         .split(',')
         .filter_map(|part| part.trim().strip_prefix(['o', 'O'])?.strip_prefix('='));
     let is_address = text.len() == 12 && text.bytes().all(|it| it.is_ascii_alphanumeric());
     let aliases = organizations.chain([text]);
-    aliases.chain(is_address.then(|| &text[..8])).collect()
+    let aliases = aliases.chain(is_address.then(|| &text[..8]));
+    aliases.filter_map(|alias| alias.parse().ok())
 }
 
 /// Returns true if a flag or a code says that the messages are not live, approved or outgoing.
 fn is_stop_flag(name: &str, text: &str) -> bool {
     let (words, value) = (split_words(name), text.to_lowercase());
-    let has_word = |list| words.iter().any(|word| is_listed(list, word));
-    let is_dry_run = has_word("dry dryrun sandbox");
+    let has_word = |list| has_word(name, list);
+    let is_dry_run = has_word(DRY_RUN_WORDS);
     (is_listed(TRUE_WORDS, &value)
         && !has_word(COUNTER_WORDS)
         && (is_dry_run || has_state_word(name)))
@@ -96,8 +247,8 @@ fn is_stop_flag(name: &str, text: &str) -> bool {
         || (has_word("direction") && is_listed("in inward", &value))
 }
 
-/// Checks an element or an attribute. `text` is `None` if the element has child elements.
-pub fn check_envelope_value(
+/// Returns the reason if a value says that the messages are not to be paid now.
+fn check_envelope_value(
     name: &str,
     text: Option<&str>,
     now: Timestamp,
@@ -121,7 +272,7 @@ pub fn check_envelope_value(
         let result = TimeRange::parse(text, DateKind::Settlement, now);
         matches!(result, Err(Problem::FutureSettlement(_)))
     };
-    let is_start_time = (split_words(name).iter()).any(|word| is_listed(START_TIME_WORDS, word));
+    let is_start_time = has_word(name, START_TIME_WORDS);
     if is_refused || (is_start_time && text.contains(['-', '.', '/']) && is_future()) {
         return Err(STATE_REASON);
     }
@@ -130,12 +281,17 @@ pub fn check_envelope_value(
 
 #[cfg(test)]
 mod tests {
-    use super::build_sender_checks;
+    use super::*;
 
     #[test]
     fn sender_bic_is_extracted_from_swift_addresses() {
-        let has_alias = |path, text, expected: &str| {
-            (build_sender_checks(path, text).iter()).any(|it| it.alias.as_str() == expected)
+        let has_alias = |path: &str, text, expected: &str| {
+            let options = ImportOptions::default();
+            let mut envelope = Envelope::new(&options, Timestamp(0));
+            path.split('/').for_each(|name| envelope.push_scope(name));
+            let name = path.rsplit('/').next().unwrap();
+            envelope.close_element(name, Some(text)).unwrap();
+            (envelope.senders.unused.iter()).any(|it| it.as_str() == expected)
         };
         assert!(has_alias(
             "/A/Sender/DN",

@@ -132,7 +132,19 @@ pub fn read_fields(
     while let Some(event) = reader.read_event()? {
         let XmlEvent::End { text, currency } = event else {
             let path = &reader.get_path()[prefix_length..];
-            if let Err(error) = check_start_tag(reader, &namespace)
+            if path.ends_with("/GrpHdr") || path.ends_with("/Document") {
+                let problem = Problem::RefusedElement("it is a message inside another one");
+                return Err(problem.at(reader.get_location()));
+            }
+            // An envelope may define `AppHdr` itself, with the standard's elements inside.
+            let is_header_element = block == Block::ApplicationHeader
+                && (reader.get_message_name()).is_some_and(|it| it.starts_with("head.001."));
+            let namespace = if is_header_element {
+                reader.get_namespace()
+            } else {
+                &namespace
+            };
+            if let Err(error) = check_start_tag(reader, namespace)
                 && !matches!(get_path_rule(block, path), Rule::Harmless)
             {
                 return Err(error);

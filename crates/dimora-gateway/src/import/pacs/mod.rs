@@ -14,17 +14,16 @@ mod xml_events;
 
 use std::io::BufRead;
 
-use dimora_types::{Label, Timestamp};
+use dimora_types::Timestamp;
 
 use self::application_header::ApplicationHeader;
-use self::envelope::{
-    build_sender_checks, check_envelope_path, check_envelope_value, list_receiver_aliases,
-};
+use self::envelope::Envelope;
 use self::fields::read_fields;
 use self::message::Message;
-use self::schema::{Block, UNKNOWN_ELEMENT};
+use self::schema::{Block, UNKNOWN_ELEMENT, find_message_type, is_readable_type};
 use self::xml_events::{XmlEvent, XmlEventReader};
-use super::agents::{AgentCheck, Party};
+use super::ImportOptions;
+use super::agents::AgentCheck;
 use super::error::{ImportError, Location, Problem, name_field};
 use super::instruction::Instruction;
 
@@ -35,24 +34,20 @@ const MESSAGE_ROOTS: [(&str, &str, Block); 3] = [
     ("FinInstnCdtTrf", "pacs.009", Block::Pacs009Transaction),
 ];
 
-const MAX_PARTY_ALIAS_COUNT: usize = 64;
-
-struct PacsReader<R, F> {
+struct PacsReader<'a, R, F> {
     events: XmlEventReader<R>,
     accept: F,
     now: Timestamp,
     header: ApplicationHeader,
     /// Where `header` is, until a message follows it.
     unused_header: Option<Location>,
-    /// From the envelope since the last transaction.
-    sender_checks: Vec<AgentCheck>,
-    /// From the envelope since the last message.
-    receiver_aliases: Vec<Label>,
+    envelope: Envelope<'a>,
     transaction_count: u64,
 }
 
 pub fn read_pacs(
     input: impl BufRead,
+    options: &ImportOptions,
     now: Timestamp,
     accept: impl FnMut(Instruction, Vec<AgentCheck>) -> Result<(), ImportError>,
 ) -> Result<(), ImportError> {
@@ -62,8 +57,7 @@ pub fn read_pacs(
         now,
         header: ApplicationHeader::default(),
         unused_header: None,
-        sender_checks: Vec::new(),
-        receiver_aliases: Vec::new(),
+        envelope: Envelope::new(options, now),
         transaction_count: 0,
     };
     while let Some(event) = reader.events.read_event()? {
@@ -72,50 +66,47 @@ pub fn read_pacs(
     if reader.transaction_count == 0 {
         return Err(Problem::UnsupportedMessage("none".to_owned()).at(Location::File));
     }
+    (reader.envelope.check_party_use()).map_err(|problem| problem.at(Location::File))?;
     reader.check_header_use()
 }
 
-impl<R, F> PacsReader<R, F>
+impl<R, F> PacsReader<'_, R, F>
 where
     R: BufRead,
     F: FnMut(Instruction, Vec<AgentCheck>) -> Result<(), ImportError>,
 {
     fn handle_envelope_event(&mut self, event: XmlEvent) -> Result<(), ImportError> {
         let (parent, name) = self.events.get_path().rsplit_once('/').unwrap_or_default();
-        let refuse = |reason| Problem::RefusedElement(reason).at(self.events.get_location());
+        let locate = |problem: Problem| problem.at(self.events.get_location());
         if let XmlEvent::End { text, .. } = event {
-            let checks =
-                build_sender_checks(self.events.get_path(), text.as_deref().unwrap_or_default());
-            self.sender_checks.extend(checks);
-            self.sender_checks.truncate(MAX_PARTY_ALIAS_COUNT);
-            let aliases =
-                list_receiver_aliases(self.events.get_path(), text.as_deref().unwrap_or_default());
-            self.receiver_aliases.extend(aliases);
-            self.receiver_aliases.truncate(MAX_PARTY_ALIAS_COUNT);
-            return check_envelope_value(name, text.as_deref(), self.now).map_err(refuse);
-        }
-        for (name, value) in self.events.get_attributes() {
-            check_envelope_value(name, Some(value), self.now).map_err(refuse)?;
-            let path = format!("{}/{name}", self.events.get_path());
-            self.receiver_aliases
-                .extend(list_receiver_aliases(&path, value));
-            self.receiver_aliases.truncate(MAX_PARTY_ALIAS_COUNT);
-            self.sender_checks.extend(build_sender_checks(&path, value));
-            self.sender_checks.truncate(MAX_PARTY_ALIAS_COUNT);
+            return (self.envelope.close_element(name, text.as_deref())).map_err(locate);
         }
         let message_name = self.events.get_message_name();
+        let namespace_type = find_message_type(self.events.get_namespace());
+        let root = MESSAGE_ROOTS.iter().find(|it| it.0 == name);
+        let is_other_type = |it: &str| {
+            !is_readable_type(it) || root.is_some_and(|root| it.starts_with("pacs") && it != root.1)
+        };
+        if namespace_type.is_some_and(is_other_type)
+            || matches!(name, "GrpHdr" | "CdtTrfTxInf" | "SplmtryData")
+            || (parent.ends_with("/Document") && message_name.is_some() && namespace_type.is_none())
+        {
+            let found = message_name.or(namespace_type);
+            let found = found.unwrap_or(self.events.get_path()).to_owned();
+            return Err(locate(Problem::UnsupportedMessage(found)));
+        }
+        (self
+            .envelope
+            .open_element(name, self.events.get_attributes()))
+        .map_err(locate)?;
         let is_in_header_namespace = message_name.is_some_and(|it| it.starts_with("head.001."));
-        if let Some(&(_, message_type, block)) = MESSAGE_ROOTS.iter().find(|it| it.0 == name) {
-            check_envelope_path(parent).map_err(refuse)?;
+        if let Some(&(_, message_type, block)) = root {
+            self.envelope.close_element(name, None).map_err(locate)?;
+            self.envelope.start_message(parent).map_err(locate)?;
             self.read_message(message_type, block)
         } else if name == "AppHdr" || (is_in_header_namespace && name != "Document") {
+            self.envelope.close_element(name, None).map_err(locate)?;
             self.read_application_header()
-        } else if matches!(name, "GrpHdr" | "CdtTrfTxInf" | "SplmtryData")
-            || (parent.ends_with("/Document")
-                && message_name.is_some_and(is_other_business_message))
-        {
-            let found = message_name.unwrap_or(self.events.get_path()).to_owned();
-            Err(Problem::UnsupportedMessage(found).at(self.events.get_location()))
         } else {
             Ok(())
         }
@@ -144,7 +135,6 @@ where
         self.unused_header = None;
         let type_check = self.header.check_message_type(message_type);
         type_check.map_err(|problem| problem.at(events.get_location()))?;
-        let receiver_aliases = std::mem::take(&mut self.receiver_aliases);
         let mut message = None;
         while let Some(XmlEvent::Start) = events.read_event()? {
             match (&events.get_path()[root_length..], &mut message) {
@@ -163,11 +153,7 @@ where
                     let result = message.add_transaction(&read_fields(events, block)?, position);
                     let (instruction, mut checks) =
                         result.map_err(|problem| problem.at(Location::Transaction(position)))?;
-                    checks.append(&mut self.sender_checks);
-                    checks.extend(receiver_aliases.iter().filter_map(|alias| {
-                        let party = Party::Payee(instruction.payee.clone());
-                        AgentCheck::for_free_text("the envelope's receiver", party, alias.as_str())
-                    }));
+                    checks.extend(self.envelope.list_checks(&instruction.payee));
                     (self.accept)(instruction, checks)?;
                 }
                 ("/GrpHdr" | "/CdtTrfTxInf", _) => {
@@ -180,10 +166,4 @@ where
             .map_err(|problem| problem.at(events.get_location()))?
             .check_control_totals()
     }
-}
-
-fn is_other_business_message(message_name: &str) -> bool {
-    !["head.", "pacs.008.", "pacs.009."]
-        .iter()
-        .any(|prefix| message_name.starts_with(prefix))
 }

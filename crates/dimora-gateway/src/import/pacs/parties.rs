@@ -91,24 +91,40 @@ impl<'a> Blocks<'a> {
         Ok((payee, checks))
     }
 
+    /// The sender is the last agent in the chain that the message names, and it must be the payer.
+    /// Otherwise the message is another bank's, and nothing in it tells the key's bank to pay.
     fn add_payer_checks(&self, checks: &mut Vec<AgentCheck>) -> Result<(), Problem> {
         let agents = ["InstgAgt", "GrpHdr/InstgAgt"].map(|name| self.get_agent(name));
-        for agent in agents.iter().flatten() {
-            agent.add_required_checks(&Party::Payer, checks)?;
+        if agents.iter().any(Option::is_some) {
+            let mut agents = agents.iter().flatten();
+            return agents.try_for_each(|agent| agent.add_required_checks(&Party::Payer, checks));
         }
         let is_forwarded = (self.find_first_agent(&["PrvsInstgAgt1", "PrvsInstgAgt"])).is_some();
-        // A member may pay for a debtor agent that is none.
-        if agents.iter().all(Option::is_none)
-            && !is_forwarded
-            && let Some(agent) = self.find_first_agent(&["DbtrAgt", "Dbtr"])
-        {
-            agent.add_optional_checks(&Party::Payer, checks);
+        let agents = ["DbtrAgt", "Dbtr"].map(|name| self.get_agent(name));
+        let first_agent = agents.into_iter().flatten().find(Agent::is_provided);
+        match (self.get_agent("AppHdr/Fr/FIId"), first_agent) {
+            (Some(sender), first_agent) => {
+                if let Some(agent) = first_agent.filter(|_| !is_forwarded) {
+                    agent.add_optional_checks(&Party::Payer, checks);
+                }
+                sender.add_required_checks(&Party::Payer, checks)
+            }
+            (None, _) if is_forwarded => name_field("InstgAgt", Err(Problem::Missing)),
+            (None, Some(agent)) => agent.add_required_checks(&Party::Payer, checks),
+            (None, None) => Ok(()),
         }
-        Ok(())
     }
 }
 
 impl<'a> Agent<'a> {
+    /// SEPA writes `NOTPROVIDED` where the schema requires an agent that the sender does not know.
+    fn is_provided(&self) -> bool {
+        let get_text = |path| self.fields.get_child_text(self.path, path);
+        get_text("/FinInstnId/Othr/Id") != "NOTPROVIDED"
+            || (IDENTIFIERS.iter())
+                .any(|(kind, path, _)| *kind != AliasKind::Other && !get_text(path).is_empty())
+    }
+
     /// Returns at least one identifier. One that another system issued means nothing here, and
     /// marks a bank that only its BIC can identify.
     fn list_aliases(&self) -> Result<Vec<(AliasKind, &'a str)>, Problem> {

@@ -3,6 +3,11 @@
 //! An element that is not listed is refused, unless it is inside a harmless one. `docs/files.md`
 //! has the same table.
 
+use crate::import::csv::columns::is_listed;
+
+/// The business areas of ISO 20022 that occur between banks and their payment systems.
+const BUSINESS_AREAS: &str = "pacs pain camt head admi acmt auth reda remt trck xsys";
+
 /// The value of `ClrSys` and `ClrSysId` that names this ledger.
 pub const CLEARING_SYSTEM: &str = "DIMORA";
 
@@ -38,6 +43,23 @@ pub enum Rule {
 }
 
 pub const UNKNOWN_ELEMENT: &str = "the element is not known, and could change the payment";
+
+/// Returns the type, such as `camt.056`, of the message that a namespace or an identifier names.
+pub fn find_message_type(text: &str) -> Option<&str> {
+    let is_type = |text: &&str| {
+        text.split_once('.').is_some_and(|(area, number)| {
+            is_listed(BUSINESS_AREAS, area) && number.bytes().all(|it| it.is_ascii_digit())
+        })
+    };
+    let parts = text.split([':', '/', '$', ' ']);
+    parts
+        .filter_map(|part| part.get(.."pacs.008".len()))
+        .find(is_type)
+}
+
+pub fn is_readable_type(message_type: &str) -> bool {
+    matches!(message_type, "pacs.008" | "pacs.009") || message_type.starts_with("head.")
+}
 
 /// `path` has the names of the elements below `block`.
 pub fn get_rule(block: Block, path: &[&str]) -> Rule {

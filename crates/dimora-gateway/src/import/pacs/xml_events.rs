@@ -11,10 +11,16 @@ use quick_xml::name::ResolveResult;
 use quick_xml::{NsReader, XmlVersion};
 
 use crate::import::error::{ImportError, Location, Problem};
+use crate::import::options::Encoding;
 
 const MAX_DEPTH: usize = 64;
 /// Limits one tag or comment, and the text of one element.
 const MAX_TOKEN_BYTES: u64 = 256 * 1024;
+/// These two bound the work for one element.
+const MAX_NAME_BYTES: usize = 1024;
+const MAX_ATTRIBUTE_COUNT: usize = 64;
+/// An error quotes this many characters of a text.
+const MAX_EXCERPT_LENGTH: usize = 32;
 const ISO_NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
 
 pub enum XmlEvent {
@@ -38,6 +44,8 @@ pub struct XmlEventReader<R> {
     /// Of the element that was last started, as is `attributes`.
     namespace: String,
     attributes: Vec<(String, String)>,
+    /// As the start of the file declares it.
+    encoding: Option<Encoding>,
 }
 
 impl<R: BufRead> XmlEventReader<R> {
@@ -54,6 +62,7 @@ impl<R: BufRead> XmlEventReader<R> {
             currency: None,
             namespace: String::new(),
             attributes: Vec::new(),
+            encoding: None,
         }
     }
 
@@ -122,7 +131,14 @@ impl<R: BufRead> XmlEventReader<R> {
                 Event::DocType(_) => return Err(Problem::DocumentType),
                 Event::Eof if self.path.is_empty() => return Ok(None),
                 Event::Eof => return Err(Problem::Truncated),
-                Event::Empty(_) | Event::Comment(_) | Event::Decl(_) | Event::PI(_) => {}
+                Event::Decl(declaration) => {
+                    // An unknown label can only be here if an option or a mark overrides it.
+                    let encoding = Encoding::from_declaration(&declaration).unwrap_or_default();
+                    if *self.encoding.get_or_insert(encoding) != encoding {
+                        return Err(Problem::SecondEncoding);
+                    }
+                }
+                Event::Empty(_) | Event::Comment(_) | Event::PI(_) => {}
             }
         }
     }
@@ -133,6 +149,7 @@ impl<R: BufRead> XmlEventReader<R> {
                 max_depth: MAX_DEPTH,
             });
         }
+        self.encoding.get_or_insert_default();
         let (namespace, name) = self.reader.resolver().resolve_element(tag.name());
         self.parent_path_lengths.push(self.path.len());
         self.path.push('/');
@@ -142,9 +159,21 @@ impl<R: BufRead> XmlEventReader<R> {
         if let ResolveResult::Bound(namespace) = namespace {
             self.namespace.push_str(namespace.0);
         }
-        self.text = Some(String::new());
+        if self.path.len().max(self.namespace.len()) > MAX_NAME_BYTES {
+            self.path
+                .truncate(self.parent_path_lengths.pop().unwrap_or_default());
+            return Err(Problem::NameTooLong {
+                max_bytes: MAX_NAME_BYTES,
+            });
+        }
+        check_blank(&self.text.replace(String::new()).unwrap_or_default())?;
         self.currency = None;
         for attribute in tag.attributes() {
+            if self.attributes.len() == MAX_ATTRIBUTE_COUNT {
+                return Err(Problem::TooManyAttributes {
+                    max_count: MAX_ATTRIBUTE_COUNT,
+                });
+            }
             let attribute = attribute.map_err(quick_xml::Error::from)?;
             let value = attribute.normalized_value(XmlVersion::Implicit1_0)?.into();
             match attribute.key.0 {
@@ -166,14 +195,26 @@ impl<R: BufRead> XmlEventReader<R> {
     }
 
     fn append_text(&mut self, addition: &str) -> Result<(), Problem> {
-        if let Some(text) = &mut self.text {
-            if (text.len() + addition.len()) as u64 > MAX_TOKEN_BYTES {
-                return Err(Problem::TokenTooLong {
-                    max_bytes: MAX_TOKEN_BYTES,
-                });
-            }
-            text.push_str(addition);
+        let Some(text) = &mut self.text else {
+            return check_blank(addition);
+        };
+        if (text.len() + addition.len()) as u64 > MAX_TOKEN_BYTES {
+            return Err(Problem::TokenTooLong {
+                max_bytes: MAX_TOKEN_BYTES,
+            });
         }
+        text.push_str(addition);
         Ok(())
+    }
+}
+
+/// Checks text between elements. Concatenated files may have a byte order mark or Ctrl-Z there.
+fn check_blank(text: &str) -> Result<(), Problem> {
+    let is_blank = |it: char| it.is_whitespace() || matches!(it, '\u{feff}' | '\u{1a}');
+    match text.trim_start_matches(is_blank) {
+        "" => Ok(()),
+        rest => Err(Problem::StrayText(
+            rest.chars().take(MAX_EXCERPT_LENGTH).collect(),
+        )),
     }
 }
