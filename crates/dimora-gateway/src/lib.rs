@@ -6,5 +6,6 @@ pub mod banks;
 pub mod export;
 pub mod http;
 pub mod import;
+pub mod redating;
 pub mod report;
 pub mod time;

@@ -12,6 +12,8 @@ use dimora_types::{
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::redating::send_transfers_with_redating;
+
 /// `settled` and `rejected` are final. `pending` is a two-phase transfer that awaits its payee.
 /// `unknown` is not an outcome: send the same transfer again, with the same id. `conflict` means
 /// that the id belongs to a transfer with other details, which has `first_status`: do not pay again.
@@ -179,7 +181,7 @@ pub(crate) async fn send_and_report(
     transfers: Vec<Transfer>,
 ) -> (Vec<TransferReport>, Option<Verified<Vec<TransferResult>>>) {
     let ids: Vec<_> = transfers.iter().map(|transfer| transfer.id).collect();
-    match client.send_transfers(transfers).await {
+    match send_transfers_with_redating(client, transfers, |_| false).await {
         Ok(answer) => {
             let results = ids.into_iter().zip(&answer.value);
             let reports = results.map(|(id, result)| TransferReport::from_result(id, result));

@@ -22,7 +22,7 @@ const CSV_COLUMNS: [&str; 11] = [
 ];
 /// The length of the schema type `Max105Text`.
 const MAX_INFORMATION_CHARACTERS: usize = 105;
-const DUPLICATE_MESSAGE: &str = "this id was submitted before, and this submission moved no money, even if its creditor differs";
+const DUPLICATE_MESSAGE: &str = "this id was submitted before, and this submission moved no money";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReportFormat {
@@ -139,12 +139,12 @@ fn add_transaction_status(
 ) {
     let original = &instruction.original;
     xml.add_element("OrgnlGrpInf", |xml| {
-        xml.add_id("OrgnlMsgId", &original.message_id);
-        xml.add_id("OrgnlMsgNmId", &original.message_name);
+        xml.add_original_id("OrgnlMsgId", &original.message_id);
+        xml.add_original_id("OrgnlMsgNmId", &original.message_name);
     });
-    xml.add_id("OrgnlInstrId", &original.instruction_id);
-    xml.add_id("OrgnlEndToEndId", &original.end_to_end_id);
-    xml.add_id("OrgnlTxId", &original.transaction_id);
+    xml.add_original_id("OrgnlInstrId", &original.instruction_id);
+    xml.add_original_id("OrgnlEndToEndId", &original.end_to_end_id);
+    xml.add_original_id("OrgnlTxId", &original.transaction_id);
     if original.has_uetr {
         xml.add_uetr("OrgnlUETR", instruction.id);
     }
@@ -152,8 +152,9 @@ fn add_transaction_status(
         (Status::Settled, _) => "ACSC",
         (Status::Pending, _) => "ACSP",
         (Status::Rejected, _) | (_, Some(Status::Rejected)) => "RJCT",
-        // In a conflict, a reader would book these details after ACSC, and pay again after RJCT.
-        (Status::Unknown | Status::Conflict, _) => "PDNG",
+        (Status::Unknown, _) => "PDNG",
+        // A reader would book these details after ACSC, pay again after RJCT, and resend after PDNG.
+        (Status::Conflict, _) => "BLCK",
     };
     xml.add_text("TxSts", status_code);
     if let (Some(reason), Some(message)) = (report.reason, &report.message) {

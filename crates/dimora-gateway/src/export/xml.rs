@@ -1,4 +1,4 @@
-//! Builds an ISO 20022 document in chunks. All text is escaped and cut to its schema length.
+//! Builds an ISO 20022 document in chunks. All text is escaped.
 
 use dimora_types::{Bank, Timestamp, TransferId};
 use quick_xml::escape::escape;
@@ -71,6 +71,12 @@ impl XmlBuilder {
 
     pub fn add_id(&mut self, path: &'static str, text: &str) {
         self.add_limited_text(path, text, MAX_ID_CHARACTERS);
+    }
+
+    /// Repeats an identifier of the input in full. If it exceeds the schema's length, its first
+    /// characters could be those of another transaction.
+    pub fn add_original_id(&mut self, path: &'static str, text: &str) {
+        self.add_limited_text(path, text, usize::MAX);
     }
 
     /// Adds nothing unless `id` is a version 4 UUID, as the schemas require of a UETR.

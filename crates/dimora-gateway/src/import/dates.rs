@@ -20,6 +20,8 @@ const MAX_ZONE_LEAD: Duration = Duration::from_hours(14);
 const MAX_CLOCK_LEAD: Duration = Duration::from_mins(5);
 /// An id whose time is further ahead is random bits that resemble a version 7 UUID.
 const MAX_ID_TIME_LEAD: Duration = DAY;
+/// So is one from before December 2026, when no ledger existed that could have paid it.
+const MIN_ID_TIME: Timestamp = Timestamp(1_796_083_200_000);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DateKind {
@@ -66,13 +68,13 @@ impl TimeRange {
         })
     }
 
-    /// Returns the start, which is the same in every attempt. If `id_window` is so short that the
-    /// start of a current date could be outside it, returns the end, or `now` if that is earlier.
-    pub fn choose_time(self, now: Timestamp, id_window: Duration) -> Timestamp {
+    /// Returns the start. If `id_window` is so short that the start of a current date could be
+    /// outside it, returns the end, which may be in the future.
+    pub fn choose_time(self, id_window: Duration) -> Timestamp {
         if self.end.duration_since(self.start) <= id_window / 2 {
             self.start
         } else {
-            self.end.min(now)
+            self.end
         }
     }
 }
@@ -94,11 +96,12 @@ pub fn choose_creation_time(
     times.min().unwrap_or(now)
 }
 
-fn get_id_time(id: TransferId, now: Timestamp) -> Option<Timestamp> {
+pub(super) fn get_id_time(id: TransferId, now: Timestamp) -> Option<Timestamp> {
     let uuid = Uuid::from_bytes(id.0);
     let is_version_7 =
         uuid.get_version() == Some(Version::SortRand) && uuid.get_variant() == Variant::RFC4122;
     // The first 48 bits are milliseconds since 1970.
     let time = Timestamp(uuid.as_u64_pair().0 >> 16);
-    (is_version_7 && time <= now.saturating_add(MAX_ID_TIME_LEAD)).then_some(time)
+    let plausible_times = MIN_ID_TIME..=now.saturating_add(MAX_ID_TIME_LEAD);
+    (is_version_7 && plausible_times.contains(&time)).then_some(time)
 }

@@ -25,6 +25,8 @@ pub struct Instruction {
     pub reference: Reference,
     /// The earliest date that the file has for the transfer.
     pub dates: Option<TimeRange>,
+    /// A digest of the customers of an ISO 20022 transaction.
+    pub customer_digest: Option<u32>,
     pub original: OriginalIds,
 }
 

@@ -5,6 +5,7 @@
 
 mod agents;
 mod csv;
+mod customers;
 mod date_text;
 mod dates;
 mod error;

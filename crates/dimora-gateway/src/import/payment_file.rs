@@ -14,6 +14,7 @@ use tempfile::SpooledTempFile;
 
 use super::agents::Agents;
 use super::csv::{find_header, read_csv};
+use super::dates::get_id_time;
 use super::error::{ImportError, Location, Problem};
 use super::instruction::Instruction;
 use super::options::ImportOptions;
@@ -60,6 +61,7 @@ pub struct PaymentFile {
     format: FileFormat,
     transfer_count: u64,
     first_id: TransferId,
+    has_undated_transfer: bool,
     ignored_columns: Vec<String>,
     pub(super) agents: Agents,
     pub(super) options: ImportOptions,
@@ -79,9 +81,12 @@ impl PaymentFile {
         let mut agents = Agents::default();
         let mut transfer_count = 0;
         let mut first_id = None;
+        let (now, mut has_undated_transfer) = (read_wall_clock(), false);
         let accept = |instruction: Instruction, checks| {
             transfer_count += 1;
             first_id.get_or_insert(instruction.id);
+            has_undated_transfer |=
+                instruction.dates.is_none() && get_id_time(instruction.id, now).is_none();
             check_limit("transfers", transfer_count, MAX_FILE_TRANSFER_COUNT)?;
             instruction.serialize(&mut spool)?;
             (instruction.id, instruction.position).serialize(&mut id_spool)?;
@@ -103,9 +108,9 @@ impl PaymentFile {
             FileFormat::Csv => {
                 let header = find_header(&prefix, options)?;
                 ignored_columns = header.list_ignored_columns();
-                read_csv(text, &header, options, read_wall_clock(), accept)
+                read_csv(text, &header, options, now, accept)
             }
-            FileFormat::Iso20022 => read_pacs(text, options, read_wall_clock(), accept),
+            FileFormat::Iso20022 => read_pacs(text, options, now, accept),
         };
         check_limit("bytes", MAX_FILE_BYTES - input.limit(), MAX_FILE_BYTES - 1)?;
         result?;
@@ -118,6 +123,7 @@ impl PaymentFile {
             format,
             transfer_count,
             first_id,
+            has_undated_transfer,
             ignored_columns,
             agents,
             options: options.clone(),
@@ -137,6 +143,11 @@ impl PaymentFile {
 
     pub fn first_id(&self) -> TransferId {
         self.first_id
+    }
+
+    /// Returns true if some transfer has neither a date nor a version 7 id.
+    pub fn has_undated_transfer(&self) -> bool {
+        self.has_undated_transfer
     }
 
     /// The names of the CSV columns that have no effect.

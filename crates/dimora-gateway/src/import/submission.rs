@@ -3,24 +3,26 @@
 //! It keeps no state between runs: the ids are a function of the file, so the ledger answers a
 //! second run with the outcomes of the first and executes only what is new.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_client::{Client, ClientError, read_wall_clock};
-use dimora_types::{BankId, Label, Timestamp, Transfer};
+use dimora_client::{Client, ClientError};
+use dimora_types::{BankId, Label, Timestamp, Transfer, TransferId, TransferResult};
 use tokio::task::JoinHandle;
 
-use super::dates::choose_creation_time;
+use super::customers::{build_customer_record, compare_customers};
+use super::dates::{choose_creation_time, get_id_time};
 use super::error::ImportError;
 use super::instruction::Instruction;
 use super::options::ImportOptions;
 use super::payment_file::PaymentFile;
 use crate::banks::BankResolver;
-use crate::report::{StatusCounts, TransferReport, send_and_report};
+use crate::redating::send_transfers_with_redating;
+use crate::report::{StatusCounts, TransferReport};
 
-/// This many fit in a request, even with the longest references.
+/// This many fit in a request, even with the longest references and their customer records.
 const REQUEST_TRANSFER_COUNT: usize = 1000;
 const MAX_PENDING_REQUEST_COUNT: usize = 8;
 
@@ -44,7 +46,6 @@ pub struct Submission {
     payees: HashMap<Label, BankId>,
     options: ImportOptions,
     default_time: Timestamp,
-    started_at: Timestamp,
     id_window: Duration,
     pending_requests: VecDeque<PendingRequest>,
     /// Set once a request gets no receipt. The rest of the file is then reported as not sent.
@@ -67,7 +68,6 @@ impl Submission {
             instructions: Box::new(file.into_instructions().map_err(ImportError::from)?),
             payees,
             default_time,
-            started_at: read_wall_clock(),
             id_window: banks.client().cluster().id_window(),
             pending_requests: VecDeque::new(),
             has_failed: false,
@@ -116,12 +116,12 @@ impl Submission {
         Ok((!instructions.is_empty()).then_some(instructions))
     }
 
+    /// It depends on no clock, so that a repeat after the id window pays nothing.
     fn get_creation_time(&self, instruction: &Instruction) -> Timestamp {
         if self.options.allow_old_file {
-            return self.options.created_at.unwrap_or(self.started_at);
+            return self.options.created_at.unwrap_or(self.default_time);
         }
-        let file_time =
-            (instruction.dates).map(|it| it.choose_time(self.started_at, self.id_window));
+        let file_time = (instruction.dates).map(|it| it.choose_time(self.id_window));
         let stated_time = file_time.into_iter().chain(self.options.created_at).min();
         choose_creation_time(instruction.id, stated_time, self.default_time)
     }
@@ -137,13 +137,53 @@ impl Submission {
                 self.get_creation_time(item),
             )
         };
-        let transfers = instructions.iter().map(build_transfer).collect();
+        let mut transfers: Vec<_> = instructions.iter().map(build_transfer).collect();
+        // A record follows its transfer, so that the record limit never admits the record alone.
+        let digests: Vec<_> = instructions.iter().map(|it| it.customer_digest).collect();
+        let records = (transfers.iter().zip(&digests))
+            .filter_map(|(transfer, digest)| Some(build_customer_record(transfer, (*digest)?)));
+        transfers.extend(records.collect::<Vec<_>>());
+        // A date of the file has begun, whereas an option or an id can be in the future.
+        let is_stated = |it: &&Transfer| {
+            [self.options.created_at, get_id_time(it.id, it.created_at)]
+                .contains(&Some(it.created_at))
+        };
+        let stated_times: HashSet<_> =
+            (transfers.iter().take(instructions.len()).filter(is_stated))
+                .map(|transfer| transfer.created_at)
+                .collect();
+        let ids: Vec<_> = instructions.iter().map(|item| item.id).collect();
         let client = self.client.clone();
         let task = tokio::spawn(async move {
-            let (reports, answer) = send_and_report(&client, transfers).await;
-            (reports, answer.is_some())
+            let is_due = |transfer: &Transfer| !stated_times.contains(&transfer.created_at);
+            match send_transfers_with_redating(&client, transfers, is_due).await {
+                Ok(answer) => (build_reports(&ids, &digests, &answer.value), true),
+                Err(error) => {
+                    let reports = ids.iter().map(|id| TransferReport::from_error(*id, &error));
+                    (reports.collect(), false)
+                }
+            }
         });
         self.pending_requests
             .push_back(PendingRequest { instructions, task });
     }
+}
+
+/// `results` has those of the transfers `ids`, and then one for each customer digest.
+fn build_reports(
+    ids: &[TransferId],
+    digests: &[Option<u32>],
+    results: &[TransferResult],
+) -> Vec<TransferReport> {
+    let mut record_results = results[ids.len()..].iter();
+    let build_report = |((id, digest), result): ((&TransferId, &Option<u32>), &TransferResult)| {
+        let record_result = digest.and_then(|_| record_results.next());
+        let result = record_result.map_or(*result, |record| compare_customers(*result, record));
+        TransferReport::from_result(*id, &result)
+    };
+    ids.iter()
+        .zip(digests)
+        .zip(results)
+        .map(build_report)
+        .collect()
 }

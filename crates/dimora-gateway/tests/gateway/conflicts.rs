@@ -41,7 +41,7 @@ fn conflict_with_a_live_transfer_is_neither_rejected_nor_accepted() {
                 "{report}"
             );
             assert!(
-                !["rejected", "RJCT", "ACSC"]
+                !["rejected", "RJCT", "ACSC", "PDNG"]
                     .iter()
                     .any(|it| report.contains(it)),
                 "{report}"
@@ -56,4 +56,19 @@ fn conflict_with_a_rejected_transfer_names_its_reason() {
     assert!(build_report(ReportFormat::Pacs002, first_status).contains("<TxSts>RJCT<"));
     let report = build_report(ReportFormat::Json, first_status);
     assert!(report.contains("\"first_reason\":\"insufficient_funds\""));
+}
+
+#[test]
+fn status_report_repeats_a_long_identifier_in_full() {
+    let identifier = "PAYMENT-BATCH-20270109-CUSTOMER-0001";
+    let transaction = build_transaction(&format!("<EndToEndId>{identifier}</EndToEndId>"), "1", "");
+    let instruction = &import_file(build_pacs008("", &transaction))[0];
+    let mut builder = ReportBuilder::new(ReportFormat::Pacs002, Timestamp(0));
+    let report = TransferReport::from_failure(instruction.id, "not_sent", "".into());
+    builder.add_transfer(instruction, &report);
+    assert!(
+        builder
+            .take_output()
+            .contains(&format!(">{identifier}</OrgnlEndToEndId>"))
+    );
 }

@@ -70,7 +70,7 @@ fn transaction_takes_the_earliest_date_of_its_message() {
 
 #[test]
 fn version_7_id_dates_its_transfer() {
-    let [early, late, now] = [1, 2, 3].map(|day| Timestamp(1_700_000_000_000 + day * 86_400_000));
+    let [early, late, now] = [1, 2, 3].map(|day| Timestamp(1_800_000_000_000 + day * 86_400_000));
     let id = generate_dated_id(late);
     assert_eq!(choose_creation_time(id, None, now), late);
     assert_eq!(choose_creation_time(id, Some(now), now), late);
@@ -78,6 +78,8 @@ fn version_7_id_dates_its_transfer() {
     for undated_id in [
         TransferId::generate(),
         generate_dated_id(Timestamp(1 << 47)),
+        // Hexadecimal digits that resemble a version 7 UUID of 1987.
+        "0081d3c4a9e27f10b45c6e0d9a3f8b21".parse().unwrap(),
     ] {
         assert_eq!(choose_creation_time(undated_id, None, now), now);
     }
@@ -85,19 +87,16 @@ fn version_7_id_dates_its_transfer() {
 
 #[test]
 fn day_stands_for_its_start_unless_the_id_window_is_shorter() {
-    let [start, now, end] = [0, 12, 24].map(|hour| Timestamp(hour * 3_600_000));
-    let choose =
-        |now, hours| TimeRange { start, end }.choose_time(now, Duration::from_hours(hours));
-    assert_eq!(choose(now, 7 * 24), start);
-    assert_eq!(choose(now, 1), now);
-    assert_eq!(choose(Timestamp(end.0 * 2), 1), end);
+    let [start, end] = [0, 24].map(|hour| Timestamp(hour * 3_600_000));
+    let choose = |hours| TimeRange { start, end }.choose_time(Duration::from_hours(hours));
+    assert_eq!(choose(7 * 24), start);
+    assert_eq!(choose(1), end);
 }
 
 #[test]
 fn time_without_an_offset_dates_a_repeat_in_a_short_id_window() {
     let instructions = import_file(build_csv("created_at", "2021-03-25T09:30:00"));
     let created_at = parse_time("2021-03-25T09:30:00Z").unwrap();
-    let now = created_at.saturating_add(Duration::from_hours(2));
-    let actual = (instructions[0].dates.unwrap()).choose_time(now, Duration::from_hours(1));
+    let actual = (instructions[0].dates.unwrap()).choose_time(Duration::from_hours(1));
     assert_eq!(actual, created_at);
 }

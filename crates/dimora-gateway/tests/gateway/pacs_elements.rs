@@ -66,8 +66,8 @@ fn harmless_elements_change_nothing() {
     ];
     let elements = elements.map(|(path, text)| nest(path, text)).concat();
     assert_eq!(
-        import_file(build_message(&header, &elements)),
-        import_file(build_message("", ""))
+        list_payments(&import_file(build_message(&header, &elements))),
+        list_payments(&import_file(build_message("", "")))
     );
 }
 
@@ -313,4 +313,24 @@ fn header_elements_may_be_in_their_own_namespace() {
         .len(),
         1
     );
+}
+
+#[test]
+fn customer_digest_depends_only_on_who_pays_whom() {
+    let get_digest = |elements: &str| import_file(build_message("", elements))[0].customer_digest;
+    let (name, account) = (nest("Cdtr/Nm", "Zoë"), nest("CdtrAcct/Id/IBAN", "DE02"));
+    let digest = get_digest(&format!("{name}{account}"));
+    assert_eq!(digest, Some(2_612_071_266));
+    let charges = nest("ChrgBr", "SLEV");
+    let decomposed_name = nest("Cdtr/Nm", " Zoe\u{308}\n");
+    assert_eq!(
+        get_digest(&format!("{charges}{account}{decomposed_name}")),
+        digest
+    );
+    for other in [
+        name.clone() + &account.replace("02", "03"),
+        name.replace("Cdtr", "Dbtr") + &account,
+    ] {
+        assert_ne!(get_digest(&other), digest);
+    }
 }

@@ -2,20 +2,21 @@
 
 use std::fs::{File, Metadata};
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
-use dimora_client::{Client, read_wall_clock};
+use dimora_client::read_wall_clock;
 use dimora_gateway::banks::BankResolver;
 use dimora_gateway::export::is_status_report;
 use dimora_gateway::import::{DecimalSeparator, Encoding, ImportOptions, PaymentFile, Submission};
+use dimora_gateway::redating::MAX_RETAINED_LEAD;
 use dimora_gateway::time::parse_time;
 use dimora_types::{Currency, Timestamp, convert_to_ms};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use super::dry_run::print_instructions;
-use super::import_report::{OLD_TRANSFER_ADVICE, Reporter, print_retry_advice};
+use super::import_report::{OLD_TRANSFER_ADVICE, Reporter, RetryAdvice};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::OutputFile;
 use crate::options::{ClientOptions, DryRunClientOptions};
@@ -45,7 +46,7 @@ pub struct Command {
     /// in an XML declaration, or UTF-8]
     #[arg(long)]
     encoding: Option<Encoding>,
-    /// A CSV column that cannot change a payment; may be repeated
+    /// A CSV column or an element of an XML envelope that cannot change a payment; may be repeated
     #[arg(long, value_name = "NAME")]
     ignore_column: Vec<String>,
     /// When the file was first sent, so that a repeat after the id window pays nothing
@@ -93,10 +94,16 @@ impl Command {
         let context = || format!("nothing was sent from {}", self.file.display());
         let (client, _) = options.create_bank_client().await?;
         let metadata = input.metadata()?;
-        let default_time = self
-            .get_default_time(&metadata, &client)
-            .with_context(context)?;
+        let (started_at, id_window) = (read_wall_clock(), client.cluster().id_window());
         let file = self.check_file(input).with_context(context)?;
+        let modified_at =
+            (self.get_modification_time(&metadata, &file, id_window)).with_context(context)?;
+        let needs_date = self.created_at.is_none()
+            && (self.allow_old_file || (modified_at.is_none() && file.has_undated_transfer()));
+        let retry_advice = RetryAdvice {
+            id_window,
+            missing_date: needs_date.then_some(started_at),
+        };
         let report_file = self.report.as_deref().map(|path| {
             OutputFile::create_private_successor(path, |text| {
                 is_status_report(text, file.first_id())
@@ -104,10 +111,11 @@ impl Command {
         });
         let mut reporter = Reporter::new(file.format(), report_file.transpose()?, output);
         let transfer_count = file.transfer_count();
-        let retry_deadline = default_time.saturating_add(client.cluster().id_window());
+        let default_time = modified_at.unwrap_or(started_at);
         let submission = Submission::prepare(&BankResolver::new(client), file, default_time).await;
         let mut submission = submission.with_context(context)?;
 
+        retry_advice.print_missing_date();
         let progress = start_progress(
             transfer_count,
             "Paying {wide_bar} {human_pos}/{human_len}, {eta} left",
@@ -118,7 +126,7 @@ impl Command {
                 progress.inc(results.len() as u64);
             }
             progress.finish_and_clear();
-            reporter.finish_report(submission.counts(), retry_deadline)
+            reporter.finish_report(submission.counts(), retry_advice)
         };
         let result = tokio::select! {
             // The signal handlers are installed before anything is sent.
@@ -134,29 +142,43 @@ impl Command {
             print_diagnostic(format_args!(
                 "error: {error:#} after {answered_count} of {transfer_count} transfers"
             ));
-            print_retry_advice(retry_deadline);
+            retry_advice.print();
             ExitStatus::Unknown
         });
         Ok(status)
     }
 
-    /// Returns the creation time of a transfer that has no date: the time of the file's last
-    /// modification, so that the same file is not paid again after the id window.
-    fn get_default_time(&self, metadata: &Metadata, client: &Client) -> Result<Timestamp> {
-        let (now, window) = (read_wall_clock(), client.cluster().id_window());
+    /// Returns the time of the file's last modification. It dates a transfer that has no date, so
+    /// that the same file is not paid again after the id window.
+    fn get_modification_time(
+        &self,
+        metadata: &Metadata,
+        file: &PaymentFile,
+        id_window: Duration,
+    ) -> Result<Option<Timestamp>> {
         if self.allow_old_file || !metadata.is_file() {
-            return Ok(now);
+            return Ok(None);
         }
         let since_epoch = metadata.modified()?.duration_since(SystemTime::UNIX_EPOCH);
-        let modified_at = Timestamp(convert_to_ms(since_epoch.unwrap_or_default())).min(now);
+        let modified_at = Timestamp(convert_to_ms(since_epoch.unwrap_or_default()));
+        let now = read_wall_clock();
         ensure!(
-            now.duration_since(modified_at) < window,
+            now.duration_since(modified_at) < id_window,
             "it was last modified at {}, and the ledger detects a repeated id only for {}; \
              {OLD_TRANSFER_ADVICE}",
             format_time(modified_at),
-            humantime::format_duration(window)
+            humantime::format_duration(id_window)
         );
-        Ok(modified_at)
+        if modified_at.duration_since(now) <= MAX_RETAINED_LEAD {
+            return Ok(Some(modified_at));
+        }
+        ensure!(
+            self.created_at.is_some() || !file.has_undated_transfer(),
+            "its modification time {} is in the future, so it cannot date the transfers; \
+             pass --created-at with the time when the file was first sent",
+            format_time(modified_at)
+        );
+        Ok(None)
     }
 }
 

@@ -1,5 +1,7 @@
 //! Writes the results of an import to the report file, standard output and standard error.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use dimora_client::ClientErrorKind;
 use dimora_gateway::export::{ReportBuilder, ReportFormat};
@@ -25,6 +27,7 @@ pub struct Reporter {
     /// The unknown outcomes that no retry resolves, because they are dated before the id window.
     old_transfer_count: u64,
     is_refused: bool,
+    has_record_limit: bool,
 }
 
 impl Reporter {
@@ -42,6 +45,7 @@ impl Reporter {
             diagnostic_count: 0,
             old_transfer_count: 0,
             is_refused: false,
+            has_record_limit: false,
         }
     }
 
@@ -49,6 +53,7 @@ impl Reporter {
         for (instruction, report) in results {
             let is_old = report.reason == Some(UnknownReason::CreatedTooLongAgo.as_str());
             self.old_transfer_count += u64::from(is_old);
+            self.has_record_limit |= report.reason == Some(UnknownReason::RecordLimit.as_str());
             self.is_refused |= report.failure == Some(ClientErrorKind::Refused);
             if let (Some(reason), Some(message)) = (report.reason, &report.message)
                 && self.diagnostic_count < MAX_DIAGNOSTIC_COUNT
@@ -71,7 +76,7 @@ impl Reporter {
     pub fn finish_report(
         mut self,
         counts: &StatusCounts,
-        retry_deadline: Timestamp,
+        retry_advice: RetryAdvice,
     ) -> CommandResult {
         self.write_reports(|builder| builder.finish_report(counts))?;
         self.file.map_or(Ok(()), |(_, file)| file.commit(&[]))?;
@@ -101,16 +106,11 @@ impl Reporter {
                  Keep the ids of all others.",
             );
         }
-        if duplicate > conflict && self.format == FileFormat::Iso20022 {
-            print_diagnostic(
-                "The ledger compares no customer details. If a duplicate reuses the UETR of another \
-                 customer's payment, its creditor was not paid.",
-            );
-        }
         if conflict > 0 {
             print_diagnostic(
                 "An id in conflict belongs to an earlier transfer with other details. Do not pay \
-                 it again: `dimora transfer show ID` prints that transfer.",
+                 it again: `dimora transfer show ID` prints that transfer. If its payee and amount \
+                 are the same, its reference or its customers differ.",
             );
         }
         if self.old_transfer_count > 0 {
@@ -123,8 +123,13 @@ impl Reporter {
         if self.is_refused {
             print_diagnostic("A retry fails until the cause of the refusal is removed.");
         }
+        if self.has_record_limit {
+            print_diagnostic(
+                "After record_limit, a retry fails for as long as the bank is suspended.",
+            );
+        }
         if unknown > self.old_transfer_count {
-            print_retry_advice(retry_deadline);
+            retry_advice.print();
         }
         Ok(match (rejected, conflict, unknown) {
             (0, 0, 0) => ExitStatus::Success,
@@ -147,9 +152,35 @@ impl Reporter {
     }
 }
 
-pub fn print_retry_advice(deadline: Timestamp) {
-    print_diagnostic(format_args!(
-        "Run the same command again before {}: it pays each transfer at most once.",
-        format_time(deadline)
-    ));
+/// How to repeat an import without paying twice.
+#[derive(Clone, Copy)]
+pub struct RetryAdvice {
+    pub id_window: Duration,
+    /// The start of this run, if it dates a transfer because the command and its input do not.
+    pub missing_date: Option<Timestamp>,
+}
+
+impl RetryAdvice {
+    pub fn print(self) {
+        if self.missing_date.is_some() {
+            return self.print_missing_date();
+        }
+        print_diagnostic(format_args!(
+            "Run the same command again: it pays each transfer at most once. It pays none whose \
+             date is over {} old by then.",
+            humantime::format_duration(self.id_window)
+        ));
+    }
+
+    pub fn print_missing_date(self) {
+        if let Some(started_at) = self.missing_date {
+            print_diagnostic(format_args!(
+                "Only the start of this run dates its transfers, so the same command pays them \
+                 again from {} after its first run. To repeat it, run the same command with \
+                 --created-at {} or, if this is not its first run, with the start of the first.",
+                humantime::format_duration(self.id_window),
+                format_time(started_at)
+            ));
+        }
+    }
 }

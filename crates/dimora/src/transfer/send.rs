@@ -8,6 +8,7 @@ use dimora_client::{ClientErrorKind, read_wall_clock};
 use dimora_gateway::import::{
     choose_creation_time, generate_dated_id, normalize_reference, parse_text_id,
 };
+use dimora_gateway::redating::send_transfer_with_redating;
 use dimora_gateway::time::parse_time;
 use dimora_types::{
     Amount, Currency, Money, Reference, Timestamp, Transfer, TransferId, TransferStatus,
@@ -105,12 +106,15 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
         if options.id.is_none() {
             print_diagnostic(format_args!("Sending {id}. If no status follows, {retry}"));
         }
-        call.client.send_transfer(transfer).await
+        send_transfer_with_redating(&call.client, transfer).await
     };
     let answer = call.wait_for(send).await;
     let precondition = match answer.as_ref().map(|answer| answer.value.status) {
         Ok(TransferStatus::Unknown(UnknownReason::CreatedInFuture)) => {
             Some("once its creation time has passed, ")
+        }
+        Ok(TransferStatus::Unknown(UnknownReason::RecordLimit)) => {
+            Some("once the bank is not suspended, ")
         }
         Ok(_) => None,
         Err(error) => match error.kind() {

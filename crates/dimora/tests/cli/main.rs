@@ -14,6 +14,7 @@ mod gateway_streams;
 mod guide;
 mod import;
 mod import_agents;
+mod import_dates;
 mod margin;
 mod moves;
 mod node_replacement;

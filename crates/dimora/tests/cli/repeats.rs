@@ -16,7 +16,7 @@ use crate::gateway_fixture::{Gateway, read_body};
 
 const BANK_1: &str = "--cluster cluster.toml --key banks/bank-1.key";
 
-fn build_message(created_at: &str, amount: &str, creditor: &str) -> String {
+pub fn build_message(created_at: &str, amount: &str, creditor: &str) -> String {
     format!(
         "<FIToFICstmrCdtTrf><GrpHdr><MsgId>M</MsgId><CreDtTm>{created_at}</CreDtTm></GrpHdr>\
          <CdtTrfTxInf><PmtId><UETR>{}</UETR></PmtId>\
@@ -28,7 +28,7 @@ fn build_message(created_at: &str, amount: &str, creditor: &str) -> String {
 }
 
 /// Returns the options that the last advice in `stderr` adds to the same command.
-fn extract_retry_options(stderr: &str) -> String {
+pub fn extract_retry_options(stderr: &str) -> String {
     let (_, advice) = stderr.rsplit_once("the same command with ").expect(stderr);
     let words: Vec<_> = advice.split_whitespace().take(2).collect();
     words.join(" ")
@@ -112,19 +112,37 @@ fn every_interface_reads_an_id_and_a_reference_alike() {
 }
 
 #[test]
-fn reused_uetr_with_another_creditor_is_marked_as_a_duplicate() {
+fn reused_uetr_with_another_creditor_is_a_conflict() {
     let fixture = Fixture::start_cluster(4);
     let now = format_time(dimora_client::read_wall_clock());
-    for (creditor, is_duplicate) in [("Ann", false), ("Ben", true)] {
+    let import = |bank, creditor| {
         fixture.write_file("message.xml", &build_message(&now, "5", creditor));
-        let run = fixture.run(&format!("transfer import message.xml {BANK_1}"));
-        assert_eq!(run.stderr.contains("creditor was not paid"), is_duplicate);
-        assert_eq!(
-            run.expect_code(0).stdout.contains("<Cd>DUPL</Cd>"),
-            is_duplicate
-        );
+        fixture.run(&format!(
+            "transfer import message.xml --cluster cluster.toml --key banks/bank-{bank}.key"
+        ))
+    };
+    for (creditor, code, status) in [
+        ("Ann", 0, "ACSC"),
+        ("Ben", 4, "BLCK"),
+        ("Ben", 4, "BLCK"),
+        ("Ann", 0, "ACSC"),
+    ] {
+        let run = import(1, creditor).expect_code(code);
+        assert!(run.stdout.contains(&format!("<TxSts>{status}<")), "{run:?}");
     }
     assert_eq!(fixture.get_balance(2), "1000005.00");
+
+    // The customers of a transfer that another interface has sent are unknown.
+    let send = format!("transfer send --to bank-2 --amount 5 --id {}", format_id(1));
+    fixture.run_as_bank(3, &send).expect_code(0);
+    for creditor in ["Ben", "Ann"] {
+        assert!(
+            import(3, creditor)
+                .expect_code(0)
+                .stdout
+                .contains("<Cd>DUPL</Cd>")
+        );
+    }
 }
 
 #[test]

@@ -144,6 +144,7 @@ fn parse_payment(
         currency,
         reference: name_field("reference", normalize_reference(reference))?,
         dates: None,
+        customer_digest: None,
         original: OriginalIds {
             instruction_id: id_text.to_owned(),
             ..OriginalIds::default()

@@ -4,12 +4,14 @@ use std::io::BufRead;
 
 use dimora_types::Timestamp;
 
-use super::schema::{Block, Rule, get_rule};
+use super::schema::{Block, Rule, find_customer_party, get_rule};
 use super::xml_events::{XmlEvent, XmlEventReader};
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::{ImportError, Problem, name_field};
 
 const MAX_FIELD_BYTES: usize = 1024;
+/// Bounds the memory of one transaction.
+const MAX_CUSTOMER_VALUE_COUNT: usize = 128;
 /// One more than the longest path that a rule names.
 const MAX_RULE_DEPTH: usize = 7;
 
@@ -22,11 +24,15 @@ pub struct Field {
 }
 
 #[derive(Default)]
-pub struct Fields(Vec<Field>);
+pub struct Fields {
+    fields: Vec<Field>,
+    /// The values that identify the customers, each with its party's element.
+    customer_values: Vec<(&'static str, String)>,
+}
 
 impl Fields {
     pub fn get_field(&self, path: &str) -> Option<&Field> {
-        self.0.iter().find(|field| field.path == path)
+        self.fields.iter().find(|field| field.path == path)
     }
 
     /// Returns the empty string if the element is absent.
@@ -37,7 +43,14 @@ impl Fields {
     /// Returns the text of `child`, which starts with a slash, in the element `parent`.
     pub fn get_child_text(&self, parent: &str, child: &str) -> &str {
         let is_match = |field: &&Field| field.path.strip_prefix(parent) == Some(child);
-        self.0.iter().find(is_match).map_or("", |field| &field.text)
+        self.fields
+            .iter()
+            .find(is_match)
+            .map_or("", |field| &field.text)
+    }
+
+    pub fn iter_customer_values(&self) -> impl Iterator<Item = (&str, &str)> {
+        (self.customer_values.iter()).map(|(party, text)| (*party, text.as_str()))
     }
 
     pub fn parse_date(
@@ -60,6 +73,12 @@ impl Fields {
         text: Option<&str>,
         currency: Option<String>,
     ) -> Result<(), Problem> {
+        if let (Some(party), Some(text)) = (find_customer_party(path), text.map(str::trim))
+            && !text.is_empty()
+            && self.customer_values.len() < MAX_CUSTOMER_VALUE_COUNT
+        {
+            self.customer_values.push((party, text.to_owned()));
+        }
         let rule = get_path_rule(block, path);
         let text = match (&rule, text.map(str::trim)) {
             (Rule::Harmless, _) | (Rule::Container, None | Some("")) => return Ok(()),
@@ -79,12 +98,12 @@ impl Fields {
                 max_bytes: MAX_FIELD_BYTES,
             });
         }
-        match self.0.iter_mut().find(|field| field.path == path) {
+        match self.fields.iter_mut().find(|field| field.path == path) {
             Some(field) if matches!(rule, Rule::JoinedValue) => {
                 field.text = format!("{} {text}", field.text).trim().into()
             }
             Some(_) => return Err(Problem::UnexpectedElement),
-            None => self.0.push(Field {
+            None => self.fields.push(Field {
                 path: path.to_owned(),
                 text: text.to_owned(),
                 currency,

@@ -7,6 +7,7 @@ use super::application_header::ApplicationHeader;
 use super::fields::{Field, Fields};
 use super::parties::Blocks;
 use crate::import::agents::AgentCheck;
+use crate::import::customers::compute_customer_digest;
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::instruction::{Instruction, OriginalIds, normalize_reference};
@@ -119,6 +120,7 @@ impl<'a> Message<'a> {
             currency,
             reference,
             dates: TimeRange::find_earliest([self.dates, date]),
+            customer_digest: Some(compute_customer_digest(id, fields.iter_customer_values())),
             original,
         };
         Ok((instruction, checks))

@@ -57,6 +57,29 @@ pub fn find_message_type(text: &str) -> Option<&str> {
         .find(is_type)
 }
 
+/// Returns the party whose name, account or identifier is at `path` in a transaction.
+pub fn find_customer_party(path: &str) -> Option<&'static str> {
+    const PARTIES: [&str; 9] = [
+        "Dbtr",
+        "DbtrAcct",
+        "UltmtDbtr",
+        "CdtrAgt",
+        "Cdtr",
+        "CdtrAcct",
+        "UltmtCdtr",
+        "UndrlygCstmrCdtTrf",
+        "UndrlygFICdtTrf",
+    ];
+    let ((party, _), (_, name)) = (path.split_once('/')?, path.rsplit_once('/')?);
+    match name {
+        "EndToEndId" => Some("EndToEndId"),
+        "Nm" | "IBAN" | "Id" | "BIC" | "BICFI" | "AnyBIC" | "BICOrBEI" | "MmbId" => {
+            PARTIES.into_iter().find(|it| *it == party)
+        }
+        _ => None,
+    }
+}
+
 pub fn is_readable_type(message_type: &str) -> bool {
     matches!(message_type, "pacs.008" | "pacs.009") || message_type.starts_with("head.")
 }

@@ -1,0 +1,143 @@
+//! The creation time of an imported transfer makes a repeat safe, and never blocks its payment.
+
+use std::fs::{self, File};
+use std::time::{Duration, SystemTime};
+
+use dimora_client::read_wall_clock;
+use dimora_gateway::import::generate_dated_id;
+use dimora_gateway::time::format_time;
+use serde_json::json;
+
+use crate::admin::execute_command;
+use crate::fixture::{Fixture, Run, wait_until};
+use crate::gateway_fixture::Gateway;
+use crate::repeats::{build_message, extract_retry_options};
+
+const HEADER: &str = "id,payee,amount,currency,value date\n";
+const HOUR: Duration = Duration::from_hours(1);
+
+fn start_cluster_with_short_id_window() -> Fixture {
+    let fixture = Fixture::start_cluster(4);
+    fixture.run("local stop --dir .").expect_code(0);
+    let text = fixture.read_file("cluster.toml");
+    fixture.write_file(
+        "cluster.toml",
+        &text.replace("id_window_s = 604800", "id_window_s = 5"),
+    );
+    for node in 0..4 {
+        fs::remove_dir_all(fixture.get_path(&format!("node-{node}/data"))).unwrap();
+    }
+    fixture.run("local start --dir .").expect_code(0);
+    fixture
+}
+
+/// Repeats `command` until it settles, because a slow attempt can miss a short id window.
+fn run_until_settled(mut command: impl FnMut() -> Run) -> Run {
+    let mut settled_run = None;
+    wait_until("the transfer settles", || {
+        settled_run = Some(command()).filter(|run| run.code == 0);
+        settled_run.is_some()
+    });
+    settled_run.unwrap()
+}
+
+/// Waits until the ledger has dropped every id that is dated now or earlier.
+fn wait_for_id_expiry(fixture: &Fixture) {
+    run_until_settled(|| fixture.run_as_bank(1, "transfer send --to bank-3 --amount 1 --id LAST"));
+    wait_until("the id is dropped", || {
+        let run = fixture.run_as_bank(1, "transfer show LAST");
+        run.stdout.contains("not_found")
+    });
+}
+
+fn set_modification_time(fixture: &Fixture, name: &str, time: SystemTime) {
+    let file = File::open(fixture.get_path(name)).unwrap();
+    file.set_modified(time).unwrap();
+}
+
+#[test]
+fn repeat_after_the_id_window_pays_nothing() {
+    let fixture = start_cluster_with_short_id_window();
+    let import = |arguments: &str| fixture.run_as_bank(1, &format!("transfer import {arguments}"));
+    fixture.write_file("future.csv", &format!("{HEADER}A,bank-2,1.00,EUR,\n"));
+    set_modification_time(&fixture, "future.csv", SystemTime::now() + 25 * HOUR);
+    import("future.csv").expect_error(2, "pass --created-at");
+    set_modification_time(&fixture, "future.csv", SystemTime::now() + HOUR);
+    run_until_settled(|| import("future.csv"));
+
+    let local_time = format_time(read_wall_clock().saturating_add(HOUR));
+    let message = build_message(local_time.trim_end_matches('Z'), "10", "Ann");
+    let import_copy = || {
+        fixture.write_file("local.xml", &message);
+        import("local.xml")
+    };
+    run_until_settled(import_copy);
+
+    fixture.write_file(
+        "old.csv",
+        &format!("{HEADER}B,bank-2,100.00,EUR,2021-01-01\n"),
+    );
+    let run = run_until_settled(|| import("old.csv --allow-old-file"));
+    assert!(!run.stderr.contains("at most once"), "{run:?}");
+    assert_eq!(fixture.get_balance(2), "1000111.00");
+
+    wait_for_id_expiry(&fixture);
+    import("future.csv").expect_code(0);
+    run_until_settled(import_copy);
+    let options = extract_retry_options(&run.stderr);
+    import(&format!("old.csv --allow-old-file {options}")).expect_error(3, "created_too_long_ago");
+    assert_eq!(fixture.get_balance(2), "1000111.00");
+}
+
+#[test]
+#[should_panic(expected = "an undated copy was paid again")]
+fn copy_of_an_undated_file_is_not_paid_after_the_id_window() {
+    let fixture = start_cluster_with_short_id_window();
+    let import_copy = || {
+        fixture.write_file("copy.csv", &format!("{HEADER}A,bank-2,1.00,EUR,\n"));
+        fixture.run_as_bank(1, "transfer import copy.csv")
+    };
+    run_until_settled(import_copy);
+    wait_for_id_expiry(&fixture);
+    run_until_settled(import_copy);
+    assert!(
+        fixture.get_balance(2) == "1000001.00",
+        "an undated copy was paid again"
+    );
+}
+
+#[test]
+fn resumed_bank_pays_what_is_dated_during_its_suspension() {
+    let fixture = Fixture::start_cluster(4);
+    execute_command(&fixture, "suspend-bank --bank bank-1").expect_code(0);
+    let time = read_wall_clock().saturating_sub(HOUR);
+    let date = format_time(time);
+    let rows = (0..17_000).map(|index| format!("S{index},bank-2,0.01,EUR,{date}\n"));
+    fixture.write_file(
+        "first.csv",
+        &(HEADER.to_owned() + &rows.collect::<String>()),
+    );
+    let import_first = || fixture.run_as_bank(1, "transfer import first.csv --timeout 60s");
+    import_first().expect_error(3, "as long as the bank is suspended");
+    execute_command(&fixture, "resume-bank --bank bank-1").expect_code(0);
+
+    fixture.write_file("new.csv", &format!("{HEADER}N,bank-3,1.00,EUR,{date}\n"));
+    for _ in 0..2 {
+        fixture
+            .run_as_bank(1, "transfer import new.csv")
+            .expect_code(0);
+    }
+    let send = format!(
+        "transfer send --to bank-3 --amount 10 --id {}",
+        generate_dated_id(time)
+    );
+    fixture.run_as_bank(1, &send).expect_code(0);
+    let body = json!({ "id": generate_dated_id(time), "payee": "bank-3", "amount": "100", "currency": "EUR" });
+    Gateway::start(&fixture, 1).post_json("/v1/transfers", &body, 200);
+    assert_eq!(fixture.get_balance(3), "1000111.00");
+    let counts = &import_first().expect_json(1)["counts"];
+    assert_eq!(
+        (&counts["rejected"], &counts["settled"]),
+        (&json!(16_384), &json!(616))
+    );
+}
