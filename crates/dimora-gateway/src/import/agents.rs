@@ -2,27 +2,35 @@
 //!
 //! Invariant: a file is paid only if every identifier that names a member names the expected one.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io;
 
-use dimora_types::{Bank, BankId, Label};
+use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_types::{Bank, BankId, Directory, Label, is_bic};
 use futures::{StreamExt as _, TryStreamExt as _};
+use tempfile::SpooledTempFile;
 
-use super::error::Problem;
-use super::payment_file::FileFormat;
+use super::error::{ImportError, Problem};
+use super::payment_file::{FileFormat, MAX_MEMORY_SPOOL_BYTES, read_spool};
 use super::submission::SubmissionError;
 use crate::banks::BankResolver;
 
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 32;
+/// Further checks of free text move to the spool.
+const MAX_MEMORY_TEXT_COUNT: usize = 10_000;
 /// The length of a BIC without its branch code.
 const BIC_PARTY_LENGTH: usize = 8;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Party {
     Payer,
     Payee(Label),
+    /// The payer, or this payee.
+    Either(Label),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum AliasKind {
     Bic,
     MemberId,
@@ -32,11 +40,11 @@ pub enum AliasKind {
 }
 
 /// An identifier in the file that must not name another member than `party`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct AgentCheck {
     pub party: Party,
     /// The element or column.
-    pub field: &'static str,
+    pub field: Cow<'static, str>,
     pub kind: AliasKind,
     pub alias: Label,
     /// Whether `alias` must name `party`. Otherwise it may also name a bank outside the ledger.
@@ -45,14 +53,25 @@ pub struct AgentCheck {
 
 impl AgentCheck {
     /// Returns the check that `text` names no other member than `party`, if it could name one.
-    pub fn for_free_text(field: &'static str, party: Party, text: &str) -> Option<Self> {
+    pub fn for_free_text(field: &str, party: Party, text: &str) -> Option<Self> {
         Some(Self {
             party,
-            field,
+            field: field.to_owned().into(),
             kind: AliasKind::FreeText,
             alias: text.parse().ok()?,
             is_required: false,
         })
+    }
+
+    /// Returns the same for `text` as a name, and for each of its words that has the form of a BIC.
+    /// Digits alone are a customer's number, and no bank's member id.
+    pub fn list_for_cell(field: &str, party: &Party, text: &str) -> Vec<Self> {
+        let words = text.split(|it: char| !it.is_alphanumeric());
+        let bics = words.filter(|word| *word != text && is_bic(word));
+        (std::iter::once(text).chain(bics))
+            .filter(|alias| alias.contains(char::is_alphabetic))
+            .filter_map(|alias| Self::for_free_text(field, party.clone(), alias))
+            .collect()
     }
 
     fn is_satisfied(&self, expected: &Bank, actual: Option<BankId>) -> bool {
@@ -72,18 +91,61 @@ impl AgentCheck {
 }
 
 /// The distinct bank identifiers of a file, each with the position of its first use.
-#[derive(Default)]
 pub struct Agents {
     payees: BTreeMap<Label, u64>,
     checks: BTreeMap<AgentCheck, u64>,
+    /// Every row may have other free text, and only that which names a member matters.
+    text_checks: BTreeMap<AgentCheck, u64>,
+    text_spool: SpooledTempFile,
+    spooled_count: u64,
 }
 
 impl Agents {
-    pub fn add_transfer(&mut self, payee: Label, checks: Vec<AgentCheck>, position: u64) {
+    pub fn new() -> Self {
+        Self {
+            payees: BTreeMap::new(),
+            checks: BTreeMap::new(),
+            text_checks: BTreeMap::new(),
+            text_spool: SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES),
+            spooled_count: 0,
+        }
+    }
+
+    pub fn add_transfer(
+        &mut self,
+        payee: Label,
+        checks: Vec<AgentCheck>,
+        position: u64,
+    ) -> io::Result<()> {
         self.payees.entry(payee).or_insert(position);
         for check in checks {
-            self.checks.entry(check).or_insert(position);
+            let checks = match check.kind {
+                AliasKind::FreeText => &mut self.text_checks,
+                _ => &mut self.checks,
+            };
+            checks.entry(check).or_insert(position);
         }
+        if self.text_checks.len() > MAX_MEMORY_TEXT_COUNT {
+            let mut writer = io::BufWriter::new(&mut self.text_spool);
+            self.spooled_count += self.text_checks.len() as u64;
+            for entry in std::mem::take(&mut self.text_checks) {
+                entry.serialize(&mut writer)?;
+            }
+            io::Write::flush(&mut writer)?;
+        }
+        Ok(())
+    }
+
+    /// Moves the free text that names a member of `directory` to `checks`, and drops the rest.
+    fn select_text_checks(&mut self, directory: &Directory) -> io::Result<()> {
+        let entries = read_spool::<(AgentCheck, u64)>(&mut self.text_spool, self.spooled_count)?;
+        for entry in entries.chain(std::mem::take(&mut self.text_checks).into_iter().map(Ok)) {
+            let (check, position) = entry?;
+            if directory.find_bank(check.alias.as_str()).is_some() {
+                self.checks.entry(check).or_insert(position);
+            }
+        }
+        Ok(())
     }
 
     pub fn payee_count(&self) -> usize {
@@ -96,7 +158,7 @@ impl Agents {
 
     /// Returns the bank of each payee, once every check has passed.
     pub async fn resolve_payees(
-        &self,
+        &mut self,
         banks: &BankResolver,
         format: FileFormat,
     ) -> Result<HashMap<Label, BankId>, SubmissionError> {
@@ -112,12 +174,13 @@ impl Agents {
             return Err(Problem::UnknownPayees { payee, others }.at(location).into());
         }
         let cluster = banks.client().cluster();
+        (self.select_text_checks(cluster.directory())).map_err(ImportError::from)?;
         let mut checks: Vec<_> = self.checks.iter().collect();
         checks.sort_by_key(|(_, position)| **position);
         for (check, position) in checks {
             let (role, expected) = match &check.party {
                 Party::Payer => ("payer", banks.client().bank()),
-                Party::Payee(payee) => ("payee", Ok(members[payee])),
+                Party::Payee(payee) | Party::Either(payee) => ("payee", Ok(members[payee])),
             };
             let expected = async { banks.get_bank(expected?).await }.await;
             let expected = expected.map_err(|source| SubmissionError::Lookup {
@@ -131,9 +194,11 @@ impl Agents {
                 }
                 _ => members.get(&check.alias).copied(),
             };
-            if !check.is_satisfied(&expected, actual) {
+            let is_payer =
+                matches!(check.party, Party::Either(_)) && actual == banks.client().bank().ok();
+            if !is_payer && !check.is_satisfied(&expected, actual) {
                 let problem = Problem::OtherAgent {
-                    field: check.field,
+                    field: check.field.to_string(),
                     alias: check.alias.to_string(),
                     role,
                     expected: expected.name.to_string(),

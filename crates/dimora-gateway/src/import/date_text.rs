@@ -33,7 +33,17 @@ pub fn parse_date(text: &str) -> Result<ParsedDate, Problem> {
     let invalid = || Problem::InvalidDate(text.to_owned());
     // `xs:date` may end in Z.
     let iso_text = text.strip_suffix('Z').filter(|it| !it.contains(':'));
-    let parsed = match Pieces::parse(iso_text.unwrap_or(text)) {
+    // Many programs put a space before the offset, as in `12:34:56 +0000` or `12:34:56 UTC`.
+    let joined_text = text
+        .rsplit_once(' ')
+        .filter(|it| it.0.contains(':'))
+        .and_then(|(start, zone)| match zone {
+            "UTC" | "GMT" | "Z" => Some(format!("{start}Z")),
+            _ => zone
+                .starts_with(['+', '-'])
+                .then(|| format!("{start}{zone}")),
+        });
+    let parsed = match Pieces::parse(joined_text.as_deref().or(iso_text).unwrap_or(text)) {
         Ok(pieces) => ParsedDate {
             date: pieces.date(),
             time: pieces.time(),

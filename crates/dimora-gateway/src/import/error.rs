@@ -87,7 +87,7 @@ pub enum Problem {
     },
     #[error("{field}: {alias:?} does not identify the {role}, which is {expected}")]
     OtherAgent {
-        field: &'static str,
+        field: String,
         alias: String,
         role: &'static str,
         expected: String,
@@ -145,7 +145,7 @@ pub enum Problem {
     MissingColumn(&'static str),
     #[error("the header has no `currency` column; add one, or set --currency")]
     MissingCurrencyColumn,
-    #[error("the header has two `{0}` columns")]
+    #[error("the header has two `{0}` columns; rename or remove one")]
     DuplicateColumn(&'static str),
     #[error(
         "the row starts like a comment; delete it, or put its first cell in quotes to have it paid"
@@ -211,6 +211,8 @@ pub enum Problem {
          delete the row, or pass --ignore-column {name:?} to have it paid"
     )]
     StopPhrase { name: String, text: String },
+    #[error("{0:?} is not the row's currency, and --ignore-column never changes a currency")]
+    IgnoredCurrency(String),
     #[error(
         "{0:?} is refused, because a file holds only independent transfers that settle at once; \
          use `transfer send` or /v1/transfers"

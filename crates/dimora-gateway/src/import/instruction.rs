@@ -68,11 +68,19 @@ impl OriginalIds {
     /// Derives the id of a transaction without a UETR. The message version takes no part. Neither
     /// does `number_in_message` if the transaction has an identifier, so that removing one
     /// transaction from a message leaves the ids of the others unchanged.
-    pub(super) fn derive_id(&self, number_in_message: u64) -> TransferId {
+    pub(super) fn derive_id(
+        &self,
+        number_in_message: u64,
+        is_later_placeholder: bool,
+    ) -> TransferId {
         let is_anonymous = self.instruction_id.is_empty()
             && self.transaction_id.is_empty()
             && !self.has_end_to_end_id();
-        let number = if is_anonymous { number_in_message } else { 0 };
+        let number = if is_anonymous || is_later_placeholder {
+            number_in_message
+        } else {
+            0
+        };
         let message_type = self
             .message_name
             .get(.."pacs.008".len())
@@ -88,6 +96,14 @@ impl OriginalIds {
             "{message_type}\0{message_id}\0{instruction_id}\0{end_to_end_id}\0{transaction_id}\0{number}"
         );
         Uuid::new_v5(&MESSAGE_ID_NAMESPACE, name.as_bytes()).into()
+    }
+
+    /// Returns true if `InstrId` or `TxId` is `NOTPROVIDED`, and there is no real identifier.
+    pub(super) fn has_only_placeholders(&self) -> bool {
+        let ids = [self.instruction_id.as_str(), &self.transaction_id];
+        !self.has_end_to_end_id()
+            && ids.contains(&"NOTPROVIDED")
+            && ids.iter().all(|id| matches!(*id, "" | "NOTPROVIDED"))
     }
 
     pub(super) fn has_end_to_end_id(&self) -> bool {

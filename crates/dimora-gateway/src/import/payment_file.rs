@@ -27,7 +27,7 @@ const MAX_FILE_BYTES: u64 = 16 << 30;
 /// The format and the CSV header are found within this many bytes.
 const PREFIX_BYTES: u64 = 32 * 1024;
 /// A larger spool moves to an unnamed temporary file.
-const MAX_MEMORY_SPOOL_BYTES: usize = 1 << 20;
+pub(super) const MAX_MEMORY_SPOOL_BYTES: usize = 1 << 20;
 /// The expected number of ids in memory during one pass of the duplicate check.
 const IDS_PER_PASS: u64 = 400_000;
 
@@ -78,7 +78,7 @@ impl PaymentFile {
 
         let mut spool = BufWriter::new(SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES));
         let mut id_spool = BufWriter::new(SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES));
-        let mut agents = Agents::default();
+        let mut agents = Agents::new();
         let mut transfer_count = 0;
         let mut first_id = None;
         let (now, mut has_undated_transfer) = (read_wall_clock(), false);
@@ -90,7 +90,7 @@ impl PaymentFile {
             check_limit("transfers", transfer_count, MAX_FILE_TRANSFER_COUNT)?;
             instruction.serialize(&mut spool)?;
             (instruction.id, instruction.position).serialize(&mut id_spool)?;
-            agents.add_transfer(instruction.payee, checks, instruction.position);
+            agents.add_transfer(instruction.payee, checks, instruction.position)?;
             check_limit(
                 "distinct bank identifiers",
                 agents.check_count() as u64,
@@ -184,7 +184,7 @@ impl PaymentFile {
     }
 }
 
-fn read_spool<T: BorshDeserialize>(
+pub(super) fn read_spool<T: BorshDeserialize>(
     mut spool: impl Read + Seek,
     count: u64,
 ) -> io::Result<impl Iterator<Item = io::Result<T>>> {

@@ -58,10 +58,11 @@ impl Submission {
     /// transfer for which neither the file nor its options have a date.
     pub async fn prepare(
         banks: &BankResolver,
-        file: PaymentFile,
+        mut file: PaymentFile,
         default_time: Timestamp,
     ) -> Result<Self, SubmissionError> {
-        let payees = file.agents.resolve_payees(banks, file.format()).await?;
+        let format = file.format();
+        let payees = file.agents.resolve_payees(banks, format).await?;
         Ok(Self {
             client: banks.client().clone(),
             options: file.options.clone(),

@@ -87,7 +87,7 @@ fn harmless_column_is_ignored_and_listed() {
         "Ansprechpartner",
         "Shipping address",
         "Notes for accounting",
-        "Payment reference",
+        "Customer reference",
         "Date of invoice",
         "Invoice date (DD/MM/YYYY)",
         "Fecha de factura",
@@ -246,4 +246,117 @@ fn title_is_compared_with_the_row_currency_and_may_state_a_period() {
     ] {
         assert_eq!(import_file(build(title)).len(), 1);
     }
+}
+
+#[test]
+fn reference_column_is_read_under_its_other_names() {
+    for name in [
+        "Payment Reference",
+        "Référence",
+        "Ref.",
+        "Remittance Information",
+        "Verwendungszweck",
+    ] {
+        assert_eq!(
+            import_file(build_file(name, "RF18"))[0].reference.as_str(),
+            "RF18",
+            "{name}"
+        );
+        let input = build_file(&format!("{name};reference"), "RF18;Rent");
+        assert_eq!(import_file(input)[0].reference.as_str(), "Rent", "{name}");
+    }
+    assert_refused(
+        build_file("Ref;Payment Reference", "1;2"),
+        "two `reference` columns",
+    );
+}
+
+#[test]
+fn amount_column_may_name_its_currency() {
+    for name in [
+        "Amount (USD)",
+        "amount_usd",
+        "Amount in USD",
+        "AMOUNT [USD]",
+    ] {
+        let input = format!("id,payee,{name}\nA,b,7.00\n");
+        assert!(
+            import_in_euros(&input).unwrap()[0].contains("|7.00 USD|"),
+            "{name}"
+        );
+        assert_refused(
+            format!("id,payee,{name},currency\nA,b,7.00,EUR\n"),
+            "\"USD\" is not",
+        );
+    }
+}
+
+#[test]
+fn ignored_currency_column_cannot_change_the_currency() {
+    let options = ImportOptions {
+        ignored_columns: vec!["valuta".to_owned()],
+        ..build_euro_options()
+    };
+    let import = |cell| {
+        import_with_options(
+            format!("id;payee;amount;Valuta\nA;b;7,00;{cell}\n"),
+            &options,
+        )
+    };
+    assert!(
+        import("USD")
+            .unwrap_err()
+            .to_string()
+            .contains("not the row's currency")
+    );
+    import("25.03.2021").unwrap();
+}
+
+#[test]
+fn clause_or_value_that_contradicts_its_row_is_refused() {
+    for note in [
+        "ON HOLD - awaiting approval",
+        "amount is in USD",
+        "Rent (cancelled)",
+    ] {
+        assert_refused(build_file("Note", note), "may not be meant to be paid");
+    }
+    for note in [
+        "Rent - January",
+        "USD 10 converted, paid in EUR",
+        "Course: training",
+    ] {
+        assert_eq!(import_file(build_file("Note", note)).len(), 1, "{note}");
+    }
+    assert_refused(
+        format!("Currency\nUSD\n{}", build_file("Note", "")),
+        "a title is not obeyed",
+    );
+}
+
+#[test]
+#[should_panic(expected = "a row was paid against its note")]
+fn row_is_refused_for_any_note_that_withholds_it() {
+    let result = import_in_euros(&build_file("Note", "already paid by cheque"));
+    assert!(result.is_err(), "a row was paid against its note");
+}
+
+#[test]
+fn ordinary_text_around_the_rows_refuses_nothing() {
+    let rows = "id,payee,amount,currency\nA,b,7.00,EUR\n";
+    for input in [
+        format!("Miles & Sons Ltd\n{rows}"),
+        format!("Sorted by payee, amount, currency\n{rows}"),
+        format!("{rows}\u{1a}"),
+        build_file("reference", "Corrected payee, amount, currency"),
+    ] {
+        assert_eq!(import_file(&input).len(), 1, "{input}");
+    }
+    for title in ["Importes en miles", "Miles de euros", "(miles EUR)"] {
+        assert_refused(format!("{title}\n{rows}"), "a title is not obeyed");
+    }
+    assert_refused(
+        format!("payee,amount\nb,5.00\n{rows}"),
+        "row 1: the header has no `id` column",
+    );
 }

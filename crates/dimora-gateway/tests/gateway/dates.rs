@@ -42,6 +42,9 @@ fn date_column_is_read_if_it_has_one_meaning() {
         &build_csv("created_at", "2021-03-25 15:00"),
         "2021-03-25T01:00:00Z",
     );
+    for time in ["2021-03-25 10:30:00 +0100", "2021-03-25 09:30:00 UTC"] {
+        assert_dated(&build_csv("created_at", time), "2021-03-25T09:30:00Z");
+    }
     for date in ["3/4/2021", "25.03.21", "44280", "tomorrow"] {
         assert_refused(build_csv("date", date), "is not a date with one meaning");
     }

@@ -217,3 +217,34 @@ fn work_for_one_element_is_limited() {
         assert_refused(format!("<{start}>{payment}</{end}>"), cause);
     }
 }
+
+#[test]
+fn two_full_remittance_lines_fit_the_reference() {
+    let line = "x".repeat(70);
+    let input = build_single_transfer(&format!(
+        "<RmtInf><Ustrd>{line}</Ustrd><Ustrd>{line}</Ustrd></RmtInf>"
+    ));
+    assert_eq!(import_file(input)[0].reference.as_str(), line.repeat(2));
+}
+
+#[test]
+fn later_transaction_with_placeholders_gets_its_position() {
+    let transaction = build_transaction(
+        "<EndToEndId>NOTPROVIDED</EndToEndId><TxId>NOTPROVIDED</TxId>",
+        "1",
+        "",
+    );
+    let instructions = import_file(build_pacs008("", &transaction.repeat(3)));
+    assert_eq!(
+        instructions[0].id,
+        import_file(build_pacs008("", &transaction))[0].id
+    );
+}
+
+#[test]
+#[should_panic(expected = "a resent transaction got a new id")]
+fn transaction_without_a_uetr_keeps_its_id_in_another_message() {
+    let input = build_pacs008("", &build_numbered_transactions(&[1]));
+    let ids = [input.replace("M1", "M2"), input].map(|it| import_file(it)[0].id);
+    assert!(ids[0] == ids[1], "a resent transaction got a new id");
+}

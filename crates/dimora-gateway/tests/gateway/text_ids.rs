@@ -94,3 +94,10 @@ fn altered_identifier_derives_no_id() {
         assert_eq!(import_file(build(&format!("<UETR>{UETR}</UETR>"))).len(), 1);
     }
 }
+
+#[test]
+#[should_panic(expected = "an id without its leading zeros is a new id")]
+fn id_that_has_lost_its_leading_zeros_is_not_a_new_id() {
+    let is_new = parse_text_id("42").is_ok_and(|id| id != derive_text_id("0042"));
+    assert!(!is_new, "an id without its leading zeros is a new id");
+}

@@ -110,11 +110,15 @@ impl Command {
             })
         });
         let mut reporter = Reporter::new(file.format(), report_file.transpose()?, output);
-        let transfer_count = file.transfer_count();
+        let (transfer_count, ignored_columns) =
+            (file.transfer_count(), file.ignored_columns().to_vec());
         let default_time = modified_at.unwrap_or(started_at);
         let submission = Submission::prepare(&BankResolver::new(client), file, default_time).await;
         let mut submission = submission.with_context(context)?;
 
+        if !ignored_columns.is_empty() {
+            print_diagnostic(format_args!("Ignored columns: {ignored_columns:?}"));
+        }
         retry_advice.print_missing_date();
         let progress = start_progress(
             transfer_count,

@@ -169,3 +169,34 @@ fn message_of_another_sender_is_not_paid() {
     let unknown_agent = ("DbtrAgt", "<Othr><Id>NOTPROVIDED</Id></Othr>");
     import_message(&fixture, "", &[unknown_agent, payee]).expect_code(0);
 }
+
+#[test]
+fn ignored_cell_or_title_may_not_name_a_third_member() {
+    let fixture = Fixture::start_cluster(4);
+    let import = |title, column, cell| {
+        let rows =
+            format!("{title}\nid,payee,amount,currency,{column}\nA,bank-2,1.00,EUR,{cell}\n");
+        fixture.write_file("rows.csv", &rows);
+        fixture.run_as_bank(1, "transfer import rows.csv")
+    };
+    for (title, column, cell) in [
+        ("", "Account Name", "bank-3"),
+        ("", "Name of beneficiary", "bank-1"),
+        ("", "Note", "via DIMOZZ03"),
+        ("Sent by: bank-3", "Note", ""),
+    ] {
+        import(title, column, cell).expect_error(2, "does not identify");
+    }
+    import("Bank: bank-1", "Account Name", "bank-1").expect_error(0, "Ignored columns");
+    import("", "Creditor Name", "3").expect_code(0);
+    assert_eq!(fixture.get_balance(2), "1000001.00");
+}
+
+#[test]
+fn any_number_of_customer_names_is_compared() {
+    let fixture = Fixture::start_cluster(4);
+    let header = "id,payee,amount,currency,Payee Name,Debtor Name\nA,bank-2,1.00,EUR,bank-3,\n";
+    let rows = (0..200_001).map(|index| format!("R{index},bank-2,1.00,EUR,C{index},D{index}\n"));
+    fixture.write_file("rows.csv", &(header.to_owned() + &rows.collect::<String>()));
+    (fixture.run_as_bank(1, "transfer import rows.csv")).expect_error(2, "row 2: payee name");
+}

@@ -2,6 +2,7 @@
 //!
 //! No list of dangerous names is complete, so a name that is not listed here is refused.
 
+use dimora_types::Currency;
 use unicode_normalization::UnicodeNormalization as _;
 use unicode_normalization::char::is_combining_mark;
 
@@ -27,9 +28,12 @@ pub enum ColumnKind {
     PayerName,
     /// An option of a transfer that a file cannot set, so it must be false.
     UnsupportedFlag,
-    /// Its name cannot change a payment. It is ignored unless a cell says not to pay the row.
+    /// Its name cannot change a payment. It is ignored unless a cell contradicts its row.
     Harmless,
     Ignored,
+    /// An ignored column with a currency column's name, in a file without another one. A cell must
+    /// be the row's currency, or a date, which `Valuta` means in German.
+    IgnoredCurrency,
     /// Must be empty.
     Unknown,
 }
@@ -79,6 +83,10 @@ const KNOWN_NAMES: [(ColumnKind, &str); 9] = [
     ),
 ];
 
+const REFERENCE_NAMES: &str = "reference ref referencetext paymentreference paymentref remittance \
+    remittanceinformation remittanceinfo remittancetext rmtinf ustrd verwendungszweck referenz \
+    zahlungsreferenz referencia riferimento causale referentie betalingskenmerk";
+
 pub fn classify_column(name: &str) -> ColumnKind {
     match name.to_ascii_lowercase().as_str() {
         "id" => return ColumnKind::Id,
@@ -94,10 +102,31 @@ pub fn classify_column(name: &str) -> ColumnKind {
     if let Some((kind, _)) = KNOWN_NAMES.iter().find(|(_, names)| is_listed(names, &key)) {
         return *kind;
     }
-    if is_harmless_name(&words) {
-        ColumnKind::Harmless
+    if !is_harmless_name(&words) {
+        return ColumnKind::Unknown;
+    }
+    let has_any = |list| words.iter().any(|word| is_listed(list, word));
+    let is_name = has_any("name name1 name2 surname company");
+    if is_name && has_any("payee beneficiary creditor recipient") {
+        ColumnKind::PayeeName
+    } else if is_name && has_any("debtor") {
+        ColumnKind::PayerName
     } else {
-        ColumnKind::Unknown
+        ColumnKind::Harmless
+    }
+}
+
+/// Returns true if `name` stands for `reference` in a file without that column.
+pub fn is_reference_name(name: &str) -> bool {
+    is_listed(REFERENCE_NAMES, &split_words(name).concat())
+}
+
+/// Returns the currency of a column such as `Amount (EUR)` or `amount in EUR`.
+pub fn find_amount_currency(name: &str) -> Option<Currency> {
+    let words = split_words(&name.replace(['[', ']'], " "));
+    match &words.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+        ["amount", code] | ["amount", "in", code] => code.to_uppercase().parse().ok(),
+        _ => None,
     }
 }
 

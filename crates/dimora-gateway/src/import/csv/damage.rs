@@ -299,7 +299,7 @@ fn is_transfer_row(line: &str, header: &Header) -> bool {
         && (has_all_cells || header.currency.map_or(has_payee, is_currency))
 }
 
-fn is_number(cell: &str) -> bool {
+pub fn is_number(cell: &str) -> bool {
     let (number, unit) = split_unit(cell);
     // A longer word makes it text, such as `Invoice 7`.
     unit.chars().count() <= 3 && normalize_cell_number(number, None) != Err(NumberError::Malformed)

@@ -1,6 +1,9 @@
 //! Finds the header row of a CSV file, and with it the delimiter and the columns.
 
-use super::columns::{ColumnKind, classify_column};
+use dimora_types::Currency;
+
+use super::columns::{ColumnKind, classify_column, find_amount_currency, is_reference_name};
+use super::damage::is_number;
 use super::rows::{Row, RowReader};
 use crate::import::ImportOptions;
 use crate::import::error::{ImportError, Location, Problem};
@@ -18,6 +21,8 @@ pub struct Header {
     pub id: usize,
     pub payee: usize,
     pub amount: usize,
+    /// From the name of the amount's column.
+    pub amount_currency: Option<Currency>,
     pub currency: Option<usize>,
     pub reference: Option<usize>,
 }
@@ -37,6 +42,7 @@ impl Header {
                     | ColumnKind::PayeeName
                     | ColumnKind::PayerName
                     | ColumnKind::Ignored
+                    | ColumnKind::IgnoredCurrency
                     | ColumnKind::Unknown
             ) && !column.name.is_empty()
         };
@@ -56,31 +62,45 @@ pub fn find_header(prefix: &[u8], options: &ImportOptions) -> Result<Header, Imp
 pub fn find_header_row<T>(
     prefix: &[u8],
     names: &'static [&'static str],
-    parse: impl FnOnce(&Row<'_>, u8) -> Result<T, Problem>,
+    parse: impl Fn(&Row<'_>, u8) -> Result<T, Problem>,
 ) -> Result<T, ImportError> {
     let is_header = |row: &Row<'_>| {
         let is_present = |name: &&&str| row.iter_cells().any(|cell| is_same_name(cell, name));
         names.iter().filter(is_present).count() >= MIN_KNOWN_COLUMN_COUNT
     };
-    let mut first_error = None;
+    // The result of each delimiter, with the number of the row that decides it.
+    let (mut results, mut first_error) = (Vec::new(), None);
     for delimiter in DELIMITERS {
         let mut rows = RowReader::new(prefix, delimiter);
-        loop {
-            match rows.read_row() {
-                Ok(Some(row)) if is_header(&row) => {
-                    let header = parse(&row, delimiter);
-                    return header.map_err(|problem| problem.at(Location::Row(row.number)));
-                }
-                Ok(Some(_)) => {}
-                Ok(None) => break,
+        // A row with only some of the columns is a title, unless a number follows it.
+        let (mut partial_header, mut last_number) = (None, u64::MAX);
+        let result = loop {
+            let row = match rows.read_row() {
+                Ok(Some(row)) => row,
+                Ok(None) => break partial_header,
                 Err(error) => {
                     first_error.get_or_insert(error);
-                    break;
+                    break partial_header;
+                }
+            };
+            let locate = |problem: Problem| problem.at(Location::Row(row.number));
+            match is_header(&row).then(|| parse(&row, delimiter)) {
+                Some(Err(problem @ Problem::MissingColumn(_))) => {
+                    partial_header.get_or_insert(Err(locate(problem)));
+                }
+                None if partial_header.is_none() || !row.iter_cells().any(is_number) => {}
+                header => {
+                    last_number = row.number;
+                    break header.map(|it| it.map_err(locate)).or(partial_header);
                 }
             }
-        }
+        };
+        results.extend(result.map(|result| (last_number, result)));
     }
-    Err(first_error.unwrap_or_else(|| Problem::MissingHeader(names).at(Location::File)))
+    let missing =
+        || first_error.unwrap_or_else(|| Problem::MissingHeader(names).at(Location::File));
+    let result = results.into_iter().min_by_key(|(number, _)| *number);
+    result.map_or_else(|| Err(missing()), |(_, result)| result)
 }
 
 /// Compares a header cell with a lowercase `name`. Case is ignored, and `_` matches ` ` and `-`.
@@ -89,12 +109,24 @@ pub fn is_same_name(cell: &str, name: &str) -> bool {
 }
 
 fn parse_header(row: &Row<'_>, delimiter: u8, options: &ImportOptions) -> Result<Header, Problem> {
+    let kinds = row.iter_cells().filter(|name| !options.is_ignored(name));
+    let kinds: Vec<_> = kinds.map(classify_column).collect();
+    // Another name stands for a column only in a file without it.
+    let is_absent = |kind| !kinds.contains(&kind);
     let build_column = |name: &str| Column {
         name: name.to_owned(),
-        kind: if options.is_ignored(name) {
-            ColumnKind::Ignored
-        } else {
-            classify_column(name)
+        kind: match (options.is_ignored(name), classify_column(name)) {
+            (true, ColumnKind::Currency) if is_absent(ColumnKind::Currency) => {
+                ColumnKind::IgnoredCurrency
+            }
+            (true, _) => ColumnKind::Ignored,
+            _ if is_absent(ColumnKind::Reference) && is_reference_name(name) => {
+                ColumnKind::Reference
+            }
+            _ if is_absent(ColumnKind::Amount) && find_amount_currency(name).is_some() => {
+                ColumnKind::Amount
+            }
+            (false, kind) => kind,
         },
     };
     let columns: Vec<_> = row.iter_cells().map(build_column).collect();
@@ -106,17 +138,21 @@ fn parse_header(row: &Row<'_>, delimiter: u8, options: &ImportOptions) -> Result
         }
     };
     let find_required = |name, kind| find_optional(name, kind)?.ok_or(Problem::MissingColumn(name));
+    let id = find_required("id", ColumnKind::Id)?;
+    let payee = find_required("payee", ColumnKind::Payee)?;
+    let amount = find_required("amount", ColumnKind::Amount)?;
     let header = Header {
         row_number: row.number,
         delimiter,
-        id: find_required("id", ColumnKind::Id)?,
-        payee: find_required("payee", ColumnKind::Payee)?,
-        amount: find_required("amount", ColumnKind::Amount)?,
+        id,
+        payee,
+        amount,
+        amount_currency: find_amount_currency(&columns[amount].name),
         currency: find_optional("currency", ColumnKind::Currency)?,
         reference: find_optional("reference", ColumnKind::Reference)?,
         columns,
     };
-    if header.currency.is_none() && options.currency.is_none() {
+    if header.currency.is_none() && header.amount_currency.or(options.currency).is_none() {
         return Err(Problem::MissingCurrencyColumn);
     }
     Ok(header)

@@ -20,7 +20,7 @@ use std::io::BufRead;
 
 use dimora_types::Timestamp;
 
-use self::amount::parse_amount;
+use self::amount::{is_currency_unit, parse_amount};
 use self::columns::{ColumnKind, is_listed};
 use self::control_totals::ControlTotals;
 use self::damage::{
@@ -32,11 +32,11 @@ use self::rows::{Row, RowReader};
 use self::separators::SeparatorChecker;
 use self::stop_phrases::is_stop_cell;
 pub use self::table::{TableRow, read_table};
-use self::title::{TitleValues, is_instruction};
+use self::title::{TitleValues, is_instruction, states_other_currency};
 use self::truncation::TruncationDetector;
 use super::ImportOptions;
 use super::agents::{AgentCheck, AliasKind, Party};
-use super::dates::TimeRange;
+use super::dates::{DateKind, TimeRange};
 use super::error::{ImportError, Location, Problem, name_field};
 use super::instruction::{Instruction, OriginalIds, check_formula_wrapper, normalize_reference};
 use super::text_id::parse_text_id;
@@ -59,12 +59,15 @@ pub fn read_csv(
     while let Some(row) = rows.read_row()? {
         let locate = |problem: Problem| problem.at(Location::Row(row.number));
         if row.number < header.row_number {
-            check_title(&row, header, options, now, &mut totals).map_err(locate)?;
+            let has_total = check_title(&row, header, options, now, &mut totals).map_err(locate)?;
+            if !has_total {
+                titles.add_values(row.iter_cells());
+            }
             titles.add_title(row.iter_cells());
         } else if row.number == header.row_number {
             row.check_quotes().map_err(locate)?;
             check_enclosed_rows(&row, header).map_err(locate)?;
-        } else if row.iter_cells().any(|cell| !cell.is_empty()) {
+        } else if !is_blank_row(&row) {
             detector.check_shape(&row, header).map_err(locate)?;
             let mut instruction = parse_payment(&row, header, options).map_err(locate)?;
             check_comment(&row).map_err(locate)?;
@@ -88,13 +91,19 @@ pub fn read_csv(
     totals.check_totals()
 }
 
+/// DOS ends a file with Ctrl-Z.
+fn is_blank_row(row: &Row<'_>) -> bool {
+    row.iter_cells().all(|cell| matches!(cell, "" | "\u{1a}"))
+}
+
+/// Returns true if the title states a control total.
 fn check_title(
     row: &Row<'_>,
     header: &Header,
     options: &ImportOptions,
     now: Timestamp,
     totals: &mut ControlTotals,
-) -> Result<(), Problem> {
+) -> Result<bool, Problem> {
     check_enclosed_rows(row, header)?;
     let has_total = totals.add_title(row, header.delimiter)?;
     // Sorting a sheet together with its header moves transfers above it.
@@ -105,7 +114,7 @@ fn check_title(
     }
     let mut cells = row.iter_cells();
     let instruction = cells.find(|cell| is_instruction(cell, options.currency, now));
-    instruction.map_or(Ok(()), |cell| {
+    instruction.map_or(Ok(has_total), |cell| {
         Err(Problem::InstructionInTitle(cell.to_owned()))
     })
 }
@@ -123,10 +132,17 @@ fn parse_payment(
     let id_text = get_required("id", Some(header.id))?;
     let id = name_field("id", parse_text_id(id_text))?;
     let payee = name_field("payee", get_required("payee", Some(header.payee))?.parse())?;
-    let currency = match (get_required("currency", header.currency), options.currency) {
+    let currency = match (
+        get_required("currency", header.currency),
+        header.amount_currency.or(options.currency),
+    ) {
         (Err(_), Some(default)) => default,
         (cell, _) => name_field("currency", cell?.to_ascii_uppercase().parse())?,
     };
+    if let Some(other) = header.amount_currency.filter(|it| *it != currency) {
+        let unit = other.to_string();
+        return name_field("amount", Err(Problem::OtherCurrency { unit, currency }));
+    }
     let amount = get_required("amount", Some(header.amount))?;
     let amount = parse_amount(
         amount,
@@ -162,10 +178,10 @@ fn read_other_cells(
     let mut checks = Vec::new();
     for (index, column) in header.columns.iter().enumerate() {
         let cell = row.get_cell(index);
-        let mut add_check = |field, party, kind| {
+        let mut add_check = |field: &'static str, party, kind| {
             checks.push(AgentCheck {
                 party,
-                field,
+                field: field.into(),
                 kind,
                 alias: name_field(field, cell.parse())?,
                 is_required: true,
@@ -187,17 +203,32 @@ fn read_other_cells(
                 return name_field(&column.name, Err(Problem::UnsupportedFlag(cell.to_owned())));
             }
             ColumnKind::Harmless | ColumnKind::PayeeName | ColumnKind::PayerName
-                if is_stop_cell(&column.name, cell) =>
+                if is_stop_cell(&column.name, cell)
+                    || states_other_currency(cell, instruction.currency) =>
             {
                 let (name, text) = (column.name.clone(), cell.to_owned());
                 return Err(Problem::StopPhrase { name, text });
             }
             ColumnKind::PayerName => {
-                checks.extend(AgentCheck::for_free_text("debtor name", Party::Payer, cell));
+                checks.extend(AgentCheck::list_for_cell(
+                    "debtor name",
+                    &Party::Payer,
+                    cell,
+                ));
             }
             ColumnKind::PayeeName => {
                 let party = Party::Payee(instruction.payee.clone());
-                checks.extend(AgentCheck::for_free_text("payee name", party, cell));
+                checks.extend(AgentCheck::list_for_cell("payee name", &party, cell));
+            }
+            ColumnKind::Harmless => {
+                let party = Party::Either(instruction.payee.clone());
+                checks.extend(AgentCheck::list_for_cell(&column.name, &party, cell));
+            }
+            ColumnKind::IgnoredCurrency
+                if !is_currency_unit(cell, instruction.currency)
+                    && TimeRange::parse(cell, DateKind::Settlement, now).is_err() =>
+            {
+                return name_field(&column.name, Err(Problem::IgnoredCurrency(cell.to_owned())));
             }
             ColumnKind::Unknown if column.name.is_empty() && is_row_index() => {}
             ColumnKind::Unknown if column.name.is_empty() => {

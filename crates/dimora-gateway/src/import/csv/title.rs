@@ -10,7 +10,7 @@ use crate::import::error::Problem;
 
 /// Words by which a title states that the amounts are not in major units.
 pub const SCALE_WORDS: &str = "thousand thousands million millions cent cents pence minor 000s '000 \
-    x100 x1000 teur keur meur tausend tsd millionen mio milliers centimes miles millones migliaia \
+    x100 x1000 teur keur meur tausend tsd millionen mio milliers centimes millones migliaia \
     milioni";
 /// These are currency codes only in capitals.
 const WORDS_LIKE_CODES: &str = "all top try cup mad bob sos pen gel ron mop";
@@ -38,6 +38,8 @@ const MAX_PARTY_TEXT_COUNT: usize = 128;
 pub struct TitleValues {
     payers: Vec<String>,
     payees: Vec<String>,
+    /// Each may name the payer, the payee or no member.
+    values: Vec<String>,
     /// From a label and its value, as in `Currency: GBP`.
     currencies: Vec<Currency>,
     /// From a sentence, as in `Payments in USD and EUR`.
@@ -78,6 +80,17 @@ impl TitleValues {
         }
     }
 
+    /// Adds each cell and each value after a colon, whatever its label is.
+    pub fn add_values<'a>(&mut self, cells: impl Iterator<Item = &'a str>) {
+        for value in cells.flat_map(|cell| cell.split([':', '='])).map(str::trim) {
+            let is_word = is_listed(WORDS_LIKE_CODES, &value.to_lowercase());
+            (self.sentence_currencies).extend(value.parse::<Currency>().ok().filter(|_| !is_word));
+            if value.contains(char::is_alphabetic) && self.values.len() < MAX_PARTY_TEXT_COUNT {
+                self.values.push(value.to_owned());
+            }
+        }
+    }
+
     /// A file may have one title for each of its currencies.
     pub fn check_currency(&self, currency: Currency) -> Result<(), Problem> {
         for currencies in [&self.currencies, &self.sentence_currencies] {
@@ -93,7 +106,8 @@ impl TitleValues {
     pub fn list_checks(&self, payee: &Label) -> impl Iterator<Item = AgentCheck> {
         let payers = self.payers.iter().map(|text| (Party::Payer, text));
         let payees = (self.payees.iter()).map(|text| (Party::Payee(payee.clone()), text));
-        (payers.chain(payees))
+        let values = (self.values.iter()).map(|text| (Party::Either(payee.clone()), text));
+        (payers.chain(payees).chain(values))
             .filter_map(|(party, text)| AgentCheck::for_free_text("title", party, text))
     }
 }
@@ -114,6 +128,15 @@ fn list_stated_currencies(parts: &[&str]) -> Vec<Currency> {
     codes.filter(|_| has_statement).collect()
 }
 
+/// Returns true if `note` has a statement such as `in USD`, and does not name `currency`.
+pub fn states_other_currency(note: &str, currency: Currency) -> bool {
+    let is_code = |word: &str| word.parse::<Currency>().is_ok_and(|it| it != currency);
+    note.split(|it: char| !it.is_alphabetic()).any(is_code) && {
+        let currencies = list_stated_currencies(&[note]);
+        !currencies.is_empty() && !currencies.contains(&currency)
+    }
+}
+
 /// Returns true if `word` can follow a number as its currency or its scale.
 pub fn is_amount_unit(word: &str) -> bool {
     let word = word.to_lowercase();
@@ -125,11 +148,27 @@ pub fn is_amount_unit(word: &str) -> bool {
 /// `default_currency` is that of the rows that have none.
 pub fn is_instruction(title: &str, default_currency: Option<Currency>, now: Timestamp) -> bool {
     (split_words(title).iter()).any(|word| is_listed(SCALE_WORDS, word))
+        || has_spanish_thousands(title)
         || has_scaled_currency(title)
         || has_zeros_after_currency(title)
         || has_stop_phrase(title)
         || default_currency.is_some_and(|currency| has_other_currency(title, currency))
         || has_future_date(title, now)
+}
+
+/// `Miles` is also a name and a unit of length, so it counts only in these forms.
+fn has_spanish_thousands(title: &str) -> bool {
+    let words = split_words(title);
+    let is_unit = |word: &str| {
+        word == "de" || word.to_uppercase().parse::<Currency>().is_ok() || is_amount_unit(word)
+    };
+    let has_phrase = words
+        .windows(2)
+        .any(|pair| match [pair[0].as_str(), &pair[1]] {
+            ["miles", next] => is_unit(next),
+            _ => false,
+        });
+    has_phrase || words.last().is_some_and(|word| word == "miles")
 }
 
 /// Finds a word such as `kEUR`, `TUSD`, `k€` or `$m`.

@@ -19,6 +19,8 @@ pub struct Field {
     /// Relative to the block.
     path: String,
     pub text: String,
+    /// The repetitions of a joined value, without the spaces between them.
+    pub unspaced_text: Option<String>,
     /// The `Ccy` attribute.
     pub currency: Option<String>,
 }
@@ -100,12 +102,14 @@ impl Fields {
         }
         match self.fields.iter_mut().find(|field| field.path == path) {
             Some(field) if matches!(rule, Rule::JoinedValue) => {
-                field.text = format!("{} {text}", field.text).trim().into()
+                field.text = format!("{} {text}", field.text).trim().into();
+                field.unspaced_text = Some(field.unspaced_text.take().unwrap_or_default() + text);
             }
             Some(_) => return Err(Problem::UnexpectedElement),
             None => self.fields.push(Field {
                 path: path.to_owned(),
                 text: text.to_owned(),
+                unspaced_text: matches!(rule, Rule::JoinedValue).then(|| text.to_owned()),
                 currency,
             }),
         }

@@ -1,7 +1,9 @@
 //! Turns the transactions of one pacs.008 or pacs.009 message into instructions, and checks them
 //! against the control totals of its group header.
 
-use dimora_types::{Amount, Currency, Timestamp};
+use std::collections::HashSet;
+
+use dimora_types::{Amount, Currency, Timestamp, TransferId};
 
 use super::application_header::ApplicationHeader;
 use super::fields::{Field, Fields};
@@ -28,6 +30,8 @@ pub struct Message<'a> {
     /// See [`convert_to_sum_units`].
     sum: u128,
     currencies: Vec<Currency>,
+    /// The ids of the first transactions whose `InstrId` or `TxId` is only `NOTPROVIDED`.
+    placeholder_ids: HashSet<TransferId>,
 }
 
 impl<'a> Message<'a> {
@@ -54,6 +58,7 @@ impl<'a> Message<'a> {
             transaction_count: 0,
             sum: 0,
             currencies: Vec::new(),
+            placeholder_ids: HashSet::new(),
         })
     }
 
@@ -96,7 +101,12 @@ impl<'a> Message<'a> {
             for (path, text) in identifiers {
                 name_field(path, check_identifier(text))?;
             }
-            original.derive_id(self.transaction_count)
+            // The first keeps the id that it has as the only one of its kind.
+            let is_later_placeholder = original.has_only_placeholders()
+                && !self
+                    .placeholder_ids
+                    .insert(original.derive_id(self.transaction_count, false));
+            original.derive_id(self.transaction_count, is_later_placeholder)
         };
         let (path, reference) = REFERENCE_PATHS
             .into_iter()
@@ -104,7 +114,13 @@ impl<'a> Message<'a> {
             .map(|path| (path, fields.get_text(path)))
             .find(|(_, text)| !text.is_empty())
             .unwrap_or_default();
-        let reference = name_field(path, normalize_reference(reference))?;
+        // Lines that fill the reference leave no room for a space between them.
+        let unspaced_text = fields
+            .get_field(path)
+            .and_then(|it| it.unspaced_text.as_deref());
+        let reference = normalize_reference(reference)
+            .or_else(|error| unspaced_text.map_or(Err(error), normalize_reference));
+        let reference = name_field(path, reference)?;
         let blocks = Blocks {
             application_header: &self.application_header.fields,
             group_header: &self.header,

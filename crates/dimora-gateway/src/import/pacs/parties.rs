@@ -184,7 +184,7 @@ impl<'a> Agent<'a> {
     ) -> AgentCheck {
         AgentCheck {
             party: party.clone(),
-            field: self.name,
+            field: self.name.into(),
             kind,
             alias,
             is_required,
