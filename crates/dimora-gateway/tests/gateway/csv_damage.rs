@@ -242,6 +242,10 @@ fn amount_with_two_readings_is_refused() {
         assert_refused(build(amount, currency), "ambiguous");
     }
     assert_refused(build("1.25E+02", "EUR"), "may have lost digits");
+    assert_eq!(
+        import_file(build("1.25E+02", "EUR") + "B,b,1.2505E+03,EUR\n").len(),
+        2
+    );
     assert_refused(build("1.250", "KWD") + "B,b,\"12,50\",EUR\n", "ambiguous");
     for (amount, currency, expected) in [
         ("$.50", "USD", 50),

@@ -2,7 +2,7 @@
 
 use dimora_types::{Amount, Currency};
 
-use crate::import::error::Problem;
+use crate::import::error::{ImportError, Location, Problem};
 use crate::import::number::{DecimalSeparator, NumberError, normalize_cell_number};
 
 /// Each symbol in lowercase, with the currencies that use it.
@@ -71,10 +71,6 @@ pub fn parse_amount(
         let text = cell.to_owned();
         return Err(Problem::AlteredText { text, cause });
     }
-    if is_rounded_by_format(number, currency) {
-        let (text, cause) = (cell.to_owned(), NumberError::Rounded);
-        return Err(Problem::Number { text, cause });
-    }
     let digits = number.trim_start_matches('+').trim_start();
     let is_padded = digits.len() > 3 && digits.starts_with('0');
     if is_padded && currency.decimal_count() > 0 && digits.bytes().all(|it| it.is_ascii_digit()) {
@@ -92,15 +88,32 @@ pub fn parse_amount(
     Ok(Amount::parse_positive(&number, currency)?)
 }
 
-/// A spreadsheet's scientific format keeps two decimals, so it writes `1.25E+02` for 125.49 too.
-fn is_rounded_by_format(number: &str, currency: Currency) -> bool {
-    number
-        .split_once(['e', 'E'])
-        .is_some_and(|(mantissa, exponent)| {
-            let lost_digit_count = |it: i64| it + i64::from(currency.decimal_count()) - 2;
-            mantissa.trim_start_matches('+').len() == "1.25".len()
-                && (exponent.parse::<i8>()).is_ok_and(|it| lost_digit_count(it.into()) > 0)
-        })
+/// Detects a spreadsheet's scientific format, which keeps two decimals and so writes `1.25E+02` for
+/// 125.49 too. A mantissa of another length shows that the file's author rounds none.
+#[derive(Default)]
+pub struct RoundingDetector {
+    has_other_mantissa: bool,
+    first_error: Option<ImportError>,
+}
+
+impl RoundingDetector {
+    /// `cell` must have been parsed as an amount in `currency`.
+    pub fn add_amount(&mut self, cell: &str, currency: Currency, row_number: u64) {
+        let Some((mantissa, exponent)) = split_unit(cell).0.split_once(['e', 'E']) else {
+            return;
+        };
+        self.has_other_mantissa |= mantissa.trim_start_matches('+').len() != "1.25".len();
+        let has_lost_digits = |exponent: i64| exponent + i64::from(currency.decimal_count()) > 2;
+        if self.first_error.is_none() && exponent.parse().is_ok_and(has_lost_digits) {
+            let (text, cause) = (cell.to_owned(), NumberError::Rounded);
+            self.first_error = Some(Problem::Number { text, cause }.at(Location::Row(row_number)));
+        }
+    }
+
+    pub fn check_amounts(self) -> Result<(), ImportError> {
+        let error = self.first_error.filter(|_| !self.has_other_mantissa);
+        error.map_or(Ok(()), Err)
+    }
 }
 
 /// Returns `text` without the code or symbol of any currency before or after its number.

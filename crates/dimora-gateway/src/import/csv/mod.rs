@@ -20,7 +20,7 @@ use std::io::BufRead;
 
 use dimora_types::Timestamp;
 
-use self::amount::{is_currency_unit, parse_amount};
+use self::amount::{RoundingDetector, is_currency_unit, parse_amount};
 use self::columns::{ColumnKind, is_listed};
 use self::control_totals::ControlTotals;
 use self::damage::{
@@ -54,6 +54,7 @@ pub fn read_csv(
     let mut detector = DamageDetector::default();
     let mut truncation = TruncationDetector::new(options.decimal_separator);
     let mut separators = SeparatorChecker::new(options.decimal_separator);
+    let mut rounding = RoundingDetector::default();
     let mut titles = TitleValues::default();
     let mut totals = ControlTotals::default();
     while let Some(row) = rows.read_row()? {
@@ -84,10 +85,12 @@ pub fn read_csv(
             detector.check_short_row(&row, header, instruction.currency)?;
             let amount = row.get_cell(header.amount);
             separators.check_amount(amount, instruction.currency, row.number)?;
+            rounding.add_amount(amount, instruction.currency, row.number);
             totals.add_transfer(instruction.amount, instruction.currency);
             accept(instruction, checks)?;
         }
     }
+    rounding.check_amounts()?;
     totals.check_totals()
 }
 

@@ -1,0 +1,9 @@
+# Stray quotes merged two rows
+
+- **Found by:** a model that tested payment files on running nodes.
+- **How it showed:** with ditto marks as references, a payee got the next row's 9000.00 instead of 10.00.
+- **Cause:** the check skipped a quoted cell's first line, and recognised only whole rows inside it. A quote in an unquoted cell was not checked.
+- **Fix:** the first and last line of a quoted cell are read with the cells around them, as if the quotes were text. A quote without its pair is refused, in the header too.
+- **Tried and dropped:** refusing every quote in an unquoted cell, which refuses company names in exports that quote nothing.
+- **Cost:** an unquoted `Monitor 27"` is refused.
+- **Test:** `csv_damage::stray_quotes_do_not_merge_rows_or_cells`, and the property in `csv_mutations.rs`, which found that a moved quote leaves a pair, as in `b"ank-2"`.
