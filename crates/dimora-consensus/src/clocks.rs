@@ -1,11 +1,13 @@
 //! The wall clocks of the responsive nodes at one instant, and the proposal times that they admit.
 //!
-//! Invariant: every admitted time is close to this node's own clock. Nothing is remembered between
-//! two readings, so a clock error ends when the clocks are right again.
+//! Invariant: every admitted time is close to this node's own clock. A voter remembers nothing
+//! between two readings, so a clock error ends when the clocks are right again.
 
 use std::time::Duration;
 
 use dimora_types::{Committee, Timestamp};
+
+use crate::tally::find_nth_highest;
 
 /// How far a proposal's time may be ahead of a voter's clock, and how far two clocks that agree differ.
 const MAX_SKEW: Duration = Duration::from_secs(1);
@@ -13,11 +15,16 @@ const MAX_SKEW: Duration = Duration::from_secs(1);
 /// How far a proposal's time may be behind.
 const MAX_AGE: Duration = Duration::from_secs(5);
 
+/// The part of `MAX_SKEW` that a primary leaves to the voters' clocks when it dates a proposal ahead.
+const SKEW_MARGIN: Duration = Duration::from_millis(250);
+
 #[derive(Debug)]
 pub struct Clocks {
     own: Timestamp,
     /// In descending order, with `own` among them.
     readings: Vec<Timestamp>,
+    /// The attested time if the nodes that have recently become unresponsive returned.
+    recently_attested: Option<Timestamp>,
     max_faulty: usize,
 }
 
@@ -32,8 +39,17 @@ impl Clocks {
         Self {
             own,
             readings,
+            recently_attested: None,
             max_faulty: committee.max_faulty(),
         }
+    }
+
+    /// Adds the clocks of nodes that may return at any moment. They can date a proposal ahead by less
+    /// than `MAX_SKEW`, and have no other effect.
+    pub fn with_absent_clocks(mut self, clocks: impl Iterator<Item = Timestamp>) -> Self {
+        let readings = self.readings.iter().copied().chain(clocks);
+        self.recently_attested = find_nth_highest(readings, self.max_faulty + 1);
+        self
     }
 
     /// Returns the latest time that f+1 clocks, and so one correct node's, have reached.
@@ -77,17 +93,31 @@ impl Clocks {
         };
         let is_own_supported = self.readings.iter().filter(agrees).count() > self.max_faulty;
         let time = if is_own_supported { self.own } else { median };
-        // No voter admits a time that is `MAX_AGE` behind the attested one.
-        let is_too_old = attested.duration_since(time) > MAX_AGE - MAX_SKEW;
-        Some(if is_too_old { attested } else { time })
+        // No voter admits a time that is `MAX_AGE` behind the attested one. While a time exists that
+        // both groups of clocks admit, no proposal depends on the presence of a single fast clock.
+        let find_lead = |latest: Timestamp| {
+            let shortfall = (latest.duration_since(time)).saturating_sub(MAX_AGE - MAX_SKEW);
+            (shortfall <= MAX_SKEW + SKEW_MARGIN).then(|| shortfall.min(MAX_SKEW - SKEW_MARGIN))
+        };
+        let Some(lead) = find_lead(attested) else {
+            return Some(attested);
+        };
+        let recent_lead = self.recently_attested.and_then(find_lead);
+        Some(time.saturating_add(lead.max(recent_lead.unwrap_or_default())))
     }
 
     /// Returns true if the clocks have moved so far that voters no longer admit `time`, which this
     /// node has proposed. A time that is not ahead of the own clock is never too early: f nodes can
     /// switch the choice between that clock and the median, and late announcements lower the median.
-    pub fn is_proposed_time_stale(&self, time: Timestamp) -> bool {
+    /// `allowance` is the further time that prepares may take after the voters have admitted `time`.
+    pub fn is_proposed_time_stale(&self, time: Timestamp, allowance: Duration) -> bool {
         self.choose_proposal_time().is_some_and(|current| {
-            current.duration_since(time) > MAX_AGE
+            // A choice above the own clock follows the attested time, by which voters judge.
+            let age = match current > self.own {
+                true => self.get_age(time),
+                false => Duration::ZERO,
+            };
+            age.max(current.duration_since(time)) > MAX_AGE + allowance
                 || time.duration_since(current.max(self.own)) > MAX_SKEW
         })
     }

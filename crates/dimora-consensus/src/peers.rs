@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{Committee, NodeId, Progress, Role, SignedStatement, Timestamp};
+use dimora_watchdog::limits::COOLDOWN;
 
 use crate::api::Now;
 use crate::budget::Budget;
@@ -67,12 +68,25 @@ impl Peer {
     }
 
     pub fn estimate_clock(&self, uptime: Duration) -> Option<Timestamp> {
-        let received_at = self.progress.as_ref()?.1;
-        Some(
-            self.get_progress(uptime)?
-                .clock
-                .saturating_add(uptime.saturating_sub(received_at)),
-        )
+        self.get_progress(uptime)?;
+        self.extrapolate_clock(uptime)
+    }
+
+    /// Returns `None` after a silence of `COOLDOWN`, so that a return can end a view only that often.
+    fn extrapolate_clock(&self, uptime: Duration) -> Option<Timestamp> {
+        let (progress, received_at) = self.progress.as_ref()?;
+        let silence = uptime.saturating_sub(*received_at);
+        (silence < COOLDOWN).then(|| progress.clock.saturating_add(silence))
+    }
+
+    /// Returns the age of the newest announcement of `own_node` that the peer is known to have
+    /// received, if the peer is responsive.
+    pub fn measure_echo_age(&self, own_node: NodeId, uptime: Duration) -> Option<Duration> {
+        let echoed_ms = self
+            .get_progress(uptime)?
+            .echoed_uptimes_ms
+            .get(own_node.index())?;
+        uptime.checked_sub(Duration::from_millis(*echoed_ms))
     }
 
     pub fn has_fetch_budget(&self, uptime: Duration) -> bool {
@@ -143,7 +157,10 @@ impl Peers {
 
     pub fn read_clocks(&self, committee: &Committee, now: Now) -> Clocks {
         let estimates = (self.peers.iter()).filter_map(|peer| peer.estimate_clock(now.uptime));
-        Clocks::new(now.wall, estimates, committee)
+        let absent_clocks = (self.peers.iter())
+            .filter(|peer| peer.get_progress(now.uptime).is_none())
+            .filter_map(|peer| peer.extrapolate_clock(now.uptime));
+        Clocks::new(now.wall, estimates, committee).with_absent_clocks(absent_clocks)
     }
 }
 

@@ -204,6 +204,8 @@ mod tests {
             rule_version: 0,
             process_id: 0,
             duplicated_nodes: Vec::new(),
+            echoed_uptimes_ms: Vec::new(),
+            sync_ms: 0,
         };
         peer.is_connected = true;
         peer.record_progress(Arc::new(progress), uptime);

@@ -107,6 +107,11 @@ pub struct Progress {
     /// The nodes for which the sender hears two processes.
     #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
     pub duplicated_nodes: Vec<NodeId>,
+    /// For each node, `uptime_ms` of its newest announcement, from which it measures the round trip.
+    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
+    pub echoed_uptimes_ms: Vec<u64>,
+    /// The duration of the sender's last group commit, or of its current one if that is longer.
+    pub sync_ms: u64,
 }
 
 /// Whether a node takes part in agreement.

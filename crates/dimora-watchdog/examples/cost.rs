@@ -24,6 +24,7 @@ const CONDITIONS: Conditions = Conditions {
     is_quorum_responsive: true,
     is_master_stalled: false,
     is_awaiting_view_changes: false,
+    quorum_latency: Duration::ZERO,
 };
 /// Each case's name and the instance that stops for good.
 const CASES: [(&str, Option<InstanceId>); 3] = [

@@ -1,8 +1,8 @@
 //! Keeps a complaint live for a while after its rule has fired, and tracks the cooldown.
 //!
 //! Nodes fire at slightly different moments and a replacement needs 2f+1 at once (R1), so each
-//! rule has a lifetime. Invariant: if a complaint under a fallible rule may have contributed to the
-//! end of a view, this node tolerates more for the next `COOLDOWN` (P4). All times here are
+//! rule has a lifetime. Invariant: if a complaint of this node may have contributed to the end of a
+//! view, this node tolerates more for the next `COOLDOWN` (P4). All times here are
 //! monotonic time, not observation time, so that a complaint does not outlive a pause.
 
 use std::time::Duration;
@@ -12,13 +12,14 @@ use dimora_types::Rule;
 use crate::limits::COOLDOWN;
 
 /// The rules whose findings outlast their cause, with their lifetimes. The first live one is
-/// reported.
+/// reported. Each covers the time by which correct nodes see the same delay apart. It is under the 5 s
+/// that a node must be behind to measure a delay of its own, so those of successive nodes do not add up.
 const LIFETIMES: [(Rule, Duration); 6] = [
-    (Rule::Overtake, Duration::from_secs(5)),
-    (Rule::RequestAge, Duration::from_secs(30)),
-    (Rule::Throughput, Duration::from_secs(30)),
-    (Rule::Deadline, Duration::from_secs(30)),
-    (Rule::BankLatency, Duration::from_secs(5)),
+    (Rule::Overtake, Duration::from_secs(4)),
+    (Rule::RequestAge, Duration::from_secs(4)),
+    (Rule::Throughput, Duration::from_secs(4)),
+    (Rule::Deadline, Duration::from_secs(4)),
+    (Rule::BankLatency, Duration::from_secs(4)),
     (Rule::Lag, Duration::from_secs(2)),
 ];
 
@@ -32,9 +33,9 @@ pub struct Violation {
 pub struct Findings {
     /// For each entry of `LIFETIMES`, the last violation and its expiry.
     violations: [Option<(Violation, Duration)>; LIFETIMES.len()],
-    /// Set if the last rule reported in this view is a fallible one. It has no time limit: a vote
+    /// Set if a violation was reported in this view. It has no time limit: a vote
     /// does not expire, so hostile nodes can end the view long after the complaints have.
-    is_report_fallible: bool,
+    has_reported: bool,
     cooldown_end: Duration,
 }
 
@@ -63,15 +64,12 @@ impl Findings {
             .flatten()
             .filter(|(_, expiry)| now < *expiry);
         let violation = current.or_else(|| live.next().map(|entry| entry.0))?;
-        self.is_report_fallible = matches!(
-            violation.rule,
-            Rule::Lag | Rule::BankLatency | Rule::Deadline
-        );
+        self.has_reported = true;
         Some(violation)
     }
 
     pub fn end_view(&mut self, now: Duration) {
-        if std::mem::take(&mut self.is_report_fallible) {
+        if std::mem::take(&mut self.has_reported) {
             self.cooldown_end = now + COOLDOWN;
         }
         self.violations = Default::default();
@@ -82,11 +80,11 @@ impl Findings {
     }
 
     pub fn is_cooldown_pending(&self) -> bool {
-        self.is_report_fallible
+        self.has_reported
     }
 
     pub fn restore_cooldown(&mut self, remaining: Duration, is_pending: bool, now: Duration) {
-        self.is_report_fallible = is_pending;
+        self.has_reported = is_pending;
         self.cooldown_end = now + remaining.min(COOLDOWN);
     }
 }

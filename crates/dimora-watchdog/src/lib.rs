@@ -10,6 +10,7 @@ mod evidence_file;
 mod explain;
 mod findings;
 mod lane;
+mod latency;
 pub mod limits;
 mod rules;
 mod suspects;

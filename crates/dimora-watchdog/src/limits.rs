@@ -28,8 +28,18 @@ pub const LAG_IN_COOLDOWN: LagLimits = LagLimits {
     leak_divisor: 10,
 };
 
-/// The time between two replacements that may be mistaken (P4).
+/// For this long after a replacement on complaints, the limits for the cooldown apply (P4).
 pub const COOLDOWN: Duration = Duration::from_secs(600);
+
+/// The fixed limits suit a quorum whose round trip and two syncs take at most this long.
+pub const NOMINAL_LATENCY: Duration = Duration::from_millis(200);
+/// The greatest excess over `NOMINAL_LATENCY` that lengthens a limit. A proposal's time expires
+/// after as long, so a slower quorum cannot vote for it.
+pub const MAX_EXCESS_LATENCY: Duration = Duration::from_secs(5);
+/// The multiple of the excess latency that a primary gets to propose a batch or to reconnect.
+pub const PROPOSAL_ROUND_COUNT: u32 = 2;
+/// The multiple of the excess latency that a primary gets to start a view or to commit a batch.
+pub const COMMIT_ROUND_COUNT: u32 = 4;
 
 /// The time from a certificate until this node forwards it to the master's primary. No clock starts
 /// earlier, since hostile nodes can reveal a certificate together with a backup's commit.
@@ -69,13 +79,18 @@ pub const DEADLINE_IN_COOLDOWN: Duration = Duration::from_secs(15);
 
 /// `unreachable`: the connection to the primary stays closed for this long.
 pub const DISCONNECTION: Duration = Duration::from_millis(300);
+/// A connection that was reset takes up to three round trips to return.
+pub const DISCONNECTION_IN_COOLDOWN: Duration = Duration::from_secs(1);
 /// `unreachable` is suspended for this long after a quorum returns, while nodes redial each other.
 pub const RECONNECTION_GRACE: Duration = Duration::from_secs(2);
 
 /// `no_progress`: the master commits nothing for this long although it has work.
 pub const NO_PROGRESS: Duration = Duration::from_secs(5);
+pub const NO_PROGRESS_IN_COOLDOWN: Duration = DEADLINE_IN_COOLDOWN;
 /// `no_progress`: a new primary has not proposed the backlog after this long (R3).
 pub const NEW_VIEW_TIMEOUT: Duration = Duration::from_millis(500);
+/// No rule of P3 runs before a takeover, so this and the wait for view changes add up to its 20 s.
+pub const MAX_NEW_VIEW_TIMEOUT: Duration = Duration::from_secs(15);
 /// The part of `NEW_VIEW_TIMEOUT` that may pass before 2f+1 view changes have arrived.
 pub const VIEW_CHANGE_EXCHANGE: Duration = Duration::from_millis(100);
 

@@ -15,8 +15,10 @@ use crate::clock::ObservationClock;
 use crate::config::WatchdogConfig;
 use crate::findings::{Findings, Violation};
 use crate::lane::Lane;
+use crate::latency::LatencyEstimate;
 use crate::limits::{
-    DEADLINE, DEADLINE_IN_COOLDOWN, LAG, LAG_IN_COOLDOWN, REQUEST_AGE, THROUGHPUT_WINDOW,
+    COMMIT_ROUND_COUNT, DEADLINE, DEADLINE_IN_COOLDOWN, LAG, LAG_IN_COOLDOWN, PROPOSAL_ROUND_COUNT,
+    REQUEST_AGE, THROUGHPUT_WINDOW,
 };
 use crate::rules::lag::LagRule;
 use crate::rules::liveness::LivenessRules;
@@ -39,11 +41,16 @@ pub struct Conditions {
     pub is_master_stalled: bool,
     /// This node has neither the new-view message nor 2f+1 proven view changes for its view.
     pub is_awaiting_view_changes: bool,
+    /// The time in which 2f+1 nodes complete a round trip with this node and two syncs.
+    pub quorum_latency: Duration,
 }
 
 pub struct Watchdog {
     clock: ObservationClock,
     polled_at: Duration,
+    latency: LatencyEstimate,
+    /// The time of the first commit of a backup in this view.
+    backups_resumed_at: Option<Duration>,
     lanes: Vec<Lane>,
     /// Indexed by instance, then by lane.
     committed_heights: Vec<Vec<Height>>,
@@ -69,6 +76,8 @@ impl Watchdog {
         Self {
             clock: ObservationClock::new(now),
             polled_at: Duration::ZERO,
+            latency: LatencyEstimate::default(),
+            backups_resumed_at: None,
             lanes: heights
                 .iter()
                 .map(|height| Lane::new(&config, heights.len(), *height))
@@ -116,13 +125,14 @@ impl Watchdog {
             self.lanes
                 .iter_mut()
                 .for_each(|lane| lane.restart_clocks(time));
-            self.liveness_rules.record_proposal(heights);
+            self.liveness_rules.record_proposal(heights, time);
         }
         let overtakes = judge_proposal(
             &mut self.lanes,
             heights,
             &mut self.banks,
             &mut self.suspects,
+            self.latency.get_excess() * PROPOSAL_ROUND_COUNT,
             time,
         );
         if let Some(overtake) = overtakes.any_batch {
@@ -140,6 +150,7 @@ impl Watchdog {
         let time = self.clock.get_time(now);
         if !instance.is_master() {
             self.measure_ordering_latency(heights, time);
+            self.backups_resumed_at.get_or_insert(time);
         }
         let Some(committed_heights) = self.committed_heights.get_mut(instance.index()) else {
             return;
@@ -168,6 +179,7 @@ impl Watchdog {
     pub fn record_view(&mut self, _view: View, now: Duration) {
         let time = self.clock.advance_to(now);
         self.findings.end_view(now);
+        self.backups_resumed_at = None;
         for (lane, height) in self.lanes.iter_mut().zip(&self.committed_heights[0]) {
             lane.reset_view(*height);
         }
@@ -196,6 +208,10 @@ impl Watchdog {
         let time = self.clock.advance_to(now);
         self.clock.set_running(conditions.is_quorum_responsive);
         let elapsed = time - std::mem::replace(&mut self.polled_at, time);
+        if conditions.is_quorum_responsive {
+            let has_late_batch = self.measure_oldest_batch(time) > HELD_COMMIT_DELAY;
+            (self.latency).record_sample(conditions.quorum_latency, has_late_batch, elapsed);
+        }
         if self.liveness_rules.is_takeover_pending() {
             self.throughput_rule.record_sample(Duration::ZERO, time);
         } else {
@@ -204,15 +220,26 @@ impl Watchdog {
         }
         let mut lanes = self.lanes.iter().zip(&self.committed_heights[0]);
         let has_work = lanes.any(|(lane, committed)| lane.certified_height() > *committed);
-        let current = self
-            .liveness_rules
-            .record_sample(conditions, has_work, time);
+        let (is_in_cooldown, excess_latency) =
+            (self.is_in_cooldown(now), self.get_excess_latency());
+        let current = (self.liveness_rules).record_sample(
+            conditions,
+            has_work,
+            is_in_cooldown,
+            excess_latency,
+            time,
+        );
         if !conditions.is_quorum_responsive {
             return None;
         }
         self.findings
             .select_violation(current, now)
             .map(|violation| self.build_finding(violation))
+    }
+
+    /// Returns by how much the quorum's recent latency exceeds what the fixed limits assume.
+    pub fn get_excess_latency(&self) -> Duration {
+        self.latency.get_excess()
     }
 
     pub fn get_cooldown_remaining(&self, now: Duration) -> Duration {
@@ -321,6 +348,11 @@ impl Watchdog {
             self.suspects.record_hold(hold, time);
         }
 
+        let allowance = self.get_excess_latency() * PROPOSAL_ROUND_COUNT;
+        let proposal_lag = proposal_lag.saturating_sub(allowance);
+        // A successor is compared with the backups of its own view, which order the backlog again.
+        let commit_lag = commit_lag.min(time - self.backups_resumed_at.unwrap_or(time));
+
         // The limits change only between two stalls, or one stall would get both budgets.
         let is_in_cooldown = self.is_in_cooldown(now)
             || (self.was_in_cooldown && proposal_lag > LAG_IN_COOLDOWN.margin);
@@ -345,19 +377,24 @@ impl Watchdog {
         }
     }
 
-    /// W6: only the master's commit of a batch's height ends its time, whatever is proposed.
-    fn judge_deadline(&mut self, time: Duration, now: Duration) {
+    /// Returns the time since the certificate of the oldest batch that the master has not committed.
+    fn measure_oldest_batch(&self, time: Duration) -> Duration {
         let lanes = self.lanes.iter().zip(&self.committed_heights[0]);
-        let age = lanes
+        lanes
             .map(|(lane, height)| lane.get_age_since_certificate(height.saturating_add(1), time))
             .max()
-            .unwrap_or_default();
+            .unwrap_or_default()
+    }
+
+    /// W6: only the master's commit of a batch's height ends its time, whatever is proposed.
+    fn judge_deadline(&mut self, time: Duration, now: Duration) {
+        let age = self.measure_oldest_batch(time);
         let deadline = if self.is_in_cooldown(now) {
             DEADLINE_IN_COOLDOWN
         } else {
             DEADLINE
         };
-        if age >= deadline {
+        if age >= deadline + self.get_excess_latency() * COMMIT_ROUND_COUNT {
             self.findings.record_violation(Rule::Deadline, age, now);
         }
     }

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use dimora_watchdog::limits::COMMIT_ROUND_COUNT;
+
 use crate::replica::Replica;
 
 /// How far a backup may trail the master's commits.
@@ -22,6 +24,7 @@ impl Replica {
             .map(|certificate| &certificate.proposal.cut);
         let is_judging = self.has_quorum() && !self.replacement.is_master_stalled;
         let sample = master_cut.map(|cut| (cut.heights(), uptime));
+        let allowance = self.watchdog.get_excess_latency() * COMMIT_ROUND_COUNT;
         for id in self.committee.instances().skip(1) {
             let backup = &self.instances[id.index()];
             let is_behind = |(heights, _): &(Vec<_>, _)| {
@@ -44,7 +47,7 @@ impl Replica {
             };
             if lag
                 .as_ref()
-                .is_some_and(|(_, since)| uptime >= *since + limit)
+                .is_some_and(|(_, since)| uptime >= *since + limit + allowance)
             {
                 self.vote_for_view(id, backup.view().next_rotation());
             }

@@ -1,9 +1,11 @@
-//! Complaints (R1). A node votes to replace the master's primary when it hears 2f+1 live complaints
-//! directly from their signers.
+//! Complaints (R1). A node votes to replace the master's primary when it has heard directly from
+//! 2f+1 nodes that they were complaining at the same instant.
 //!
-//! A complaint repeats the receiver's own recent uptime, and expires a fixed time after that. One
-//! that was delayed in a queue, or stored by another node, therefore never counts.
+//! A complaint repeats the newest uptime that its sender has heard from the receiver, and is live for a
+//! fixed time from that uptime on. So its time of arrival does not matter: one from a distant node
+//! counts, and one that a queue has delayed counts only together with those of its own time.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,9 +19,18 @@ use crate::tally::find_nth_highest;
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const LIFETIME: Duration = Duration::from_secs(1);
+/// The longest round trip with which a node's complaints count. It is half of what P3 allows.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
 
 /// A vote that is uncommitted for longer than this may be waiting for a node that lacks the proposal.
 const COMMIT_ALLOWANCE: Duration = Duration::from_millis(150);
+
+/// A node's newest complaint, and this node's uptimes at which it has been complaining without a gap.
+#[derive(Clone, Debug)]
+pub(super) struct ComplaintPeriod {
+    complaint: Arc<Signed<Complaint>>,
+    uptimes: Range<Duration>,
+}
 
 impl Replica {
     /// `needs_commit` holds the complaint back until the pending cooldown is durable.
@@ -93,24 +104,39 @@ impl Replica {
     }
 
     pub(super) fn list_live_complaints(&self) -> Vec<Arc<Signed<Complaint>>> {
+        self.list_complaints_at(self.now.uptime)
+    }
+
+    /// Returns the newest complaint of each node that was complaining about this view at `uptime`.
+    fn list_complaints_at(&self, uptime: Duration) -> Vec<Arc<Signed<Complaint>>> {
         let view = self.master().view().master;
         (self.replacement.complaints.iter().flatten())
-            .filter(|(complaint, expires_at)| {
-                complaint.view == view && self.now.uptime < *expires_at
-            })
-            .map(|(complaint, _)| complaint.clone())
+            .filter(|period| period.complaint.view == view && period.uptimes.contains(&uptime))
+            .map(|period| period.complaint.clone())
             .collect()
     }
 
+    fn find_complaint_quorum(&self) -> Option<Vec<Arc<Signed<Complaint>>>> {
+        let earliest = self.now.uptime.saturating_sub(MAX_ROUND_TRIP);
+        // Periods that share an instant share the last of their starts.
+        (self.replacement.complaints.iter().flatten())
+            .map(|period| self.list_complaints_at(period.uptimes.start.max(earliest)))
+            .filter(|complaints| complaints.len() >= self.committee.quorum())
+            .max_by_key(Vec::len)
+    }
+
     fn record_complaint(&mut self, complaint: Arc<Signed<Complaint>>, issued_after: Duration) {
-        let signer = complaint.signer();
-        self.replacement.complaints[signer.index()] = Some((complaint, issued_after + LIFETIME));
-        let (view, live) = (self.master().view().master, self.list_live_complaints());
-        self.time_named_batches(&live);
-        if live.len() >= self.committee.quorum() {
+        let entry = &mut self.replacement.complaints[complaint.signer().index()];
+        let start = (entry.take())
+            .filter(|it| it.complaint.view == complaint.view && it.uptimes.contains(&issued_after))
+            .map_or(issued_after, |it| it.uptimes.start);
+        let uptimes = start..issued_after + LIFETIME;
+        *entry = Some(ComplaintPeriod { complaint, uptimes });
+        self.time_named_batches(&self.list_live_complaints());
+        if let Some(complaints) = self.find_complaint_quorum() {
             self.vote_on_evidence(Evidence {
-                view,
-                proof: Proof::Complaints(live),
+                view: self.master().view().master,
+                proof: Proof::Complaints(complaints),
             });
         }
     }

@@ -9,11 +9,10 @@ mod resignation;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{
-    Committee, Complaint, Evidence, Height, InstanceId, Role, Rule, Signed, convert_to_ms,
-};
+use dimora_types::{Committee, Evidence, Height, InstanceId, Role, Rule, convert_to_ms};
 use dimora_watchdog::Conditions;
 
+use self::complaints::ComplaintPeriod;
 use crate::journal::JournalRecord;
 use crate::replica::Replica;
 
@@ -22,13 +21,15 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct Replacement {
-    pub is_master_stalled: bool,
+    is_master_stalled: bool,
+    /// Set in the cooldown while a responsive node's votes may take longer than `STALL_TIMEOUT`.
+    has_slow_voter: bool,
     /// A master proposal that this node has voted for and that is not committed, and since when.
     uncommitted: Option<(Height, Duration)>,
     /// For each node, the height of `uncommitted` when its complaint was last answered.
     answered_heights: Vec<Height>,
-    /// Each node's newest complaint, and the uptime at which it expires.
-    complaints: Vec<Option<(Arc<Signed<Complaint>>, Duration)>>,
+    /// Each node's newest complaint.
+    complaints: Vec<Option<ComplaintPeriod>>,
     /// The rule of this node's own last complaint, and the uptime at which it was sent.
     own_complaint: Option<(Rule, Duration)>,
     /// For each backup, heights that the master has committed and the backup has not, and since when.
@@ -45,6 +46,7 @@ impl Replacement {
     pub fn new(committee: &Committee) -> Self {
         Self {
             is_master_stalled: false,
+            has_slow_voter: false,
             uncommitted: None,
             answered_heights: vec![0; committee.node_count()],
             complaints: vec![None; committee.node_count()],
@@ -83,6 +85,7 @@ impl Replica {
             is_quorum_responsive: self.has_quorum(),
             is_master_stalled: self.replacement.is_master_stalled,
             is_awaiting_view_changes: self.is_awaiting_view_changes(),
+            quorum_latency: self.measure_quorum_latency(),
         };
         let was_pending = self.watchdog.is_cooldown_pending();
         let finding = self.watchdog.poll_finding(conditions, uptime);
@@ -113,10 +116,33 @@ impl Replica {
             .push(record);
     }
 
+    /// W3: hostile voters must not be able to make the backups outrun a correct master. Beside a slow
+    /// voter, what a backup commits until the stall is noticed could wait for the master beyond the
+    /// limit of P3. So the backup then commits nothing that the master has proposed and not committed.
+    pub(crate) fn are_backup_votes_suspended(&self, id: InstanceId) -> bool {
+        let master = self.master();
+        let is_ahead_of_master = || {
+            let (locked, proposed) = (self.instances[id.index()].lock()?, master.get_accepted()?);
+            let pairs = locked.proposal.cut.0.iter().zip(&proposed.cut.0);
+            let mut lanes = pairs.zip(&self.lanes);
+            Some(lanes.any(|((locked, proposed), lane)| {
+                locked.height.min(proposed.height) > lane.committed_height()
+            }))
+        };
+        self.replacement.is_master_stalled
+            || (self.replacement.has_slow_voter && is_ahead_of_master() == Some(true))
+    }
+
     /// A vote for a proposal that the other nodes find stale suspends no backup vote, or the primary
     /// could stop the backups through one node.
     fn update_master_stall(&mut self) {
         let is_acceptable = !self.holds_expiring_proposal();
+        self.replacement.has_slow_voter = is_acceptable
+            && !self
+                .watchdog
+                .get_cooldown_remaining(self.now.uptime)
+                .is_zero()
+            && self.measure_latencies().flatten().max() > Some(STALL_TIMEOUT);
         let (master, uptime) = (self.master(), self.now.uptime);
         let (voted_height, committed_height) =
             (master.votes().prepare.height, master.committed_height());

@@ -135,8 +135,7 @@ impl Replica {
                     self.adopt_certificate(phase, certificate);
                 }
             }
-            // W3: hostile voters must not be able to make the backups outrun a correct master.
-            let is_suspended = !id.is_master() && self.replacement.is_master_stalled;
+            let is_suspended = !id.is_master() && self.are_backup_votes_suspended(id);
             if self.role == Role::Voting && !is_suspended && self.instances[id.index()].cast_votes()
             {
                 self.commits.has_new_votes = true;

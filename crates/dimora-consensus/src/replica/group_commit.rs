@@ -33,6 +33,8 @@ pub struct CommitState {
     /// The blocks of the group commit that is in flight, if one is.
     in_flight: Option<Vec<Arc<Block>>>,
     started_at: Duration,
+    /// How long the last group commit with messages took.
+    pub last_duration: Duration,
     /// When the last group commit with messages ended, or `None` while it is in flight.
     completed_at: Option<Duration>,
     /// The journal's growth since the last checkpoint, and the uptime of that checkpoint.
@@ -215,7 +217,10 @@ impl Replica {
     }
 
     pub(super) fn handle_durable(&mut self) {
-        self.commits.completed_at.get_or_insert(self.now.uptime);
+        if self.commits.completed_at.is_none() {
+            self.commits.completed_at = Some(self.now.uptime);
+            self.commits.last_duration = self.commits.get_wait(self.now.uptime);
+        }
         if std::mem::take(&mut self.commits.ends_recovery) {
             self.recovery.is_awaiting_checkpoint = false;
         }

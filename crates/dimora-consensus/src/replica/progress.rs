@@ -12,12 +12,16 @@ use super::{MessageResult, Replica};
 use crate::api::{Event, Now, Recipient};
 use crate::flow_control::FlowControl;
 use crate::instance::Instance;
+use crate::tally::find_nth_highest;
 
 /// The last statement is sent again after this long, in case it was lost.
 const STATEMENT_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 
-/// A node whose disk takes this long for one group commit stops counting as a voter.
+/// A node whose disk takes this long for one group commit stops counting as a voter. A disk that is
+/// slow and not stalled also gets `MAX_SYNC_COUNT` times its last group commit, of at most as long.
 const DISK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most serial syncs of a group commit, as at a checkpoint or the end of a segment.
+const MAX_SYNC_COUNT: u32 = 4;
 
 #[derive(Debug, Default)]
 pub struct Announcements {
@@ -68,7 +72,35 @@ impl Replica {
     }
 
     pub(super) fn is_disk_stalled(&self) -> bool {
-        self.commits.get_wait(self.now.uptime) > DISK_TIMEOUT
+        let allowance = self.commits.last_duration.min(DISK_TIMEOUT) * MAX_SYNC_COUNT;
+        self.commits.get_wait(self.now.uptime) > DISK_TIMEOUT + allowance
+    }
+
+    fn get_sync_duration(&self) -> Duration {
+        (self.commits.last_duration).max(self.commits.get_wait(self.now.uptime))
+    }
+
+    /// Returns for each node the time of a round trip with it and of two of its syncs, since a vote waits
+    /// for the current group commit and for its own. It is `None` for an unresponsive node.
+    pub(crate) fn measure_latencies(&self) -> impl Iterator<Item = Option<Duration>> {
+        let uptime = self.now.uptime;
+        self.peers.iter().map(move |(node, peer)| {
+            if node == self.node {
+                return Some(self.get_sync_duration() * 2);
+            }
+            // An echo waits for an announcement of each side.
+            let round_trip = (peer.measure_echo_age(self.node, uptime)?)
+                .saturating_sub(self.config.progress_interval * 2);
+            let syncs_ms = peer.get_progress(uptime)?.sync_ms.saturating_mul(2);
+            Some(round_trip + Duration::from_millis(syncs_ms))
+        })
+    }
+
+    /// Returns the latency that 2f+1 nodes meet. No primary has a part in it, and f nodes can move it
+    /// only within the range of the correct nodes' latencies.
+    pub(crate) fn measure_quorum_latency(&self) -> Duration {
+        let latencies = (self.measure_latencies()).map(|latency| latency.unwrap_or(Duration::MAX));
+        find_nth_highest(latencies, self.committee.weak_quorum()).unwrap_or_default()
     }
 
     pub(super) fn update_role(&mut self) {
@@ -112,6 +144,10 @@ impl Replica {
                 rule_version: self.delivery.rule_version() as u8,
                 process_id: self.recovery.get_process_id(),
                 duplicated_nodes: self.list_duplicated_peers(),
+                echoed_uptimes_ms: (self.peers.iter())
+                    .map(|(_, peer)| peer.last_progress().map_or(0, |it| it.uptime_ms))
+                    .collect(),
+                sync_ms: convert_to_ms(self.get_sync_duration()),
             };
             self.outbox
                 .send_now(Recipient::All, PeerMessage::Progress(Arc::new(progress)));

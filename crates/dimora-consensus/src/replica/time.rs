@@ -33,10 +33,11 @@ impl Replica {
             return;
         }
         let clocks = self.read_clocks(self.now);
+        let allowance = self.watchdog.get_excess_latency();
         let find_reason = |proposal: &Arc<SignedProposal>| match proposal.time {
-            Some(time) if proposal.rule_version == RuleVersion::CURRENT => {
-                (clocks.is_proposed_time_stale(time)).then_some(ResignationReason::StaleTime)
-            }
+            Some(time) if proposal.rule_version == RuleVersion::CURRENT => (clocks
+                .is_proposed_time_stale(time, allowance))
+            .then_some(ResignationReason::StaleTime),
             _ => Some(ResignationReason::OldRuleVersion),
         };
         let height = (master.get_progress().prepared_height).max(master.find_vouched_height());

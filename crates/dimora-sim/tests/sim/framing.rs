@@ -20,11 +20,6 @@ fn start_loaded_cluster() -> Result<Simulation, Violation> {
     Ok(simulation)
 }
 
-fn list_rules(simulation: &Simulation) -> Vec<Option<Rule>> {
-    let replacements = simulation.record().replacements.iter();
-    replacements.map(|replacement| replacement.rule).collect()
-}
-
 /// Delays what `SLOW_NODE` sends by each of `delays_ms` in turn, and returns the rules of the replacements.
 fn run_with_slow_voter(
     tactics: &[Tactic],

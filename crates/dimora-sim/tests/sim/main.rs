@@ -34,6 +34,7 @@ mod repairs_in_turn;
 mod revoked_keys;
 mod revoked_locks;
 mod seeds;
+mod slow_clusters;
 mod support;
 mod unconfirmed_start;
 mod unlinked_certificates;

@@ -76,6 +76,12 @@ pub fn get_block_height(simulation: &Simulation, node: NodeId) -> Height {
         .map_or(0, |status| status.block_height)
 }
 
+/// Returns the rule under which each view has ended.
+pub fn list_rules(simulation: &Simulation) -> Vec<Option<Rule>> {
+    let replacements = simulation.record().replacements.iter();
+    replacements.map(|replacement| replacement.rule).collect()
+}
+
 pub fn add_behavior(simulation: &Simulation, node: NodeId, behavior: impl Behavior + 'static) {
     simulation
         .get_adversary(node)

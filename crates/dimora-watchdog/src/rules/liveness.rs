@@ -5,6 +5,7 @@
 //! hostile successors cannot each hold the same requests for a whole budget (R3). A view change
 //! takes about as many rounds as ordering does, so the timeout grows with the backups' latency.
 //! It does not count the time that a successor must wait for a slow node's view change.
+//! All limits also grow with the cluster's excess latency (see [`crate::latency`]).
 
 use std::time::Duration;
 
@@ -12,7 +13,9 @@ use dimora_types::{Height, Rule};
 
 use crate::findings::Violation;
 use crate::limits::{
-    DISCONNECTION, NEW_VIEW_TIMEOUT, NO_PROGRESS, RECONNECTION_GRACE, VIEW_CHANGE_EXCHANGE,
+    COMMIT_ROUND_COUNT, DISCONNECTION, DISCONNECTION_IN_COOLDOWN, MAX_NEW_VIEW_TIMEOUT,
+    NEW_VIEW_TIMEOUT, NO_PROGRESS, NO_PROGRESS_IN_COOLDOWN, PROPOSAL_ROUND_COUNT,
+    RECONNECTION_GRACE, VIEW_CHANGE_EXCHANGE,
 };
 use crate::watchdog::Conditions;
 
@@ -24,6 +27,8 @@ struct Takeover {
     entered_at: Duration,
     /// The start of the new-view timeout.
     started_at: Duration,
+    /// When the successor was last a responsive voter, or `entered_at`.
+    responsive_at: Duration,
     backlog: Vec<Height>,
 }
 
@@ -61,6 +66,7 @@ impl LivenessRules {
         self.takeover = Some(Takeover {
             entered_at: time,
             started_at: time,
+            responsive_at: time,
             backlog,
         });
         self.failed_view_count += 1;
@@ -68,14 +74,16 @@ impl LivenessRules {
         self.progress_at = time;
     }
 
-    pub fn record_proposal(&mut self, heights: &[Height]) {
+    pub fn record_proposal(&mut self, heights: &[Height], time: Duration) {
         let is_covered = |takeover: &mut Takeover| {
             heights
                 .iter()
                 .zip(&takeover.backlog)
                 .all(|(height, required)| height >= required)
         };
-        self.takeover.take_if(is_covered);
+        if self.takeover.take_if(is_covered).is_some() {
+            self.progress_at = time;
+        }
     }
 
     /// During a takeover a sample may span the view change, so it can only shorten the timeout. It must
@@ -103,6 +111,8 @@ impl LivenessRules {
         &mut self,
         conditions: Conditions,
         has_work: bool,
+        is_in_cooldown: bool,
+        excess_latency: Duration,
         time: Duration,
     ) -> Option<Violation> {
         if conditions.is_primary_connected {
@@ -124,9 +134,20 @@ impl LivenessRules {
         }
         let is_reconnecting = time < self.quorum_lost_at + RECONNECTION_GRACE;
         let disconnected_time = time - self.primary_connected_at;
-        let is_unreachable = match self.takeover {
-            Some(_) => !conditions.is_primary_connected || !conditions.is_primary_responsive,
-            None => disconnected_time >= DISCONNECTION,
+        let (disconnection, no_progress) = match is_in_cooldown {
+            true => (DISCONNECTION_IN_COOLDOWN, NO_PROGRESS_IN_COOLDOWN),
+            false => (DISCONNECTION, NO_PROGRESS),
+        };
+        let allowance = excess_latency * PROPOSAL_ROUND_COUNT;
+        let is_unreachable = match &mut self.takeover {
+            Some(takeover)
+                if conditions.is_primary_connected && conditions.is_primary_responsive =>
+            {
+                takeover.responsive_at = time;
+                false
+            }
+            Some(takeover) => time >= takeover.responsive_at + allowance,
+            None => disconnected_time >= disconnection + allowance,
         };
         if is_unreachable && !is_reconnecting {
             return Some(Violation {
@@ -138,9 +159,13 @@ impl LivenessRules {
         let backoff = 1 << doubling_count.min(MAX_TIMEOUT_DOUBLING_COUNT);
         let new_view_timeout =
             (self.ordering_latency * LATENCY_MULTIPLE).clamp(NEW_VIEW_TIMEOUT, NO_PROGRESS);
+        let allowance = excess_latency * COMMIT_ROUND_COUNT;
         let (since, timeout) = match &self.takeover {
-            Some(takeover) => (takeover.started_at, new_view_timeout * backoff),
-            None => (self.progress_at, NO_PROGRESS * backoff),
+            Some(takeover) => (
+                takeover.started_at,
+                MAX_NEW_VIEW_TIMEOUT.min(new_view_timeout * backoff + allowance),
+            ),
+            None => (self.progress_at, no_progress * backoff + allowance),
         };
         let measured = time - since;
         (measured >= timeout).then_some(Violation {

@@ -19,12 +19,14 @@ pub struct Overtakes {
     pub one_bank: Option<Duration>,
 }
 
-/// Advances `lanes` to the proposed `heights` and charges every batch to its banks.
+/// Advances `lanes` to the proposed `heights` and charges every batch to its banks. An overtake
+/// counts only beyond `allowance`.
 pub fn judge_proposal(
     lanes: &mut [Lane],
     heights: &[Height],
     banks: &mut BankTable,
     suspects: &mut Suspects,
+    allowance: Duration,
     time: Duration,
 ) -> Overtakes {
     let mut newest_certificate_at = Duration::ZERO;
@@ -40,6 +42,7 @@ pub fn judge_proposal(
         lane.proposed_height = height;
     }
 
+    let newest_certificate_at = newest_certificate_at.saturating_sub(allowance);
     let mut overtakes = Overtakes::default();
     for (index, lane) in (0..).zip(lanes) {
         let height = lane.proposed_height.saturating_add(1);

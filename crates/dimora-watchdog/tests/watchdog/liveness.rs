@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use dimora_types::{InstanceId, Rule, View};
+use dimora_watchdog::limits::COOLDOWN;
 
 use crate::observer::*;
 
@@ -26,7 +27,7 @@ fn time_without_a_quorum_is_not_charged_to_the_primary() {
 }
 
 #[test]
-fn a_closed_connection_is_reported_without_a_cooldown() {
+fn a_closed_connection_is_reported_and_starts_the_cooldown() {
     let mut observer = Observer::new();
     observer.conditions.is_primary_connected = false;
     assert_eq!(
@@ -36,10 +37,16 @@ fn a_closed_connection_is_reported_without_a_cooldown() {
     observer.watchdog.record_view(View(1), observer.now);
     assert_eq!(
         observer.watchdog.get_cooldown_remaining(observer.now),
-        Duration::ZERO
+        COOLDOWN
     );
     let (elapsed_ms, finding) = observer.run(350, propose_nothing).unwrap();
     assert_eq!((elapsed_ms, finding.rule), (STEP_MS, Rule::Unreachable));
+
+    observer.conditions.is_primary_connected = true;
+    assert_eq!(observer.run(1000, propose_all), None);
+    observer.conditions.is_primary_connected = false;
+    let (elapsed_ms, finding) = observer.run(2000, propose_nothing).unwrap();
+    assert_eq!((elapsed_ms, finding.rule), (1000, Rule::Unreachable));
 }
 
 #[test]
@@ -177,4 +184,40 @@ fn the_new_view_timeout_excludes_a_bounded_wait_for_view_changes() {
         wait_ms + observer.run(5000, propose_nothing).unwrap().0
     });
     assert_eq!(timeouts_ms, [500, 1400, 5500]);
+}
+
+/// Returns an observer whose quorum has taken `latency_ms` for long enough.
+fn create_observer_with_latency(latency_ms: u64) -> Observer {
+    let mut observer = Observer::new();
+    observer.conditions.quorum_latency = Duration::from_millis(latency_ms);
+    assert_eq!(observer.run(5000, propose_all), None);
+    observer
+}
+
+#[test]
+fn limits_grow_with_the_latency_of_the_quorum_but_not_beyond_those_of_p3() {
+    let findings = [200, 700, 3_600_000].map(|latency_ms| {
+        let mut observer = create_observer_with_latency(latency_ms);
+        let (stall_ms, finding) = observer.run(20_000, propose_nothing).unwrap();
+        observer.watchdog.record_view(View(1), observer.now);
+        let (takeover_ms, _) = observer.run(20_000, propose_nothing).unwrap();
+        (stall_ms, finding.rule, takeover_ms)
+    });
+    assert_eq!(
+        findings,
+        [
+            (1325, Rule::Lag, 500),
+            (2325, Rule::Lag, 2500),
+            (5125, Rule::RequestAge, 15_000)
+        ]
+    );
+}
+
+#[test]
+fn new_view_timeout_stays_within_p3_after_any_number_of_failures() {
+    let mut observer = Observer::new();
+    for view in 1..=40 {
+        observer.watchdog.record_view(View(view), observer.now);
+    }
+    assert_eq!(observer.run(60_000, propose_nothing).unwrap().0, 15_000);
 }

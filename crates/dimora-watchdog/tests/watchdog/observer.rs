@@ -50,6 +50,7 @@ impl Observer {
                 is_quorum_responsive: true,
                 is_master_stalled: false,
                 is_awaiting_view_changes: false,
+                quorum_latency: Duration::ZERO,
             },
             now,
             height: 0,

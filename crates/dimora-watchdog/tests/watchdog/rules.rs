@@ -170,12 +170,17 @@ fn request_age_judges_commits_and_outlasts_the_release() {
     }
     assert_eq!(finding.unwrap().1.rule, Rule::RequestAge);
     observer.is_master_committing = true;
-    for _ in 0..29_000 / STEP_MS {
+    for _ in 0..3900 / STEP_MS {
         assert_eq!(
             observer.run(STEP_MS, propose_all).unwrap().1.rule,
             Rule::RequestAge
         );
     }
+    // Another node needs 5 s to measure a delay of its own, which must not add to this one.
+    for _ in 0..500 / STEP_MS {
+        observer.run(STEP_MS, propose_all);
+    }
+    assert_eq!(observer.run(1000, propose_all), None);
 }
 
 #[test]

@@ -1,0 +1,200 @@
+//! P3 and P4 in clusters whose links, disks or clocks are far from the reference.
+
+use std::time::Duration;
+
+use dimora_sim::adversary::coalition::{Strategy, Tactic};
+use dimora_sim::adversary::{BehaviorSpec, Targets};
+use dimora_sim::{CrashKind, Fault, LinkConditions, Load, Simulation, SimulationConfig, Violation};
+use dimora_types::{BankId, NodeId, Rule, View};
+
+use crate::support::*;
+
+const P3_TIMEOUT: Duration = from_s(20);
+
+fn start_steady_load(node_count: usize) -> Result<Simulation, Violation> {
+    let config = SimulationConfig::new(1, node_count).with_interval(from_ms(20));
+    let mut simulation = Simulation::new(config);
+    simulation.check_progress(from_s(5))?;
+    simulation.start_load(Load::new(30.0));
+    simulation.run_for(from_s(1))?;
+    Ok(simulation)
+}
+
+fn build_link_delay(sources: &[NodeId], targets: &[NodeId], delay_ms: u64) -> Fault {
+    Fault::Link {
+        sources: sources.to_vec(),
+        targets: targets.to_vec(),
+        conditions: LinkConditions {
+            delay: from_ms(delay_ms),
+            ..LinkConditions::default()
+        },
+    }
+}
+
+fn list_nodes(simulation: &Simulation) -> Vec<NodeId> {
+    simulation.committee().nodes().collect()
+}
+
+fn slow_all_disks(simulation: &mut Simulation, delay_ms: u64) {
+    for node in list_nodes(simulation) {
+        let delay = from_ms(delay_ms);
+        simulation.start_fault(Fault::SlowDisk { node, delay });
+    }
+}
+
+fn censor_one_bank(simulation: &mut Simulation) {
+    let targets = Targets {
+        payers: vec![BankId(5)],
+        payees: Vec::new(),
+    };
+    simulation.start_fault(Fault::Hostile {
+        node: simulation.get_master_primary(),
+        behavior: BehaviorSpec::Censor {
+            targets,
+            delay_ms: None,
+        },
+    });
+    let filter = DropInputs(|it| matches!(it, dimora_types::PeerMessage::Complaint { .. }));
+    add_behavior(simulation, simulation.get_master_primary(), filter);
+}
+
+fn kill_master_primary(simulation: &mut Simulation) {
+    simulation.crash_node(simulation.get_master_primary(), CrashKind::Kill);
+}
+
+#[test]
+fn faulty_primary_is_replaced_once_although_the_quorum_needs_a_distant_node() -> TestResult {
+    for start_fault in [kill_master_primary, censor_one_bank] {
+        for (outgoing_ms, incoming_ms) in [(1000, 0), (0, 1000), (1500, 1500)] {
+            let mut simulation = start_steady_load(4)?;
+            let (distant, nodes) = ([NodeId(3)], list_nodes(&simulation));
+            simulation.start_fault(build_link_delay(&distant, &nodes, outgoing_ms));
+            simulation.start_fault(build_link_delay(&nodes, &distant, incoming_ms));
+            simulation.run_for(from_s(5))?;
+            start_fault(&mut simulation);
+            let case = format!("outgoing_ms {outgoing_ms}, incoming_ms {incoming_ms}");
+            let is_replaced = simulation.run_until(P3_TIMEOUT, |it| it.get_view() > View(0))?;
+            assert!(is_replaced, "{case}");
+            simulation.check_progress(from_s(40))?;
+            assert_eq!(list_rules(&simulation).len(), 1, "{case}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn slow_disks_replace_no_primary_and_no_successor() -> TestResult {
+    for delay_ms in [450, 900, 1200] {
+        let mut simulation = start_steady_load(7)?;
+        slow_all_disks(&mut simulation, delay_ms);
+        simulation.run_for(from_s(30))?;
+        simulation.resign_primary(simulation.get_master_primary());
+        simulation.run_for(from_s(30))?;
+        simulation.check_progress(from_s(30))?;
+        let rules = list_rules(&simulation);
+        assert_eq!(rules, [Some(Rule::Handover)], "delay_ms {delay_ms}");
+    }
+    Ok(())
+}
+
+#[test]
+fn censoring_primary_on_slow_disks_is_replaced_once() -> TestResult {
+    let mut simulation = start_steady_load(7)?;
+    slow_all_disks(&mut simulation, 900);
+    simulation.run_for(from_s(10))?;
+    censor_one_bank(&mut simulation);
+    assert!(simulation.run_until(P3_TIMEOUT, |it| it.get_view() > View(0))?);
+    simulation.check_progress(from_s(40))?;
+    assert_eq!(list_rules(&simulation).len(), 1);
+    Ok(())
+}
+
+/// The delay ends at once, while the batches that it has delayed are still uncommitted.
+#[test]
+fn slow_links_replace_no_primary_when_they_start_or_end() -> TestResult {
+    let mut simulation = start_steady_load(7)?;
+    let nodes = list_nodes(&simulation);
+    for delay_ms in [900, 300, 900] {
+        let fault = simulation.start_fault(build_link_delay(&nodes, &nodes, delay_ms));
+        simulation.run_for(from_s(5))?;
+        simulation.resign_primary(simulation.get_master_primary());
+        simulation.run_for(from_s(10))?;
+        simulation.stop_fault(fault);
+        simulation.run_for(from_s(20))?;
+    }
+    assert_eq!(list_rules(&simulation), [Some(Rule::Handover); 3]);
+    Ok(())
+}
+
+/// Each follower sees the backups' commits, but gets the master's late and cannot fetch them.
+#[test]
+fn followers_that_fall_behind_in_turn_replace_no_primary() -> TestResult {
+    let mut simulation = start_steady_load(4)?;
+    let (primary, nodes) = ([simulation.get_master_primary()], list_nodes(&simulation));
+    for follower in [1, 2, 3].map(|index| [NodeId(index)]) {
+        let faults = [(&follower, &nodes[..]), (&primary, &follower[..])].map(|(from, to)| {
+            simulation.start_fault(Fault::Link {
+                sources: from.to_vec(),
+                targets: to.to_vec(),
+                conditions: LinkConditions {
+                    loss_probability: 1.0,
+                    ..LinkConditions::default()
+                },
+            })
+        });
+        // The banks have left the earlier followers, and this one gets no batch from the primary.
+        for node in &nodes {
+            simulation.submit_probe(*node);
+        }
+        simulation.run_for(from_s(9))?;
+        faults.into_iter().for_each(|id| simulation.stop_fault(id));
+        simulation.run_for(from_s(2))?;
+    }
+    assert_eq!(list_rules(&simulation), []);
+    Ok(())
+}
+
+#[test]
+fn hidden_votes_and_a_voter_over_five_seconds_late_replace_at_most_one_primary() -> TestResult {
+    for tactics in [
+        vec![Tactic::Accuse, Tactic::HideMasterVotes],
+        vec![Tactic::HideMasterVotes, Tactic::HideBackupVotes],
+    ] {
+        let mut simulation = start_steady_load(4)?;
+        let nodes = list_nodes(&simulation);
+        simulation.start_fault(Fault::Coalition {
+            members: vec![NodeId(2)],
+            strategy: Strategy {
+                tactics: tactics.clone(),
+                terms: Vec::new(),
+            },
+        });
+        for delay_ms in [900; 7] {
+            simulation.start_fault(build_link_delay(&[NodeId(3)], &nodes, delay_ms));
+            simulation.run_for(from_s(1))?;
+        }
+        simulation.run_for(from_s(90))?;
+        let rules = list_rules(&simulation);
+        assert!(rules.len() <= 1, "{tactics:?}: {rules:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn fast_clocks_that_come_and_go_end_no_view() -> TestResult {
+    for step_ms in [4500, 5000] {
+        let mut simulation = start_steady_load(7)?;
+        for node in [1, 3, 5].map(NodeId) {
+            simulation.start_fault(Fault::ClockStep { node, step_ms });
+        }
+        for _ in 0..4 {
+            simulation.run_for(from_s(6))?;
+            let pause = simulation.start_fault(Fault::Pause { node: NodeId(5) });
+            simulation.run_for(from_s(2))?;
+            simulation.stop_fault(pause);
+        }
+        simulation.check_progress(from_s(10))?;
+        assert_eq!(list_rules(&simulation), [], "step_ms {step_ms}");
+    }
+    Ok(())
+}
