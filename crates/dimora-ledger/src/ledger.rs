@@ -14,7 +14,7 @@ use crate::execution::Execution;
 use crate::hashed::Hashed;
 use crate::history::AccountHistory;
 use crate::id_log::IdLog;
-use crate::registry::{Registry, ReplayGuards};
+use crate::registry::{FailedCommands, Registry, ReplayGuards};
 use crate::store::LedgerStore;
 use crate::tally::Tally;
 use crate::timeline::Timeline;
@@ -40,6 +40,7 @@ pub struct Ledger {
     pub(crate) suspended_read_times: Hashed<BTreeMap<BankId, Timestamp>>,
     pub(crate) registry: Hashed<Registry>,
     pub(crate) guards: Hashed<ReplayGuards>,
+    pub(crate) failed_commands: Hashed<FailedCommands>,
     pub(crate) tallies: Hashed<BTreeMap<View, Tally>>,
     /// A cache, and no part of the state.
     pub(crate) aliases: AliasIndex,
@@ -109,6 +110,7 @@ impl Ledger {
             suspended_read_times: Hashed::default(),
             registry: Hashed::new(registry),
             guards: Hashed::default(),
+            failed_commands: Hashed::default(),
             tallies: Hashed::default(),
             aliases: AliasIndex::default(),
             books,
@@ -311,6 +313,11 @@ impl Ledger {
         if self.has_version_3_rules() {
             hasher
                 .add(&self.timeline.compute_digest("dimora/timeline/1"))
+                .add(
+                    &self
+                        .failed_commands
+                        .compute_digest("dimora/failed-commands/1"),
+                )
                 .add(
                     &self
                         .suspended_read_times

@@ -54,3 +54,6 @@ pub(crate) const MAX_EVIDENCE_VIEW_AGE: u64 = 32;
 /// After this many different requests with invalid signatures inside, a block verifies no more for
 /// their submitter.
 pub(crate) const MAX_FAILED_VERIFICATION_COUNT: usize = 2;
+
+/// The ledger remembers this many of an operator's requests whose command failed verification.
+pub(crate) const MAX_FAILED_COMMAND_COUNT: usize = 64;

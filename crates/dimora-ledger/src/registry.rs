@@ -1,10 +1,14 @@
 //! The state that only administration and replacements change.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{AdminError, Currency, Digest, Directory, Height, NodeId, PublicKey, View};
+use dimora_types::{
+    AdminError, Currency, Digest, Directory, Height, NodeId, PublicKey, Submitter, View,
+};
+
+use crate::limits::MAX_FAILED_COMMAND_COUNT;
 
 /// The result of an executed command, kept so that a repeated submission gets the same answer.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -47,5 +51,22 @@ impl ReplayGuards {
         self.used_keys
             .extend(directory.banks().iter().map(|bank| bank.public_key));
         self.used_keys.extend(&directory.operators().keys);
+    }
+}
+
+/// The digests of each current operator's latest requests whose command had an invalid or a missing
+/// signature. A node that replays them then cannot use up the operator's checks in a block.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FailedCommands(BTreeMap<Submitter, VecDeque<Digest>>);
+
+impl FailedCommands {
+    pub fn contains(&self, operator: Submitter, request_digest: Digest) -> bool {
+        (self.0.get(&operator)).is_some_and(|digests| digests.contains(&request_digest))
+    }
+
+    pub fn insert(&mut self, operator: Submitter, request_digest: Digest) {
+        let digests = self.0.entry(operator).or_default();
+        digests.push_front(request_digest);
+        digests.truncate(MAX_FAILED_COMMAND_COUNT);
     }
 }

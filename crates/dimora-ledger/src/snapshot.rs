@@ -8,7 +8,7 @@
 //! - Version 2 goes on with the next page to compact, the clock, the replay guards, the tallies of
 //!   evidence, each bank's accounts with their histories and its quota, and the pending transfers.
 //! - Version 3 is version 2 with the segment of each pending transfer after it, and goes on with the
-//!   timeline and the read times of suspended banks.
+//!   timeline, the read times of suspended banks and the failed commands.
 //!
 //! Equal states give equal bytes. The state hash is not stored but recomputed, so comparing it with
 //! a certified block header authenticates a snapshot from an untrusted peer.
@@ -159,12 +159,21 @@ impl Ledger {
 
     fn write_version_3(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
         self.write_version_2(bytes)?;
-        (&self.timeline, &self.suspended_read_times).serialize(bytes)
+        (
+            &self.timeline,
+            &self.suspended_read_times,
+            &self.failed_commands,
+        )
+            .serialize(bytes)
     }
 
     fn read_version_3(&mut self, reader: &mut &[u8]) -> io::Result<()> {
         self.read_version_2(reader)?;
-        (self.timeline, self.suspended_read_times) = BorshDeserialize::deserialize(reader)?;
+        (
+            self.timeline,
+            self.suspended_read_times,
+            self.failed_commands,
+        ) = BorshDeserialize::deserialize(reader)?;
         self.apply_corrections();
         Ok(())
     }

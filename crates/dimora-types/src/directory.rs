@@ -135,6 +135,36 @@ impl Directory {
         }
     }
 
+    /// Returns the keys beside the operators' that must sign `action` from rule version 3 on, and how
+    /// many of them. Their signatures fit in a command beside a threshold of the operators'.
+    ///
+    /// - Incoming operators show that they hold their keys, or administration would end for good.
+    /// - A bank that may be paid consents before a branch takes over the payments to its BIC.
+    pub fn find_cosigners(&self, action: &AdminAction) -> OperatorSet {
+        let (required_count, keys) = match action {
+            AdminAction::SetOperators(OperatorSet { threshold, keys }) => {
+                let (retained, incoming): (Vec<_>, _) =
+                    (keys.iter()).partition(|key| self.operators.keys.contains(key));
+                (
+                    usize::from(*threshold).saturating_sub(retained.len()),
+                    incoming,
+                )
+            }
+            AdminAction::RegisterBank(bank) => {
+                let head_office = (bank.bic.as_ref()).and_then(|bic| self.find_bank(bic.as_str()));
+                let head_office = head_office.filter(|bank| !bank.is_suspended);
+                let keys = Vec::from_iter(head_office.map(|bank| bank.public_key));
+                (keys.len(), keys)
+            }
+            _ => (0, Vec::new()),
+        };
+        let free_count = MAX_OPERATOR_COUNT.saturating_sub(self.operators.threshold.into());
+        OperatorSet {
+            threshold: required_count.min(free_count) as u8,
+            keys,
+        }
+    }
+
     /// Applies an action's effect on membership. An action on an account has none. It accepts
     /// whatever any rule version has accepted.
     pub fn apply_action(&mut self, action: &AdminAction) -> Result<(), AdminError> {

@@ -73,6 +73,11 @@ impl<S: LedgerStore> Execution<'_, S> {
                 }
                 Ok(())
             }
+            AdminAction::SetOperators(_) => {
+                self.update_directory(&command.action)?;
+                self.ledger.failed_commands = Default::default();
+                Ok(())
+            }
             action => self.update_directory(action),
         }
     }

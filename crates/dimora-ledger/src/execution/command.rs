@@ -3,7 +3,9 @@
 //! A sufficiently signed command uses up its sequence number, even if it is rejected. Otherwise
 //! anyone could replay it once its action succeeds or its number is next.
 
-use dimora_types::{AdminError, Digest, Height, Outcome, RequestFailure, SignedCommand, Submitter};
+use dimora_types::{
+    AdminError, Digest, Directory, Height, Outcome, RequestFailure, SignedCommand, Submitter,
+};
 
 use super::Execution;
 use crate::registry::CommandRecord;
@@ -33,15 +35,8 @@ impl<S: LedgerStore> Execution<'_, S> {
         );
         if self.ledger.has_version_2_rules() {
             command.remove_repeated_signatures();
-            let verify = || command.verify(cluster_id, operators).ok();
-            // A command that lacks signatures costs no check, so its replays block no later one.
-            let signer_count = (command.signatures.iter())
-                .filter(|entry| operators.keys.contains(&entry.public_key))
-                .count();
             // This is no rejection: more signatures, or other operators, can make the command valid.
-            if signer_count < operators.threshold.into()
-                || (self.failures.verify(submitter, request_digest, verify)).is_none()
-            {
+            if !self.verify_command(submitter, request_digest, &command) {
                 return Outcome::Failed(RequestFailure::TooFewSignatures);
             }
         } else if actual > expected {
@@ -56,6 +51,45 @@ impl<S: LedgerStore> Execution<'_, S> {
         };
         self.record_command(actual, digest, result.clone());
         Outcome::Admin(result)
+    }
+
+    /// Returns true if `command`, which has no repeated signature, has all the signatures that it needs.
+    fn verify_command(
+        &mut self,
+        submitter: Submitter,
+        request_digest: Digest,
+        command: &SignedCommand,
+    ) -> bool {
+        let ledger = &mut *self.ledger;
+        let (cluster_id, directory) = (ledger.cluster.cluster_id(), ledger.directory());
+        let signer_count = (command.signatures.iter())
+            .filter(|entry| directory.operators().keys.contains(&entry.public_key))
+            .count();
+        // A command that lacks signatures or has failed before costs no check, so its replays block
+        // no later one.
+        if signer_count < directory.operators().threshold.into()
+            || ledger.failed_commands.contains(submitter, request_digest)
+        {
+            return false;
+        }
+        // A command that is rejected anyway needs only the operators' signatures.
+        let needs_cosigners = || {
+            ledger.has_version_3_rules()
+                && command.sequence == ledger.registry.next_sequence()
+                && (Directory::clone(directory).apply_action(&command.action)).is_ok()
+        };
+        let mut has_failed = false;
+        let verify = || {
+            let cosigners = directory.find_cosigners(&command.action);
+            has_failed = command.verify(cluster_id, directory.operators()).is_err()
+                || (command.verify(cluster_id, &cosigners).is_err() && needs_cosigners());
+            (!has_failed).then_some(())
+        };
+        let result = self.failures.verify(submitter, request_digest, verify);
+        if has_failed && ledger.has_version_3_rules() {
+            (ledger.failed_commands.get_mut()).insert(submitter, request_digest);
+        }
+        result.is_some()
     }
 
     fn find_command_record(&self, sequence: u64) -> Option<&CommandRecord> {

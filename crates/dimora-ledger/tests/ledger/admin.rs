@@ -19,7 +19,7 @@ pub fn build_bank(id: u32, name: &str) -> Bank {
     }
 }
 
-fn submit_command(fixture: &mut Fixture, operator: u8, command: SignedCommand) -> Outcome {
+pub fn submit_command(fixture: &mut Fixture, operator: u8, command: SignedCommand) -> Outcome {
     let operation = Operation::Admin(command);
     fixture.execute_request(
         fixture
@@ -279,9 +279,14 @@ fn replaced_operators_no_longer_count() {
     let keys = [0, 7]
         .map(|index| get_operator_key(index).public_key())
         .to_vec();
-    fixture
-        .execute_action(SetOperators(OperatorSet { threshold: 2, keys }))
-        .unwrap();
+    let mut command = SignedCommand::new(1, SetOperators(OperatorSet { threshold: 2, keys }));
+    for index in [0, 1, 7] {
+        command.add_signature(fixture.cluster.file.cluster_id(), &get_operator_key(index));
+    }
+    assert_eq!(
+        submit_command(&mut fixture, 0, command),
+        Outcome::Admin(Ok(1))
+    );
     let action = SuspendBank { bank: BankId(1) };
     let outcome = fixture.execute_request(fixture.cluster.sign_command(2, action.clone()));
     assert_eq!(outcome, Outcome::Failed(RequestFailure::TooFewSignatures));

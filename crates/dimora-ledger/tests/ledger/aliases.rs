@@ -3,6 +3,7 @@
 use dimora_types::*;
 
 use crate::admin::build_bank;
+use crate::cosigners::submit_action;
 use crate::fixture::*;
 
 /// A name, a BIC and a member id, of which the last two may be empty.
@@ -16,7 +17,12 @@ fn register_both(first: Aliases<'_>, second: Aliases<'_>) -> Result<Height, Admi
             member_id: member_id.parse().ok(),
             ..build_bank(id, name)
         };
-        fixture.execute_action(AdminAction::RegisterBank(Box::new(bank)))
+        let (action, first_bank) = (AdminAction::RegisterBank(Box::new(bank)), BankId(5));
+        let cosigners = [Submitter::Bank(first_bank)];
+        match submit_action(&mut fixture, (id - 4).into(), &action, &cosigners) {
+            Outcome::Admin(result) => result,
+            outcome => panic!("expected an administration outcome, got {outcome:?}"),
+        }
     };
     register(5, first).unwrap();
     register(6, second)

@@ -187,3 +187,37 @@ fn an_address_that_cannot_be_the_nodes_is_refused() {
         })
     ));
 }
+
+#[test]
+fn replays_of_commands_with_invalid_signatures_do_not_block_a_later_command() {
+    let mut fixture = Fixture::new();
+    let (operator, action) = (Submitter::Operator(0), SuspendBank { bank: BankId(1) });
+    let valid_request = fixture.cluster.sign_command(1, action);
+    let Operation::Admin(mut command) = valid_request.decode_operation() else {
+        panic!("the request holds a command");
+    };
+    let invalid_requests = [1, 2].map(|byte| {
+        command.signatures[1].signature = Signature([byte; 64]);
+        (fixture.cluster).sign_request(operator, &Operation::Admin(command.clone()))
+    });
+    fixture.execute_block(invalid_requests.to_vec());
+    fixture.restart();
+    let outcomes = fixture.execute_block([&invalid_requests[..], &[valid_request]].concat());
+    assert_eq!(outcomes[2], Outcome::Admin(Ok(2)));
+}
+
+/// Rule version 1 recorded nothing for such a command.
+#[test]
+#[should_panic(expected = "a command that version 1 rejected has executed")]
+fn a_command_that_version_1_rejected_for_its_number_never_executes() {
+    let mut fixture = Fixture::with_version_1();
+    let early = (fixture.cluster).sign_command(2, SuspendBank { bank: BankId(1) });
+    let outcome = fixture.execute_request(early.clone());
+    assert!(matches!(outcome, Outcome::Admin(Err(_))));
+    fixture.cluster.rule_version = RuleVersion::CURRENT;
+    (fixture.execute_action(SuspendBank { bank: BankId(2) })).unwrap();
+    assert!(
+        matches!(fixture.execute_request(early), Outcome::Admin(Err(_))),
+        "a command that version 1 rejected has executed"
+    );
+}

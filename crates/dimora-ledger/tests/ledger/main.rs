@@ -3,6 +3,7 @@
 mod admin;
 mod aliases;
 mod authorization;
+mod cosigners;
 mod deduplication;
 mod evidence;
 mod final_commands;

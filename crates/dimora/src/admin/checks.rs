@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use dimora_client::{Client, Verified};
-use dimora_types::{AdminAction, Height, NodeId, OperatorSet, SignedCommand};
+use dimora_types::{AdminAction, Bank, Directory, Height, NodeId, OperatorSet, SignedCommand};
 
 use crate::status::fetch_status;
 
@@ -29,8 +29,27 @@ pub async fn check_command(
             let height = next_sequence.receipt.certificate.header.height;
             check_remaining_quorum(*node, height, client).await
         }
+        AdminAction::RegisterBank(bank) => check_head_office(copies, bank, client),
         _ => Ok(()),
     }
+}
+
+/// The payments to a branch's BIC would leave its head office for good. The ledger rejects a BIC
+/// that is registered, whoever has signed.
+fn check_head_office(copies: &[SignedCommand], bank: &Bank, client: &Client) -> Result<()> {
+    let cluster = client.cluster();
+    let cosigners = cluster.directory().find_cosigners(&copies[0].action);
+    let is_signed = |copy: &SignedCommand| copy.verify(cluster.cluster_id(), &cosigners).is_ok();
+    let is_valid = Directory::clone(cluster.directory())
+        .register_bank(bank.clone())
+        .is_ok();
+    ensure!(
+        copies.iter().any(is_signed) || !is_valid,
+        "the new bank's BIC is a branch of a registered bank, which gets its payments now: that \
+         bank must run `dimora admin sign` with its key, {}",
+        cosigners.keys[0]
+    );
+    Ok(())
 }
 
 /// Keys that nobody holds would end administration for good.

@@ -143,16 +143,15 @@ impl SignOptions {
             read_command_file(path, &cluster)?,
             read_key_file(&self.key)?,
         );
-        let is_incoming = matches!(&command.action,
-            AdminAction::SetOperators(operators) if operators.keys.contains(&key.public_key()));
-        let is_operator = is_incoming
+        let cosigners = cluster.directory().find_cosigners(&command.action);
+        let is_signer = cosigners.keys.contains(&key.public_key())
             || cluster
                 .directory()
                 .operators()
                 .keys
                 .contains(&key.public_key());
         ensure!(
-            is_operator,
+            is_signer,
             "{} is not the key of an operator",
             self.key.display()
         );

@@ -7,8 +7,8 @@ use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use dimora_client::{Client, ClusterContext};
 use dimora_types::{
-    AdminAction, AdminError, ClusterFile, Height, Operation, OperatorSet, Outcome, ReceiptFile,
-    SignedCommand, Submitter,
+    AdminAction, AdminError, ClusterFile, Height, MAX_OPERATOR_COUNT, Operation, OperatorSet,
+    Outcome, ReceiptFile, SignedCommand, Submitter,
 };
 use serde_json::json;
 
@@ -209,8 +209,18 @@ fn merge_copies(copies: &[SignedCommand], cluster: &ClusterFile) -> SignedComman
     let signatures: BTreeMap<_, _> = valid
         .map(|entry| (entry.public_key, entry.clone()))
         .collect();
+    let mut signatures: Vec<_> = signatures.into_values().collect();
+    let cosigners = cluster.directory().find_cosigners(&copies[0].action);
+    let cosignatures: BTreeMap<_, _> = (copies.iter())
+        .flat_map(|copy| copy.find_valid_signatures(cluster_id, &cosigners))
+        .map(|entry| (entry.public_key, entry.clone()))
+        .collect();
+    // The cosigners' threshold leaves room for that of the operators.
+    let cosigner_count = usize::from(cosigners.threshold);
+    signatures.truncate(MAX_OPERATOR_COUNT - cosigner_count);
+    signatures.extend(cosignatures.into_values().take(cosigner_count));
     SignedCommand {
-        signatures: signatures.into_values().collect(),
+        signatures,
         ..copies[0].clone()
     }
 }

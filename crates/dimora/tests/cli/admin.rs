@@ -62,6 +62,19 @@ fn a_bank_is_registered_funded_limited_suspended_and_rekeyed() {
     }
     let stale_file = cluster.read_file("cluster.toml");
     execute("register-bank --name New+Bank --bic NEWBZZ22 --public-key banks/bank-4.key.pub");
+    cluster.run("keygen --output branch.key").expect_code(0);
+    let action = "register-bank --name Branch --bic NEWBZZ22500 --public-key branch.key.pub";
+    let name = create_command(&cluster, action);
+    for operator in [1, 2] {
+        run_as_operator(&cluster, operator, &format!("sign {name}")).expect_code(0);
+    }
+    let submit_branch = || run_as_operator(&cluster, 1, &format!("submit {name}"));
+    submit_branch().expect_error(2, "is a branch of a registered bank");
+    (cluster.run(&format!(
+        "admin sign {name} {CLUSTER} --key banks/bank-4.key"
+    )))
+    .expect_code(0);
+    submit_branch().expect_code(0);
     execute("fund --bank NEWBZZ22 --amount 100+EUR");
     assert_eq!(send_from_bank(&cluster, 4, "60"), "settled");
     assert_eq!(send_from_bank(&cluster, 4, "60"), "insufficient_funds");
