@@ -36,6 +36,9 @@ const MAX_HEADER_BYTES: usize = 32 + 5 + 1 + size_of::<RequestNonce>() + 1 + 2;
 /// The most memory that a length prefix can claim before the bytes have arrived.
 const MAX_PREALLOCATED_BYTES: usize = 64 << 10;
 
+/// A resolution reads a record, which may be on disk, whereas a filter answers for a new id.
+const RESOLUTION_OPERATION_COUNT: usize = 8;
+
 const VALIDATED: &str = "the body is validated on construction";
 
 /// Makes the digest of a repeated call new, so that an earlier call's receipt cannot answer it.
@@ -252,11 +255,10 @@ impl SignedRequest {
         self.content.transfer_count.into()
     }
 
-    /// The number of transfers or resolutions, and 1 for any other request.
+    /// The cost of execution, in new transfers. It is 1 for a request with one item or none.
     pub fn operation_count(&self) -> usize {
-        (self.content.transfer_count + self.content.resolution_count)
-            .max(1)
-            .into()
+        let further_count = usize::from(self.content.resolution_count).saturating_sub(1);
+        self.transfer_count().max(1) + RESOLUTION_OPERATION_COUNT * further_count
     }
 
     /// Decodes the transfers one by one, without allocating.

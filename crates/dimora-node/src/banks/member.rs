@@ -31,6 +31,9 @@ const MAX_READ_BYTES: usize = 512;
 /// members' requests, and take 50 ms of a 1 Gbit/s link that serves 12 peers.
 const WINDOW_BYTES: usize = 512 << 10;
 
+/// The least charge to the window per operation. No encoded transfer is smaller.
+const MIN_OPERATION_BYTES: usize = 24;
+
 /// For this long after an invalid signature, a member's requests are verified one by one.
 const SUSPICION_DURATION: Duration = Duration::from_secs(30);
 
@@ -203,8 +206,9 @@ impl Member {
             },
             now,
         )?;
-        self.window
-            .take(request.encoded_len(), certification_time, now)
+        let byte_count =
+            (request.encoded_len()).max(request.operation_count() * MIN_OPERATION_BYTES);
+        self.window.take(byte_count, certification_time, now)
     }
 
     /// Charges bytes that have been read. Over the limit, returns when reading may resume.

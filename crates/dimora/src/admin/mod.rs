@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use anyhow::{Context as _, ensure};
 use clap::{Args, Subcommand};
 use dimora_client::{Client, ClientError, Verified};
-use dimora_types::{AdminAction, AliasIndex, Outcome, Query, SignedCommand};
+use dimora_types::{AliasIndex, Outcome, Query, SignedCommand};
 use serde_json::json;
 
 use self::action::ActionOptions;
