@@ -12,7 +12,7 @@ use tokio::task::AbortHandle;
 
 use crate::config::ClientConfig;
 use crate::context::ClusterContext;
-use crate::dispatch::Dispatcher;
+use crate::dispatch::{Dispatcher, ReceiptCallback};
 use crate::error::ClientError;
 use crate::session::Session;
 use crate::signer::{Identity, Signer};
@@ -167,16 +167,28 @@ impl Client {
     /// Sends `request`, which this client's key must have signed. It calls `callback` exactly once,
     /// with the verified receipt or an error. The callback runs on one of the client's tasks, or
     /// inside this call, so it must not block.
-    ///
-    /// Unlike the typed calls, this and [`Self::submit`] do not ask all nodes for updates. Call
-    /// [`Self::update_cluster`] first, since the entry node could withhold a revocation.
     pub fn submit_with_callback(
         &self,
         request: Arc<SignedRequest>,
         callback: impl FnOnce(Result<Receipt, ClientError>) + Send + 'static,
     ) {
-        self.session()
-            .update(|dispatcher, now| dispatcher.submit(request, Box::new(callback), now));
+        self.retry_first_update();
+        if self.session().context.first_update.initialized() {
+            return self.dispatch_request(request, Box::new(callback));
+        }
+        // The receipt comes first, so that an outage costs one timeout, and the nodes are asked
+        // for updates while they run.
+        let (owner, copy) = (Arc::downgrade(&self.0), request.clone());
+        let confirm = move |result| match (result, owner.upgrade().map(Self)) {
+            (Ok(receipt), Some(client)) => client.confirm_receipt(copy, receipt, callback),
+            (Ok(_), None) => callback(Err(ClientError::Closed)),
+            (Err(error), _) => callback(Err(error)),
+        };
+        self.dispatch_request(request, Box::new(confirm));
+    }
+
+    pub(crate) fn dispatch_request(&self, request: Arc<SignedRequest>, callback: ReceiptCallback) {
+        (self.session()).update(|dispatcher, now| dispatcher.submit(request, callback, now));
     }
 
     /// Sends `request` now, and returns the future of its verified receipt. Dropping the future
@@ -202,7 +214,7 @@ impl Client {
         request: Arc<SignedRequest>,
         extract: impl FnOnce(&Outcome) -> Option<T>,
     ) -> Result<Verified<T>, ClientError> {
-        let receipt = self.fetch_current_receipt(&request).await?;
+        let receipt = self.submit(request.clone()).await?;
         if let Outcome::Failed(failure) = receipt.outcome() {
             return Err(ClientError::Failed(*failure));
         }

@@ -27,7 +27,7 @@ pub(crate) struct Session {
     /// The limit on the messages that wait for one connection. A node that exceeds it has stopped
     /// reading, and is disconnected.
     queue_capacity: usize,
-    runtime: Handle,
+    pub runtime: Handle,
     started_at: Instant,
     timer_wakeup: Notify,
     state: Mutex<State>,

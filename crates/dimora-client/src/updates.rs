@@ -5,7 +5,7 @@
 //! from its entry node, so the first outcome waits until all nodes have been asked (T2).
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use dimora_transport::{
     Channel, Connection, Endpoint, TransportError, UpdateSource, race_attempts,
@@ -24,6 +24,9 @@ use crate::session::Session;
 
 /// Nodes need about a round trip to collect the signatures of an update's receipt.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The least time from a failed first request for updates to the next.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Makes [`Self::cluster`] as current as one correct node's file, by asking at least f+1 nodes.
@@ -71,30 +74,46 @@ impl Client {
         if answer_count < committee.weak_quorum() {
             return Err(failures.into_outage_error(committee.weak_quorum()));
         }
-        // An error means that it is set already, or that `fetch_current_receipt` is setting it.
+        // An error means that it is set already, or that `confirm_receipt` is setting it.
         let _ = self.session().context.first_update.set(());
         Ok(())
     }
 
-    /// Returns a receipt that is valid under the updates of all nodes that answer.
-    pub(crate) async fn fetch_current_receipt(
-        &self,
-        request: &Arc<SignedRequest>,
-    ) -> Result<Receipt, ClientError> {
-        let context = &self.session().context;
-        if !context.first_update.initialized() {
-            // The receipt comes first, so that an outage costs one timeout, and the nodes are asked
-            // while they run.
-            let receipt = self.submit(request.clone()).await?;
-            // Hostile nodes cannot make it fail, but a bank's network may reach few nodes.
-            let ask_nodes = async || self.update_cluster().await.unwrap_or_default();
-            context.first_update.get_or_init(ask_nodes).await;
+    /// Calls `callback` with a receipt that is valid under the updates of all nodes that answer.
+    pub(crate) fn confirm_receipt(
+        self,
+        request: Arc<SignedRequest>,
+        receipt: Receipt,
+        callback: impl FnOnce(Result<Receipt, ClientError>) + Send + 'static,
+    ) {
+        self.session().runtime.clone().spawn(async move {
+            let context = &self.session().context;
+            (context
+                .first_update
+                .get_or_init(|| self.attempt_first_update()))
+            .await;
             let (certificate, proof) = (receipt.certificate.clone(), receipt.proof.clone());
-            if context.verify_receipts(certificate, vec![proof]).is_ok() {
-                return Ok(receipt);
+            match context.verify_receipts(certificate, vec![proof]) {
+                Ok(_) => callback(Ok(receipt)),
+                Err(_) => self.dispatch_request(request, Box::new(callback)),
             }
+        });
+    }
+
+    /// Hostile nodes cannot make it fail, but a bank's network may reach few nodes. So a failure
+    /// delays no request, and a later request starts the next attempt.
+    async fn attempt_first_update(&self) {
+        if self.update_cluster().await.is_err() {
+            *self.session().context.lock_update_retry() = Some(Instant::now() + RETRY_INTERVAL);
         }
-        self.submit(request.clone()).await
+    }
+
+    pub(crate) fn retry_first_update(&self) {
+        let mut retry_at = self.session().context.lock_update_retry();
+        if retry_at.take_if(|time| *time <= Instant::now()).is_some() {
+            let client = self.clone();
+            (self.session().runtime).spawn(async move { client.attempt_first_update().await });
+        }
     }
 
     /// Waits until [`Self::cluster`] has every update up to command `sequence`.

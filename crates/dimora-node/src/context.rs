@@ -122,6 +122,21 @@ impl Context {
         let status = self.status.borrow();
         check_availability(status.role, status.voting_node_count, status.quorum)
     }
+
+    /// Refuses for the time being if `directory` may lack a change of a member's key. Such a node
+    /// must neither serve a replaced key nor refuse a new one for good. `client_sequence` is the
+    /// last update that the client has.
+    pub fn check_directory_is_current(&self, client_sequence: Option<u64>) -> Result<(), Refusal> {
+        self.check_availability()?;
+        let proven_sequence = self.updates.borrow().cluster.chain().last_sequence();
+        let known_sequence = proven_sequence.max(client_sequence.unwrap_or(0));
+        if self.command_inbox.get_last_sequence() < known_sequence
+            || self.metrics.service.is_behind()
+        {
+            return Err(Refusal::NotReady);
+        }
+        Ok(())
+    }
 }
 
 /// Takes the nodes' keys and addresses from the ledger's `directory`, unless the cluster file is

@@ -30,15 +30,20 @@ impl Endpoint {
 }
 
 impl Dialer {
-    /// Like [`Self::connect`], to the first of `endpoints` that completes the handshake.
+    /// Like [`Self::connect`], to the first of `endpoints` that proves its key.
+    ///
+    /// Only that one gets a hello. A node keeps a peer's last connection, so a second one that
+    /// reached it at another address would evict the first.
     pub async fn connect_any(
         &self,
         endpoints: &[Endpoint],
         channel: Channel,
         max_frame_bytes: usize,
     ) -> Result<Connection, TransportError> {
-        let connect = |endpoint| self.connect(endpoint, channel, max_frame_bytes);
-        race_attempts(endpoints.iter().map(connect).collect()).await
+        let open_tls = |endpoint| self.open_tls(endpoint, channel);
+        let connection = race_attempts(endpoints.iter().map(open_tls).collect()).await?;
+        self.exchange_hello(connection, channel, max_frame_bytes)
+            .await
     }
 }
 

@@ -62,6 +62,17 @@ impl Dialer {
         channel: Channel,
         max_frame_bytes: usize,
     ) -> Result<Connection, TransportError> {
+        let connection = self.open_tls(endpoint, channel).await?;
+        self.exchange_hello(connection, channel, max_frame_bytes)
+            .await
+    }
+
+    /// The node has proved its key after this, but has not yet admitted the connection.
+    pub(crate) async fn open_tls(
+        &self,
+        endpoint: &Endpoint,
+        channel: Channel,
+    ) -> Result<Connection, TransportError> {
         let socket = self.connector.connect(endpoint, channel).await?;
         let tls = TlsConnector::from(build_client_config(
             self.signer.clone(),
@@ -70,8 +81,17 @@ impl Dialer {
         ));
         // The pinned key identifies the server, so the name is neither sent nor checked.
         let unused_name = ServerName::from(std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED));
-        let mut connection = Connection::new(tls.connect(unused_name, socket).await?.into());
+        Ok(Connection::new(
+            tls.connect(unused_name, socket).await?.into(),
+        ))
+    }
 
+    pub(crate) async fn exchange_hello(
+        &self,
+        mut connection: Connection,
+        channel: Channel,
+        max_frame_bytes: usize,
+    ) -> Result<Connection, TransportError> {
         let versions = self
             .versions
             .unwrap_or(VersionRange::get_supported(channel));

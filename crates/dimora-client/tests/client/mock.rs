@@ -32,6 +32,8 @@ pub enum Lie {
     ForgedUpdate,
     /// No updates, and a rejection that the liar has signed with its own key and node 1's first key.
     RevokedSigner,
+    /// No lie, but every connection is closed.
+    Unreachable,
 }
 
 struct State {
@@ -85,6 +87,10 @@ impl MockCluster {
 
     pub fn set_lie(&self, node_index: usize, lie: Lie) {
         self.state.lock().unwrap().lies[node_index] = Some(lie);
+    }
+
+    pub fn clear_lie(&self, node_index: usize) {
+        self.state.lock().unwrap().lies[node_index] = None;
     }
 
     /// Sets how far the clocks of all nodes are ahead.
@@ -166,6 +172,9 @@ impl MockCluster {
     }
 
     async fn serve(self: Arc<Self>, node: NodeId, socket: TcpStream) -> Result<(), TransportError> {
+        if self.state.lock().unwrap().lies[node.index()] == Some(Lie::Unreachable) {
+            return Ok(());
+        }
         let key = Arc::new(derive_test_key(Submitter::Node(node)));
         let acceptor = Acceptor::new(*self.cluster.file.cluster_id(), key);
         let incoming = acceptor.accept(socket, async {}).await?;

@@ -118,3 +118,34 @@ async fn branch_that_the_file_lacks_is_resolved_by_the_ledger() {
     let bank = client.find_bank("DIMOZZ02LON").await.unwrap().unwrap();
     assert_eq!(bank.bic.unwrap().as_str(), "DIMOZZ02LON");
 }
+
+#[tokio::test]
+async fn program_that_only_submits_gets_no_receipt_under_a_revoked_key() {
+    let mock = MockCluster::start().await;
+    revoke_key(&mock, NodeId(1), 0);
+    mock.set_lie(0, Lie::RevokedSigner);
+    let client = mock.create_client(1);
+    let operation = Operation::Transfers(vec![create_transfer(1, 2, 1)]);
+    let receipt = client.submit(client.sign(&operation).unwrap()).await;
+    assert!(matches!(receipt.unwrap().outcome(),
+        Outcome::Transfers(results) if results[0].status == TransferStatus::Settled));
+}
+
+#[tokio::test]
+async fn first_request_for_updates_is_repeated_if_too_few_nodes_answer() {
+    let mock = MockCluster::start().await;
+    revoke_key(&mock, NodeId(1), 0);
+    mock.set_lie(0, Lie::RevokedSigner);
+    (1..4).for_each(|index| mock.set_lie(index, Lie::Unreachable));
+    let client = mock.create_client(1);
+    let send = async || client.send_transfer(create_transfer(1, 2, 1)).await;
+    send().await.unwrap();
+    (1..4).for_each(|index| mock.clear_lie(index));
+    let wait_for_true_outcome = async {
+        while send().await.unwrap().value.status != TransferStatus::Settled {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(60), wait_for_true_outcome).await;
+    result.expect("the client still trusts the revoked key");
+}

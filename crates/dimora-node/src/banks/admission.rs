@@ -17,26 +17,26 @@ impl BankService {
         outbox: &Outbox,
         request: Arc<SignedRequest>,
         is_resend: bool,
+        client_sequence: Option<u64>,
     ) -> Result<(), Refusal> {
         let now = Instant::now();
         let directory = &self.context.directory;
-        if directory
-            .read()
-            .authenticate(request.submitter(), &request.public_key())
-            .is_err()
-        {
-            return Err(Refusal::UnknownKey);
+        let (signer, submitter) = (request.public_key(), request.submitter());
+        let is_authentic = || directory.read().authenticate(submitter, &signer).is_ok();
+        if !is_authentic() {
+            self.context.check_directory_is_current(client_sequence)?;
+            // The directory may have become current only since the first look.
+            is_authentic().then_some(()).ok_or(Refusal::UnknownKey)?;
         }
         // Otherwise anyone could use up a bank's limits, or replay its read and see the outcome.
-        if request.public_key() != *key {
+        if signer != *key {
             return Err(Refusal::NotAuthorized);
         }
         self.context.check_availability()?;
         let member = self.get_member(key);
         let status = self.context.get_status();
         let certification_ms = status.certification_baseline_ms + status.certification_delay_ms;
-        let submitter = request.submitter().as_bank();
-        let is_active_bank = submitter.is_some_and(|id| {
+        let is_active_bank = submitter.as_bank().is_some_and(|id| {
             directory
                 .read()
                 .get_bank(id)

@@ -92,13 +92,17 @@ impl QuerySession {
         id: u64,
         query: NodeQuery,
         member: Arc<Member>,
+        client_sequence: Option<u64>,
     ) -> Result<Option<Answer>, Refusal> {
         let (service, context) = (self.service.clone(), &self.service.context);
         let owner = context.directory.read().identify(&self.key);
-        let authorize = |required_owner| match owner {
-            None => Err(Refusal::UnknownKey),
-            Some(owner) if owner != required_owner => Err(Refusal::NotAuthorized),
-            Some(_) => Ok(()),
+        let authorize = |required_owner| {
+            context.check_directory_is_current(client_sequence)?;
+            match context.directory.read().identify(&self.key) {
+                None => Err(Refusal::UnknownKey),
+                Some(owner) if owner != required_owner => Err(Refusal::NotAuthorized),
+                Some(_) => Ok(()),
+            }
         };
         let quota = match owner {
             Some(_) => &self.service.member_queries,
@@ -107,7 +111,9 @@ impl QuerySession {
         match query {
             NodeQuery::Status => Ok(Some(Answer::Status(context.build_operator_status().into()))),
             NodeQuery::Handover => {
-                authorize(Submitter::Node(context.node)).map_err(|_| Refusal::NotAuthorized)?;
+                if owner != Some(Submitter::Node(context.node)) {
+                    return Err(Refusal::NotAuthorized);
+                }
                 tracing::info!("the owner requests a handover");
                 context.send_input(Input::Resign);
                 Ok(Some(Answer::Handover))

@@ -240,10 +240,13 @@ impl Session<'_> {
         let response = match message {
             ClientMessage::Submit { request, is_resend } => {
                 let request_digest = request.digest();
-                let Err(refusal) =
-                    self.service
-                        .admit_request(&self.key, &self.outbox, request, is_resend)
-                else {
+                let Err(refusal) = self.service.admit_request(
+                    &self.key,
+                    &self.outbox,
+                    request,
+                    is_resend,
+                    self.update_sequence,
+                ) else {
                     return 0;
                 };
                 context.metrics.refusals.record(&refusal);
@@ -258,7 +261,10 @@ impl Session<'_> {
                     true => Ok(()),
                     false => member.charge_query(Instant::now()),
                 };
-                match charge.and_then(|()| self.queries.start_query(id, query, member)) {
+                match charge.and_then(|()| {
+                    self.queries
+                        .start_query(id, query, member, self.update_sequence)
+                }) {
                     Ok(None) => return 0,
                     Ok(Some(answer)) => NodeMessage::Answer {
                         id,

@@ -71,7 +71,7 @@ impl ServiceMonitor {
             outdated_disk_found_at: None,
             voting_period: None,
             ledger_heights: VecDeque::new(),
-            is_behind: false,
+            is_behind: true,
             peer_reports: BTreeMap::new(),
         })))
     }
@@ -98,6 +98,11 @@ impl ServiceMonitor {
             let report = (Instant::now(), service.clone());
             self.0.lock().peer_reports.insert(peer, report);
         }
+    }
+
+    /// Returns true if the node has not executed the ledger's height of [`MAX_BLOCK_GAP_MS`] ago.
+    pub fn is_behind(&self) -> bool {
+        self.0.lock().is_behind
     }
 
     pub(super) fn record_outdated_disk(&self) {

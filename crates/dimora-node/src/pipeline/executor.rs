@@ -65,8 +65,8 @@ pub fn spawn_executor(
                 executor.write_checkpoint()?;
                 return Err(error);
             }
-            context.send_to_core(CoreEvent::Executed(executed));
             context.command_inbox.record_block(&executor, &block);
+            context.send_to_core(CoreEvent::Executed(executed));
             executor.finish_block()?;
         }
         Ok(executor.write_checkpoint()?)

@@ -15,10 +15,18 @@ pub struct CommandInbox {
 }
 
 impl CommandInbox {
-    /// `executor` has just executed `block`.
+    /// Returns the last command that the ledger has executed with success, or 0.
+    pub fn get_last_sequence(&self) -> u64 {
+        self.state.lock().0
+    }
+
+    /// `executor` has just executed `block`, and after a repair perhaps earlier ones too.
     pub fn record_block(&self, executor: &Executor, block: &Block) {
         let commands = list_commands(block);
-        if !commands.is_empty() {
+        let mut executed = executor
+            .ledger()
+            .list_executed_commands(self.get_last_sequence());
+        if !commands.is_empty() || executed.next().is_some() {
             self.record_ledger(executor, commands);
         }
     }

@@ -204,3 +204,36 @@ fn removed_operators_cannot_continue_a_file_from_before_their_removal() {
     let error = result.map(|_| ()).unwrap_err().to_string();
     assert!(error.contains("an earlier update is missing"), "{error}");
 }
+
+/// A known issue: the two lists differ before a registration, which no later update can rewind.
+#[test]
+#[should_panic(expected = "bank 1 stays suspended")]
+fn a_file_continues_from_a_list_that_skips_a_pair_around_a_registration() {
+    let mut bank = TestCluster::new(4, 3).file.directory().banks()[0].clone();
+    (bank.name, bank.bic, bank.member_id) = ("new".parse().unwrap(), None, None);
+    (bank.id, bank.public_key) = (BankId(4), SecretKey::from_seed([9; 32]).public_key());
+    let commands = [
+        suspend_bank(1, 1),
+        sign_command(2, AdminAction::RegisterBank(bank.into())),
+        sign_command(3, AdminAction::ResumeBank { bank: BankId(1) }),
+        suspend_bank(4, 2),
+    ];
+    let prove = |known: &[SignedCommand]| {
+        let [mut first, second] = [0, 1].map(|index| start_node(index, &commands, known, &[]));
+        first.merge_pending(second.pending());
+        first.cluster().clone()
+    };
+    let long = prove(&commands);
+    let short = prove(&[commands[1].clone(), commands[3].clone()]);
+    let stale = TestCluster::new(4, 3)
+        .file
+        .extend(&long.updates()[..2])
+        .unwrap();
+    let current = stale
+        .extend(stale.skip_known_updates(short.updates()))
+        .unwrap();
+    assert!(
+        !current.directory().banks()[0].is_suspended,
+        "bank 1 stays suspended"
+    );
+}

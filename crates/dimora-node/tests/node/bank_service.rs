@@ -340,3 +340,48 @@ async fn resend_of_an_executed_request_gets_its_first_receipt() {
     );
     assert!(other_node.submit(request).await.unwrap().height() > first.height());
 }
+
+#[tokio::test]
+async fn node_that_has_missed_a_key_change_judges_neither_key() {
+    let mut cluster = Cluster::start().await;
+    let mut bank = cluster.connect(3, get_bank_key(1)).await;
+    bank.submit(cluster.sign_transfer(1, 2)).await.unwrap();
+    cluster.stop_node(3);
+    let new_key = SecretKey::from_seed([5; 32]);
+    let action = AdminAction::SetBankKey {
+        bank: BankId(1),
+        public_key: new_key.public_key(),
+    };
+    let command = cluster.spec.sign_command(1, action);
+    let operator_key = dimora_ledger::testing::derive_test_key(command.submitter());
+    let mut operator = cluster.connect(0, operator_key).await;
+    wait_until("the command executes", async || {
+        operator.submit(command.clone()).await.is_ok()
+    })
+    .await;
+    (0..3).for_each(|index| cluster.stop_node(index));
+    cluster.start_node(3);
+
+    let query = create_history_query(1, 1);
+    for key in [get_bank_key(1), new_key.clone()] {
+        let answer = cluster.connect(3, key).await.query(query.clone()).await;
+        assert!(
+            matches!(answer, Err(Refusal::NoQuorum { .. })),
+            "{answer:?}"
+        );
+    }
+    let request = sign_with_key(&cluster, &new_key);
+    let refusal = cluster.connect(3, new_key).await.submit(request).await;
+    assert!(refusal.unwrap_err().is_transient());
+}
+
+#[tokio::test]
+async fn node_judges_no_key_of_a_client_that_has_a_later_update() {
+    let cluster = Cluster::start().await;
+    let key = SecretKey::from_seed([5; 32]);
+    let mut bank = cluster.connect(0, key.clone()).await;
+    let message = ClientMessage::FollowUpdates { after_sequence: 1 };
+    bank.0.writer.write_message(&message).await.unwrap();
+    let request = sign_with_key(&cluster, &key);
+    assert_eq!(bank.submit(request).await, Err(Refusal::NotReady));
+}

@@ -135,7 +135,8 @@ impl Cluster {
     pub async fn wait_until_ready(&self) {
         wait_until("every running node votes", async || {
             self.nodes.values().map(Node::get_status).all(|status| {
-                status.role == Role::Voting && status.voting_node_count as usize == self.nodes.len()
+                status.get_own_service().is_some_and(|it| it.is_voting())
+                    && status.voting_node_count as usize == self.nodes.len()
             })
         })
         .await;

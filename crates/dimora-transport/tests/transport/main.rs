@@ -9,6 +9,8 @@ use dimora_transport::{
     TcpConnector, TransportError, VersionRange,
 };
 use dimora_types::{Digest, NodeId, PublicKey, SecretKey, Signature};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt as _, StreamExt as _};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
@@ -277,4 +279,23 @@ async fn only_clients_wait_for_their_turn() {
             .unwrap();
         assert_eq!(has_waited, channel == Channel::Client);
     }
+}
+
+#[tokio::test]
+async fn node_at_two_addresses_gets_one_connection() {
+    let (first, first_server) = start_server(make_key(1)).await;
+    let (second, second_server) = start_server(make_key(1)).await;
+    let (dialer, endpoints) = (make_dialer(CLUSTER_ID, make_key(2)), [first, second]);
+    let connect = dialer.connect_any(&endpoints, Channel::Control, 0);
+    let count_hellos = async {
+        // The answer to the first hello is late, as on a long link, so the next address is due.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let servers = FuturesUnordered::from_iter([first_server, second_server]);
+        let mut hellos = servers.filter_map(|result| std::future::ready(result.unwrap().ok()));
+        let incoming = hellos.next().await.unwrap();
+        let has_second_hello = hellos.next().now_or_never().flatten().is_some();
+        (incoming.admit(0).await, has_second_hello)
+    };
+    let (client, (server, has_second_hello)) = tokio::join!(connect, count_hellos);
+    assert!(client.is_ok() && server.is_ok() && !has_second_hello);
 }
