@@ -97,7 +97,7 @@ impl QuerySession {
         let (service, context) = (self.service.clone(), &self.service.context);
         let owner = context.directory.read().identify(&self.key);
         let authorize = |required_owner| {
-            context.check_directory_is_current(client_sequence)?;
+            (context.check_directory_is_current(client_sequence)).map_err(|_| Refusal::NotReady)?;
             match context.directory.read().identify(&self.key) {
                 None => Err(Refusal::UnknownKey),
                 Some(owner) if owner != required_owner => Err(Refusal::NotAuthorized),

@@ -34,13 +34,18 @@ struct Marker {
     time: Option<Timestamp>,
 }
 
-/// Returns the greatest height that this node has reached, or that f+1 responsive nodes claim.
-pub(super) fn estimate_ledger_height(status: &ReplicaStatus) -> Height {
+/// Returns the greatest height that f+1 responsive nodes claim.
+pub(super) fn find_vouched_height(status: &ReplicaStatus) -> Height {
     let responsive_nodes = status.nodes.iter().filter(|node| node.role.is_some());
     let mut heights: Vec<_> = responsive_nodes.map(|node| node.block_height).collect();
     heights.sort_unstable();
     let vouched_height = heights.into_iter().nth_back(status.nodes.len() / 3);
-    (vouched_height.unwrap_or(0)).max(status.block_height.max(status.agreed_height))
+    vouched_height.unwrap_or(0)
+}
+
+/// Returns the greatest height that this node has reached, or that f+1 responsive nodes claim.
+pub(super) fn estimate_ledger_height(status: &ReplicaStatus) -> Height {
+    find_vouched_height(status).max(status.block_height.max(status.agreed_height))
 }
 
 impl Monitor {

@@ -13,7 +13,7 @@ use dimora_types::{
 use parking_lot::Mutex;
 
 use super::activity::{Activity, TransferCounts};
-use super::page_data::estimate_ledger_height;
+use super::page_data::find_vouched_height;
 use crate::context::Context;
 
 /// A peer sends its service status each second.
@@ -128,7 +128,7 @@ impl ServiceMonitor {
         let heights = &mut state.ledger_heights;
         // Without a quorum of peers, this node does not know the ledger's height.
         if status.voting_node_count >= status.quorum {
-            heights.push_back((now, estimate_ledger_height(status)));
+            heights.push_back((now, find_vouched_height(status)));
         }
         let max_gap = Duration::from_millis(MAX_BLOCK_GAP_MS);
         while heights

@@ -365,10 +365,7 @@ async fn node_that_has_missed_a_key_change_judges_neither_key() {
     let query = create_history_query(1, 1);
     for key in [get_bank_key(1), new_key.clone()] {
         let answer = cluster.connect(3, key).await.query(query.clone()).await;
-        assert!(
-            matches!(answer, Err(Refusal::NoQuorum { .. })),
-            "{answer:?}"
-        );
+        assert_eq!(answer.unwrap_err(), Refusal::NotReady);
     }
     let request = sign_with_key(&cluster, &new_key);
     let refusal = cluster.connect(3, new_key).await.submit(request).await;

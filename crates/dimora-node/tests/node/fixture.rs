@@ -15,8 +15,8 @@ use dimora_transport::{
 };
 use dimora_types::{
     Amount, Answer, BankId, ClientMessage, Currency, MAX_CLIENT_MESSAGE_BYTES,
-    MAX_PEER_MESSAGE_BYTES, NodeId, NodeMessage, NodeQuery, Operation, Receipt, Refusal, Role,
-    SecretKey, SignedRequest, Submitter, Transfer, TransferId,
+    MAX_PEER_MESSAGE_BYTES, NodeId, NodeMessage, NodeQuery, Operation, Receipt, Refusal, SecretKey,
+    SignedRequest, Submitter, Transfer, TransferId,
 };
 use tempfile::TempDir;
 use tokio::net::TcpListener;

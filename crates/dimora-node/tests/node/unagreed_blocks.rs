@@ -92,6 +92,7 @@ impl Core for StaleStatusCore {
         let mut status = self.core.get_status(now);
         if self.is_status_stale.load(Ordering::Relaxed) {
             (status.block_height, status.agreed_height) = (0, Height::from(u32::MAX));
+            (status.nodes.iter_mut()).for_each(|node| node.block_height = 0);
         }
         status
     }
