@@ -172,7 +172,6 @@ impl Client {
         request: Arc<SignedRequest>,
         callback: impl FnOnce(Result<Receipt, ClientError>) + Send + 'static,
     ) {
-        self.retry_first_update();
         if self.session().context.first_update.initialized() {
             return self.dispatch_request(request, Box::new(callback));
         }

@@ -2,7 +2,7 @@
 //!
 //! The cluster file only grows, by updates whose receipts verify.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Instant;
 
 use dimora_types::{
@@ -23,8 +23,8 @@ pub struct ClusterContext {
     on_update: Box<dyn Fn(&ClusterFile) + Send + Sync>,
     /// Set once a client has asked all nodes for updates while the cluster was running.
     pub(crate) first_update: OnceCell<()>,
-    /// Set if fewer than f+1 of them have answered.
-    update_retry_at: Mutex<Option<Instant>>,
+    /// When the last attempt at that began. It is locked during an attempt.
+    pub(crate) update_attempted_at: tokio::sync::Mutex<Option<Instant>>,
     /// Indexed by height modulo the length.
     certificates: Box<[Mutex<Option<CachedCertificate>>]>,
 }
@@ -58,7 +58,7 @@ impl ClusterContext {
             cluster: watch::Sender::new(Arc::new(cluster)),
             on_update: Box::new(on_update),
             first_update: OnceCell::new(),
-            update_retry_at: Mutex::default(),
+            update_attempted_at: Default::default(),
             certificates: (0..CACHED_BLOCK_COUNT).map(|_| Mutex::default()).collect(),
         })
     }
@@ -66,10 +66,6 @@ impl ClusterContext {
     /// The cluster file with the updates that the nodes have supplied so far.
     pub fn cluster(&self) -> Arc<ClusterFile> {
         self.cluster.borrow().clone()
-    }
-
-    pub(crate) fn lock_update_retry(&self) -> MutexGuard<'_, Option<Instant>> {
-        (self.update_retry_at.lock()).unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Completes once `is_reached` holds for the cluster file.

@@ -25,9 +25,6 @@ use crate::session::Session;
 /// Nodes need about a round trip to collect the signatures of an update's receipt.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The least time from a failed first request for updates to the next.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-
 impl Client {
     /// Makes [`Self::cluster`] as current as one correct node's file, by asking at least f+1 nodes.
     pub async fn update_cluster(&self) -> Result<(), ClientError> {
@@ -74,7 +71,7 @@ impl Client {
         if answer_count < committee.weak_quorum() {
             return Err(failures.into_outage_error(committee.weak_quorum()));
         }
-        // An error means that it is set already, or that `confirm_receipt` is setting it.
+        // An error means that it is set already.
         let _ = self.session().context.first_update.set(());
         Ok(())
     }
@@ -86,34 +83,23 @@ impl Client {
         receipt: Receipt,
         callback: impl FnOnce(Result<Receipt, ClientError>) + Send + 'static,
     ) {
+        let received_at = Some(Instant::now());
         self.session().runtime.clone().spawn(async move {
             let context = &self.session().context;
-            (context
-                .first_update
-                .get_or_init(|| self.attempt_first_update()))
-            .await;
+            let mut attempted_at = context.update_attempted_at.lock().await;
+            // An attempt serves every receipt that arrived before it.
+            if !context.first_update.initialized() && *attempted_at < received_at {
+                *attempted_at = Some(Instant::now());
+                // Hostile nodes cannot make it fail, but a bank's network may reach few nodes.
+                self.update_cluster().await.unwrap_or_default();
+            }
+            drop(attempted_at);
             let (certificate, proof) = (receipt.certificate.clone(), receipt.proof.clone());
             match context.verify_receipts(certificate, vec![proof]) {
                 Ok(_) => callback(Ok(receipt)),
                 Err(_) => self.dispatch_request(request, Box::new(callback)),
             }
         });
-    }
-
-    /// Hostile nodes cannot make it fail, but a bank's network may reach few nodes. So a failure
-    /// delays no request, and a later request starts the next attempt.
-    async fn attempt_first_update(&self) {
-        if self.update_cluster().await.is_err() {
-            *self.session().context.lock_update_retry() = Some(Instant::now() + RETRY_INTERVAL);
-        }
-    }
-
-    pub(crate) fn retry_first_update(&self) {
-        let mut retry_at = self.session().context.lock_update_retry();
-        if retry_at.take_if(|time| *time <= Instant::now()).is_some() {
-            let client = self.clone();
-            (self.session().runtime).spawn(async move { client.attempt_first_update().await });
-        }
     }
 
     /// Waits until [`Self::cluster`] has every update up to command `sequence`.

@@ -141,11 +141,7 @@ async fn first_request_for_updates_is_repeated_if_too_few_nodes_answer() {
     let send = async || client.send_transfer(create_transfer(1, 2, 1)).await;
     send().await.unwrap();
     (1..4).for_each(|index| mock.clear_lie(index));
-    let wait_for_true_outcome = async {
-        while send().await.unwrap().value.status != TransferStatus::Settled {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-    };
-    let result = tokio::time::timeout(Duration::from_secs(60), wait_for_true_outcome).await;
-    result.expect("the client still trusts the revoked key");
+    // A node that has failed is not asked again within its back-off, which is under 2 s.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(send().await.unwrap().value.status, TransferStatus::Settled);
 }

@@ -130,10 +130,10 @@ impl QuerySession {
             }
             NodeQuery::OfferUpdates(updates) => {
                 // A node that executes blocks derives the updates, and spends no time on offers.
-                context
-                    .check_availability()
-                    .err()
-                    .ok_or(Refusal::NotAuthorized)?;
+                if context.check_availability().is_ok() {
+                    let sequence = context.updates.borrow().cluster.chain().last_sequence();
+                    return Ok(Some(Answer::UpdateSequence(sequence)));
+                }
                 self.spawn_query(id, quota, async move {
                     let sequence = service.context.offer_inbox.offer_updates(updates).await;
                     sequence

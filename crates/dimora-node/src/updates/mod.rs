@@ -113,6 +113,11 @@ impl UpdateService {
                 .iter()
                 .filter(|it| it.sequence > last_sequence);
             let heights: BTreeSet<Height> = executed.map(|command| command.height).collect();
+            // The log signs the report's commands, so a commit certificate must cover them (T1).
+            let last_height = heights.last().copied().unwrap_or_default();
+            while self.context.check_agreement(last_height).is_err() {
+                sleep(MIN_POLL_DELAY).await;
+            }
             let mut logged = Vec::new();
             for height in heights {
                 // A block that is pruned or unreadable leaves a gap, which other sources fill.

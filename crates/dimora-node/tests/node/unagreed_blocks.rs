@@ -5,11 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dimora_consensus::{Admission, Core, Effect, HaltReason, Input, Now, Replica};
+use dimora_ledger::testing::derive_test_key;
 use dimora_node::NodeError;
 use dimora_storage::Store;
 use dimora_types::{
-    Block, GroupCommit, Height, PeerMessage, Refusal, ReplicaStatus, Signed, SignedRequest,
-    Timestamp,
+    AdminAction, Answer, BankId, Block, GroupCommit, Height, NodeId, NodeQuery, PeerMessage,
+    Refusal, ReplicaStatus, Signed, SignedRequest, Timestamp,
 };
 use tokio::time::timeout;
 
@@ -98,9 +99,8 @@ impl Core for StaleStatusCore {
     }
 }
 
-/// The current status is the control.
-#[tokio::test]
-async fn history_is_not_served_on_a_status_that_predates_the_execution() {
+/// Starts a cluster whose node 1 has a stale status until the flag is cleared.
+async fn start_with_stale_status() -> (Cluster, Arc<AtomicBool>) {
     let is_status_stale = Arc::new(AtomicBool::new(true));
     let cluster = Cluster::start_with(|index, _, hooks| {
         let is_status_stale = is_status_stale.clone();
@@ -114,6 +114,13 @@ async fn history_is_not_served_on_a_status_that_predates_the_execution() {
         }
     })
     .await;
+    (cluster, is_status_stale)
+}
+
+/// The current status is the control.
+#[tokio::test]
+async fn history_is_not_served_on_a_status_that_predates_the_execution() {
+    let (cluster, is_status_stale) = start_with_stale_status().await;
     let mut bank = cluster.connect(1, get_bank_key(1)).await;
     bank.submit(cluster.sign_transfer(1, 2)).await.unwrap();
     let page = bank.query(create_history_query(1, 1)).await;
@@ -123,4 +130,35 @@ async fn history_is_not_served_on_a_status_that_predates_the_execution() {
         bank.query(create_history_query(1, 1)).await.is_ok()
     })
     .await;
+}
+
+/// The other nodes' signatures are the control.
+#[tokio::test]
+async fn update_is_not_signed_on_a_status_that_predates_the_execution() {
+    let (cluster, _) = start_with_stale_status().await;
+    let mut observer = cluster.connect(1, get_bank_key(1)).await;
+    for (sequence, bank) in [(1, BankId(2)), (2, BankId(3))] {
+        let command = (cluster.spec).sign_command(sequence, AdminAction::SuspendBank { bank });
+        let mut operator = cluster
+            .connect(1, derive_test_key(command.submitter()))
+            .await;
+        operator.submit(command).await.unwrap();
+    }
+    let query = NodeQuery::Updates {
+        after_sequence: 0,
+        includes_pending: true,
+    };
+    let mut control = cluster.connect(0, get_bank_key(1)).await;
+    wait_until("node 0 has signed both updates", async || {
+        matches!(control.query(query.clone()).await, Ok(Answer::Updates(it)) if it.len() == 2)
+    })
+    .await;
+    let Ok(Answer::Updates(updates)) = observer.query(query).await else {
+        panic!("node 1 refuses the query");
+    };
+    let mut replies = updates
+        .iter()
+        .flat_map(|it| &it.receipt)
+        .flat_map(|it| &it.replies);
+    assert!(replies.all(|reply| reply.node != NodeId(1)));
 }
