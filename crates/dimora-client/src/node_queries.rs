@@ -1,11 +1,12 @@
 //! Unordered queries: one node's claims, and immutable data on which f+1 nodes agree.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    AccountEntry, Answer, Currency, Evidence, HistoryRange, NodeId, NodeQuery, Refusal,
-    ReplicaStatus, Timestamp, View,
+    AccountEntry, Answer, Attestation, Currency, Evidence, HistoryRange, NodeId, NodeQuery,
+    Refusal, ReplicaStatus, Signed, Timestamp, View,
 };
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -46,6 +47,24 @@ impl Client {
             .await?
         {
             Answer::Evidence(items) => Ok(items),
+            _ => Err(build_answer_failure()),
+        }
+    }
+
+    /// Returns `node`'s attestation of the evidence of `view`, which the caller verifies.
+    ///
+    /// # Panics
+    /// If the cluster has no such node.
+    pub async fn get_attestation(
+        &self,
+        node: NodeId,
+        view: View,
+    ) -> Result<Arc<Signed<Attestation>>, NodeFailure> {
+        match self
+            .query_node(node, NodeQuery::Attestation { view })
+            .await?
+        {
+            Answer::Attestation(attestation) => Ok(attestation),
             _ => Err(build_answer_failure()),
         }
     }

@@ -80,6 +80,7 @@ pub fn build_evidence() -> Vec<Evidence> {
                         view,
                         cause,
                         finding: None,
+                        needs_attestations: node == 1,
                     },
                 )
             });

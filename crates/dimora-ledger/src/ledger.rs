@@ -42,6 +42,8 @@ pub struct Ledger {
     pub(crate) guards: Hashed<ReplayGuards>,
     pub(crate) failed_commands: Hashed<FailedCommands>,
     pub(crate) tallies: Hashed<BTreeMap<View, Tally>>,
+    /// The view of the last block of rule version 3.
+    pub(crate) last_view: View,
     /// A cache, and no part of the state.
     pub(crate) aliases: AliasIndex,
     pub(crate) books: Books,
@@ -112,6 +114,7 @@ impl Ledger {
             guards: Hashed::default(),
             failed_commands: Hashed::default(),
             tallies: Hashed::default(),
+            last_view: View(0),
             aliases: AliasIndex::default(),
             books,
             id_log,
@@ -313,6 +316,7 @@ impl Ledger {
         if self.has_version_3_rules() {
             hasher
                 .add(&self.timeline.compute_digest("dimora/timeline/1"))
+                .add(&self.last_view)
                 .add(
                     &self
                         .failed_commands

@@ -48,6 +48,10 @@ pub const ID_RETENTION_MARGIN: Duration = Duration::from_secs(15);
 /// it is replaced. The timeout decides how complete a record is, and never whether it is true.
 pub const ENDORSEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// From rule version 3 on, the wait before a record names no cause. P3 replaces a primary that
+/// withholds a submission within 25 s, and its stamps can gain 6 s.
+pub const UNCONFIRMED_TIMEOUT: Duration = Duration::from_secs(35);
+
 /// Evidence is accepted for the current view and for this many before it.
 pub(crate) const MAX_EVIDENCE_VIEW_AGE: u64 = 32;
 

@@ -21,7 +21,8 @@ const MAX_COMPLAINT_AGE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tally {
-    /// The time of the first block of a later view that found this tally.
+    /// The time of the first block of a later view that found this tally. From rule version 3 on it
+    /// is running time, which no outage advances, and each further view starts it anew.
     pub ended_at: Option<Timestamp>,
     pub endorsements: BTreeMap<NodeId, Arc<Signed<Endorsement>>>,
     /// The newest complaint of each signer, so that a stored one never displaces a live one.
@@ -46,9 +47,14 @@ impl Tally {
         }
     }
 
-    /// Returns the proof to record at `time`, or `None` while further endorsements may change it.
-    pub fn build_proof(&self, committee: &Committee, time: Timestamp) -> Option<Proof> {
-        let has_timed_out = time.duration_since(self.ended_at?) >= ENDORSEMENT_TIMEOUT;
+    /// Returns the proof to record after a wait of `elapsed`, or `None` while further endorsements
+    /// may change it. A record without a cause needs a wait of `unconfirmed_timeout`.
+    pub fn build_proof(
+        &self,
+        committee: &Committee,
+        elapsed: Duration,
+        unconfirmed_timeout: Duration,
+    ) -> Option<Proof> {
         let weak_quorum = committee.weak_quorum();
         let statement = self.proofs.values().next_back();
         let statement_count = statement.map_or(0, |proof| self.count_endorsers(proof.get_cause()));
@@ -60,7 +66,9 @@ impl Tally {
             && (finding_count >= weak_quorum || finding_count + missing_count < weak_quorum);
         let proof = if self.count_endorsers(Cause::Complaints) >= weak_quorum {
             Proof::Complaints(self.select_complaints(committee.quorum()))
-        } else if is_decided || (has_timed_out && statement_count.max(finding_count) >= weak_quorum)
+        } else if is_decided
+            || (elapsed >= ENDORSEMENT_TIMEOUT && statement_count >= weak_quorum)
+            || (elapsed >= unconfirmed_timeout && finding_count >= weak_quorum)
         {
             statement.cloned().unwrap_or(Proof::Complaints(Vec::new()))
         } else {

@@ -165,7 +165,7 @@ impl Node {
         let signer = Arc::new(config.key.clone());
         let dialer = Dialer::new(*cluster.cluster_id(), signer.clone(), hooks.connector);
         outbound.spawn_senders(&dialer, &peer_runtime, &bank_runtime);
-        let updates = UpdateService::new(&context, &config, store.reader.clone(), dialer);
+        let updates = UpdateService::new(&context, &config, store.reader.clone(), dialer.clone());
         threads.spawn_runtime("updates", Duration::ZERO, updates.run())?;
         let listener = Listener {
             context: context.clone(),
@@ -184,6 +184,7 @@ impl Node {
                 context.clone(),
                 store.reader,
                 hooks.wall_clock,
+                dialer,
                 socket,
             ));
         }

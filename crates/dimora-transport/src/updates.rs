@@ -1,7 +1,10 @@
 //! Fetches the updates of a cluster file from a node, even if the file lacks that node's new key.
 
+use std::sync::Arc;
+
 use dimora_types::{
-    Answer, ClientMessage, ClusterUpdate, MAX_CLIENT_MESSAGE_BYTES, NodeMessage, NodeQuery,
+    Answer, Attestation, ClientMessage, ClusterUpdate, MAX_CLIENT_MESSAGE_BYTES, NodeMessage,
+    NodeQuery, Signed, View,
 };
 
 use crate::addresses::race_attempts;
@@ -10,8 +13,8 @@ use crate::error::TransportError;
 use crate::frame::Connection;
 use crate::hello::Channel;
 
-/// A connection to a server whose key is not checked. That is safe for updates, which the caller
-/// verifies by their receipts, and the connection serves nothing else.
+/// A connection to a server whose key is not checked. That is safe for updates and attestations,
+/// which the caller verifies by their signatures, and the connection serves nothing else.
 pub struct UpdateSource(Connection);
 
 impl UpdateSource {
@@ -45,6 +48,19 @@ impl UpdateSource {
         Ok(
             match self.send_query(NodeQuery::OfferUpdates(updates)).await? {
                 Some(Answer::UpdateSequence(sequence)) => Some(sequence),
+                _ => None,
+            },
+        )
+    }
+
+    /// Returns the server's unverified attestation of the evidence of `view`, or `None` if it refuses.
+    pub async fn fetch_attestation(
+        &mut self,
+        view: View,
+    ) -> Result<Option<Arc<Signed<Attestation>>>, TransportError> {
+        Ok(
+            match self.send_query(NodeQuery::Attestation { view }).await? {
+                Some(Answer::Attestation(attestation)) => Some(attestation),
                 _ => None,
             },
         )

@@ -12,11 +12,12 @@ use crate::block::{BlockCertificate, Reply};
 use crate::cluster_update::ClusterUpdate;
 use crate::currency::Currency;
 use crate::encoding::decode_list;
-use crate::evidence::Evidence;
+use crate::evidence::{Attestation, Evidence};
 use crate::hash::Digest;
 use crate::ids::{BankId, Height, Timestamp, View};
 use crate::receipt::OutcomeProof;
 use crate::request::SignedRequest;
+use crate::signed::Signed;
 use crate::status::ReplicaStatus;
 
 /// The limit on one encoded [`ClientMessage`] or [`NodeMessage`].
@@ -77,6 +78,8 @@ pub enum NodeQuery {
         #[borsh(deserialize_with = "decode_list::<MAX_OFFERED_UPDATE_COUNT, _>")]
         Vec<ClusterUpdate>,
     ),
+    /// Open to any key: the digest of the stored evidence of `view`, signed with the node's current key.
+    Attestation { view: View },
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
@@ -135,6 +138,7 @@ pub enum Answer {
     EntryTime(Timestamp),
     /// The sequence number of the node's last proven update.
     UpdateSequence(u64),
+    Attestation(Arc<Signed<Attestation>>),
 }
 
 /// Why one node does not serve a submission or a query. It is never an outcome of the ledger.

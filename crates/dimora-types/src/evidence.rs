@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::committee::MAX_NODE_COUNT;
 use crate::complaint::{Complaint, Finding};
 use crate::encoding::{self, decode_list};
+use crate::hash::{Digest, hash_value};
 use crate::ids::View;
 use crate::proposal::SignedProposal;
 use crate::signed::{Signable, Signed};
@@ -19,6 +20,10 @@ use crate::view_change::NewView;
 
 /// The index of [`Proof::Endorsed`].
 const TAG_ENDORSED: u8 = 5;
+
+/// The flags of an [`Endorsement`].
+const FLAG_CAUSE: u8 = 1;
+const FLAG_ATTESTATIONS: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -105,7 +110,9 @@ impl Cause {
 }
 
 /// What a node knows first hand as it leaves `view`. A correct node signs one, at that moment.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+///
+/// Encoding: the view, a byte of flags, the cause if there is one, and the optional finding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Endorsement {
     pub view: View,
@@ -113,6 +120,49 @@ pub struct Endorsement {
     pub cause: Option<Cause>,
     /// The finding of the node's own complaint, if that is still live.
     pub finding: Option<Finding>,
+    /// True from evidence format 3 on, so that no file with it can pass for one of an earlier format.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_attestations: bool,
+}
+
+impl BorshSerialize for Endorsement {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = (FLAG_CAUSE * u8::from(self.cause.is_some()))
+            | (FLAG_ATTESTATIONS * u8::from(self.needs_attestations));
+        BorshSerialize::serialize(&(self.view, flags), writer)?;
+        if let Some(cause) = &self.cause {
+            BorshSerialize::serialize(cause, writer)?;
+        }
+        BorshSerialize::serialize(&self.finding, writer)
+    }
+}
+
+impl BorshDeserialize for Endorsement {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (view, flags) = <(View, u8)>::deserialize_reader(reader)?;
+        if flags > (FLAG_CAUSE | FLAG_ATTESTATIONS) {
+            return Err(build_decode_error("an endorsement has an unknown flag"));
+        }
+        let cause = (flags & FLAG_CAUSE != 0).then(|| Cause::deserialize_reader(reader));
+        Ok(Self {
+            view,
+            cause: cause.transpose()?,
+            finding: BorshDeserialize::deserialize_reader(reader)?,
+            needs_attestations: flags & FLAG_ATTESTATIONS != 0,
+        })
+    }
+}
+
+/// A node's statement that its ledger has recorded exactly the evidence with this digest. The signed
+/// messages in evidence verify one by one, so only this shows that none was removed or exchanged.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Attestation {
+    pub evidence_digest: Digest,
+}
+
+impl Signable for Attestation {
+    const DOMAIN: &'static str = "dimora/attestation/1";
 }
 
 impl Endorsement {
@@ -156,6 +206,13 @@ impl Evidence {
             view: self.view,
             cause: Some(self.proof.get_cause()),
             finding: None,
+            needs_attestations: true,
+        }
+    }
+
+    pub fn build_attestation(&self) -> Attestation {
+        Attestation {
+            evidence_digest: hash_value("dimora/evidence/1", self),
         }
     }
 

@@ -1,9 +1,11 @@
 //! The form in which evidence leaves the cluster: the signed proof beside its verdict.
 //!
-//! The verdict is a convenience for readers. Verification recomputes it, so no field of the file
-//! can be altered.
+//! The verdict is a convenience for readers. Verification recomputes it, and f+1 nodes attest
+//! that the proof is the ledger's record, so no field of the file can be altered.
 
-use dimora_types::{Committee, Digest, Evidence, Proof};
+use std::sync::Arc;
+
+use dimora_types::{Attestation, Committee, Digest, Evidence, Proof, Signed};
 use serde::{Deserialize, Serialize};
 
 use crate::verdict::{EvidenceError, Verdict, find_commonest_rule, verify_evidence};
@@ -14,6 +16,8 @@ enum Format {
     Version1,
     #[serde(rename = "dimora-evidence-2")]
     Version2,
+    #[serde(rename = "dimora-evidence-3")]
+    Version3,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,9 +27,13 @@ pub struct EvidenceFile {
     cluster_id: Digest,
     pub verdict: Verdict,
     pub evidence: Evidence,
+    /// Empty before format 3.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    attestations: Vec<Arc<Signed<Attestation>>>,
 }
 
 impl EvidenceFile {
+    /// Returns a file of format 2, which [`Self::add_attestation`] turns into one of format 3.
     pub fn new(evidence: Evidence, committee: &Committee) -> Result<Self, EvidenceError> {
         let verdict = verify_evidence(&evidence, committee)?;
         Ok(Self {
@@ -33,7 +41,40 @@ impl EvidenceFile {
             cluster_id: *committee.cluster_id(),
             verdict,
             evidence,
+            attestations: Vec::new(),
         })
+    }
+
+    /// Adds `attestation` if it is valid and from a further node. Returns true once f+1 nodes attest.
+    pub fn add_attestation(
+        &mut self,
+        attestation: Arc<Signed<Attestation>>,
+        committee: &Committee,
+    ) -> bool {
+        self.format = Format::Version3;
+        let signer = attestation.signer();
+        if let Err(index) = (self.attestations).binary_search_by_key(&signer, |it| it.signer())
+            && self.attestations.len() < committee.weak_quorum()
+            && *attestation.content() == self.evidence.build_attestation()
+            && attestation.verify(committee)
+        {
+            self.attestations.insert(index, attestation);
+        }
+        self.attestations.len() == committee.weak_quorum()
+    }
+
+    /// Returns true if a verified file is shown to be the ledger's record, and not a selection from it.
+    pub fn is_attested(&self) -> bool {
+        !self.attestations.is_empty()
+    }
+
+    /// Returns true if a verified file rests on a revoked key, whose thief could have made it (T2).
+    pub fn needs_revoked_key(&self, committee: &Committee) -> bool {
+        let committee = committee.without_revoked_keys();
+        match self.is_attested() {
+            true => !self.attestations.iter().all(|it| it.verify(&committee)),
+            false => self.verify(&committee).is_err(),
+        }
     }
 
     /// Returns the verdict to show. That of a format 1 file may name a rule that fewer than f+1
@@ -50,8 +91,40 @@ impl EvidenceFile {
         {
             expected.rule = rule;
         }
-        (expected == self.verdict)
-            .then_some(verdict)
-            .ok_or(EvidenceError::WrongVerdict)
+        if expected != self.verdict {
+            return Err(EvidenceError::WrongVerdict);
+        }
+        self.check_format(committee).map(|()| verdict)
+    }
+
+    fn check_format(&self, committee: &Committee) -> Result<(), EvidenceError> {
+        let (_, endorsements) = self.evidence.proof.split_endorsements();
+        let has_later_content = match self.format {
+            Format::Version1 => !endorsements.is_empty(),
+            Format::Version2 => endorsements.iter().any(|it| it.needs_attestations),
+            Format::Version3 => return self.check_attestations(&committee.with_all_keys()),
+        };
+        (!has_later_content && !self.is_attested())
+            .then_some(())
+            .ok_or(EvidenceError::WrongFormat)
+    }
+
+    fn check_attestations(&self, committee: &Committee) -> Result<(), EvidenceError> {
+        let required_count = committee.weak_quorum();
+        if self.attestations.len() != required_count
+            || !(self.attestations).is_sorted_by(|left, right| left.signer() < right.signer())
+        {
+            return Err(EvidenceError::WrongAttestationCount(required_count));
+        }
+        let expected = self.evidence.build_attestation();
+        for attestation in &self.attestations {
+            if !attestation.verify(committee) {
+                return Err(EvidenceError::InvalidSignature(attestation.signer()));
+            }
+            if *attestation.content() != expected {
+                return Err(EvidenceError::WrongAttestation(attestation.signer()));
+            }
+        }
+        Ok(())
     }
 }

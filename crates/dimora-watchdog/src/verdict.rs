@@ -51,6 +51,12 @@ pub enum EvidenceError {
     WrongCluster(Digest),
     #[error("the stated verdict is not the one that follows from the signed messages")]
     WrongVerdict,
+    #[error("the file's format is not that of its content")]
+    WrongFormat,
+    #[error("the file needs the attestations of exactly {0} nodes, in ascending order")]
+    WrongAttestationCount(usize),
+    #[error("the signed messages are not those that node {0} attests to be the ledger's record")]
+    WrongAttestation(NodeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

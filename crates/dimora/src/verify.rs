@@ -7,7 +7,7 @@ use anyhow::Context as _;
 use clap::{Args, Subcommand};
 use dimora_client::ClusterContext;
 use dimora_types::{
-    BlockCertificateError, ClusterFile, ReceiptError, ReceiptFile, ReceiptFileError,
+    BlockCertificateError, ClusterFile, Proof, ReceiptError, ReceiptFile, ReceiptFileError,
 };
 use dimora_watchdog::EvidenceFile;
 use serde::de::DeserializeOwned;
@@ -141,20 +141,22 @@ async fn verify_evidence(options: &EvidenceOptions, output: Output) -> CommandRe
         // Only rule version 1 recorded evidence without endorsements, and it predates the nonce.
         let may_be_unendorsed = cluster.spec().nonce.is_none();
         anyhow::ensure!(
-            may_be_unendorsed || !verdict.endorsers.is_empty(),
+            may_be_unendorsed || matches!(file.evidence.proof, Proof::Endorsed { .. }),
             "no node endorses it"
         );
-        if file
-            .verify(&cluster.committee().without_revoked_keys())
-            .is_err()
-        {
+        if file.needs_revoked_key(cluster.committee()) {
             confirm_evidence(file, &cluster).await?;
         }
         Ok(verdict)
     };
-    let (verdict, _) = verify_file(&options.file, kind, output, verify).await?;
-    let text = format!("Valid evidence.\n{}", format_verdict(&verdict, &cluster));
-    output.print(&json!({ "is_valid": true, "verdict": verdict }), text)?;
+    let (verdict, file) = verify_file(&options.file, kind, output, verify).await?;
+    let mut text = format!("Valid evidence.\n{}", format_verdict(&verdict, &cluster));
+    if !file.is_attested() {
+        text += "\nThis earlier format does not show that it has all of the ledger's signed messages; \
+            `dimora watchdog export` writes one that does.";
+    }
+    let report = json!({ "is_valid": true, "is_attested": file.is_attested(), "verdict": verdict });
+    output.print(&report, text)?;
     Ok(ExitStatus::Success)
 }
 

@@ -87,7 +87,8 @@ impl Command {
                 output: path,
                 options,
             } => {
-                let (_, file) = fetch_ended_view(&options, View(view)).await?;
+                let (client, mut file) = fetch_ended_view(&options, View(view)).await?;
+                attest_evidence(&client, &mut file).await?;
                 let text = serde_json::to_string(&file)? + "\n";
                 match path {
                     Some(path) => OutputFile::create_private(&path)?.commit(text.as_bytes())?,
@@ -187,7 +188,33 @@ async fn wait_for_evidence(
     }
 }
 
-/// Returns the first answer that f+1 nodes give, which may be that there is no evidence.
+/// Adds the attestations of f+1 nodes. Those that have just returned the evidence refuse until they
+/// have seen agreement on its block.
+async fn attest_evidence(client: &Client, file: &mut EvidenceFile) -> Result<()> {
+    let (cluster, view) = (client.cluster(), file.evidence.view);
+    let deadline = Instant::now() + RECORDING_TIMEOUT;
+    let fetch_attestation = async |node| loop {
+        let result = client.get_attestation(node, view).await;
+        if result.is_ok() || Instant::now() >= deadline {
+            return result;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    let committee = cluster.committee();
+    let mut queries: FuturesUnordered<_> = committee.nodes().map(fetch_attestation).collect();
+    while let Some(result) = queries.next().await {
+        if result.is_ok_and(|attestation| file.add_attestation(attestation, committee)) {
+            return Ok(());
+        }
+    }
+    Err(ExitStatus::Unknown.into_error(format!(
+        "fewer than {} nodes attest the evidence for view {view}",
+        committee.weak_quorum()
+    )))
+}
+
+/// Returns the first evidence on which f+1 nodes agree. That there is none needs 2f+1 nodes, since a
+/// correct node may lack an item that the ledger has.
 pub async fn fetch_evidence(client: &Client, view: View) -> Result<Option<EvidenceFile>> {
     let cluster = client.cluster();
     let committee = cluster.committee();
@@ -202,7 +229,11 @@ pub async fn fetch_evidence(client: &Client, view: View) -> Result<Option<Eviden
             .into_iter()
             .next()
             .filter(|evidence| evidence.view == view);
-        if answers.iter().filter(|other| **other == answer).count() >= committee.max_faulty() {
+        let required_count = match answer {
+            Some(_) => committee.weak_quorum(),
+            None => committee.quorum(),
+        };
+        if answers.iter().filter(|other| **other == answer).count() + 1 >= required_count {
             let file = answer
                 .map(|evidence| EvidenceFile::new(evidence, committee))
                 .transpose();
@@ -212,8 +243,8 @@ pub async fn fetch_evidence(client: &Client, view: View) -> Result<Option<Eviden
         }
         answers.push(answer);
     }
-    let (count, required) = (answers.len(), committee.weak_quorum());
+    let (count, required, quorum) = (answers.len(), committee.weak_quorum(), committee.quorum());
     Err(ExitStatus::Unknown.into_error(format!(
-        "{count} nodes answered for view {view}, and {required} must agree"
+        "{count} nodes answered for view {view}, and {required} must agree on evidence, or {quorum} on none"
     )))
 }

@@ -112,6 +112,7 @@ impl Replica {
             view,
             cause: accepted.as_ref().map(Proof::get_cause),
             finding: own_complaint.map(|it| it.finding.clone()),
+            needs_attestations: true,
         });
         let proof = accepted.unwrap_or(Proof::Complaints(Vec::new()));
         let evidence = Evidence { view, proof }.with_endorsement(endorsement);

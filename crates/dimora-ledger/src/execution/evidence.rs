@@ -1,15 +1,16 @@
 //! Evidence: the tally of each recent view, and its record once the view has ended (R5).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dimora_types::{
     Committee, Digest, Endorsement, Evidence, NodeId, Outcome, Proof, RequestFailure, Signed,
-    Submitter, View,
+    Submitter, Timestamp, View,
 };
 use dimora_watchdog::verify_evidence;
 
 use super::Execution;
-use crate::limits::MAX_EVIDENCE_VIEW_AGE;
+use crate::limits::{ENDORSEMENT_TIMEOUT, MAX_EVIDENCE_VIEW_AGE, UNCONFIRMED_TIMEOUT};
 use crate::store::LedgerStore;
 
 const INVALID: Outcome = Outcome::Failed(RequestFailure::InvalidEvidence);
@@ -54,18 +55,31 @@ impl<S: LedgerStore> Execution<'_, S> {
             .tallies
             .range(..self.view)
             .map(|(view, _)| *view);
+        let has_version_3_rules = self.ledger.has_version_3_rules();
+        let (time, unconfirmed_timeout) = match has_version_3_rules {
+            true => (
+                Timestamp(self.ledger.clock.running_ms()),
+                UNCONFIRMED_TIMEOUT,
+            ),
+            false => (self.ledger.time(), ENDORSEMENT_TIMEOUT),
+        };
+        // The previous primary may have withheld submissions until it was replaced.
+        let is_new_view = has_version_3_rules
+            && std::mem::replace(&mut self.ledger.last_view, self.view) != self.view;
         for view in ended_views.collect::<Vec<_>>() {
-            let time = self.ledger.time();
-            if self.ledger.tallies[&view].ended_at.is_none() {
-                self.ledger
-                    .tallies
-                    .get_mut()
-                    .entry(view)
-                    .or_default()
-                    .ended_at = Some(time);
+            let ended_at = self.ledger.tallies[&view].ended_at.filter(|_| !is_new_view);
+            if ended_at.is_none() {
+                let tally = self.ledger.tallies.get_mut().entry(view).or_default();
+                tally.ended_at = Some(time);
             }
+            let elapsed = match has_version_3_rules && !is_recent(view, self.view) {
+                // The ledger accepts no further submission.
+                true => Duration::MAX,
+                false => time.duration_since(ended_at.unwrap_or(time)),
+            };
+            let committee = self.ledger.cluster.committee();
             let proof =
-                self.ledger.tallies[&view].build_proof(self.ledger.cluster.committee(), time);
+                self.ledger.tallies[&view].build_proof(committee, elapsed, unconfirmed_timeout);
             if proof.is_some() || !is_recent(view, self.view) {
                 self.ledger.tallies.get_mut().remove(&view);
             }

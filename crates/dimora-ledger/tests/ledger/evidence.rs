@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_ledger::ENDORSEMENT_TIMEOUT;
 use dimora_ledger::testing::derive_test_key;
+use dimora_ledger::{ENDORSEMENT_TIMEOUT, UNCONFIRMED_TIMEOUT};
 use dimora_types::*;
 use dimora_watchdog::{Verdict, verify_evidence};
 
@@ -24,7 +24,11 @@ fn sign_as_node<T: Signable>(fixture: &Fixture, node: u8, content: T) -> Arc<Sig
 }
 
 pub fn endorse_evidence(fixture: &Fixture, node: u8, evidence: &Evidence) -> Evidence {
-    evidence.with_endorsement(sign_as_node(fixture, node, evidence.build_endorsement()))
+    let endorsement = Endorsement {
+        needs_attestations: fixture.cluster.rule_version >= RuleVersion::V3,
+        ..evidence.build_endorsement()
+    };
+    evidence.with_endorsement(sign_as_node(fixture, node, endorsement))
 }
 
 fn send_evidence(fixture: &mut Fixture, node: u8, evidence: Evidence) -> Outcome {
@@ -61,6 +65,7 @@ fn submit_finding(
         view: View(0),
         cause: evidence.map(|it| it.proof.get_cause()),
         finding: Some(build_finding(rule)),
+        needs_attestations: true,
     };
     let endorsement = sign_as_node(fixture, node, endorsement);
     let no_proof = build_complaints(fixture, &[], rule);
@@ -96,7 +101,7 @@ pub fn get_verdict(fixture: &Fixture) -> Option<Verdict> {
 /// Executes blocks of view 1 until f+1 endorsements suffice.
 pub fn end_view(fixture: &mut Fixture) -> Option<Verdict> {
     fixture.cluster.view = View(1);
-    fixture.run_for(ENDORSEMENT_TIMEOUT);
+    fixture.run_for(UNCONFIRMED_TIMEOUT);
     get_verdict(fixture)
 }
 
@@ -341,4 +346,29 @@ fn a_block_verifies_no_more_evidence_of_a_node_after_two_failures() {
             Outcome::EvidenceRecorded
         ]
     );
+}
+
+/// The second endorsement of the complaints arrives after an outage, or after two primaries have
+/// each withheld it for as long as P3 allows.
+#[test]
+fn a_delayed_endorsement_still_confirms_the_cause() {
+    for is_outage in [true, false] {
+        let mut fixture = Fixture::new();
+        let complaints = build_complaints(&fixture, &[1, 2, 3], Rule::Lag);
+        fixture.cluster.view = View(1);
+        submit_finding(&mut fixture, 1, Rule::Lag, Some(&complaints));
+        submit_finding(&mut fixture, 2, Rule::Lag, None);
+        for view in [1, 2] {
+            if is_outage {
+                fixture.advance_time(Duration::from_secs(60));
+                fixture.execute_block(Vec::new());
+            } else {
+                fixture.cluster.view = View(view);
+                fixture.run_for(Duration::from_secs(31));
+            }
+            fixture.restart();
+        }
+        submit_finding(&mut fixture, 3, Rule::Lag, Some(&complaints));
+        assert_eq!(get_verdict(&fixture).unwrap().rule, Rule::Lag);
+    }
 }

@@ -6,7 +6,7 @@ use dimora_consensus::Input;
 use dimora_storage::Reader;
 use dimora_types::{
     Answer, Height, MAX_PAGE_ENTRY_COUNT, MAX_PAGE_EVIDENCE_COUNT, NodeMessage, NodeQuery,
-    PublicKey, Refusal, Reply, SecretKey, Submitter, measure_encoded_len,
+    PublicKey, Refusal, Reply, SecretKey, Signed, Submitter, View, measure_encoded_len,
 };
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -66,6 +66,21 @@ impl QueryService {
         let (node, cluster_id) = (self.context.node, self.context.cluster.cluster_id());
         let reply = Reply::sign(header, node, &self.node_key, cluster_id);
         Ok(Ok(Answer::Reply(reply.into())))
+    }
+
+    /// Signs only while agreement has committed every block that this node reports as executed (T1).
+    fn attest_evidence(&self, reader: &Reader, view: View) -> DiskResult<Answer> {
+        let evidence = reader.read_evidence(view, 1)?.pop();
+        let status = self.context.get_status();
+        // Rule version 1 recorded evidence before the end of its view, and a later version replaces it.
+        let Some(evidence) = evidence.filter(|it| it.view == view && view < status.view) else {
+            return Ok(Err(Refusal::NotReady));
+        };
+        let (node, cluster_id) = (self.context.node, self.context.cluster.cluster_id());
+        Ok(self.context.check_agreement(status.block_height).map(|()| {
+            let attestation = evidence.build_attestation();
+            Answer::Attestation(Signed::sign(attestation, node, &self.node_key, cluster_id).into())
+        }))
     }
 }
 
@@ -173,6 +188,11 @@ impl QuerySession {
             NodeQuery::Reply { height } => self.spawn_query(id, quota, async move {
                 let disk = service.disk.clone();
                 disk.read(&member, move |reader| service.sign_header(reader, height))
+                    .await
+            }),
+            NodeQuery::Attestation { view } => self.spawn_query(id, quota, async move {
+                let disk = service.disk.clone();
+                disk.read(&member, move |reader| service.attest_evidence(reader, view))
                     .await
             }),
             NodeQuery::Evidence { first_view } => self.spawn_query(id, quota, async move {

@@ -52,6 +52,8 @@ struct HttpState {
     monitor: Arc<Monitor>,
     /// Has one permit, so that HTTP clients occupy at most one thread with disk reads.
     disk_reader: Arc<Semaphore>,
+    /// Has one permit, so that HTTP clients cause at most one connection to each node at a time.
+    attestation_collector: Arc<Semaphore>,
 }
 
 pub async fn serve(monitor: Arc<Monitor>, mut socket: ListeningSocket) {
@@ -74,6 +76,7 @@ pub async fn serve(monitor: Arc<Monitor>, mut socket: ListeningSocket) {
         .with_state(HttpState {
             monitor,
             disk_reader: Arc::new(Semaphore::new(1)),
+            attestation_collector: Arc::new(Semaphore::new(1)),
         });
     loop {
         let accepted = socket.accept_connection(&permits).await;
@@ -145,28 +148,46 @@ async fn list_replacements(
 }
 
 async fn get_evidence(State(state): State<HttpState>, Path(view): Path<u64>) -> Response {
-    state
-        .read_disk(move |monitor| monitor.find_evidence(View(view)))
+    let (monitor, collector) = (state.monitor.clone(), state.attestation_collector.clone());
+    let file = match state
+        .read_value(move |it| it.find_evidence(View(view)))
         .await
+    {
+        Ok(file) => file,
+        Err(error) => return error.into_response(),
+    };
+    let _permit = collector.acquire().await;
+    match monitor.attest_evidence(file).await {
+        Some(file) => Json(file).into_response(),
+        None => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "fewer than f+1 nodes attest the evidence",
+        )
+            .into_response(),
+    }
 }
 
 impl HttpState {
-    async fn read_disk<T: Serialize>(
+    async fn read_disk<T: Serialize + Send + 'static>(
         self,
         read: impl FnOnce(&Monitor) -> Result<Option<T>, StorageError> + Send + 'static,
     ) -> Response {
+        self.read_value(read).await.map(Json).into_response()
+    }
+
+    async fn read_value<T: Send + 'static>(
+        self,
+        read: impl FnOnce(&Monitor) -> Result<Option<T>, StorageError> + Send + 'static,
+    ) -> Result<T, (StatusCode, String)> {
         let permit = self.disk_reader.acquire_owned().await;
-        let respond = move || {
+        let read_with_permit = move || {
             let _permit = permit;
-            match read(&self.monitor) {
-                Ok(Some(value)) => Json(value).into_response(),
-                Ok(None) => StatusCode::NOT_FOUND.into_response(),
-                Err(error) => {
-                    (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response()
-                }
-            }
+            read(&self.monitor)
         };
-        let response = tokio::task::spawn_blocking(respond).await;
-        response.unwrap_or_else(|_| StatusCode::SERVICE_UNAVAILABLE.into_response())
+        match tokio::task::spawn_blocking(read_with_permit).await {
+            Ok(Ok(value)) => value.ok_or((StatusCode::NOT_FOUND, String::new())),
+            Ok(Err(error)) => Err((StatusCode::INTERNAL_SERVER_ERROR, error.to_string())),
+            Err(_) => Err((StatusCode::SERVICE_UNAVAILABLE, String::new())),
+        }
     }
 }

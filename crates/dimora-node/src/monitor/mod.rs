@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_storage::Reader;
+use dimora_transport::Dialer;
 use dimora_types::Timestamp;
 use parking_lot::Mutex;
 
@@ -35,6 +36,7 @@ struct Monitor {
     context: Arc<Context>,
     reader: Reader,
     wall_clock: WallClock,
+    dialer: Dialer,
     start_time: Timestamp,
     timeline: Mutex<Timeline>,
     recent_view_ends: Mutex<RecentViewEnds>,
@@ -45,6 +47,7 @@ pub async fn run(
     context: Arc<Context>,
     reader: Reader,
     wall_clock: WallClock,
+    dialer: Dialer,
     socket: ListeningSocket,
 ) {
     let monitor = Arc::new(Monitor {
@@ -52,6 +55,7 @@ pub async fn run(
         reader,
         start_time: wall_clock(),
         wall_clock,
+        dialer,
         timeline: Mutex::default(),
         recent_view_ends: Mutex::default(),
     });

@@ -5,11 +5,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dimora_storage::{Reader, StorageError};
+use dimora_transport::{TransportError, UpdateSource};
 use dimora_types::{Committee, Evidence, Height, Timestamp, View, ViewEndKind};
 use dimora_watchdog::{EvidenceFile, Verdict, explain_verdict, verify_evidence};
 use serde::Serialize;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
 use super::Monitor;
 
@@ -29,6 +33,10 @@ pub struct ViewEnd {
     #[serde(skip)]
     is_final: bool,
 }
+
+const ATTESTATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A peer refuses until it has executed the block that records the evidence.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub type RecentViewEnds = BTreeMap<View, Arc<ViewEnd>>;
 
@@ -67,6 +75,32 @@ impl Monitor {
         let evidence = self.reader.read_evidence(view, 1)?.pop();
         let evidence = evidence.filter(|evidence| has_ended && evidence.view == view);
         Ok(evidence.and_then(|it| EvidenceFile::new(it, &self.get_current_committee()).ok()))
+    }
+
+    /// Returns `file` with the attestations of f+1 nodes, or `None` if too few answer in time.
+    pub(super) async fn attest_evidence(&self, mut file: EvidenceFile) -> Option<EvidenceFile> {
+        let (committee, view) = (self.get_current_committee(), file.evidence.view);
+        let mut queries = JoinSet::new();
+        for node in committee.nodes() {
+            let (dialer, endpoints) = (self.dialer.clone(), self.context.list_endpoints(node));
+            queries.spawn(timeout(ATTESTATION_TIMEOUT, async move {
+                let mut source = UpdateSource::connect(&dialer, &endpoints).await?;
+                loop {
+                    match source.fetch_attestation(view).await? {
+                        Some(attestation) => return Ok::<_, TransportError>(attestation),
+                        None => sleep(RETRY_INTERVAL).await,
+                    }
+                }
+            }));
+        }
+        while let Some(result) = queries.join_next().await {
+            if let Ok(Ok(Ok(attestation))) = result
+                && file.add_attestation(attestation, &committee)
+            {
+                return Some(file);
+            }
+        }
+        None
     }
 
     fn get_current_committee(&self) -> Committee {

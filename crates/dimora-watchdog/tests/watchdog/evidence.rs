@@ -211,6 +211,7 @@ fn endorsements_must_come_from_f_plus_1_nodes_and_name_the_cause() {
                     view: VIEW,
                     cause: Some(cause),
                     finding: None,
+                    needs_attestations: true,
                 },
             )
         });
@@ -249,6 +250,7 @@ fn findings_alone_name_no_cause_and_admit_no_stored_complaints() {
                 view: VIEW,
                 cause: None,
                 finding: Some(complaint.finding.clone()),
+                needs_attestations: true,
             };
             sign_as(node, endorsement)
         });
@@ -320,4 +322,51 @@ fn only_two_different_new_views_of_the_master_are_misbehavior() {
         verify(announce(0, 1), announce(1, 2)),
         Err(EvidenceError::NoConflict)
     );
+}
+
+/// Returns evidence with the complaints and the endorsements of `node_count` nodes.
+fn create_record(node_count: u8, measured_ms: u64) -> Evidence {
+    let complaints =
+        (0..node_count).map(|node| create_complaint(node, Rule::Lag, measured_ms, &[7]));
+    let (view, proof) = (VIEW, Proof::Complaints(complaints.collect()));
+    let endorsement = Evidence {
+        view,
+        proof: proof.clone(),
+    }
+    .build_endorsement();
+    let proof = Proof::Endorsed {
+        proof: Box::new(proof),
+        endorsements: (0..node_count)
+            .map(|node| sign_as(node, endorsement.clone()))
+            .collect(),
+    };
+    Evidence { view, proof }
+}
+
+#[test]
+fn no_selection_of_signed_messages_passes_for_the_ledgers_record() {
+    let committee = create_committee();
+    let (node_count, quorum) = (committee.node_count() as u8, committee.quorum() as u8);
+    let mut file = EvidenceFile::new(create_record(node_count, 9000), &committee).unwrap();
+    for node in (0..node_count).rev() {
+        file.add_attestation(sign_as(node, file.evidence.build_attestation()), &committee);
+    }
+    let genuine = serde_json::to_value(&file).unwrap();
+    let is_valid = |json: &serde_json::Value| {
+        let file: EvidenceFile = serde_json::from_value(json.clone()).unwrap();
+        file.verify(&committee).is_ok()
+    };
+    assert!(is_valid(&genuine));
+    // Fewer nodes, and other complaints of the same view.
+    for evidence in [create_record(quorum, 9000), create_record(node_count, 8000)] {
+        let mut json =
+            serde_json::to_value(EvidenceFile::new(evidence, &committee).unwrap()).unwrap();
+        for attestations in [serde_json::json!([]), genuine["attestations"].clone()] {
+            json["attestations"] = attestations;
+            for version in 1..=3 {
+                json["format"] = format!("dimora-evidence-{version}").into();
+                assert!(!is_valid(&json), "format {version}");
+            }
+        }
+    }
 }

@@ -181,7 +181,9 @@ fn a_revoked_key_alone_proves_no_evidence() {
 
     verify("forged.json").expect_error(1, "not what the nodes hold");
     verify("evidence/view-0.json").expect_code(0);
+    run_with_cluster(&fixture, "watchdog export 0 --output renewed.json").expect_code(0);
     fixture.run("local stop --dir .").expect_code(0);
+    assert_eq!(verify("renewed.json").expect_json(0)["is_attested"], true);
     for name in ["forged.json", "evidence/view-0.json"] {
         assert_eq!(verify(name).expect_json(1)["reason"], "revoked_key");
     }

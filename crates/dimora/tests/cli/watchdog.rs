@@ -61,8 +61,14 @@ fn a_replacement_leaves_evidence_of_which_no_field_can_be_altered() {
     );
     run("watchdog history").expect_code(3);
     run("verify evidence cluster.toml").expect_code(2);
-    let alterations =
-        list_alterations(&serde_json::from_str(&fixture.read_file("evidence.json")).unwrap());
+    let genuine: Value = serde_json::from_str(&fixture.read_file("evidence.json")).unwrap();
+    let mut alterations = list_alterations(&genuine);
+    for format in ["dimora-evidence-1", "dimora-evidence-2"] {
+        let mut altered = genuine.clone();
+        altered["format"] = format.into();
+        altered.as_object_mut().unwrap().remove("attestations");
+        alterations.push(altered);
+    }
     assert!(alterations.len() > 40);
     for altered in alterations {
         fixture.write_file("altered.json", &altered.to_string());
