@@ -124,6 +124,8 @@ pub struct StatementPage {
     pub entries: Vec<Entry>,
     /// The value of `after` for the next page, or null if this is the last.
     pub next_after: Option<u64>,
+    /// `to` is after ledger time, so the period may get more entries.
+    pub is_period_open: bool,
     pub height: u64,
 }
 
@@ -155,6 +157,7 @@ impl StatementPage {
             closing_balance: closing_balance.format(currency),
             entries,
             next_after: (!range.is_finished()).then(|| range.reader.position()),
+            is_period_open: selection.to.is_some_and(|to| to > range.reader.time()),
             height: range.reader.height(),
         })
     }

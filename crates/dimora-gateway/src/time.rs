@@ -1,6 +1,7 @@
 //! Times as text: RFC 3339, and UTC on output.
 
 use dimora_types::Timestamp;
+use jiff::{RoundMode, TimestampRound, Unit};
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -18,11 +19,21 @@ pub fn format_time(time: Timestamp) -> String {
 
 /// Parses a time with an offset, or a date, which means its start in UTC.
 pub fn parse_time(text: &str) -> Result<Timestamp, InvalidTime> {
+    parse_rounded_time(text, RoundMode::Floor)
+}
+
+/// Parses the start or the end of a period. Ledger time has whole milliseconds, so rounding up
+/// keeps every entry on its side of the bound.
+pub fn parse_period_bound(text: &str) -> Result<Timestamp, InvalidTime> {
+    parse_rounded_time(text, RoundMode::Ceil)
+}
+
+fn parse_rounded_time(text: &str, mode: RoundMode) -> Result<Timestamp, InvalidTime> {
+    let rounding = TimestampRound::new().smallest(Unit::Millisecond).mode(mode);
     let time = text
         .parse()
         .or_else(|_| format!("{text}T00:00:00Z").parse::<jiff::Timestamp>());
-    let time_ms = time
-        .ok()
+    let time_ms = (time.and_then(|time| time.round(rounding)).ok())
         .and_then(|time| u64::try_from(time.as_millisecond()).ok());
     time_ms
         .map(Timestamp)

@@ -1,7 +1,7 @@
 //! Reads and writes the files that commands take. Every error names the file.
 
 use std::fs::{self, File, Permissions};
-use std::io::{Read as _, Write as _};
+use std::io::{ErrorKind, Read as _, Write as _};
 use std::os::unix::fs::{DirBuilderExt as _, MetadataExt as _, PermissionsExt as _};
 use std::path::{Path, PathBuf};
 
@@ -122,7 +122,16 @@ impl OutputFile {
     }
 
     fn create_with_mode(path: &Path, mode: u32) -> Result<Self> {
-        let is_replaceable = fs::metadata(path).map_or(true, |metadata| metadata.is_file());
+        let is_replaceable = match fs::metadata(path) {
+            Ok(metadata) => metadata.is_file(),
+            // `file_name` ignores a final `/` or `/.`, which makes the path a directory's.
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                (path.file_name()).is_some_and(|name| {
+                    (path.as_os_str().as_encoded_bytes()).ends_with(name.as_encoded_bytes())
+                })
+            }
+            Err(error) => return Err(error).context(format!("cannot write {}", path.display())),
+        };
         ensure!(
             is_replaceable,
             "cannot write {}: it is not a regular file",
@@ -178,7 +187,8 @@ impl OutputFile {
         let write = || {
             temporary.write_all(content)?;
             temporary.as_file().sync_all()?;
-            if on_existing == OnExisting::Rename {
+            // The earlier output may have been moved away since the command began.
+            if on_existing == OnExisting::Rename && fs::symlink_metadata(&path).is_ok() {
                 fs::rename(&path, find_numbered_path(&path))?;
             }
             if on_existing == OnExisting::Replace {

@@ -6,10 +6,11 @@ use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use dimora_gateway::account::{Entry, StatementPage};
 use dimora_gateway::banks::BankResolver;
-use dimora_gateway::export::{EntrySelection, StatementExport, StatementFormat};
-use dimora_gateway::time::parse_time;
+use dimora_gateway::export::{EntrySelection, StatementError, StatementExport, StatementFormat};
+use dimora_gateway::time::parse_period_bound;
 use dimora_types::{Currency, Timestamp};
 
+use crate::exit::ExitStatus;
 use crate::files::OutputFile;
 use crate::options::ClientOptions;
 use crate::output::{Output, print_line, print_text};
@@ -28,10 +29,10 @@ pub struct Command {
     #[arg(long, value_name = "SEQUENCE", default_value_t = 0)]
     after: u64,
     /// Start at this date (UTC) or RFC 3339 time
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    #[arg(long, value_name = "TIME", value_parser = parse_period_bound)]
     from: Option<Timestamp>,
     /// End before this date (UTC) or RFC 3339 time
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    #[arg(long, value_name = "TIME", value_parser = parse_period_bound)]
     to: Option<Timestamp>,
     /// Print at most this many entries
     #[arg(
@@ -85,7 +86,11 @@ impl Command {
             .as_deref()
             .map(OutputFile::create_private)
             .transpose()?;
-        let mut export = StatementExport::open(&banks, self.currency, selection, format).await?;
+        let export = StatementExport::open(&banks, self.currency, selection, format).await;
+        let mut export = export.map_err(|error| match error {
+            StatementError::OpenPeriod { .. } => ExitStatus::Unknown.into_error(error),
+            error => error.into(),
+        })?;
         while let Some(text) = export.read_text().await? {
             match &mut file {
                 Some(file) => file.append(text.as_bytes())?,
@@ -112,6 +117,9 @@ fn print_page(page: &StatementPage, output: Output) -> Result<()> {
         .map(format_entry)
         .try_for_each(print_line)?;
     print_line(format_args!("Closing balance {closing_balance} {currency}"))?;
+    if page.is_period_open {
+        print_line("The period has not ended, so it may get more entries.")?;
+    }
     page.next_after.map_or(Ok(()), |after| {
         print_line(format_args!("More follows: --after {after}"))
     })

@@ -22,15 +22,20 @@ impl StatementExport {
         selection: EntrySelection,
         format: StatementFormat,
     ) -> Result<Self, StatementError> {
-        let range = StatementRange::open(banks.client(), currency, selection).await?;
+        let mut range = StatementRange::open(banks.client(), currency, selection).await?;
         let (position, ledger_time) = (range.reader.position(), range.reader.time());
+        let closing_time = match (selection.to, format) {
+            (Some(to), _) if to <= ledger_time => to,
+            (Some(to), StatementFormat::Csv) => {
+                return Err(StatementError::OpenPeriod { to, ledger_time });
+            }
+            (None, StatementFormat::Csv) => ledger_time,
+            (_, StatementFormat::Camt053) => range.close_period(banks.client()).await?,
+        };
         let ((opening_balance, first_entry_time), (closing_balance, _)) = futures::try_join!(
             range.read_boundary(position),
             range.read_boundary(range.last_sequence)
         )?;
-        let closing_time = selection
-            .to
-            .map_or(ledger_time, |time| time.min(ledger_time));
         let opening_time = selection
             .from
             .filter(|_| position > selection.after || position == 0);

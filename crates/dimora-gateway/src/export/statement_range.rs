@@ -1,9 +1,14 @@
 //! Reads a selected range of an account's verified history.
 
+use std::time::Duration;
+
 use dimora_client::{Client, ClientError, StatementPage, StatementReader};
 use dimora_types::{AccountEntry, Balance, Currency, Refusal, Timestamp};
+use tokio::time::Instant;
 
 use crate::time::format_time;
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The entries that meet all of the conditions. The default selects every entry.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,6 +27,16 @@ pub enum StatementError {
     ReversedPeriod { from: Timestamp, to: Timestamp },
     #[error("`after` is {after}, and the last entry before `to` is {last_sequence}")]
     AfterBeyondPeriod { after: u64, last_sequence: u64 },
+    #[error(
+        "`to` ({}) is after ledger time ({}), and CSV cannot say that more entries may follow; \
+         export the period when it has ended, or omit `to`",
+        format_time(*to),
+        format_time(*ledger_time)
+    )]
+    OpenPeriod {
+        to: Timestamp,
+        ledger_time: Timestamp,
+    },
     #[error("cannot read the statement")]
     Client(#[from] ClientError),
 }
@@ -33,6 +48,7 @@ pub struct StatementRange {
 }
 
 impl StatementRange {
+    /// If ledger time will reach `selection.to` within the client's timeout, it waits for that.
     pub async fn open(
         client: &Client,
         currency: Currency,
@@ -43,7 +59,7 @@ impl StatementRange {
         {
             return Err(StatementError::ReversedPeriod { from, to });
         }
-        let mut reader = client.open_statement(currency).await?;
+        let mut reader = open_reader_at(client, currency, selection.to).await?;
         let count_before = async |time, default| match time {
             Some(time) => reader.count_entries_before(time).await,
             None => Ok(default),
@@ -63,6 +79,22 @@ impl StatementRange {
             last_sequence,
             reader,
         })
+    }
+
+    /// Ends a range whose period is open just after its read, and returns that time. No entry
+    /// outside the range is earlier, so the next period can start there.
+    pub(super) async fn close_period(&mut self, client: &Client) -> Result<Timestamp, ClientError> {
+        let read_end = self.reader.time().saturating_add(Duration::from_millis(1));
+        let mut reader =
+            open_reader_at(client, self.reader.account().currency, Some(read_end)).await?;
+        let end = read_end.min(reader.time());
+        if end < read_end || reader.account().entry_count > self.last_sequence {
+            self.last_sequence = reader.count_entries_before(end).await?;
+        }
+        reader.seek_after(self.reader.position())?;
+        self.last_sequence = self.last_sequence.max(reader.position());
+        self.reader = reader;
+        Ok(end)
     }
 
     pub fn is_finished(&self) -> bool {
@@ -96,6 +128,23 @@ impl StatementRange {
                 .first()
                 .map_or(reader.time(), |entry| entry.time),
         ))
+    }
+}
+
+/// Returns a reader whose ledger time has reached `end`, unless that takes longer than a timeout.
+async fn open_reader_at(
+    client: &Client,
+    currency: Currency,
+    end: Option<Timestamp>,
+) -> Result<StatementReader, ClientError> {
+    let deadline = Instant::now() + client.timeout();
+    loop {
+        let reader = client.open_statement(currency).await?;
+        let delay = end.map_or(Duration::ZERO, |end| end.duration_since(reader.time()));
+        if delay.is_zero() || delay > deadline.saturating_duration_since(Instant::now()) {
+            return Ok(reader);
+        }
+        tokio::time::sleep(delay.max(MIN_POLL_INTERVAL)).await;
     }
 }
 

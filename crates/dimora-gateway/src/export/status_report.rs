@@ -73,7 +73,7 @@ impl ReportBuilder {
             )),
             ReportFormat::Json => Output::Json {
                 text: "{\"transfers\":[".into(),
-                separator: "\n",
+                separator: "",
             },
         })
     }
@@ -87,7 +87,7 @@ impl ReportBuilder {
                 });
             }
             Output::Json { text, separator } => {
-                text.extend([std::mem::replace(separator, ",\n"), &format_json(report)]);
+                text.extend([std::mem::replace(separator, ","), &format_json(report)]);
             }
         }
     }
@@ -97,7 +97,7 @@ impl ReportBuilder {
             Output::Csv(_) => {}
             Output::Pacs002(xml) => xml.close_document(),
             Output::Json { text, .. } => {
-                text.extend(["\n],\"counts\":", &format_json(counts), "}\n"]);
+                text.extend(["],\"counts\":", &format_json(counts), "}\n"]);
             }
         }
     }

@@ -10,12 +10,13 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::error::ApiError;
-use super::extract::{Path, Query, parse_optional_time};
+use super::extract::{Path, Query};
 use super::response::{CSV_CONTENT_TYPE, ReceiptOption, XML_CONTENT_TYPE};
 use super::state::SharedGateway;
 use super::stream::build_streamed_response;
 use crate::account::{Account, AccountList, StatementPage};
 use crate::export::{EntrySelection, StatementExport, StatementFormat};
+use crate::time::parse_period_bound;
 
 const DEFAULT_PAGE_ENTRY_COUNT: usize = 100;
 
@@ -92,10 +93,14 @@ pub async fn get_statement(
     Query(options): Query<StatementOptions>,
     version: Version,
 ) -> Result<Response, ApiError> {
+    let parse_bound = |field, text: &Option<String>| {
+        let time = text.as_deref().map(parse_period_bound).transpose();
+        time.map_err(|cause| ApiError::from_field(field, cause))
+    };
     let selection = EntrySelection {
         after: options.after,
-        from: parse_optional_time("from", options.from.as_deref())?,
-        to: parse_optional_time("to", options.to.as_deref())?,
+        from: parse_bound("from", &options.from)?,
+        to: parse_bound("to", &options.to)?,
     };
     let limit = options.limit.unwrap_or(DEFAULT_PAGE_ENTRY_COUNT);
     if !(1..=MAX_PAGE_ENTRY_COUNT).contains(&limit) {

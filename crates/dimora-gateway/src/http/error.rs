@@ -100,6 +100,9 @@ impl From<StatementError> for ApiError {
     fn from(error: StatementError) -> Self {
         match error {
             StatementError::Client(error) => error.into(),
+            StatementError::OpenPeriod { .. } => {
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, "period_open", error)
+            }
             _ => Self::from_invalid(error),
         }
     }

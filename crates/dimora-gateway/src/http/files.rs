@@ -93,21 +93,27 @@ pub async fn import_file(
     let now = read_wall_clock();
     let submission = Submission::prepare(&gateway.banks, file, now).await?;
     let state = Some((submission, ReportBuilder::new(format, now), permit));
-    let chunks = futures::stream::try_unfold(state, |state| async {
-        let Some((mut submission, mut builder, permit)) = state else {
-            return Ok(None);
-        };
-        let Some(results) = submission.send_next_requests().await? else {
-            builder.finish_report(submission.counts());
-            return Ok(Some((builder.take_output(), None)));
-        };
-        results
-            .iter()
-            .for_each(|(instruction, report)| builder.add_transfer(instruction, report));
-        io::Result::Ok(Some((
-            builder.take_output(),
-            Some((submission, builder, permit)),
-        )))
+    let chunks = futures::stream::try_unfold(state, move |state| {
+        let is_stopping = gateway.shutdown.has_changed().is_err();
+        async move {
+            let Some((mut submission, mut builder, permit)) = state else {
+                return Ok(None);
+            };
+            if is_stopping {
+                submission.stop_sending("the gateway is shutting down");
+            }
+            let Some(results) = submission.send_next_requests().await? else {
+                builder.finish_report(submission.counts());
+                return Ok(Some((builder.take_output(), None)));
+            };
+            results
+                .iter()
+                .for_each(|(instruction, report)| builder.add_transfer(instruction, report));
+            io::Result::Ok(Some((
+                builder.take_output(),
+                Some((submission, builder, permit)),
+            )))
+        }
     });
     let content_type = match format {
         ReportFormat::Csv => CSV_CONTENT_TYPE,

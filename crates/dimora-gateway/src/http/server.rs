@@ -30,6 +30,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() {
@@ -45,7 +46,7 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Serves until `shutdown` completes, and then gives the requests in progress the client's timeout
-/// to finish.
+/// to finish, counted from the end of the last import or export.
 pub async fn serve(
     listener: TcpListener,
     client: Client,
@@ -54,7 +55,8 @@ pub async fn serve(
 ) {
     let drain_timeout = client.timeout() + Duration::from_secs(1);
     let (shutdown_sender, shutdown_receiver) = watch::channel(());
-    let router = build_router(Arc::new(Gateway::new(client, token, shutdown_receiver)));
+    let gateway = Arc::new(Gateway::new(client, token, shutdown_receiver));
+    let router = build_router(gateway.clone());
     let mut builder = http1::Builder::new();
     builder
         .timer(TokioTimer::new())
@@ -93,13 +95,17 @@ pub async fn serve(
         }
     }
     drop((listener, shutdown_sender));
-    if tokio::time::timeout(drain_timeout, connections.shutdown())
-        .await
-        .is_err()
-    {
-        tracing::warn!(
+    let wait_for_deadline = async {
+        while gateway.files.is_in_use() || gateway.streams.is_in_use() {
+            tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        }
+        tokio::time::sleep(drain_timeout).await;
+    };
+    tokio::select! {
+        () = connections.shutdown() => {}
+        () = wait_for_deadline => tracing::warn!(
             ?drain_timeout,
             "closing connections whose requests have not finished"
-        );
+        ),
     }
 }

@@ -69,6 +69,10 @@ impl Limit {
         }
     }
 
+    pub fn is_in_use(&self) -> bool {
+        self.permits.available_permits() < self.max_count
+    }
+
     pub fn acquire_permits(&self, count: usize) -> Result<OwnedSemaphorePermit, ApiError> {
         let count = u32::try_from(count).unwrap_or(u32::MAX);
         let permit = self.permits.clone().try_acquire_many_owned(count);

@@ -48,8 +48,8 @@ pub struct Submission {
     default_time: Timestamp,
     id_window: Duration,
     pending_requests: VecDeque<PendingRequest>,
-    /// Set once a request gets no receipt. The rest of the file is then reported as not sent.
-    has_failed: bool,
+    /// Once it is set, the rest of the file is reported as not sent, with this message.
+    stop_message: Option<Arc<str>>,
     counts: StatusCounts,
 }
 
@@ -71,7 +71,7 @@ impl Submission {
             default_time,
             id_window: banks.client().cluster().id_window(),
             pending_requests: VecDeque::new(),
-            has_failed: false,
+            stop_message: None,
             counts: StatusCounts::default(),
         })
     }
@@ -81,11 +81,16 @@ impl Submission {
         &self.counts
     }
 
+    /// The requests that were sent still get their reports.
+    pub fn stop_sending(&mut self, cause: &str) {
+        (self.stop_message).get_or_insert_with(|| format!("not sent, because {cause}").into());
+    }
+
     /// Sends more of the file and returns the next reports, in file order, or `None` at its end.
     pub async fn send_next_requests(
         &mut self,
     ) -> io::Result<Option<Vec<(Instruction, TransferReport)>>> {
-        while !self.has_failed
+        while self.stop_message.is_none()
             && self.pending_requests.len() < MAX_PENDING_REQUEST_COUNT
             && let Some(instructions) = self.read_instructions()?
         {
@@ -93,10 +98,12 @@ impl Submission {
         }
         let (instructions, reports) = if let Some(request) = self.pending_requests.pop_front() {
             let (reports, has_receipt) = request.task.await?;
-            self.has_failed |= !has_receipt;
+            if !has_receipt {
+                self.stop_sending("an earlier request got no receipt");
+            }
             (request.instructions, reports)
         } else if let Some(instructions) = self.read_instructions()? {
-            let message: Arc<str> = "not sent, because an earlier request got no receipt".into();
+            let message = self.stop_message.clone().unwrap_or_default();
             let report = |item: &Instruction| {
                 TransferReport::from_failure(item.id, "not_sent", message.clone())
             };

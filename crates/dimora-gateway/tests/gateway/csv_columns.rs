@@ -360,3 +360,23 @@ fn ordinary_text_around_the_rows_refuses_nothing() {
         "row 1: the header has no `id` column",
     );
 }
+
+#[test]
+fn marks_and_line_breaks_hide_no_listed_phrase() {
+    for title in [
+        "Payments [in thousands]",
+        "Status 'DRAFT'",
+        "«TEST»",
+        "Amounts ['000]",
+        "Due [2999-01-01]",
+    ] {
+        assert_refused(
+            format!("{title}\n{}", build_file("Note", "")),
+            "a title is not obeyed",
+        );
+    }
+    assert_refused(
+        build_file("Note", "\"Disputed, so do not\npay\""),
+        "may not be meant to be paid",
+    );
+}

@@ -6,16 +6,16 @@ use anyhow::Result;
 use dimora_client::{Client, ClientError, Verified};
 use dimora_gateway::report::describe_status;
 use dimora_types::{
-    BankId, Currency, Height, Money, ReceiptFile, TransferId, TransferResult, TransferStatus,
+    BankId, Currency, Height, Money, Operation, Query, ReceiptFile, TransferId, TransferResult,
+    TransferStatus,
 };
 use serde::Serialize;
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::CommonOptions;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::OutputFile;
 use crate::output::{Output, format_bank, print_diagnostic};
-use crate::signals::wait_for_termination;
+use crate::signals::wait_for_interruption;
 
 /// One request about one transfer, from its preparation to its report.
 pub(super) struct Call {
@@ -87,11 +87,9 @@ impl Call {
         &self,
         answer: impl Future<Output = Result<T, ClientError>>,
     ) -> Result<T, ClientError> {
-        let wait_for_hangup = async { signal(SignalKind::hangup()).ok()?.recv().await };
         tokio::select! {
             biased;
-            Some(()) = wait_for_hangup => Err(ClientError::Closed),
-            Ok(()) = wait_for_termination() => Err(ClientError::Closed),
+            Ok(()) = wait_for_interruption() => Err(ClientError::Closed),
             answer = answer => answer,
         }
     }
@@ -146,7 +144,17 @@ impl Call {
 
 /// Returns true if `text` is a receipt about the transfer `id`.
 fn is_receipt(text: &str, id: TransferId) -> bool {
-    serde_json::from_str::<ReceiptFile>(text).is_ok() && text.contains(&id.to_string())
+    let operation =
+        serde_json::from_str::<ReceiptFile>(text).map(|it| it.request.decode_operation());
+    match operation {
+        Ok(Operation::Transfers(transfers)) => transfers.iter().any(|it| it.id == id),
+        Ok(Operation::Resolve(resolutions)) => resolutions.iter().any(|it| it.key.id == id),
+        Ok(Operation::Query {
+            query: Query::Transfer(key),
+            ..
+        }) => key.id == id,
+        _ => false,
+    }
 }
 
 impl fmt::Display for Report {

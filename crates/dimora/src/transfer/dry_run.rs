@@ -29,8 +29,8 @@ pub fn print_instructions(file: PaymentFile, output: Output) -> CommandResult {
         if output.is_json {
             let item = json!({ "id": id, "payee": payee, "amount": amount, "currency": currency, "reference": reference });
             let opening = if number == 1 { "[" } else { "" };
-            let closing = if number == transfer_count { "]" } else { "," };
-            print_text(format!("{opening}{item}{closing}\n"))?;
+            let closing = if number == transfer_count { "]\n" } else { "," };
+            print_text(format!("{opening}{item}{closing}"))?;
         } else {
             print_line(format!(
                 "{id} {payee:<12} {amount:>14} {currency} {reference:?}"

@@ -21,7 +21,7 @@ use crate::exit::{CommandResult, ExitStatus};
 use crate::files::OutputFile;
 use crate::options::{ClientOptions, DryRunClientOptions};
 use crate::output::{Output, format_time, print_diagnostic};
-use crate::signals::wait_for_termination;
+use crate::signals::wait_for_interruption;
 
 /// Pay a CSV, pacs.008 or pacs.009 file; running it again pays only what is missing
 #[derive(Args)]
@@ -135,7 +135,7 @@ impl Command {
         let result = tokio::select! {
             // The signal handlers are installed before anything is sent.
             biased;
-            _ = wait_for_termination() => Err(anyhow::anyhow!("interrupted")),
+            _ = wait_for_interruption() => Err(anyhow::anyhow!("interrupted")),
             result = send_all => result,
         };
         // Finishing moves the bar to its end, so the position is read first.

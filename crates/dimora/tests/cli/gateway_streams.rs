@@ -59,3 +59,36 @@ fn a_response_over_http_1_0_states_its_length() {
     let feed = gateway.send_request("GET", "/v1/credits", &[], "");
     assert_eq!(feed.headers()["x-accel-buffering"], "no");
 }
+
+#[test]
+fn shutdown_ends_an_import_with_a_status_for_every_row() {
+    use std::io::Read as _;
+
+    use rustix::process::{Pid, Signal, kill_process};
+
+    const ROW_COUNT: usize = 500_000;
+    let fixture = Fixture::start_cluster(4);
+    let mut gateway = Gateway::start(&fixture, 1);
+    let rows = (0..ROW_COUNT).map(|index| format!("{index},2,0.01\n"));
+    let file = "id,payee,amount\n".to_owned() + &rows.collect::<String>();
+    // The report exceeds the socket's buffers, so the import waits until it is read.
+    let response = gateway.send_request("POST", "/v1/files?currency=EUR", &[], &file);
+    let mut reader = response.into_body().into_reader();
+    reader.read_exact(&mut [0]).unwrap();
+    kill_process(Pid::from_child(&gateway.process), Signal::TERM).unwrap();
+    let address = gateway.url.trim_start_matches("http://");
+    wait_until("the gateway stops listening", || {
+        std::net::TcpStream::connect(address).is_err()
+    });
+    let mut report = String::new();
+    reader.read_to_string(&mut report).unwrap();
+    assert_eq!(report.lines().count(), ROW_COUNT + 1);
+    assert!(
+        report
+            .lines()
+            .last()
+            .unwrap()
+            .contains(",unknown,not_sent,")
+    );
+    assert!(gateway.process.wait().unwrap().success());
+}

@@ -1,14 +1,14 @@
 //! `transfer import` and statement export.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::io::Read as _;
+use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, Run};
 
 const HEADER: &str = "id,payee,amount,currency,reference\n";
 const PAYMENTS_CSV: &str = include_str!("../../../../examples/payments.csv");
@@ -146,8 +146,8 @@ fn killed_import_completes_when_run_again() {
         fixture.build_command(&format!("transfer import payments.csv --json {BANK_1}"));
     let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
     // The import blocks on the pipe, so it cannot finish before it is killed.
-    let mut stdout = BufReader::new(child.stdout.take().unwrap());
-    stdout.read_line(&mut String::new()).unwrap();
+    let mut stdout = child.stdout.take().unwrap();
+    stdout.read_exact(&mut [0]).unwrap();
     child.kill().unwrap();
     child.wait().unwrap();
 
@@ -191,9 +191,7 @@ fn interrupted_import_reports_its_progress() {
         .stderr(Stdio::piped())
         .spawn()
         .unwrap();
-    BufReader::new(child.stdout.as_mut().unwrap())
-        .read_line(&mut String::new())
-        .unwrap();
+    child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     kill_process(Pid::from_child(&child), Signal::INT).unwrap();
     let output = child.wait_with_output().unwrap();
     let stderr = String::from_utf8(output.stderr).unwrap();
@@ -214,4 +212,42 @@ fn dry_run_lists_the_ignored_columns() {
     let run = fixture.run("transfer import row.csv --dry-run --ignore-column lot");
     let expected = r#"Ignored columns: ["Contact person", "lot"]"#;
     assert!(run.expect_code(0).stdout.contains(expected));
+}
+
+#[test]
+fn json_result_is_one_line() {
+    let fixture = Fixture::start_cluster(4);
+    fixture.write_file("payments.csv", PAYMENTS_CSV);
+    for option in ["--dry-run", ""] {
+        let run = fixture.run_as_bank(1, &format!("transfer import payments.csv {option}"));
+        assert_eq!(run.expect_code(0).stdout.lines().count(), 1);
+    }
+}
+
+#[test]
+fn import_is_unknown_after_a_hangup_or_a_closed_pipe() {
+    let fixture = Fixture::start_cluster(4);
+    fixture.write_file("payments.csv", &build_cent_payments(20_000));
+    let start_import = |launcher: &str| {
+        let arguments = format!("transfer import payments.csv --json --timeout 60s {BANK_1}");
+        let mut command = Command::new("env");
+        command
+            .args([launcher, env!("CARGO_BIN_EXE_dimora")])
+            .args(arguments.split(' '));
+        let command = command
+            .current_dir(fixture.get_path("."))
+            .stdout(Stdio::piped());
+        let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
+        // The import blocks on the pipe, so it cannot finish before the test goes on.
+        child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        child
+    };
+    for (launcher, code) in [("--default-signal=HUP", 3), ("--ignore-signal=HUP", 0)] {
+        let child = start_import(launcher);
+        kill_process(Pid::from_child(&child), Signal::HUP).unwrap();
+        assert_eq!(child.wait_with_output().unwrap().status.code(), Some(code));
+    }
+    let mut child = start_import("--default-signal=HUP");
+    child.stdout = None;
+    Run::from(child.wait_with_output().unwrap()).expect_error(3, "same command again");
 }

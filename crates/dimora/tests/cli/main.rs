@@ -26,6 +26,7 @@ mod pruned_statements;
 mod receipts;
 mod repeats;
 mod secrets;
+mod statement_periods;
 mod statements;
 mod status_page;
 mod storage;

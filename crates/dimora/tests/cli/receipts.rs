@@ -70,3 +70,25 @@ fn each_outcome_has_its_own_text_and_json() {
         assert!(outcomes.insert(fields.map(ToString::to_string)), "{report}");
     }
 }
+
+#[test]
+fn receipt_path_is_checked_before_sending_and_serves_every_repeat() {
+    let fixture = Fixture::start_cluster(4);
+    let send = "transfer send --to bank-2 --amount 1 --id A --two-phase --expires-in 1h";
+    for path in ["receipts/", "receipts/.", &"r".repeat(300)] {
+        (fixture.run_as_bank(1, &format!("{send} --receipt {path}")))
+            .expect_error(2, "cannot write");
+    }
+    assert_eq!(
+        fixture.run_as_bank(1, send).expect_json(0)["is_duplicate"],
+        false
+    );
+    for (bank, command) in [(1, "show A"), (2, "accept A --from bank-1")] {
+        for _ in 0..2 {
+            let command = format!("transfer {command} --receipt {bank}.json");
+            fixture.run_as_bank(bank, &command).expect_code(0);
+        }
+        assert!(fixture.get_path(&format!("{bank}.json.1")).exists());
+    }
+    (fixture.run_as_bank(1, "transfer show B --receipt 1.json")).expect_error(2, "it exists");
+}

@@ -1,5 +1,7 @@
 //! Recognises free text that says that a row, or a whole file, is not a payment to make now.
 
+use unicode_normalization::char::is_combining_mark;
+
 use super::columns::{is_listed, split_words};
 
 /// These count anywhere in a note. All lists are in lowercase and without accents.
@@ -33,16 +35,20 @@ const STATE_WORDS: &str = "paid bezahlt pagado hold held received sent settled a
 /// Outside a note, these name an expense or a department, as in the category `Training`.
 const TOPIC_WORDS: &str = "training pilot archive templates copies collections";
 const NOTE_WORDS: &str = "note notes comment comments remark remarks memo";
+const APOSTROPHES: [char; 2] = ['\'', '’'];
 /// No cell that is longer consists of one phrase.
 const MAX_PHRASE_BYTES: usize = 24;
 
 /// Returns true if `cell` has a prohibition, or is a stop phrase and nothing else. A longer note,
 /// such as "replaces the cancelled invoice", is about something other than its row.
 pub fn is_stop_phrase(cell: &str) -> bool {
-    let has_prohibition = |phrase: &&str| {
-        let mut windows = cell.as_bytes().windows(phrase.len());
-        windows.any(|window| window.eq_ignore_ascii_case(phrase.as_bytes()))
-    };
+    // A cell may wrap its text.
+    let text = cell
+        .split_whitespace()
+        .collect::<Vec<_>>()
+        .join(" ")
+        .to_ascii_lowercase();
+    let has_prohibition = |phrase: &&str| text.contains(phrase);
     PROHIBITIONS.iter().any(has_prohibition)
         || (cell.len() <= MAX_PHRASE_BYTES && {
             let text = join_words(cell);
@@ -72,6 +78,15 @@ pub fn has_stop_phrase(title: &str) -> bool {
     (phrases.chain(STOP_WORDS.split(' '))).any(|phrase| text.contains(&format!(" {phrase} ")))
 }
 
+/// Returns the words of `text` as [`split_words`] does, without any bracket, quote or other mark.
+pub fn list_plain_words(text: &str) -> Vec<String> {
+    let is_mark =
+        |it: char| !it.is_alphanumeric() && !is_combining_mark(it) && !APOSTROPHES.contains(&it);
+    let words = split_words(&text.replace(is_mark, " ")).into_iter();
+    let words = words.map(|word| word.trim_matches(APOSTROPHES).to_owned());
+    words.filter(|word| !word.is_empty()).collect()
+}
+
 fn join_words(text: &str) -> String {
-    split_words(&text.replace(['!', '*', '[', ']'], " ")).join(" ")
+    list_plain_words(text).join(" ")
 }

@@ -3,13 +3,13 @@
 use dimora_types::{Currency, Label, Timestamp};
 
 use super::columns::{ColumnKind, classify_column, is_listed, split_words};
-use super::stop_phrases::has_stop_phrase;
+use super::stop_phrases::{has_stop_phrase, list_plain_words};
 use crate::import::agents::{AgentCheck, Party};
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::Problem;
 
 /// Words by which a title states that the amounts are not in major units.
-pub const SCALE_WORDS: &str = "thousand thousands million millions cent cents pence minor 000s '000 \
+pub const SCALE_WORDS: &str = "thousand thousands million millions cent cents pence minor 000s \
     x100 x1000 teur keur meur tausend tsd millionen mio milliers centimes millones migliaia \
     milioni";
 /// These are currency codes only in capitals.
@@ -147,7 +147,10 @@ pub fn is_amount_unit(word: &str) -> bool {
 
 /// `default_currency` is that of the rows that have none.
 pub fn is_instruction(title: &str, default_currency: Option<Currency>, now: Timestamp) -> bool {
-    (split_words(title).iter()).any(|word| is_listed(SCALE_WORDS, word))
+    (list_plain_words(title).iter()).any(|word| is_listed(SCALE_WORDS, word))
+        || title
+            .match_indices("'000")
+            .any(|(index, _)| !title[..index].ends_with(char::is_numeric))
         || has_spanish_thousands(title)
         || has_scaled_currency(title)
         || has_zeros_after_currency(title)
@@ -158,7 +161,7 @@ pub fn is_instruction(title: &str, default_currency: Option<Currency>, now: Time
 
 /// `Miles` is also a name and a unit of length, so it counts only in these forms.
 fn has_spanish_thousands(title: &str) -> bool {
-    let words = split_words(title);
+    let words = list_plain_words(title);
     let is_unit = |word: &str| {
         word == "de" || word.to_uppercase().parse::<Currency>().is_ok() || is_amount_unit(word)
     };
@@ -216,7 +219,9 @@ fn has_other_currency(title: &str, currency: Currency) -> bool {
 }
 
 fn has_future_date(title: &str, now: Timestamp) -> bool {
-    let mut words: Vec<_> = title.split([' ', ':', '(', ')']).collect();
+    let mut words: Vec<_> = title
+        .split([' ', ':', '(', ')', '[', ']', '\'', '"'])
+        .collect();
     // The end of an accounting period that has begun is no execution date.
     let is_period = (words.iter()).any(|word| is_listed("period zeitraum", &word.to_lowercase()));
     let range_index = words.windows(3).position(|range| {

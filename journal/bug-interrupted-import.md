@@ -1,0 +1,8 @@
+# An interrupted import ended without an answer
+
+- **Found by:** models that tested payment files and the clients, and one that read the code.
+- **How it showed:** on SIGTERM the gateway cut an import's report after 11 s. SIGHUP killed `transfer import` without exit code 3.
+- **Cause:** the gateway went on sending, with a drain time for one transfer. The command had no handler for SIGHUP.
+- **Fix:** the gateway stops sending, reports the rest as `not_sent`, and starts its drain time after the last import or export. The commands handle SIGHUP, unless it is ignored as under `nohup`.
+- **Cost:** a caller that reads slowly delays the gateway's exit.
+- **Test:** `gateway_streams::shutdown_ends_an_import_with_a_status_for_every_row`, `import::import_is_unknown_after_a_hangup_or_a_closed_pipe`.
