@@ -1,14 +1,16 @@
 //! Authorizes and answers unordered queries.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use dimora_consensus::Input;
 use dimora_storage::Reader;
 use dimora_types::{
-    Answer, Height, MAX_PAGE_ENTRY_COUNT, MAX_PAGE_EVIDENCE_COUNT, NodeMessage, NodeQuery,
-    PublicKey, Refusal, Reply, SecretKey, Signed, Submitter, View, measure_encoded_len,
+    Answer, Evidence, Height, MAX_PAGE_ENTRY_COUNT, MAX_PAGE_EVIDENCE_COUNT, NodeMessage,
+    NodeQuery, PublicKey, Refusal, Reply, SecretKey, Signed, Submitter, View, measure_encoded_len,
 };
 use tokio::sync::Semaphore;
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::buffers::BufferAccount;
@@ -23,6 +25,10 @@ const MAX_DISK_QUERY_COUNT: usize = 512;
 
 /// The disk queries of one connection that may wait or run.
 const MAX_CONNECTION_QUERY_COUNT: usize = 16;
+
+/// A stored block is executed and agreed within milliseconds, unless the node lags or lacks a quorum.
+const AGREEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
+const AGREEMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct QueryService {
     context: Arc<Context>,
@@ -68,19 +74,39 @@ impl QueryService {
         Ok(Ok(Answer::Reply(reply.into())))
     }
 
-    /// Signs only while agreement has committed every block that this node reports as executed (T1).
-    fn attest_evidence(&self, reader: &Reader, view: View) -> DiskResult<Answer> {
-        let evidence = reader.read_evidence(view, 1)?.pop();
-        let status = self.context.get_status();
-        // Rule version 1 recorded evidence before the end of its view, and a later version replaces it.
-        let Some(evidence) = evidence.filter(|it| it.view == view && view < status.view) else {
-            return Ok(Err(Refusal::NotReady));
+    /// Evidence names no block, so agreement must reach every block that it can come from (T1).
+    async fn read_agreed_evidence(
+        &self,
+        member: &Member,
+        first_view: View,
+        limit: usize,
+    ) -> Result<Vec<Evidence>, Refusal> {
+        let read = move |reader: &Reader| {
+            let items = reader.read_evidence(first_view, limit)?;
+            Ok(Ok((items, reader.get_last_height())))
         };
+        let (items, height) = self.disk.read(member, read).await?;
+        let deadline = Instant::now() + AGREEMENT_TIMEOUT;
+        while !items.is_empty()
+            && let Err(refusal) = self.context.check_agreement(height)
+        {
+            if Instant::now() >= deadline {
+                return Err(refusal);
+            }
+            sleep(AGREEMENT_POLL_INTERVAL).await;
+        }
+        Ok(items)
+    }
+
+    async fn attest_evidence(&self, member: &Member, view: View) -> Result<Answer, Refusal> {
+        let evidence = self.read_agreed_evidence(member, view, 1).await?.pop();
+        // Rule version 1 recorded evidence before the end of its view, and a later version replaces it.
+        let evidence =
+            evidence.filter(|it| it.view == view && view < self.context.get_status().view);
+        let attestation = evidence.ok_or(Refusal::NotReady)?.build_attestation();
         let (node, cluster_id) = (self.context.node, self.context.cluster.cluster_id());
-        Ok(self.context.check_agreement(status.block_height).map(|()| {
-            let attestation = evidence.build_attestation();
-            Answer::Attestation(Signed::sign(attestation, node, &self.node_key, cluster_id).into())
-        }))
+        let signed = Signed::sign(attestation, node, &self.node_key, cluster_id);
+        Ok(Answer::Attestation(signed.into()))
     }
 }
 
@@ -191,17 +217,12 @@ impl QuerySession {
                     .await
             }),
             NodeQuery::Attestation { view } => self.spawn_query(id, quota, async move {
-                let disk = service.disk.clone();
-                disk.read(&member, move |reader| service.attest_evidence(reader, view))
-                    .await
+                service.attest_evidence(&member, view).await
             }),
             NodeQuery::Evidence { first_view } => self.spawn_query(id, quota, async move {
-                let read = move |reader: &Reader| {
-                    reader
-                        .read_evidence(first_view, MAX_PAGE_EVIDENCE_COUNT)
-                        .map(Ok)
-                };
-                service.disk.read(&member, read).await.map(Answer::Evidence)
+                let items =
+                    service.read_agreed_evidence(&member, first_view, MAX_PAGE_EVIDENCE_COUNT);
+                items.await.map(Answer::Evidence)
             }),
         }
     }

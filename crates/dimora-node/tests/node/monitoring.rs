@@ -1,5 +1,6 @@
 //! The HTTP endpoints.
 
+use dimora_ledger::testing::TestCluster;
 use dimora_transport::Channel;
 use dimora_types::{BatchFilter, Fetch, FetchId, PeerMessage, Refusal};
 use dimora_watchdog::EvidenceFile;
@@ -102,6 +103,9 @@ async fn alert_rules_and_dashboard_use_only_exported_metrics() {
 #[tokio::test]
 async fn flooding_peer_is_throttled_by_its_cpu_budget() {
     let mut cluster = Cluster::create();
+    // A link's budget is a share of real time, so a node with less of a core never exceeds it. That
+    // share is 3% among 31 nodes, and 32% among 4.
+    cluster.spec = TestCluster::new(31, 3);
     cluster.start_node(0);
     let mut link = cluster
         .dial(0, get_node_key(3), Channel::Control)

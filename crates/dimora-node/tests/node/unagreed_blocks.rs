@@ -10,7 +10,7 @@ use dimora_node::NodeError;
 use dimora_storage::Store;
 use dimora_types::{
     AdminAction, Answer, BankId, Block, GroupCommit, Height, NodeId, NodeQuery, PeerMessage,
-    Refusal, ReplicaStatus, Signed, SignedRequest, Timestamp,
+    Refusal, ReplicaStatus, Signed, SignedRequest, Timestamp, View,
 };
 use tokio::time::timeout;
 
@@ -161,4 +161,36 @@ async fn update_is_not_signed_on_a_status_that_predates_the_execution() {
         .flat_map(|it| &it.receipt)
         .flat_map(|it| &it.replies);
     assert!(replies.all(|reply| reply.node != NodeId(1)));
+}
+
+/// The current status is the control.
+#[tokio::test]
+async fn evidence_is_neither_served_nor_attested_on_a_status_that_predates_the_execution() {
+    let (cluster, is_status_stale) = start_with_stale_status().await;
+    let view = View(0);
+    let queries = [
+        NodeQuery::Evidence { first_view: view },
+        NodeQuery::Attestation { view },
+    ];
+    let wait_for_attestation = async |index| {
+        let mut bank = cluster.connect(index, get_bank_key(1)).await;
+        wait_until("the node attests the evidence", async || {
+            let _ = cluster
+                .connect(0, get_node_key(0))
+                .await
+                .query(NodeQuery::Handover)
+                .await;
+            bank.query(queries[1].clone()).await.is_ok()
+        })
+        .await;
+    };
+    wait_for_attestation(2).await;
+    // The receipt shows that node 1 has executed the block of the evidence.
+    let mut bank = cluster.connect(1, get_bank_key(1)).await;
+    bank.submit(cluster.sign_transfer(1, 2)).await.unwrap();
+    for query in queries.clone() {
+        assert_eq!(bank.query(query).await.unwrap_err(), Refusal::NotReady);
+    }
+    is_status_stale.store(false, Ordering::Relaxed);
+    wait_for_attestation(1).await;
 }
