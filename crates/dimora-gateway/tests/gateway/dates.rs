@@ -103,3 +103,14 @@ fn time_without_an_offset_dates_a_repeat_in_a_short_id_window() {
     let actual = (instructions[0].dates.unwrap()).choose_time(Duration::from_hours(1));
     assert_eq!(actual, created_at);
 }
+
+#[test]
+#[should_panic(expected = "a hash dated its transfer")]
+fn hash_with_the_bits_of_a_recent_version_7_id_dates_nothing() {
+    let now = parse_time("2028-01-01").unwrap();
+    let hash = "01a3185c50007f10b45c6e0d9a3f8b21".parse().unwrap();
+    assert!(
+        choose_creation_time(hash, Some(now), now) == now,
+        "a hash dated its transfer"
+    );
+}

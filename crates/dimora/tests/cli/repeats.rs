@@ -321,3 +321,18 @@ fn receipts_and_reports_are_private_and_overwrite_nothing() {
     }
     assert_eq!(fixture.get_balance(2), "1000002.00");
 }
+
+#[test]
+#[should_panic(expected = "a reused id without a customer record was settled")]
+fn uetr_that_was_first_sent_without_customers_is_a_conflict() {
+    let fixture = Fixture::start_cluster(4);
+    let send = format!("transfer send --to bank-2 --amount 5 --id {}", format_id(1));
+    fixture.run_as_bank(1, &send).expect_code(0);
+    let now = format_time(dimora_client::read_wall_clock());
+    fixture.write_file("message.xml", &build_message(&now, "5", "Ben"));
+    let run = fixture.run_as_bank(1, "transfer import message.xml");
+    assert!(
+        run.code == 4,
+        "a reused id without a customer record was settled"
+    );
+}
