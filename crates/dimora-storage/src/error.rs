@@ -65,6 +65,11 @@ pub enum StorageError {
     ForeignFile(String),
     #[error("the data directory is an archive directory: correct the path")]
     ArchiveAsDataDirectory,
+    #[error(
+        "the data directory is a backup: correct the path, or run `dimora backup restore` from it \
+         into an empty directory"
+    )]
+    BackupAsDataDirectory,
     #[error("the archive directory is a data directory or a backup: correct the path")]
     NotAnArchive,
     #[error(
@@ -99,10 +104,25 @@ pub enum StorageError {
         earlier_last_height: Height,
     },
     #[error(
-        "the node's account history is damaged, and that of the earlier backup cannot be rebuilt \
+        "the node's account history is damaged, and that of the earlier snapshot cannot be rebuilt \
          without block 1: keep it, and use a new directory"
     )]
     DamagedHistory,
+    #[error(
+        "block {0} differs between the source, its archive and the earlier backup: check the \
+         directories, or keep that backup and use a new directory"
+    )]
+    DivergentSource(Height),
+    #[error(
+        "{0} of the earlier backup is damaged or missing, and the source lacks its blocks: pass the \
+         node's archive, or keep that backup and use a new directory"
+    )]
+    DamagedBackup(String),
+    #[error(
+        "the source has no certificate for block {0} or a later one, and no f+1 nodes have supplied \
+         one, so the backup could not be restored: repeat the command while the nodes run"
+    )]
+    UncertifiedBackup(Height),
     #[error("a snapshot and a full backup cannot replace each other: use a new directory")]
     OtherScope,
     #[error(

@@ -192,7 +192,7 @@ impl Executor {
         self.running_checkpoint = Some(self.checkpoint_worker.submit(move || {
             // The headers come first, because no block up to the checkpoint is executed again.
             if let Some(headers) = headers {
-                headers.save(|height| log.has_durable_certificate(height))?;
+                headers.save(Some(&log))?;
             }
             job.write_files()
         }));

@@ -5,7 +5,7 @@
 //! | segment, journal | rule version 1 only | any rule version, which an older program would take for damage |
 //! | checkpoint | with the account history | without it |
 //!
-//! The other kinds are at version 1. Every older version stays readable.
+//! The manifest is at version 3, which adds its creation id. The other kinds are at version 1. Every older version stays readable.
 
 use crate::backup::MANIFEST_NAME;
 use crate::directory::{COPY_SUFFIX, DAMAGED_SUFFIX, DataDirectory, NamePattern};
@@ -17,6 +17,7 @@ use crate::journal::JOURNAL_NAME;
 use crate::log::{ARCHIVE_LIST_NAME, SEGMENT_NAMES, TABLE_NAMES};
 use crate::recovery::{DAMAGE_MARKER_NAME, LOG_DAMAGE_MARKER_NAME};
 use crate::state::{CHECKPOINT_NAME, EVIDENCE_NAMES, HISTORY_NAME, HISTORY_RUN_NAMES};
+use crate::unconfirmed::UNCONFIRMED_NAME;
 
 /// Returns the version in which this program writes the file `name`.
 pub(crate) fn get_format_version(name: &str) -> u32 {
@@ -24,6 +25,8 @@ pub(crate) fn get_format_version(name: &str) -> u32 {
     let is_segment = SEGMENT_NAMES.parse_name(name).is_some();
     if is_segment || name == CHECKPOINT_NAME || name.starts_with(JOURNAL_NAME) {
         2
+    } else if name == MANIFEST_NAME {
+        3
     } else {
         1
     }
@@ -51,6 +54,7 @@ pub(crate) fn is_store_file(name: &str) -> bool {
         HISTORY_NAME,
         MANIFEST_NAME,
         ARCHIVE_LIST_NAME,
+        UNCONFIRMED_NAME,
         DAMAGE_MARKER_NAME,
         LOG_DAMAGE_MARKER_NAME,
     ];

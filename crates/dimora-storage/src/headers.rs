@@ -1,4 +1,4 @@
-//! The headers of executed blocks that have no certificate in the log, which a node needs to sign
+//! The headers of executed blocks that have no equal certificate in the log, which a node needs to sign
 //! them again. A stop between a block and its certificate leaves such a gap.
 //!
 //! Only execution from a proved state adds a header (T1), and no backup holds one. The file
@@ -6,6 +6,7 @@
 //! is written before the checkpoint that covers its blocks, and exists only while it has an entry.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use dimora_types::{BlockHeader, Height};
@@ -13,6 +14,8 @@ use parking_lot::Mutex;
 
 use crate::directory::{DataDirectory, NamePattern};
 use crate::error::{Result, tolerate_damage};
+use crate::log::LogReader;
+use crate::unconfirmed::UnconfirmedHeights;
 
 pub(crate) const HEADER_NAMES: NamePattern = NamePattern {
     prefix: "headers",
@@ -27,9 +30,11 @@ type Headers = BTreeMap<Height, BlockHeader>;
 pub(crate) struct HeaderStore {
     directory: DataDirectory,
     unsaved: Mutex<Headers>,
-    /// Set when a file is found damaged, and cleared once an execution from block 1 has replaced it.
+    unconfirmed: Mutex<UnconfirmedHeights>,
+    /// Set when a file is found damaged or a header is asked for in vain, and cleared once an execution
+    /// from block 1 has derived them all.
     pub has_lost_headers: AtomicBool,
-    /// The history's rebuild saves from another thread than the executor.
+    /// Held for each write, since the maintenance and the executor have their own threads.
     save_lock: Mutex<()>,
 }
 
@@ -38,13 +43,48 @@ fn compute_first_height(height: Height) -> Height {
 }
 
 impl HeaderStore {
-    pub fn new(directory: DataDirectory) -> Self {
-        Self {
+    pub fn open(directory: DataDirectory) -> Result<Self> {
+        Ok(Self {
+            unconfirmed: Mutex::new(UnconfirmedHeights::read(&directory)?),
             directory,
             unsaved: Mutex::default(),
             has_lost_headers: AtomicBool::new(false),
             save_lock: Mutex::default(),
+        })
+    }
+
+    /// Returns true if the log's certificate of `height` may have a header that no execution has given.
+    pub fn is_unconfirmed(&self, height: Height) -> bool {
+        self.unconfirmed.lock().contains(height)
+    }
+
+    /// Calls `store_certificates` once it is durable that those of `heights` are unconfirmed.
+    pub fn add_unconfirmed(
+        &self,
+        heights: &[Range<Height>],
+        store_certificates: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let _save_guard = self.save_lock.lock();
+        let mut unconfirmed = self.unconfirmed.lock().clone();
+        heights.iter().for_each(|it| unconfirmed.insert(it.clone()));
+        self.replace_unconfirmed(unconfirmed)?;
+        store_certificates()
+    }
+
+    /// The log has no certificate after `last_height`.
+    pub fn bound_unconfirmed(&self, last_height: Height) -> Result<()> {
+        let _save_guard = self.save_lock.lock();
+        let mut unconfirmed = self.unconfirmed.lock().clone();
+        unconfirmed.remove(last_height + 1..Height::MAX);
+        self.replace_unconfirmed(unconfirmed)
+    }
+
+    fn replace_unconfirmed(&self, unconfirmed: UnconfirmedHeights) -> Result<()> {
+        if unconfirmed != *self.unconfirmed.lock() {
+            unconfirmed.write(&self.directory)?;
+            *self.unconfirmed.lock() = unconfirmed;
         }
+        Ok(())
     }
 
     pub fn insert(&self, header: BlockHeader) {
@@ -59,10 +99,24 @@ impl HeaderStore {
         Ok(headers.and_then(|mut headers| headers.remove(&height)))
     }
 
-    /// Makes the inserted headers durable, except at the heights for which `has_certificate` holds.
-    pub fn save(&self, has_certificate: impl Fn(Height) -> Result<bool>) -> Result<()> {
+    /// Makes the inserted headers durable, except those whose certificate is durable in `log`. An
+    /// equal header confirms a certificate.
+    pub fn save(&self, log: Option<&LogReader>) -> Result<()> {
         let _save_guard = self.save_lock.lock();
         let unsaved = self.unsaved.lock().clone();
+        let mut unconfirmed = self.unconfirmed.lock().clone();
+        for (&height, header) in &unsaved {
+            if let Some(log) = log.filter(|_| unconfirmed.contains(height))
+                && (log.read_certificate(height)?).is_some_and(|it| it.header == *header)
+            {
+                unconfirmed.remove(height..height + 1);
+            }
+        }
+        self.replace_unconfirmed(unconfirmed)?;
+        let has_certificate = |height| match log {
+            Some(log) if !self.is_unconfirmed(height) => log.has_durable_certificate(height),
+            _ => Ok(false),
+        };
         // The last headers of the previous save have usually got their certificates since.
         let heights = unsaved.keys().flat_map(|height| [height - 1, *height]);
         for first_height in heights.map(compute_first_height).collect::<BTreeSet<_>>() {

@@ -10,7 +10,7 @@ use dimora_types::{
     hash_value,
 };
 
-use crate::backup::MANIFEST_NAME;
+use crate::backup::{MANIFEST_NAME, is_original_backup};
 use crate::commit::Sequences;
 use crate::directory::{COPY_SUFFIX, DAMAGED_SUFFIX, DataDirectory};
 use crate::error::{IoContext, Result, StorageError, is_media_error, tolerate_damage};
@@ -144,6 +144,9 @@ pub(crate) fn inspect_directory(
     let names = directory.list_files()?;
     if !names.iter().any(|name| is_store_file(name)) {
         return check_unused(&names).map(|()| Origin::Own);
+    }
+    if is_original_backup(directory)? {
+        return Err(StorageError::BackupAsDataDirectory);
     }
     let journal_writers = match owner {
         Some(owner) if identity.as_ref().is_none_or(|it| it.claim.is_none()) => {

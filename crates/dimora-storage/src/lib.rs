@@ -28,6 +28,7 @@ mod recovery;
 mod staging;
 mod state;
 mod store;
+mod unconfirmed;
 mod verify;
 mod worker;
 mod writer;

@@ -1,6 +1,7 @@
 //! Reads for peers and banks, from any thread. Nothing that it returns can change later.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use dimora_types::{
     AccountEntry, BankId, Block, BlockCertificate, BlockHeader, ClusterFile, Currency, Evidence,
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 use crate::directory::NamePattern;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::headers::HeaderStore;
+use crate::ids::PageFile;
 use crate::log::LogReader;
 use crate::options::StoreOptions;
 use crate::state::{
@@ -64,15 +66,48 @@ impl Reader {
         self.state.lock().awaited_height
     }
 
+    /// A block from [`Self::get_first_height`] on that the scrub has found damaged or missing, and that
+    /// no repair has supplied yet.
+    pub fn get_damaged_height(&self) -> Option<Height> {
+        let (first_height, state) = (self.get_first_height(), self.state.lock());
+        let mut ranges = state.damaged_ranges.range(first_height + 1..);
+        ranges.next().map(|(_, start)| *start)
+    }
+
     /// Returns true while entries or evidence are missing for a reason other than pruning.
     pub fn is_history_incomplete(&self) -> bool {
         let first_height = self.get_first_height();
         self.state.lock().history.lost_height >= first_height
     }
 
-    /// Returns true if the account's entry `sequence`, which exists, is known to belong to a block
-    /// before [`Self::get_first_height`]. An entry that damage has made unreadable is not.
+    /// Returns true from the scrub's finding until the rebuild has replaced the damaged pages, or until
+    /// they expire.
+    pub fn is_id_log_damaged(&self) -> bool {
+        let state = self.state.lock();
+        let mut numbers = state.page_files.iter().map(PageFile::first_page_number);
+        numbers.any(|number| state.damaged_page_numbers.contains(&number))
+    }
+
+    /// How often the start and the scrub have found damage. A torn last commit is none, and neither
+    /// are the blocks that a restored node lacks.
+    pub fn get_damage_count(&self) -> u64 {
+        self.state.lock().damage_count
+    }
+
+    /// Returns true if the node has deleted the blocks before [`Self::get_first_height`], or would
+    /// have. Otherwise it lacks them only until a peer or its archive has supplied them.
+    pub fn has_pruned(&self) -> bool {
+        let (first_height, state) = (self.get_first_height(), self.state.lock());
+        // Pruning, and nothing else, loses the history exactly up to the first block.
+        first_height > 1 && (state.is_pruning || state.history.lost_height + 1 == first_height)
+    }
+
+    /// Returns true if the account's entry `sequence`, which exists, is known to belong to a pruned
+    /// block. An entry that damage has made unreadable is not.
     pub fn is_entry_pruned(&self, bank: BankId, currency: Currency, sequence: u64) -> Result<bool> {
+        if !self.has_pruned() {
+            return Ok(false);
+        }
         let index = sequence.saturating_sub(1);
         let lookup = {
             let history = &mut self.state.lock().history;
@@ -120,17 +155,26 @@ impl Reader {
         self.log.read_certificate(height)
     }
 
-    /// Returns the header of a block in the log, from its certificate or from this node's execution.
+    /// Returns the header of a block in the log if this node's execution has given it (T2). Otherwise
+    /// it has the header derived, by an execution from block 1.
     pub fn read_header(&self, height: Height) -> Result<Option<BlockHeader>> {
-        if let Some(certificate) = self.read_certificate(height)? {
-            return Ok(Some(certificate.header));
+        let read_confirmed = || -> Result<_> {
+            let header = self.read_certificate(height)?.map(|it| it.header);
+            Ok(header.filter(|_| !self.headers.is_unconfirmed(height)))
+        };
+        if let Some(header) = read_confirmed()? {
+            return Ok(Some(header));
         }
         if !(self.get_first_height()..=self.get_last_height()).contains(&height) {
             return Ok(None);
         }
+        let is_executed = height <= self.state.lock().checkpoint_height;
         let Some(header) = self.headers.read_header(height)? else {
             // A checkpoint drops the header once the certificate has arrived.
-            return Ok(self.read_certificate(height)?.map(|it| it.header));
+            let header = read_confirmed()?;
+            let is_lost = header.is_none() && is_executed;
+            (self.headers.has_lost_headers).fetch_or(is_lost, Ordering::Relaxed);
+            return Ok(header);
         };
         // Recovery may have set aside the block that gave this header.
         let block = tolerate_damage(self.log.find_block(height))?;

@@ -37,7 +37,7 @@ pub(crate) fn recover(
 ) -> Result<(RecoveredFiles, RecoveredState)> {
     let directory = &log.directory;
     let newest_height = log.list_segments().pop();
-    let mut scan = log.activate_last_segment()?;
+    let scan = log.activate_last_segment()?;
     if let Some(scan) = &scan
         && let Some(offset) = scan.last_commit_offset
     {
@@ -47,10 +47,9 @@ pub(crate) fn recover(
     if height + 1 < log.get_first_height() {
         tracing::warn!(
             height,
-            "the checkpoint is lost and the log is pruned, so the node needs every later block from \
-             a peer; if all peers prune, restore a snapshot with `dimora backup restore`"
+            "the log starts after the checkpoint, so execution waits for the blocks in between from the \
+             archive or a peer; if none has them, restore a snapshot with `dimora backup restore`"
         );
-        scan = None;
     }
     let scanned_height = scan.as_ref().map(SegmentScan::last_height);
     let ends_at_newest_commit = scan.as_ref().is_some_and(|scan| {
@@ -78,6 +77,7 @@ pub(crate) fn recover(
             "the log is damaged; the node keeps its intact records and fetches the rest"
         );
         directory.write_value(LOG_DAMAGE_MARKER_NAME, &height)?;
+        executor.readable_state().lock().damage_count += 1;
     }
     let orphan_records = (content.as_mut()).map(|it| std::mem::take(&mut it.orphan_records));
     let (journal, journal_records) = resume_journal(log, content, is_new, &mut sequences)?;

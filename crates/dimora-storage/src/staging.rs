@@ -60,7 +60,7 @@ impl Drop for Staging {
     }
 }
 
-fn finish_commit(target: &DataDirectory) -> Result<()> {
+pub(crate) fn finish_commit(target: &DataDirectory) -> Result<()> {
     if !target.contains_file(COMMIT_NAME)? {
         return Ok(());
     }

@@ -45,12 +45,14 @@ impl Store {
             directory.sync()?;
         }
         directory.with_prefix(REBUILD_PREFIX).remove_all_files()?;
-        let headers = Arc::new(HeaderStore::new(directory.clone()));
+        let headers = Arc::new(HeaderStore::open(directory.clone())?);
         let source = StateSource::open(directory, cluster, &options)?;
         let mut executor = Executor::open(log.clone(), source)?;
         executor.headers = Some(headers.clone());
         let (files, recovered) = recover(&log, &mut executor)?;
-        (executor.readable_state().lock()).bound_loss(log.get_last_height());
+        let (first_height, last_height) = (log.get_first_height(), log.get_last_height());
+        (executor.readable_state().lock()).bound_loss(first_height, last_height);
+        headers.bound_unconfirmed(last_height)?;
         if let Some(owner) = &options.owner {
             owner.check_key(cluster, executor.ledger().directory())?;
         }

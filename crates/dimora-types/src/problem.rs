@@ -54,17 +54,29 @@ pub enum Problem {
          block and free space, and otherwise banks read them from other nodes"
     )]
     IncompleteHistory,
+    #[error(
+        "block {height} is damaged or missing in this node's log or archive, until a peer supplies \
+         it; if none has it, restore this node from a backup"
+    )]
+    DamagedLog { height: Height },
+    #[error(
+        "this node's id log is damaged; it is rebuilt in the background if the node has every block, \
+         and otherwise restore this node from a newer backup before a payment needs the damaged page"
+    )]
+    DamagedIdLog,
 }
 
 impl Problem {
     /// The kinds whose series the `problems` metric has from the start.
-    pub const KINDS: [&str; 6] = [
+    pub const KINDS: [&str; 8] = [
         "wrong_clock",
         "duplicate_process",
         "block_unavailable",
         "unfinished_key_change",
         "awaiting_repair",
         "incomplete_history",
+        "damaged_log",
+        "damaged_id_log",
     ];
 
     /// Returns `None` for a problem of the node that reports it.
@@ -86,6 +98,8 @@ impl Problem {
             Self::UnfinishedKeyChange { .. } => "unfinished_key_change",
             Self::AwaitingRepair { .. } => "awaiting_repair",
             Self::IncompleteHistory => "incomplete_history",
+            Self::DamagedLog { .. } => "damaged_log",
+            Self::DamagedIdLog => "damaged_id_log",
         }
     }
 }

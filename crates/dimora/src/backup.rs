@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
-use dimora_client::{Client, ClientConfig, read_wall_clock};
+use dimora_client::{Client, ClientConfig, ClusterContext, read_wall_clock};
+use dimora_node::raise_open_file_limit;
 use dimora_storage::{
     BackupOptions, BackupScope, Disk, FileDisk, RestoreReport, create_backup, record_backup_time,
     restore_backup,
 };
+use dimora_types::{BlockCertificate, ClusterFile, Height, Timestamp};
 use tokio::runtime::Handle;
 
 use crate::exit::{CommandResult, ExitStatus};
@@ -28,8 +30,11 @@ Example:
   dimora backup create demo/node-0/data backup-1 --cluster demo/cluster.toml
   dimora verify ledger backup-1 --cluster demo/cluster.toml";
 
-/// The longest wait for the nodes, each time that a restore asks them.
+/// The longest wait for the nodes, each time that a command asks them.
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
+
+const CERTIFICATE_ATTEMPT_COUNT: usize = 10;
+const CERTIFICATE_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -74,6 +79,7 @@ pub struct RestoreOptions {
 
 impl Command {
     pub async fn run(self, output: Output) -> CommandResult {
+        raise_open_file_limit();
         match self {
             Self::Create(options) => options.run(output).await,
             Self::Restore(options) => options.run(output).await,
@@ -109,6 +115,7 @@ impl CreateOptions {
         if self.snapshot {
             options.scope = BackupScope::Snapshot;
         }
+        options.fetch_certificate = Arc::new(create_certificate_source(&self.cluster)?);
         let (start_time, job_cluster) = (read_wall_clock(), cluster.clone());
         let job = move |target, is_cancelled| {
             options.is_cancelled = is_cancelled;
@@ -124,16 +131,29 @@ impl CreateOptions {
                 report.first_height - 1
             ));
         }
-        let disk = Arc::new(FileDisk::open(&self.data_dir)?);
-        // A snapshot lacks the record of payments, so it must not silence the alert on old backups.
+        if report.certified_height < report.last_height {
+            print_diagnostic(format_args!(
+                "warning: blocks {} to {} have no certificate yet, so a restore cuts them",
+                report.certified_height + 1,
+                report.last_height
+            ));
+        }
+        if report.is_history_incomplete {
+            print_diagnostic(format_args!(
+                "warning: the node's account history is damaged or incomplete, so the backup lacks \
+                 entries of its own blocks"
+            ));
+        }
+        // Only the node's whole record of payments may silence the alert on old backups.
         if !self.snapshot
-            && let Err(error) = record_backup_time(disk, &cluster, start_time)
+            && !report.lacks_archived_blocks
+            && let Err(error) = record_time(&self.data_dir, &cluster, start_time)
         {
             print_diagnostic(format_args!(
                 "warning: the node cannot report the age of this backup: {error}"
             ));
         }
-        let mut text = format!(
+        let text = format!(
             "Copied {} bytes to {backup_dir}, and kept {} from the earlier backup: blocks {} to {} \
              in {} log segments, and the checkpoint at block {}",
             report.copied_bytes,
@@ -143,23 +163,48 @@ impl CreateOptions {
             report.segment_count,
             report.checkpoint_height,
         );
-        if report.reused_bytes > 0 {
-            text.push_str(
-                "\nThe kept files were not checked again; `dimora verify ledger` finds damage in them.",
-            );
-        }
         output.print(&report, text)?;
         Ok(ExitStatus::Success)
     }
 }
 
+fn record_time(data_directory: &Path, cluster: &ClusterFile, time: Timestamp) -> Result<()> {
+    let disk = Arc::new(FileDisk::open(data_directory)?);
+    Ok(record_backup_time(disk, cluster, time)?)
+}
+
+fn create_observer(context: Arc<ClusterContext>) -> Client {
+    let config = ClientConfig {
+        timeout: NODE_TIMEOUT,
+        ..ClientConfig::default()
+    };
+    Client::new_observer(context, config)
+}
+
+/// Returns a blocking function that asks the nodes for a certificate. It connects to them only when it
+/// is called, and asks again while they may still be executing the block.
+fn create_certificate_source(
+    cluster: &ClusterOptions,
+) -> Result<impl Fn(Height) -> Option<BlockCertificate> + use<>> {
+    let (context, runtime) = (cluster.create_context()?, Handle::current());
+    Ok(move |height| {
+        let fetch = async {
+            let client = create_observer(context.clone());
+            for _ in 0..CERTIFICATE_ATTEMPT_COUNT {
+                if let Ok(certificate) = client.fetch_certificate(height).await {
+                    return Some(certificate);
+                }
+                tokio::time::sleep(CERTIFICATE_RETRY_DELAY).await;
+            }
+            None
+        };
+        runtime.block_on(async { tokio::time::timeout(NODE_TIMEOUT, fetch).await.ok()? })
+    })
+}
+
 impl RestoreOptions {
     async fn run(self, output: Output) -> CommandResult {
-        let config = ClientConfig {
-            timeout: NODE_TIMEOUT,
-            ..ClientConfig::default()
-        };
-        let client = Client::new_observer(self.cluster.create_context()?, config);
+        let client = create_observer(self.cluster.create_context()?);
         // A file that lacks a revocation would count certificates under the stolen key.
         if let Err(error) = client.update_cluster().await {
             print_diagnostic(format_args!(

@@ -38,6 +38,7 @@ pub struct Command {
 
 impl Command {
     pub fn run(self, output: Output) -> CommandResult {
+        dimora_node::raise_open_file_limit();
         let options = VerifyOptions {
             archive: self.archive.as_deref().map(open_source).transpose()?,
             scratch_directory: self.scratch_dir,

@@ -81,7 +81,13 @@ fn read_entries(reader: &Reader, range: &HistoryRange) -> DiskResult<Vec<Account
     Ok(match reader.read_history(range)? {
         HistoryPage::Entries(entries) => Ok(entries),
         HistoryPage::NotReady => Err(Refusal::NotReady),
-        HistoryPage::Unavailable => Err(Refusal::Pruned),
+        // Pruning takes the oldest entries first. Any other loss heals, so the bank may ask again.
+        HistoryPage::Unavailable => {
+            match reader.is_entry_pruned(range.bank, range.currency, range.first_sequence)? {
+                true => Err(Refusal::Pruned),
+                false => Err(Refusal::NotReady),
+            }
+        }
     })
 }
 
@@ -99,7 +105,7 @@ pub fn read_entry_time(
         entry_count: 1,
     };
     let result = read_entries(reader, &range)?.map(|entries| (entries[0].height, entries[0].time));
-    if result == Err(Refusal::Pruned) && reader.is_entry_pruned(bank, currency, sequence)? {
+    if result == Err(Refusal::Pruned) {
         for height in (reader.get_first_height()..).take(MAX_CERTIFICATE_SEARCH_COUNT) {
             if let Some(certificate) = reader.read_certificate(height)? {
                 return Ok(Ok((height, certificate.header.time)));

@@ -13,9 +13,9 @@ use std::time::{Duration, Instant};
 use dimora_storage::{
     LOW_SPACE_PERCENT, Maintenance, Reader, RepairError, ScrubStep, StorageError,
 };
-use dimora_types::{Height, NodeId};
-use peer_source::PeerSource;
+use dimora_types::Height;
 pub use peer_source::RepairInbox;
+use peer_source::{PeerPlan, PeerSource};
 use rand::seq::SliceRandom as _;
 use tokio_util::sync::CancellationToken;
 
@@ -36,14 +36,16 @@ const REBUILD_TURN: Duration = Duration::from_millis(200);
 const MIN_PASS_DELAY: Duration = Duration::from_secs(1);
 const MAX_PASS_DELAY: Duration = Duration::from_secs(3600);
 
+/// A repair's timeouts double up to this factor while every peer is too slow for them.
+const MAX_TIMEOUT_FACTOR: u32 = 64;
+
 struct MaintenanceThread {
     context: Arc<Context>,
     outbound: Arc<OutboundLinks>,
     stop_signal: CancellationToken,
     maintenance: Maintenance,
     scrub_bytes_per_s: f64,
-    /// The other nodes. The first is the one to ask next.
-    peers: Vec<NodeId>,
+    plan: PeerPlan,
     unrepaired_count: i64,
     retry_delay: Duration,
 }
@@ -67,7 +69,10 @@ pub fn spawn_maintenance(
         stop_signal: threads.stop_signal().clone(),
         maintenance: Maintenance::new(reader, config.retention)?,
         scrub_bytes_per_s: config.scrub_bytes_per_s.max(1) as f64,
-        peers,
+        plan: PeerPlan {
+            peers,
+            timeout_factor: 1,
+        },
         unrepaired_count: 0,
         retry_delay: MIN_PASS_DELAY,
     };
@@ -188,7 +193,7 @@ impl MaintenanceThread {
                 let unrepaired_count = std::mem::take(&mut self.unrepaired_count);
                 self.context.metrics.damaged_segments.set(unrepaired_count);
                 if unrepaired_count == 0 {
-                    self.retry_delay = MIN_PASS_DELAY;
+                    (self.retry_delay, self.plan.timeout_factor) = (MIN_PASS_DELAY, 1);
                     return Ok(MAX_PASS_DELAY);
                 }
                 self.retry_delay = MAX_PASS_DELAY.min(2 * self.retry_delay);
@@ -200,20 +205,22 @@ impl MaintenanceThread {
     /// Starts with each peer once, since any may supply a wrong block. Returns true on success.
     fn repair_blocks(&mut self, heights: Range<Height>) -> Result<bool, StorageError> {
         let committee = &self.context.current_nodes.borrow().committee().clone();
-        for _ in 0..self.peers.len() {
-            let peer = self.peers[0];
+        let mut has_timed_out = false;
+        for _ in 0..self.plan.peers.len() {
+            let peer = self.plan.peers[0];
             let mut source = PeerSource::new(
                 &self.context,
                 &self.outbound,
                 &self.stop_signal,
-                &self.peers,
+                self.plan.clone(),
                 heights.end,
             );
-            match self
-                .maintenance
-                .repair_blocks(heights.clone(), committee, &mut source)
-            {
+            let result = (self.maintenance).repair_blocks(heights.clone(), committee, &mut source);
+            has_timed_out |= source.has_timed_out();
+            match result {
                 Ok(()) => {
+                    // A peer that is down or has pruned the blocks would delay the next repair again.
+                    self.plan.peers = source.list_peers();
                     tracing::info!(?heights, "a damaged or missing log segment is repaired");
                     self.context.metrics.repaired_segments.inc();
                     return Ok(true);
@@ -224,10 +231,13 @@ impl MaintenanceThread {
                 Err(RepairError::Unavailable(_)) => break,
                 Err(error) => tracing::debug!(?heights, %peer, %error, "a repair failed"),
             }
-            self.peers.rotate_left(1);
+            self.plan.peers.rotate_left(1);
+        }
+        if has_timed_out {
+            self.plan.timeout_factor = MAX_TIMEOUT_FACTOR.min(2 * self.plan.timeout_factor);
         }
         // With several hostile peers, no rotation may have them all behind the correct ones.
-        self.peers.shuffle(&mut rand::rng());
+        self.plan.peers.shuffle(&mut rand::rng());
         tracing::warn!(
             ?heights,
             "a log segment is damaged or missing, and no peer could supply it"

@@ -26,9 +26,19 @@ const MAX_RESPONSE_BYTES: usize = 192 << 20;
 /// Added to the size of each message, so that the limit also bounds their number.
 const MESSAGE_OVERHEAD_BYTES: usize = 1 << 10;
 
-/// The limits on the time to the first block of a response, and to its end.
+/// The limits on the time to the first block of a response, and to its end, before any backoff.
 const FIRST_BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// What one repair has learned about the peers, for the next.
+#[derive(Clone)]
+pub struct PeerPlan {
+    /// The other nodes, in the order of asking.
+    pub peers: Vec<NodeId>,
+    /// Multiplies the timeouts. It grows only if no peer is fast enough, so hostile ones cannot raise it
+    /// while a correct one delivers.
+    pub timeout_factor: u32,
+}
 
 type FetchedProposal = (Arc<SignedProposal>, Option<Arc<BlockCertificate>>);
 
@@ -83,11 +93,16 @@ pub struct PeerSource<'a> {
     inbox: &'a RepairInbox,
     outbound: &'a OutboundLinks,
     stop_signal: &'a CancellationToken,
-    /// In the order of asking.
-    peers: Vec<NodeId>,
+    plan: PeerPlan,
     end_height: Height,
-    /// It drops to 1 when a response exceeds its limit.
+    /// The block whose proposal was fetched last, and its peer.
+    current_block: Option<(NodeId, Height)>,
+    /// It doubles while the repair needs consecutive blocks.
     request_block_count: u16,
+    /// It drops to 1 when a response exceeds its limit.
+    max_block_count: u16,
+    /// True if a response had begun and did not end in time.
+    has_timed_out: bool,
 }
 
 impl<'a> PeerSource<'a> {
@@ -96,21 +111,36 @@ impl<'a> PeerSource<'a> {
         context: &'a Context,
         outbound: &'a OutboundLinks,
         stop_signal: &'a CancellationToken,
-        peers: &[NodeId],
+        plan: PeerPlan,
         end_height: Height,
     ) -> Self {
-        let (inbox, request_block_count) = (&context.repair_inbox, MAX_BLOCK_FETCH_COUNT);
         Self {
-            inbox,
+            inbox: &context.repair_inbox,
             outbound,
             stop_signal,
-            peers: peers.to_vec(),
+            plan,
             end_height,
-            request_block_count,
+            current_block: None,
+            request_block_count: 1,
+            max_block_count: MAX_BLOCK_FETCH_COUNT,
+            has_timed_out: false,
         }
     }
 
-    fn request_blocks(&self, peer: NodeId, first_height: Height) {
+    /// Returns the peers in the order of their last answers.
+    pub fn list_peers(&self) -> Vec<NodeId> {
+        self.plan.peers.clone()
+    }
+
+    pub fn has_timed_out(&self) -> bool {
+        self.has_timed_out
+    }
+
+    fn request_blocks(&mut self, peer: NodeId, first_height: Height) {
+        self.request_block_count = match self.check_response(|it| it.heights.end == first_height) {
+            true => self.max_block_count.min(2 * self.request_block_count),
+            false => 1,
+        };
         let count = self
             .end_height
             .saturating_sub(first_height)
@@ -139,7 +169,7 @@ impl<'a> PeerSource<'a> {
         self.inbox.response.lock().as_ref().is_some_and(condition)
     }
 
-    fn wait_for_item<T>(&self, find: impl Fn(&Response) -> Option<T>) -> Option<T> {
+    fn wait_for_item<T>(&mut self, find: impl Fn(&Response) -> Option<T>) -> Option<T> {
         let mut guard = self.inbox.response.lock();
         while !self.stop_signal.is_cancelled() {
             let response = guard.as_ref()?;
@@ -151,9 +181,11 @@ impl<'a> PeerSource<'a> {
             } else {
                 RESPONSE_TIMEOUT
             };
-            if response.requested_at.elapsed() > timeout
-                || response.size_bytes >= MAX_RESPONSE_BYTES
-            {
+            if response.size_bytes >= MAX_RESPONSE_BYTES {
+                break;
+            }
+            if response.requested_at.elapsed() > timeout * self.plan.timeout_factor {
+                self.has_timed_out |= !response.proposals.is_empty();
                 break;
             }
             self.inbox
@@ -163,18 +195,24 @@ impl<'a> PeerSource<'a> {
         None
     }
 
-    fn fetch_from_peer(&mut self, peer: NodeId, height: Height) -> Option<FetchedProposal> {
+    /// Returns an item of block `height`, from the current response or from a new one.
+    fn fetch_item<T>(
+        &mut self,
+        peer: NodeId,
+        height: Height,
+        find: impl Fn(&Response) -> Option<T>,
+    ) -> Option<T> {
         loop {
             if !self.check_response(|it| it.peer == peer && it.heights.contains(&height)) {
                 self.request_blocks(peer, height);
             }
-            let found = self.wait_for_item(|response| response.proposals.get(&height).cloned());
+            let found = self.wait_for_item(&find);
             let is_too_large =
                 self.check_response(|response| response.size_bytes >= MAX_RESPONSE_BYTES);
-            if !is_too_large || self.request_block_count == 1 {
+            if found.is_some() || !is_too_large || self.request_block_count == 1 {
                 return found;
             }
-            self.request_block_count = 1;
+            self.max_block_count = 1;
             *self.inbox.response.lock() = None;
         }
     }
@@ -191,14 +229,20 @@ fn ask_in_order<T>(peers: &mut [NodeId], mut ask: impl FnMut(NodeId) -> Option<T
 
 impl RepairSource for PeerSource<'_> {
     fn fetch_proposal(&mut self, height: Height) -> Option<FetchedProposal> {
-        let mut peers = std::mem::take(&mut self.peers);
-        let found = ask_in_order(&mut peers, |peer| self.fetch_from_peer(peer, height));
-        self.peers = peers;
+        let mut peers = std::mem::take(&mut self.plan.peers);
+        let found = ask_in_order(&mut peers, |peer| {
+            self.current_block = Some((peer, height));
+            self.fetch_item(peer, height, |it| it.proposals.get(&height).cloned())
+        });
+        self.plan.peers = peers;
         found
     }
 
     fn fetch_batch(&mut self, digest: &Digest) -> Option<Arc<SignedBatch>> {
-        self.wait_for_item(|response| response.batches.get(digest).cloned())
+        let (peer, height) = self.current_block?;
+        self.fetch_item(peer, height, |response| {
+            response.batches.get(digest).cloned()
+        })
     }
 }
 

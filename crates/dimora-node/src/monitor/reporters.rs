@@ -34,14 +34,21 @@ async fn follow_core(context: Arc<Context>) {
 }
 
 async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<OutboundLinks>) {
-    let service = &context.metrics.service;
+    let (service, mut reported_damage_count) = (&context.metrics.service, 0);
     loop {
         service.set_storage_figures(StorageFigures {
             oldest_block_height: reader.get_first_height(),
             backup_age: read_backup_age(&reader),
             awaited_height: reader.get_awaited_height(),
+            damaged_height: reader.get_damaged_height(),
             is_history_incomplete: reader.is_history_incomplete(),
+            is_id_log_damaged: reader.is_id_log_damaged(),
         });
+        let damage_count = reader.get_damage_count();
+        if std::mem::replace(&mut reported_damage_count, damage_count) < damage_count {
+            context.metrics.outdated_disk_events.inc();
+            service.record_outdated_disk();
+        }
         let is_available = context.check_availability().is_ok();
         let status = service.build_service_status(is_available, Instant::now());
         outbound.send(&Envelope {

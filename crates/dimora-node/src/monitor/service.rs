@@ -31,7 +31,9 @@ pub struct StorageFigures {
     pub oldest_block_height: Height,
     pub backup_age: Option<Duration>,
     pub awaited_height: Option<Height>,
+    pub damaged_height: Option<Height>,
     pub is_history_incomplete: bool,
+    pub is_id_log_damaged: bool,
 }
 
 /// An unbroken period in which the core has reported that it votes in a quorum.
@@ -57,6 +59,24 @@ struct State {
 }
 
 impl State {
+    fn list_storage_problems(&self, now: Instant) -> impl Iterator<Item = Problem> + use<> {
+        let storage = self.storage;
+        let reports = self.peer_reports.values();
+        let reports = reports.filter(|(received_at, _)| now - *received_at < PEER_REPORT_TIMEOUT);
+        let oldest_peer_height = reports.map(|(_, it)| it.oldest_block_height).min();
+        let is_pruned = |height| {
+            height < storage.oldest_block_height && oldest_peer_height.is_some_and(|it| height < it)
+        };
+        let block_problem = match storage.awaited_height {
+            Some(height) if is_pruned(height) => Some(Problem::BlockUnavailable { height }),
+            Some(height) => Some(Problem::AwaitingRepair { height }),
+            None => (storage.damaged_height).map(|height| Problem::DamagedLog { height }),
+        };
+        (block_problem.into_iter())
+            .chain((storage.is_history_incomplete).then_some(Problem::IncompleteHistory))
+            .chain((storage.is_id_log_damaged).then_some(Problem::DamagedIdLog))
+    }
+
     fn get_voting_period(&self, now: Instant) -> Option<VotingPeriod> {
         self.voting_period
             .filter(|period| now - period.confirmed_at < CORE_REPORT_TIMEOUT)
@@ -163,12 +183,7 @@ impl ServiceMonitor {
         status.nodes[status.node.index()].service =
             Some(self.build_service_status(is_available, now));
         let state = self.0.lock();
-        if let Some(height) = state.storage.awaited_height {
-            status.problems.push(Problem::AwaitingRepair { height });
-        }
-        if state.storage.is_history_incomplete {
-            status.problems.push(Problem::IncompleteHistory);
-        }
+        status.problems.extend(state.list_storage_problems(now));
         for (peer, (received_at, service)) in &state.peer_reports {
             let node = &mut status.nodes[peer.index()];
             if node.role.is_some() && now - *received_at < PEER_REPORT_TIMEOUT {

@@ -3,9 +3,10 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use dimora_client::ClientError;
 use dimora_node::{Hooks, NodeConfig};
 use dimora_storage::*;
-use dimora_types::Problem;
+use dimora_types::{Currency, Problem, Refusal};
 
 use crate::faulty_disk::DiskFaults;
 use crate::fixture::{Cluster, wait_until};
@@ -87,35 +88,45 @@ async fn status_names_an_awaited_block_and_a_lost_history_until_a_later_peer_hea
     .await;
 }
 
-#[tokio::test]
+/// The options can fetch a certificate from the nodes, on a runtime with several threads.
+fn create_backup_options(cluster: &Cluster, scope: BackupScope) -> BackupOptions {
+    let client = cluster.create_client(2);
+    let fetch_certificate = move |height| {
+        let fetch = async {
+            let is_certified = async || client.fetch_certificate(height).await.is_ok();
+            wait_until("the nodes certify the block", is_certified).await;
+            client.fetch_certificate(height).await.ok()
+        };
+        tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(fetch))
+    };
+    BackupOptions {
+        scope,
+        fetch_certificate: Arc::new(fetch_certificate),
+        ..BackupOptions::default()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_joins_from_a_running_peers_snapshot_and_serves_in_a_bare_quorum() {
     let mut cluster = start_with_history().await;
     cluster.stop_node(1);
     let [source, path] = [0, 1].map(|index| cluster.build_config(index).data_directory);
-    // A block's certificate reaches the disk after the block, and unlike `backup restore` a start
-    // asks no peer for one.
-    wait_until(
-        "a snapshot holds its checkpoint's certificate",
-        async || {
-            std::fs::remove_dir_all(&path).unwrap();
-            create_backup(
-                Arc::new(FileDisk::open_read_only(&source).unwrap()),
-                Arc::new(FileDisk::open(&path).unwrap()),
-                &cluster.spec.file,
-                &BackupOptions {
-                    scope: BackupScope::Snapshot,
-                    ..BackupOptions::default()
-                },
-            )
-            .unwrap();
-            let options = VerifyOptions::default();
-            match verify_ledger_directory(&path, &cluster.spec.file, options, |_, _| {}) {
-                Err(VerifyError::NoCertificate) => false,
-                report => !report.unwrap().is_checkpoint_unconfirmed,
-            }
-        },
+    let snapshot = tempfile::tempdir().unwrap();
+    create_backup(
+        Arc::new(FileDisk::open_read_only(&source).unwrap()),
+        Arc::new(FileDisk::open(snapshot.path()).unwrap()),
+        &cluster.spec.file,
+        &create_backup_options(&cluster, BackupScope::Snapshot),
     )
-    .await;
+    .unwrap();
+    std::fs::remove_dir_all(&path).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    for entry in std::fs::read_dir(snapshot.path())
+        .unwrap()
+        .map(Result::unwrap)
+    {
+        std::fs::copy(entry.path(), path.join(entry.file_name())).unwrap();
+    }
     assert!(!path.join(FIRST_SEGMENT_NAME).exists());
     cluster.start_node_with(1, shrink_storage);
     cluster.wait_until_ready().await;
@@ -223,7 +234,7 @@ async fn backups_of_a_pruning_node_under_load_verify_and_restore() {
     let open = |path: &Path| Arc::new(FileDisk::open(path).unwrap());
     let verify =
         |path: &Path| verify_ledger_directory(path, &file, VerifyOptions::default(), |_, _| {});
-    let options = BackupOptions::default();
+    let options = create_backup_options(&cluster, BackupScope::Full);
     for round in 0..20 {
         let path = directory.path().join(round.to_string());
         for _ in 0..2 {
@@ -243,11 +254,8 @@ async fn backups_of_a_pruning_node_under_load_verify_and_restore() {
         cluster.build_config(1).data_directory,
     );
     std::fs::remove_dir_all(&target).unwrap();
-    wait_until("a backup's checkpoint is certified", async || {
-        create_backup(open(&source), open(&backup), &file, &options).unwrap();
-        !verify(&backup).unwrap().is_checkpoint_unconfirmed
-    })
-    .await;
+    create_backup(open(&source), open(&backup), &file, &options).unwrap();
+    assert!(!verify(&backup).unwrap().is_checkpoint_unconfirmed);
     let report = restore_backup(
         open(&backup),
         open(&target),
@@ -259,4 +267,40 @@ async fn backups_of_a_pruning_node_under_load_verify_and_restore() {
     cluster.wait_until_ready().await;
     cluster.stop_node(3);
     settle_transfer(&cluster.create_client(1), 1).await;
+}
+
+/// Every node lacks the same blocks, so nothing can be repaired.
+#[tokio::test]
+async fn a_gap_in_the_log_is_a_problem_raises_the_disk_alert_and_is_not_called_pruned() {
+    let mut cluster = start_with_history().await;
+    let client = cluster.create_client(1);
+    let mut statement = client.open_statement(Currency::EUR).await.unwrap();
+    (0..4).for_each(|index| cluster.stop_node(index));
+    for index in 0..4 {
+        let path = cluster.build_config(index).data_directory;
+        let mut paths: Vec<_> = (std::fs::read_dir(path)
+            .unwrap()
+            .map(|it| it.unwrap().path()))
+        .filter(|path| path.extension().is_some_and(|it| it == "log"))
+        .collect();
+        paths.sort();
+        for path in &paths[1..paths.len() / 2] {
+            std::fs::remove_file(path).unwrap();
+        }
+        cluster.start_node_with(index, shrink_storage);
+    }
+    wait_until("the status names the gap", async || {
+        let problems = cluster.get_node(1).get_status().problems.clone();
+        (problems.iter()).any(|problem| matches!(problem, Problem::DamagedLog { .. }))
+    })
+    .await;
+    wait_until("the damage is counted", async || {
+        read_metric(&cluster, 1, "dimora_outdated_disk_events_total").await > 0.0
+    })
+    .await;
+    let error = statement.read_page(1000).await.unwrap_err();
+    assert!(
+        !matches!(error, ClientError::Refused(Refusal::Pruned)),
+        "{error}"
+    );
 }

@@ -31,7 +31,10 @@ impl Simulation {
         match result {
             Ok(()) => self.record.restore_count += 1,
             // A snapshot of a node that has executed a block before any other has no certificate yet.
-            Err(VerifyError::UncertifiedCheckpoint(_)) => {}
+            Err(
+                VerifyError::UncertifiedCheckpoint(_)
+                | VerifyError::Storage(StorageError::UncertifiedBackup(_)),
+            ) => {}
             Err(error) if is_intact && restore.forgery.is_none() => {
                 let detail = format!("the honest {restore:?} is refused: {error}");
                 self.queue
@@ -58,7 +61,14 @@ impl Simulation {
             self.append_forged_blocks(&source, node)?;
         }
         let (cluster, backup) = (self.history.cluster().clone(), SimulatedDisk::default());
+        let processes = self.hosts.iter().filter_map(|host| host.process.as_ref());
+        let readers: Vec<_> = processes.map(|process| process.reader.clone()).collect();
+        let fetch_certificate = Arc::new(move |height| {
+            let found = (readers.iter()).find_map(|reader| reader.read_certificate(height).ok()?);
+            found.map(Arc::unwrap_or_clone)
+        });
         let options = BackupOptions {
+            fetch_certificate: fetch_certificate.clone(),
             scope: match restore.is_snapshot {
                 true => BackupScope::Snapshot,
                 false => BackupScope::Full,
@@ -83,15 +93,10 @@ impl Simulation {
             return Ok(());
         }
         let (store, checks_every_block) = (self.draw_store_options(), self.random.draw_bool(0.3));
-        let fetch_certificate = |height| {
-            let mut processes = self.hosts.iter().filter_map(|host| host.process.as_ref());
-            let found = processes.find_map(|it| it.reader.read_certificate(height).ok()?);
-            found.map(Arc::unwrap_or_clone)
-        };
         let options = RestoreOptions {
             store,
             checks_every_block,
-            fetch_certificate: &fetch_certificate,
+            fetch_certificate: &*fetch_certificate,
             ..RestoreOptions::default()
         };
         let target = SimulatedDisk::default();

@@ -8,18 +8,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{ClusterFile, Height, Timestamp};
+use dimora_types::{BlockCertificate, ClusterFile, Height, Timestamp};
 
-use super::manifest::{MANIFEST_NAME, Manifest, check_completeness, read_manifest};
-use super::source::{Source, has_copy};
+use super::earlier::{EarlierBackup, read_earlier_manifest};
+use super::manifest::{Manifest, check_completeness};
+use super::segments::{check_same_chain, ensure_certificate};
+use super::source::{Source, copy_evidence};
 use super::space::check_space;
+use super::state_files::StateFiles;
 use crate::directory::DataDirectory;
 use crate::disk::Disk;
-use crate::error::{IoContext, Result, StorageError};
+use crate::error::{IoContext, Result, StorageError, tolerate_damage};
 use crate::identity::IDENTITY_NAME;
-use crate::log::SEGMENT_NAMES;
+use crate::log::ArchiveList;
 use crate::reader::BACKUP_TIME_NAMES;
-use crate::staging::{RetiredFiles, Staging, is_uncommitted, open_committed};
+use crate::staging::{RetiredFiles, Staging, open_committed};
 use crate::state::retry_read;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,6 +39,8 @@ pub struct BackupOptions {
     pub scope: BackupScope,
     /// Where the source's archived segments are.
     pub archive: Option<Arc<dyn Disk>>,
+    /// Asks the nodes for a certificate of a block. It is called only if the last block has none.
+    pub fetch_certificate: Arc<dyn Fn(Height) -> Option<BlockCertificate> + Send + Sync>,
     /// The source of checksum salts. The default is random.
     pub seed: u128,
     /// Setting it ends the work with [`StorageError::Cancelled`].
@@ -47,6 +52,7 @@ impl Default for BackupOptions {
         Self {
             scope: BackupScope::default(),
             archive: None,
+            fetch_certificate: Arc::new(|_| None),
             seed: rand::random(),
             is_cancelled: Arc::default(),
         }
@@ -58,11 +64,17 @@ pub struct BackupReport {
     /// The oldest block in the backup.
     pub first_height: Height,
     pub last_height: Height,
+    /// The last block with a certificate. A restore cuts the later ones.
+    pub certified_height: Height,
     pub checkpoint_height: Height,
     pub segment_count: u64,
     pub copied_bytes: u64,
     /// The size of the files that an earlier backup in the same directory had copied.
     pub reused_bytes: u64,
+    /// True if the backup starts after block 1, and lacks account history of its own blocks.
+    pub is_history_incomplete: bool,
+    /// True if the node has archived blocks from before the backup's first.
+    pub lacks_archived_blocks: bool,
 }
 
 /// Makes `target`, which is empty or an earlier backup, a backup of `source`. On any failure it
@@ -78,76 +90,105 @@ pub fn create_backup(
     let target = DataDirectory::new(target, *cluster.cluster_id(), options.seed);
     let directory = open_committed(&target.with_disk(source))?;
     check_completeness(&directory)?;
-    let earlier = read_earlier_manifest(&open_committed(&target)?, options.scope)?;
+    let manifest = read_earlier_manifest(&open_committed(&target)?, options.scope)?;
+    let archived_height = ArchiveList::read_first_height(&directory)?;
     let staging = Staging::begin(&target)?;
-    let earlier_heights = target.list_numbers(SEGMENT_NAMES)?;
-    let earlier_end = earlier.as_ref().map_or(0, |manifest| manifest.last_height);
-    let mut source = retry_read(|| Source::open(&directory, cluster, options, &earlier_heights))?;
-    source.check_id_log(&target)?;
-    source.check_history(&target)?;
+    let earlier = manifest.map(|it| EarlierBackup::read(&target, it, cluster, options));
+    let earlier = earlier.transpose()?.unwrap_or_default();
+    let source = retry_read(|| Source::open(&directory, cluster, options, &earlier))?;
+    let (plan, first_height) = (&source.plan, source.plan.get_first_height());
+    let source_first_height = source.log.get_first_height();
+    let state = StateFiles::select(
+        source.state,
+        source_first_height,
+        &target,
+        first_height,
+        cluster,
+        options,
+    )?;
 
-    let mut manifest = Manifest {
-        scope: options.scope,
-        last_height: 0,
-        files: Vec::new(),
-    };
-    let mut new_files = Vec::new();
-    let mut kept_names: Vec<_> = (source.kept_heights.iter())
-        .map(|height| SEGMENT_NAMES.format_name(*height))
-        .collect();
-    for (name, file) in source.list_state_files(&directory)? {
-        if has_copy(&target, &name, &file) {
-            kept_names.push(name);
-        } else {
-            new_files.push((name, file));
-        }
+    let kept_names = plan
+        .list_kept_names()
+        .chain(state.kept_names.iter().cloned());
+    let mut files = measure_named_files(&target, kept_names)?;
+    let mut required_bytes = state.measure_new_files()?;
+    for height in plan.list_copied_heights() {
+        required_bytes += source.log.open_segment_file(height)?.1.get_size()?;
     }
-    for name in kept_names {
-        let size_bytes = target.open_file(&name)?.get_size()?;
-        manifest.files.push((name, size_bytes));
-    }
-    let reused_bytes: u64 = manifest.files.iter().map(|(_, size)| size).sum();
-    let mut required_bytes = source
-        .state
-        .as_ref()
-        .map_or(0, |it| it.checkpoint.ledger.len() as u64);
-    for (_, file) in &new_files {
-        required_bytes += file.get_size()?;
-    }
-    for index in 0..source.segments.len() {
-        required_bytes += source.open_segment(index)?.get_size()?;
-    }
-    let ledger_bytes = shares_disk.then_some(required_bytes + reused_bytes);
+    let ledger_bytes = shares_disk.then_some(required_bytes + sum_sizes(&files));
     check_space(&target, required_bytes, ledger_bytes)?;
 
-    manifest.last_height = source.copy_segments(&staging.files, earlier_end, options)?;
-    for (name, file) in &new_files {
-        check_cancellation(&options.is_cancelled)?;
-        staging.files.copy_file_as(file, name)?;
+    let (log, last_height) = plan.copy_segments(&source.log, &staging.files, &target, options)?;
+    if last_height < earlier.last_height {
+        return Err(StorageError::OlderSource {
+            last_height,
+            earlier_last_height: earlier.last_height,
+        });
     }
-    source.write_checkpoints(&staging.files)?;
-    for name in staging.files.list_files()? {
-        let size_bytes = staging.files.open_file(&name)?.get_size()?;
-        manifest.files.push((name, size_bytes));
+    let checkpoint_height = state.get_checkpoint_height();
+    if last_height < checkpoint_height {
+        return Err(StorageError::BackupGap(last_height + 1));
     }
-    staging.files.write_value(MANIFEST_NAME, &manifest)?;
-    let mut removed_names: Vec<_> = (earlier.into_iter().flat_map(|it| it.files))
-        .map(|(name, _)| name)
-        .collect();
-    removed_names.retain(|name| manifest.files.iter().all(|(kept, _)| kept != name));
+    match (earlier.last_tip, options.scope) {
+        (Some(tip), BackupScope::Full) => check_same_chain(&log, tip)?,
+        // The source may have pruned that block.
+        (Some(tip), BackupScope::Snapshot) => {
+            _ = tolerate_damage(check_same_chain(&source.log, tip))?
+        }
+        (None, _) => {}
+    }
+    let required_height = match first_height {
+        1 => last_height.min(1),
+        _ => checkpoint_height.max(first_height),
+    };
+    if last_height < required_height {
+        return Err(StorageError::BackupGap(last_height));
+    }
+    let required_height = required_height.max(earlier.certified_height);
+    let certified_height =
+        ensure_certificate(&log, cluster, required_height, last_height, options)?;
+    state.copy_files(&staging.files, options)?;
+    let kept_names = copy_evidence(&directory, &source.evidence_views, &staging.files, &target)?;
+    files.extend(measure_named_files(&target, kept_names)?);
+
+    let reused_bytes = sum_sizes(&files);
+    files.extend(measure_named_files(
+        &staging.files,
+        staging.files.list_files()?,
+    )?);
+    let copied_bytes = sum_sizes(&files) - reused_bytes;
+    let mut removed_names = earlier.file_names;
+    files
+        .iter()
+        .for_each(|(name, _)| _ = removed_names.remove(name));
+    Manifest::write(&staging.files, options.scope, last_height, files)?;
     staging.commit(&RetiredFiles {
-        removed_names,
+        removed_names: removed_names.into_iter().collect(),
         ..RetiredFiles::default()
     })?;
-    let first_heights = target.list_numbers(SEGMENT_NAMES)?;
     Ok(BackupReport {
-        first_height: first_heights.first().copied().unwrap_or(1),
-        last_height: manifest.last_height,
-        checkpoint_height: source.state.map_or(0, |state| state.ledger.height()),
-        segment_count: first_heights.len() as u64,
-        copied_bytes: manifest.files.iter().map(|(_, size)| size).sum::<u64>() - reused_bytes,
+        first_height,
+        last_height,
+        certified_height,
+        checkpoint_height,
+        segment_count: log.list_segments().len() as u64,
+        copied_bytes,
         reused_bytes,
+        lacks_archived_blocks: archived_height.is_some_and(|height| height < first_height),
+        is_history_incomplete: first_height > 1 && !state.has_history_from(first_height),
     })
+}
+
+fn measure_named_files(
+    directory: &DataDirectory,
+    names: impl IntoIterator<Item = String>,
+) -> Result<Vec<(String, u64)>> {
+    let measure = |name: String| Ok((name.clone(), directory.open_file(&name)?.get_size()?));
+    names.into_iter().map(measure).collect()
+}
+
+fn sum_sizes(files: &[(String, u64)]) -> u64 {
+    files.iter().map(|(_, size_bytes)| size_bytes).sum()
 }
 
 /// Lets the node of the data directory `disk` report the age of its last backup.
@@ -177,15 +218,4 @@ pub(super) fn check_cancellation(is_cancelled: &AtomicBool) -> Result<()> {
         return Err(StorageError::Cancelled);
     }
     Ok(())
-}
-
-fn read_earlier_manifest(target: &DataDirectory, scope: BackupScope) -> Result<Option<Manifest>> {
-    let manifest = read_manifest(target)?;
-    let mut names = target.list_files()?;
-    names.retain(|name| !is_uncommitted(name));
-    match (&manifest, names.pop()) {
-        (None, Some(name)) => Err(StorageError::NonEmptyTarget(name)),
-        (Some(manifest), _) if manifest.scope != scope => Err(StorageError::OtherScope),
-        _ => Ok(manifest),
-    }
 }

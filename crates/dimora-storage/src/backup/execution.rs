@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    Block, BlockCertificate, BlockHeader, Committee, RuleVersion, admit_certificate,
+    Block, BlockCertificate, BlockHeader, Committee, Height, RuleVersion, admit_certificate,
 };
 
 use crate::error::Result;
@@ -20,6 +20,8 @@ pub(super) struct CheckedExecution<'a> {
     committee: &'a Committee,
     headers: &'a HeaderStore,
     is_state_proved: bool,
+    /// The last block whose kept certificate rests on its signers alone.
+    pub last_unconfirmed_height: Option<Height>,
 }
 
 impl<'a> CheckedExecution<'a> {
@@ -30,6 +32,7 @@ impl<'a> CheckedExecution<'a> {
     ) -> Self {
         Self {
             is_state_proved: executor.ledger().height() == 0,
+            last_unconfirmed_height: None,
             executor,
             committee,
             headers,
@@ -71,6 +74,7 @@ impl<'a> CheckedExecution<'a> {
         if header.is_some_and(|header| header != admitted.header) {
             return Err(VerifyError::WrongResult(block.height()));
         }
+        self.last_unconfirmed_height = Some(block.height());
         self.is_state_proved |= self.executor.ledger().state_hash() == admitted.header.state_hash;
         Ok(Some(admitted))
     }

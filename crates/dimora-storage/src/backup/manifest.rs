@@ -5,21 +5,77 @@ use dimora_types::Height;
 
 use super::BackupScope;
 use crate::directory::{DataDirectory, TEMPORARY_SUFFIX};
-use crate::error::{Result, StorageError};
+use crate::error::{Result, StorageError, tolerate_damage};
 use crate::format::read_newest_version;
 use crate::identity::IDENTITY_NAME;
 use crate::journal::JOURNAL_NAME;
 use crate::log::SEGMENT_NAMES;
+use crate::record::{FILE_HEADER_BYTES, RecordKind};
 use crate::staging::is_uncommitted;
 
 pub(crate) const MANIFEST_NAME: &str = "manifest";
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Manifest {
-    pub scope: BackupScope,
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Manifest {
+    pub(super) scope: BackupScope,
     pub last_height: Height,
     /// Names and sizes.
-    pub files: Vec<(String, u64)>,
+    pub(super) files: Vec<(String, u64)>,
+    /// Of the manifest's own file, so a copy of the backup has another. Version 1 lacks it.
+    creation_id: Option<u128>,
+    /// In version 1 the last segment may end in an unfinished commit.
+    #[borsh(skip)]
+    pub is_log_sealed: bool,
+}
+
+impl Manifest {
+    pub(super) fn read(directory: &DataDirectory) -> Result<Self> {
+        let file = directory.open_file(MANIFEST_NAME)?;
+        if file.version > 1 {
+            let manifest = file.read_value(FILE_HEADER_BYTES, RecordKind::Value)?;
+            return Ok(Self {
+                is_log_sealed: true,
+                ..manifest
+            });
+        }
+        let (scope, last_height, files) = file.read_value(FILE_HEADER_BYTES, RecordKind::Value)?;
+        Ok(Self {
+            scope,
+            last_height,
+            files,
+            ..Self::default()
+        })
+    }
+
+    pub(super) fn write(
+        directory: &DataDirectory,
+        scope: BackupScope,
+        last_height: Height,
+        files: Vec<(String, u64)>,
+    ) -> Result<()> {
+        let file = directory.create_file(MANIFEST_NAME)?;
+        let creation_id = file.get_creation_id()?;
+        let manifest = Self {
+            scope,
+            last_height,
+            files,
+            creation_id,
+            is_log_sealed: true,
+        };
+        directory.publish_value(&file, &manifest)
+    }
+}
+
+/// Returns true if `directory` is known to be the one that `backup create` wrote, and not a copy of it.
+pub(crate) fn is_original_backup(directory: &DataDirectory) -> Result<bool> {
+    if !directory.contains_file(MANIFEST_NAME)? {
+        return Ok(false);
+    }
+    let stored_id = tolerate_damage(Manifest::read(directory))?.and_then(|it| it.creation_id);
+    Ok(
+        stored_id.is_some()
+            && stored_id == directory.open_file(MANIFEST_NAME)?.get_creation_id()?,
+    )
 }
 
 /// Whether a directory holds all that was meant to be copied into it.
@@ -36,12 +92,12 @@ pub enum Completeness {
 }
 
 /// Returns the manifest, if there is one, and fails unless every file has its listed size.
-pub(super) fn read_manifest(directory: &DataDirectory) -> Result<Option<Manifest>> {
+fn read_manifest(directory: &DataDirectory) -> Result<Option<Manifest>> {
     let names = directory.list_files()?;
     if !names.iter().any(|name| name == MANIFEST_NAME) {
         return Ok(None);
     }
-    let manifest: Manifest = directory.read_value(MANIFEST_NAME)?;
+    let manifest = Manifest::read(directory)?;
     for (name, expected_bytes) in &manifest.files {
         if names.binary_search(name).is_err() {
             return Err(StorageError::IncompleteBackup(format!("{name} is missing")));
@@ -55,16 +111,16 @@ pub(super) fn read_manifest(directory: &DataDirectory) -> Result<Option<Manifest
     Ok(Some(manifest))
 }
 
-/// Fails for a backup that is known to be incomplete. Also returns the manifest's last height, or 0.
-pub(crate) fn check_completeness(directory: &DataDirectory) -> Result<(Completeness, Height)> {
+/// Fails for a backup that is known to be incomplete. Also returns the manifest, or an empty one.
+pub(crate) fn check_completeness(directory: &DataDirectory) -> Result<(Completeness, Manifest)> {
     if let Some(manifest) = read_manifest(directory)? {
-        return Ok((Completeness::Complete, manifest.last_height));
+        return Ok((Completeness::Complete, manifest));
     }
     let names = directory.list_files()?;
     let is_node_file =
         |name: &String| name.starts_with(JOURNAL_NAME) || name.starts_with(IDENTITY_NAME);
     if names.iter().any(is_node_file) {
-        return Ok((Completeness::NotABackup, 0));
+        return Ok((Completeness::NotABackup, Manifest::default()));
     }
     let has_segment = !directory.list_numbers(SEGMENT_NAMES)?.is_empty();
     let is_unfinished = |name: &&String| match is_uncommitted(name) {
@@ -79,5 +135,5 @@ pub(crate) fn check_completeness(directory: &DataDirectory) -> Result<(Completen
         let cause = format!("the file {MANIFEST_NAME} is missing");
         return Err(StorageError::IncompleteBackup(cause));
     }
-    Ok((Completeness::Unknown, 0))
+    Ok((Completeness::Unknown, Manifest::default()))
 }

@@ -1,15 +1,18 @@
 //! Backups: their creation, the manifest that makes one complete, and the restore.
 
 mod create;
+mod earlier;
 mod execution;
 mod manifest;
 mod restore;
+mod segments;
 mod source;
 mod space;
+mod state_files;
 
 pub use create::{BackupOptions, BackupReport, BackupScope, create_backup, record_backup_time};
 pub use manifest::Completeness;
-pub(crate) use manifest::{MANIFEST_NAME, check_completeness};
+pub(crate) use manifest::{MANIFEST_NAME, Manifest, check_completeness, is_original_backup};
 pub(crate) use restore::restore_in_place;
 pub use restore::{RestoreOptions, RestoreReport, restore_backup};
 pub use space::LOW_SPACE_PERCENT;

@@ -26,7 +26,7 @@ use crate::identity::{IDENTITY_NAME, Purpose, write_identity};
 use crate::log::{LogAppender, LogReader, SEGMENT_NAMES};
 use crate::options::StoreOptions;
 use crate::recovery::DAMAGE_MARKER_NAME;
-use crate::staging::{RetiredFiles, Staging, is_uncommitted, open_committed};
+use crate::staging::{RetiredFiles, Staging, finish_commit, is_uncommitted, open_committed};
 use crate::state::{StateSource, StoredHistory, StoredState, import_history};
 use crate::verify::{BlockGroups, VerifyError, find_certificate, install_checkpoint, open_log};
 
@@ -80,7 +80,9 @@ pub fn restore_backup(
     options: &RestoreOptions<'_>,
 ) -> Result<RestoreReport, VerifyError> {
     let target = DataDirectory::new(target, *cluster.cluster_id(), options.store.seed);
-    let mut names = open_committed(&target)?.list_files()?;
+    // The refusal below must mean that an earlier run has finished.
+    finish_commit(&target)?;
+    let mut names = target.list_files()?;
     names.retain(|name| !is_uncommitted(name));
     if let Some(name) = names.pop() {
         return Err(StorageError::NonEmptyTarget(name).into());
@@ -130,14 +132,17 @@ fn build_directory(
     cluster: &ClusterFile,
     options: &RestoreOptions<'_>,
 ) -> Result<RestoreReport, VerifyError> {
-    let (completeness, manifest_height) = check_completeness(source)?;
+    let (completeness, manifest) = check_completeness(source)?;
     let log = LogReader::open(source.clone(), None)?;
     let first_height = log.get_first_height();
     let mut state = match StoredState::read(source, cluster) {
         _ if first_height == 1 && options.checks_every_block => None,
         result => result?,
     };
-    open_log(&log, 0, manifest_height, true)?;
+    open_log(&log, 0, &manifest)?;
+    for heights in log.list_sealed_ranges() {
+        log.scan_segment(heights.start)?.check_damage()?;
+    }
     check_space(target, source.measure_files(is_store_file)?, None)?;
 
     let required_height = match &state {
@@ -247,7 +252,7 @@ fn copy_blocks(
     let (first_heights, last_height) = (log.list_segments(), anchor.header.height);
     let mut groups = BlockGroups::new(log, cluster, last_height, options.checks_every_block)?;
     let mut appender = LogAppender::create(target, groups.parent().cloned())?;
-    let headers = HeaderStore::new(target.clone());
+    let headers = HeaderStore::open(target.clone())?;
     let mut execution = CheckedExecution::new(executor, cluster.committee(), &headers);
     while let Some(blocks) = groups.read_group()? {
         check_cancellation(&options.is_cancelled)?;
@@ -255,7 +260,7 @@ fn copy_blocks(
             let height = block.height();
             if first_heights[1..].binary_search(&height).is_ok() {
                 appender.publish(target, Sequences::default())?;
-                headers.save(|_| Ok(false))?;
+                headers.save(None)?;
                 appender = appender.create_successor(target)?;
             }
             appender.add_compact_block(block)?;
@@ -274,5 +279,8 @@ fn copy_blocks(
         return Err(VerifyError::WrongResult(last_height));
     }
     appender.publish(target, Sequences::default())?;
-    Ok(headers.save(|_| Ok(false))?)
+    let unconfirmed = Vec::from_iter(execution.last_unconfirmed_height.map(|last| 1..last + 1));
+    Ok(headers
+        .add_unconfirmed(&unconfirmed, || Ok(()))
+        .and_then(|()| headers.save(None))?)
 }

@@ -33,7 +33,7 @@ pub(crate) struct IdFlush {
 
 /// What an [`IdFlush`] has written.
 pub(crate) struct FlushedIds {
-    files: Vec<PageFile>,
+    pub files: Vec<PageFile>,
     run: Option<Run>,
 }
 

@@ -9,7 +9,7 @@ use dimora_ledger::{Generation, ID_PAGE_BYTES, IdLog, hash_id_page};
 use dimora_types::Digest;
 
 use crate::directory::{DataDirectory, NamePattern};
-use crate::error::Result;
+use crate::error::{Result, tolerate_damage};
 use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, RawBytes, RecordFile, RecordKind};
 
 /// The number is that of the first page.
@@ -35,14 +35,27 @@ impl PageFile {
     pub fn open_all(directory: &DataDirectory, id_log: &IdLog) -> Result<Vec<Self>> {
         let open = |generation: &Generation| {
             let name = PAGE_FILE_NAMES.format_name(generation.pages.start);
-            let file = Self::new(directory.open_file(&name)?, generation);
-            let size = file.file.get_size()?;
-            if size < file.get_offset(generation.pages.end) {
-                return Err(file.file.report_damage(size));
-            }
-            Ok(file)
+            Self::new(directory.open_file(&name)?, generation).check_size()
         };
         id_log.list_generations().map(open).collect()
+    }
+
+    /// Opens the file of the same generation in `directory`.
+    pub fn open_copy(&self, directory: &DataDirectory) -> Result<Self> {
+        let file = directory.open_file(&self.file.name)?;
+        Self {
+            file,
+            ..self.clone()
+        }
+        .check_size()
+    }
+
+    fn check_size(self) -> Result<Self> {
+        let size = self.file.get_size()?;
+        if size < self.get_offset(self.pages.end) {
+            return Err(self.file.report_damage(size));
+        }
+        Ok(self)
     }
 
     pub(super) fn new(file: RecordFile, generation: &Generation) -> Self {
@@ -51,6 +64,32 @@ impl PageFile {
             pages: generation.pages.clone(),
             digest: generation.digest,
         }
+    }
+
+    pub fn first_page_number(&self) -> u64 {
+        self.pages.start
+    }
+
+    /// Overwrites the damaged pages with those of `source`, which is the same generation from another
+    /// execution.
+    pub fn repair_pages(&self, source: &Self) -> Result<()> {
+        source.read_pages(
+            self.pages.start..self.pages.end.min(source.pages.end),
+            |number, page| {
+                let mut is_equal = false;
+                let compare = |_, own: &[u8]| {
+                    is_equal = own == page;
+                    Ok(())
+                };
+                tolerate_damage(self.read_pages(number..number + 1, compare))?;
+                if is_equal {
+                    Ok(())
+                } else {
+                    self.write_pages(number, page)
+                }
+            },
+        )?;
+        self.file.sync()
     }
 
     pub(super) fn get_offset(&self, page_number: u64) -> u64 {

@@ -2,6 +2,7 @@
 //! number of entries. Merged runs are adjacent in time too, so each expires as a whole.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::IndexPolicy;
 use super::entry::{Entry, KeyHasher};
@@ -46,6 +47,7 @@ pub(super) struct Merge<'a> {
     pub job: &'a MergeJob,
     pub hasher: KeyHasher,
     pub policy: IndexPolicy,
+    pub lost_until: &'a AtomicU64,
 }
 
 /// Reads one run in order.
@@ -105,10 +107,11 @@ impl Merge<'_> {
             cursor.end = 0;
             let (index, entries) = (&mut cursor.next_bucket_index, &mut cursor.entries);
             let result = self.job.read_entries(cursor.run, index, entries);
-            if self.policy.tolerates_loss {
-                tolerate_damage(result)?;
-            } else {
+            if !self.policy.tolerates_loss {
                 result?;
+            } else if tolerate_damage(result)?.is_none() {
+                let retain_until = cursor.run.descriptor.retain_until;
+                self.lost_until.fetch_max(retain_until, Ordering::Relaxed);
             }
         }
     }

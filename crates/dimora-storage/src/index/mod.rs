@@ -16,7 +16,7 @@ mod run_set;
 mod run_writer;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 pub(crate) use bucket::FilterMask;
 use entry::Entry;
@@ -38,7 +38,7 @@ pub(crate) struct IndexPolicy {
     pub filter_bytes: u64,
     /// Runs whose `retain_until` differ by more are not merged.
     pub max_merged_span: u64,
-    /// If set, a merge drops damaged entries instead of failing.
+    /// If set, a merge drops damaged entries instead of failing, which the owner must record.
     pub tolerates_loss: bool,
 }
 
@@ -57,6 +57,8 @@ pub(crate) struct Index {
     /// The memtable that a checkpoint is writing.
     frozen: Option<Arc<Memtable>>,
     pub run_set: RunSet,
+    /// The greatest `retain_until` of the runs from which a merge has dropped damaged entries, or 0.
+    lost_until: Arc<AtomicU64>,
 }
 
 /// A lookup whose disk reads can be done without access to the index.
@@ -82,7 +84,24 @@ impl Index {
             active: Memtable::default(),
             frozen: None,
             run_set: RunSet::open(context, policy.filter_bytes, descriptors)?,
+            lost_until: Arc::default(),
         })
+    }
+
+    /// It covers every merge that [`Self::advance_merges`] has installed.
+    pub fn get_lost_until(&self) -> u64 {
+        self.lost_until.load(Ordering::Relaxed)
+    }
+
+    /// A key counts once for each run or memtable that holds it.
+    pub fn count_entries(&self) -> u64 {
+        let memtables = [&self.active].into_iter().chain(self.frozen.as_deref());
+        let run_counts = self
+            .run_set
+            .runs()
+            .iter()
+            .map(|run| run.descriptor.entry_count);
+        memtables.map(Memtable::entry_count).chain(run_counts).sum()
     }
 
     /// Adds or replaces the value of `key`. It may be dropped after `retain_until`.
@@ -125,11 +144,13 @@ impl Index {
     pub fn advance_merges(&mut self) -> Result<()> {
         let (hasher, policy) = (self.hasher, self.policy);
         self.run_set.advance_merges(|run_set| {
+            let lost_until = self.lost_until.clone();
             let merge = move |job: &MergeJob| {
                 Merge {
                     job,
                     hasher,
                     policy,
+                    lost_until: &lost_until,
                 }
                 .write_output()
             };

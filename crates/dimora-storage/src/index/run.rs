@@ -7,6 +7,7 @@
 //! A lookup of an absent key reads one bucket, from memory or from the file. A lookup of a present
 //! key reads one record as well.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -179,8 +180,12 @@ impl Run {
     }
 
     pub fn verify_checksums(&self) -> Result<()> {
+        self.verify_buckets(0..self.descriptor.bucket_count)
+    }
+
+    pub fn verify_buckets(&self, indexes: Range<u64>) -> Result<()> {
         let mut entries = Vec::new();
-        for index in (0..self.descriptor.bucket_count).step_by(READ_BUCKET_COUNT as usize) {
+        for index in indexes.step_by(READ_BUCKET_COUNT as usize) {
             entries.clear();
             self.read_entries(index, &mut entries)?;
         }

@@ -37,6 +37,14 @@ fn read_fingerprints(archive: &DataDirectory) -> Result<BTreeMap<Height, Option<
     heights.into_iter().map(read).collect()
 }
 
+/// The list is empty if it is absent or damaged.
+fn read_list(directory: &DataDirectory) -> Result<BTreeMap<Height, Fingerprint>> {
+    if !directory.contains_value(ARCHIVE_LIST_NAME)? {
+        return Ok(BTreeMap::new());
+    }
+    Ok(tolerate_damage(directory.read_value_or_copy(ARCHIVE_LIST_NAME))?.unwrap_or_default())
+}
+
 impl ArchiveList {
     /// Lists every segment of `archive`, for a directory of format 1, which has no list.
     pub fn write_whole_list(directory: &DataDirectory, archive: &DataDirectory) -> Result<()> {
@@ -48,8 +56,7 @@ impl ArchiveList {
     /// Refuses an `archive` without any listed segment. Writing to it would split the log over two
     /// directories, and its peers may have pruned both parts.
     pub fn check_archive(directory: &DataDirectory, archive: &DataDirectory) -> Result<()> {
-        let stored = tolerate_damage(directory.read_value_or_copy(ARCHIVE_LIST_NAME))?;
-        let listed: BTreeMap<Height, Fingerprint> = stored.unwrap_or_default();
+        let listed = read_list(directory)?;
         let heights = archive.list_numbers(SEGMENT_NAMES)?;
         if listed.is_empty() || heights.iter().any(|height| listed.contains_key(height)) {
             return Ok(());
@@ -57,12 +64,25 @@ impl ArchiveList {
         Err(StorageError::AbsentArchive)
     }
 
+    /// Returns the first block that the node of `directory` has archived.
+    pub fn read_first_height(directory: &DataDirectory) -> Result<Option<Height>> {
+        Ok(read_list(directory)?.into_keys().next())
+    }
+
+    /// Like [`Self::read`], and repairs a damaged copy of the list.
     pub fn open(directory: &DataDirectory, archive: &DataDirectory) -> Result<Self> {
-        let mut list = Self::default();
         if directory.contains_value(ARCHIVE_LIST_NAME)? {
-            let stored = tolerate_damage(directory.repair_value(ARCHIVE_LIST_NAME))?;
-            list.fingerprints = stored.unwrap_or_default();
+            let result = directory.repair_value::<BTreeMap<Height, Fingerprint>>(ARCHIVE_LIST_NAME);
+            tolerate_damage(result)?;
         }
+        Self::read(directory, archive)
+    }
+
+    pub fn read(directory: &DataDirectory, archive: &DataDirectory) -> Result<Self> {
+        let mut list = Self {
+            fingerprints: read_list(directory)?,
+            ..Self::default()
+        };
         for (height, fingerprint) in read_fingerprints(archive)? {
             if fingerprint.is_none() || list.fingerprints.get(&height) != fingerprint.as_ref() {
                 list.unchecked_heights.insert(height);

@@ -11,8 +11,9 @@ use dimora_types::{Block, BlockCertificate, Height, SignedProposal};
 use parking_lot::Mutex;
 
 use super::archive_list::{ARCHIVE_LIST_NAME, ArchiveList};
-use super::segment::{SEGMENT_NAMES, Segment, SegmentScan, SegmentTable, StoredBlock, TABLE_NAMES};
-use crate::commit::FIRST_RECORD_OFFSET;
+use super::segment::{
+    SEGMENT_NAMES, Segment, SegmentScan, SegmentTable, StoredBlock, TABLE_NAMES, read_start,
+};
 use crate::directory::DataDirectory;
 use crate::disk::Disk;
 use crate::error::{Result, StorageError, tolerate_damage};
@@ -20,6 +21,9 @@ use crate::record::{RecordFile, RecordKind};
 
 /// The least recently used sealed segment is closed at this limit.
 const MAX_OPEN_SEGMENT_COUNT: usize = 8;
+
+/// A tool keeps this many of the oldest segments open, since a running node may prune them.
+const MAX_PINNED_SEGMENT_COUNT: usize = 128;
 
 pub(crate) struct LogReader {
     pub directory: DataDirectory,
@@ -36,6 +40,8 @@ struct LogState {
     active: Option<Segment>,
     archive_list: ArchiveList,
     open_segments: VecDeque<Arc<Segment>>,
+    /// By name.
+    pinned_files: BTreeMap<String, RecordFile>,
     /// Certificates that wait for the next write to the log.
     unwritten_certificates: BTreeMap<Height, Arc<BlockCertificate>>,
 }
@@ -52,7 +58,6 @@ impl LogState {
 impl LogReader {
     pub fn open(directory: DataDirectory, archive: Option<Arc<dyn Disk>>) -> Result<Self> {
         let archive = archive.map(|disk| directory.with_disk(disk));
-        let mut state = LogState::default();
         let mut heights = directory.list_numbers(SEGMENT_NAMES)?;
         if let Some(archive) = &archive {
             // The active segment is never archived, so later ones are from another log.
@@ -60,13 +65,35 @@ impl LogReader {
             let archived_heights = archive.list_numbers(SEGMENT_NAMES)?.into_iter();
             heights.extend(archived_heights.filter(|height| *height < end_height));
         }
-        (state.first_heights).extend(heights.into_iter().filter(|height| *height > 0));
-        Ok(Self {
+        Ok(Self::with_segments(directory, archive, heights))
+    }
+
+    /// Returns a log of the segments at `first_heights`, each from `directory` or else from `archive`.
+    pub fn with_segments(
+        directory: DataDirectory,
+        archive: Option<DataDirectory>,
+        first_heights: impl IntoIterator<Item = Height>,
+    ) -> Self {
+        let state = LogState {
+            first_heights: first_heights.into_iter().filter(|it| *it > 0).collect(),
+            ..LogState::default()
+        };
+        Self {
             directory,
             archive,
             is_seal_requested: AtomicBool::new(false),
             state: Mutex::new(state),
-        })
+        }
+    }
+
+    /// Keeps the first of the segments at the ascending `first_heights` readable for a tool, even if the
+    /// node removes them.
+    pub fn pin_segments(&self, first_heights: impl IntoIterator<Item = Height>) -> Result<()> {
+        for first_height in first_heights.into_iter().take(MAX_PINNED_SEGMENT_COUNT) {
+            let (_, file) = self.open_segment_file(first_height)?;
+            (self.state.lock().pinned_files).insert(file.name.clone(), file);
+        }
+        Ok(())
     }
 
     /// Leaves out the archived segments that this node has neither written nor checked.
@@ -83,11 +110,27 @@ impl LogReader {
         Ok(())
     }
 
-    /// Returns the first height of the last unchecked segment of the archive in `heights`.
-    pub fn find_unchecked_segment(&self, heights: Range<Height>) -> Option<Height> {
+    /// Returns the first heights of the archive's unchecked segments in `heights`, in ascending order.
+    pub fn list_unchecked_segments(&self, heights: Range<Height>) -> Vec<Height> {
         let state = self.state.lock();
-        let mut found = state.archive_list.unchecked_heights.range(heights);
-        found.next_back().copied()
+        let found = state.archive_list.unchecked_heights.range(heights);
+        found.copied().collect()
+    }
+
+    pub fn is_unchecked_segment(&self, first_height: Height) -> bool {
+        (self.state.lock().archive_list.unchecked_heights).contains(&first_height)
+    }
+
+    /// Gives an unchecked segment of the archive the suffix `.damaged`.
+    pub fn quarantine_unchecked_segment(&self, first_height: Height) -> Result<()> {
+        if let Some(archive) = &self.archive
+            && self.is_unchecked_segment(first_height)
+        {
+            archive.remove_file(&TABLE_NAMES.format_name(first_height))?;
+            archive.quarantine_file(&SEGMENT_NAMES.format_name(first_height))?;
+            (self.state.lock().archive_list.unchecked_heights).remove(&first_height);
+        }
+        Ok(())
     }
 
     /// Records that this node has written `segment` to the archive.
@@ -152,8 +195,7 @@ impl LogReader {
 
     /// Returns the proposal of the block before the segment at `first_height`.
     pub fn read_segment_start(&self, first_height: Height) -> Result<Option<Arc<SignedProposal>>> {
-        let (_, file) = self.open_segment_file(first_height)?;
-        file.read_value(FIRST_RECORD_OFFSET, RecordKind::SegmentStart)
+        read_start(&self.open_segment_file(first_height)?.1)
     }
 
     /// Makes `segment` the active one and seals the previous one.
@@ -170,6 +212,11 @@ impl LogReader {
         let mut state = self.state.lock();
         state.first_heights.insert(segment.first_height);
         state.cache_segment(Arc::new(segment));
+    }
+
+    /// Adds a sealed segment without opening it.
+    pub(super) fn add_segment(&self, first_height: Height) {
+        self.state.lock().first_heights.insert(first_height);
     }
 
     pub fn forget_segment(&self, first_height: Height) {
@@ -331,11 +378,11 @@ impl LogReader {
     }
 
     fn open_file(&self, name: &str) -> Result<(&DataDirectory, RecordFile)> {
-        let is_unchecked = |height| {
-            self.find_unchecked_segment(height..Height::saturating_add(height, 1))
-                .is_some()
-        };
+        let is_unchecked = |height| self.is_unchecked_segment(height);
         let is_excluded = || SEGMENT_NAMES.parse_name(name).is_some_and(is_unchecked);
+        if let Some(file) = self.state.lock().pinned_files.get(name) {
+            return Ok((&self.directory, file.clone()));
+        }
         match (self.directory.open_file(name), &self.archive) {
             (Err(error), Some(archive)) if error.is_damage() && !is_excluded() => {
                 Ok((archive, archive.open_file(name)?))

@@ -10,7 +10,7 @@ use dimora_types::{
 };
 
 use super::batch_record::BatchDecoder;
-use crate::commit::{CommitScanner, Sequences};
+use crate::commit::{CommitScanner, FIRST_RECORD_OFFSET, Sequences};
 use crate::directory::NamePattern;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::record::{Record, RecordFile, RecordKind};
@@ -55,6 +55,11 @@ pub(crate) struct Segment {
     pub first_height: Height,
     pub file: RecordFile,
     pub table: SegmentTable,
+}
+
+/// Returns the proposal of the block before the segment in `file`.
+pub(crate) fn read_start(file: &RecordFile) -> Result<Option<Arc<SignedProposal>>> {
+    file.read_value(FIRST_RECORD_OFFSET, RecordKind::SegmentStart)
 }
 
 /// The parent that each lane's next batch has, unless the lane starts a new epoch.
@@ -211,6 +216,12 @@ impl SegmentScan {
         }
     }
 
+    /// Like [`Self::scan_file`], past the page cache, which could hide damage until the next reboot.
+    pub fn scan_device(file: RecordFile, first_height: Height) -> Result<Self> {
+        file.release_cache();
+        Self::scan_file(file, first_height)
+    }
+
     fn add_record(&mut self, record: Record<'_>) -> Result<()> {
         let (Segment { file, table, .. }, offset) = (&mut self.segment, record.offset);
         if record.has_kind(RecordKind::Batch) {
@@ -237,6 +248,15 @@ impl SegmentScan {
         let file = &self.segment.file;
         self.damage_offset
             .map_or(Ok(()), |offset| Err(file.report_damage(offset)))
+    }
+
+    /// Like [`Self::check_damage`], for a segment whose last commit cannot be a torn one.
+    pub fn check_sealed(&self) -> Result<()> {
+        self.check_damage()?;
+        if self.valid_bytes != self.segment.file.get_size()? {
+            return Err(self.segment.file.report_damage(self.valid_bytes));
+        }
+        Ok(())
     }
 
     pub fn last_height(&self) -> Height {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use dimora_types::{Block, BlockCertificate, Digest, Height, SignedBatch, SignedProposal};
 
 use super::{Maintenance, RepairError, RepairSource};
-use crate::error::Result;
-use crate::log::LogReader;
+use crate::error::{Result, tolerate_damage};
+use crate::log::{LogReader, SEGMENT_NAMES, UncheckedSegments};
 
 struct ArchiveSource {
     archive: LogReader,
@@ -40,35 +40,56 @@ impl RepairSource for ArchiveSource {
 }
 
 impl Maintenance {
-    /// Returns the size of the new segment, or `None` if the blocks must come from a peer.
+    /// Fills the end of the gap before `heights.end` from a segment that starts in `heights`. Returns
+    /// the size of the new segment, or `None` if the blocks must come from a peer.
     pub(super) fn adopt_segment(&mut self, heights: Range<Height>) -> Result<Option<u64>> {
         let (log, settings) = (self.reader.log.clone(), self.reader.settings.clone());
-        let (Some(directory), first_height) = (&log.archive, heights.start) else {
+        let candidates = log.list_unchecked_segments(heights.clone());
+        let (Some(directory), false) = (&log.archive, candidates.is_empty()) else {
             return Ok(None);
         };
-        let mut source = ArchiveSource {
-            archive: LogReader::open(directory.clone(), None)?,
-            first_height,
-            block: None,
-        };
-        if self.rejected_heights.contains(&first_height)
-            || source.archive.find_block(heights.end - 1).is_err()
+        let last_proposal = tolerate_damage(log.read_segment_start(heights.end))?.flatten();
+        while let (Some(segments), Some(proposal)) = (&mut self.unchecked_segments, &last_proposal)
+            && let Some(first_height) = segments.find_covering_segment(&candidates, proposal)?
         {
-            return Ok(None);
-        }
-        match self.write_segment(
-            directory,
-            heights,
-            settings.cluster.committee(),
-            &mut source,
-        ) {
-            Ok(()) => Ok(Some(log.open_segment_file(first_height)?.1.get_size()?)),
-            Err(RepairError::Storage(error)) if !error.is_damage() => Err(error),
-            Err(error) => {
-                tracing::warn!(first_height, %error, "an archived segment does not fit the log");
-                self.rejected_heights.insert(first_height);
-                Ok(None)
+            // The next segment has the certificates of this one's last blocks.
+            let next_height = segments.read_last_height(first_height)? + 1;
+            let mut source = ArchiveSource {
+                archive: segments.open_log([first_height, next_height]),
+                first_height,
+                block: None,
+            };
+            segments.reject_segment(first_height);
+            let committee = settings.cluster.committee();
+            match self.write_segment(directory, first_height..heights.end, committee, &mut source) {
+                Ok(()) => return Ok(Some(log.open_segment_file(first_height)?.1.get_size()?)),
+                Err(RepairError::Storage(error)) if !error.is_damage() => {
+                    self.unchecked_segments = Some(UncheckedSegments::new(directory.clone()));
+                    return Err(error);
+                }
+                Err(error) => {
+                    tracing::warn!(first_height, %error, "an archived segment does not fit the log");
+                }
             }
         }
+        Ok(None)
+    }
+
+    /// Sets aside the unchecked segments whose blocks the archive also holds in checked ones. The
+    /// scrub must have found the whole log intact.
+    pub(super) fn quarantine_superseded_segments(&mut self) -> Result<()> {
+        let log = &self.reader.log;
+        let candidates = log.list_unchecked_segments(log.get_first_height()..Height::MAX);
+        let (Some(segments), false) = (&mut self.unchecked_segments, candidates.is_empty()) else {
+            return Ok(());
+        };
+        let local_heights = log.directory.list_numbers(SEGMENT_NAMES)?;
+        let end_height = local_heights.first().copied().unwrap_or(0);
+        for first_height in candidates.into_iter().take_while(|it| *it < end_height) {
+            if segments.read_last_height(first_height)? < end_height {
+                log.quarantine_unchecked_segment(first_height)?;
+            }
+        }
+        Ok(())
     }
 }

@@ -1,4 +1,5 @@
-//! Rebuilds the account history, the evidence and the headers by a second execution of the log from block 1.
+//! Rebuilds the account history, the evidence, the headers and damaged pages of the id log by a second
+//! execution of the log from block 1.
 //!
 //! The running history keeps serving what it has, and is replaced once the second execution has
 //! reached the end of the log. A restart begins again.
@@ -29,11 +30,12 @@ pub(super) struct HistoryRebuild {
 }
 
 impl Maintenance {
-    /// Does one step of a rebuild if the history or the headers are incomplete and the log starts at block 1.
+    /// Does one step of a rebuild if any of those is incomplete and the log starts at block 1.
     /// Returns true if the next step can follow at once.
     pub fn rebuild_history(&mut self) -> Result<bool> {
         let reader = &self.reader;
         let is_incomplete = reader.is_history_incomplete()
+            || reader.is_id_log_damaged() && !self.has_id_log_repair_failed
             || reader.headers.has_lost_headers.load(Ordering::Relaxed);
         // After an error the rebuild is dropped, and the next call starts another.
         let mut rebuild = match self.history_rebuild.take() {
@@ -56,6 +58,8 @@ impl Maintenance {
         let step_height = last_height.min(height + STEP_BLOCK_COUNT);
         let has_advanced = rebuild.executor.execute_log(step_height)?;
         if has_advanced && step_height == last_height && rebuild.replace_history(reader)? {
+            rebuild.repair_id_log(reader)?;
+            self.has_id_log_repair_failed = reader.is_id_log_damaged();
             rebuild.remove_files()?;
             tracing::info!("the account history and the evidence are rebuilt");
             return Ok(false);
@@ -68,7 +72,7 @@ impl Maintenance {
 impl HistoryRebuild {
     fn start(reader: &Reader) -> Result<Self> {
         tracing::info!(
-            "the account history or the headers are incomplete; rebuilding them from block 1"
+            "the account history, the headers or the id log are incomplete; rebuilding them from block 1"
         );
         let directory = reader.log.directory.with_prefix(REBUILD_PREFIX);
         directory.remove_all_files()?;
@@ -115,13 +119,35 @@ impl HistoryRebuild {
             state.evidence.insert(view, evidence);
         }
         drop((state, flush_guard));
-        (reader.headers).save(|height| reader.log.has_durable_certificate(height))?;
+        reader.headers.save(Some(&reader.log))?;
         reader
             .headers
             .has_lost_headers
             .store(false, Ordering::Relaxed);
         write_history_checkpoint(&reader.state)?;
         Ok(true)
+    }
+
+    /// The pages are overwritten in place, since the executor keeps their files open.
+    fn repair_id_log(&mut self, reader: &Reader) -> Result<()> {
+        if !reader.is_id_log_damaged() {
+            return Ok(());
+        }
+        self.executor.write_checkpoint()?;
+        let rebuilt_files = self.executor.readable_state().lock().page_files.clone();
+        let files = reader.state.lock().page_files.clone();
+        for (file, number) in files.iter().map(|file| (file, file.first_page_number())) {
+            let source = (rebuilt_files.iter()).find(|it| it.first_page_number() == number);
+            let is_damaged = reader.state.lock().damaged_page_numbers.contains(&number);
+            if let Some(source) = source.filter(|_| is_damaged) {
+                file.repair_pages(source)?;
+                let copy = file.open_copy(&reader.log.directory);
+                if copy.and_then(|copy| copy.verify_digest()).is_ok() {
+                    reader.state.lock().damaged_page_numbers.remove(&number);
+                }
+            }
+        }
+        Ok(())
     }
 
     fn remove_files(self) -> Result<()> {

@@ -7,8 +7,8 @@ mod compaction;
 mod history_rebuild;
 mod repair;
 mod scrub;
+mod state_scrub;
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use dimora_types::{Height, Timestamp};
@@ -16,12 +16,13 @@ use history_rebuild::HistoryRebuild;
 pub(crate) use history_rebuild::REBUILD_PREFIX;
 pub use repair::{RepairError, RepairSource};
 pub use scrub::ScrubStep;
+use state_scrub::StateCursor;
 
 use crate::commit::Sequences;
-use crate::directory::DataDirectory;
+use crate::directory::{DataDirectory, TEMPORARY_SUFFIX};
 use crate::disk::DiskSpace;
 use crate::error::{IoContext, Result, StorageError, tolerate_damage};
-use crate::log::{LogAppender, LogReader, SEGMENT_NAMES, Segment, TABLE_NAMES};
+use crate::log::{LogAppender, LogReader, SEGMENT_NAMES, Segment, TABLE_NAMES, UncheckedSegments};
 use crate::reader::{BACKUP_TIME_NAMES, Reader};
 
 /// A segment with fewer blocks has filled within seconds. At that rate the log would displace the
@@ -45,11 +46,14 @@ pub struct Maintenance {
     retention: Retention,
     /// The pass goes from new to old, and has visited the blocks from this height on.
     scrubbed_from: Height,
+    /// The pass ends with the id log and the history.
+    state_cursor: StateCursor,
     /// The segments below this height need no table from memory and no compaction.
     processed_below: Height,
     history_rebuild: Option<HistoryRebuild>,
-    /// The first heights of unchecked archived segments that do not fit the hash chain.
-    rejected_heights: BTreeSet<Height>,
+    /// A rebuild has left the id log damaged, as after the loss of a whole file, so another is of no use.
+    has_id_log_repair_failed: bool,
+    unchecked_segments: Option<UncheckedSegments>,
 }
 
 impl Maintenance {
@@ -58,14 +62,17 @@ impl Maintenance {
         if matches!(retention, Retention::Archive { .. }) && reader.log.archive.is_none() {
             return Err(StorageError::MissingArchive);
         }
+        reader.state.lock().is_pruning = matches!(retention, Retention::Prune { .. });
         let processed_below = reader.log.list_segments().pop().unwrap_or(0);
         Ok(Self {
+            unchecked_segments: reader.log.archive.clone().map(UncheckedSegments::new),
             reader,
             retention,
             scrubbed_from: Height::MAX,
+            state_cursor: StateCursor::default(),
             processed_below,
             history_rebuild: None,
-            rejected_heights: BTreeSet::new(),
+            has_id_log_repair_failed: false,
         })
     }
 
@@ -94,13 +101,12 @@ impl Maintenance {
             .iter()
             .filter(|heights| heights.start >= self.processed_below)
         {
-            // The scrub finds the damage and repairs the segment.
-            tolerate_damage(self.compact_segment(heights.clone()))?;
-            if let Some(segment) = log.get_cached_segment(heights.start) {
-                save_table(&log.directory, &segment)?;
-                if heights.end - heights.start < MIN_CACHED_SEGMENT_BLOCK_COUNT {
-                    segment.file.release_cache();
-                }
+            // Both are optional, and a full disk must not keep the retention from freeing space. The
+            // scrub repairs any damage.
+            if let Err(error) = self.optimize_segment(heights) {
+                tracing::warn!(?heights, %error, "a sealed segment is not compacted");
+                let name = SEGMENT_NAMES.format_name(heights.start);
+                (log.directory).remove_file(&format!("{name}{TEMPORARY_SUFFIX}"))?;
             }
         }
         self.processed_below = ranges.last().map_or(self.processed_below, |last| last.end);
@@ -123,12 +129,28 @@ impl Maintenance {
         else {
             return Ok(false);
         };
+        // A start replays the blocks after the checkpoint, and the archive may not be usable then.
+        if oldest.end > self.reader.state.lock().checkpoint_height {
+            return Ok(false);
+        }
         match (self.retention, &log.archive) {
             (Retention::Archive { .. }, Some(archive)) => {
                 self.archive_segment(oldest.start, archive)
             }
             _ => self.prune_segment(oldest),
         }
+    }
+
+    fn optimize_segment(&self, heights: &Range<Height>) -> Result<()> {
+        let log = &self.reader.log;
+        self.compact_segment(heights.clone())?;
+        if let Some(segment) = log.get_cached_segment(heights.start) {
+            save_table(&log.directory, &segment)?;
+            if heights.end - heights.start < MIN_CACHED_SEGMENT_BLOCK_COUNT {
+                segment.file.release_cache();
+            }
+        }
+        Ok(())
     }
 
     fn archive_segment(&self, first_height: Height, archive: &DataDirectory) -> Result<bool> {
@@ -138,12 +160,7 @@ impl Maintenance {
         let Some(file) = tolerate_damage(log.directory.open_file(&name))? else {
             return Ok(false);
         };
-        if log
-            .find_unchecked_segment(first_height..first_height + 1)
-            .is_some()
-        {
-            archive.quarantine_file(&name)?;
-        }
+        log.quarantine_unchecked_segment(first_height)?;
         archive.copy_file(&file)?;
         let segment =
             crate::log::SegmentScan::scan_file(archive.open_file(&name)?, first_height)?.segment;
@@ -156,10 +173,8 @@ impl Maintenance {
     }
 
     fn prune_segment(&self, heights: &Range<Height>) -> Result<bool> {
-        if heights.end > self.reader.state.lock().checkpoint_height {
-            return Ok(false);
-        }
         self.reader.log.forget_segment(heights.start);
+        self.clear_damage(&(0..heights.end));
         self.reader.state.lock().pruned_below = self.reader.log.get_first_height();
         self.reader.headers.prune_files(heights.end)?;
         remove_segment(&self.reader.log.directory, heights.start)?;

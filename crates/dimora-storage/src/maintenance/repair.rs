@@ -16,6 +16,9 @@ use crate::directory::DataDirectory;
 use crate::error::StorageError;
 use crate::log::LogAppender;
 
+/// Unconfirmed certificates that are at most this far apart share a range, which keeps their list short.
+const MAX_BRIDGED_BLOCK_COUNT: Height = 64;
+
 /// One peer's blocks. A method returns `None` if the peer does not answer in time.
 pub trait RepairSource {
     fn fetch_proposal(
@@ -69,6 +72,7 @@ impl Maintenance {
                 (log.read_certificate(*height)?).inspect(|it| appender.add_certificate(it));
             }
         }
+        let mut unconfirmed: Vec<Range<Height>> = Vec::new();
         for height in heights.clone() {
             let (block, fetched) = match self.reader.read_block(height)? {
                 Some(block) => (block, None),
@@ -87,6 +91,15 @@ impl Maintenance {
             appender.add_compact_block(&block)?;
             let stored = log.read_certificate(height)?;
             let stored = stored.filter(|it| it.header.chain_hash == block.proposal.digest());
+            if stored.is_none() && fetched.is_some() {
+                match unconfirmed
+                    .last_mut()
+                    .filter(|range| range.end + MAX_BRIDGED_BLOCK_COUNT >= height)
+                {
+                    Some(range) => range.end = height + 1,
+                    None => unconfirmed.push(height..height + 1),
+                }
+            }
             stored
                 .or(fetched)
                 .inspect(|certificate| appender.add_certificate(certificate));
@@ -99,7 +112,9 @@ impl Maintenance {
                 cause: ChainError::WrongParent,
             });
         }
-        install_segment(log, directory, appender)?;
+        (self.reader.headers)
+            .add_unconfirmed(&unconfirmed, || install_segment(log, directory, appender))?;
+        self.clear_damage(&heights);
         // The pass continues here, so it checks the new segment and returns to the rest of a gap.
         self.scrubbed_from = heights.end;
         Ok(())

@@ -6,17 +6,20 @@ use std::sync::atomic::Ordering;
 use dimora_types::Height;
 
 use super::{Maintenance, Retention, save_table};
+use crate::backup::check_space;
 use crate::error::{Result, tolerate_damage};
 use crate::log::{LogReader, SegmentScan, read_table};
 
 /// A gap in the log is fetched from its end in segments of this many blocks.
 const MAX_FETCHED_BLOCK_COUNT: u64 = 1024;
 
+/// A node that prunes stops fetching older blocks before less than this is free.
+const BACKFILL_RESERVE_BYTES: u64 = 4 << 30;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ScrubStep {
-    Intact {
-        size_bytes: u64,
-    },
+    /// A file has been read, and needs no block from a peer.
+    Intact { size_bytes: u64 },
     /// These blocks need [`Maintenance::repair_blocks`].
     Damaged(Range<Height>),
     /// The active segment is damaged. The next group commit seals it, and a step after that
@@ -34,13 +37,33 @@ impl Maintenance {
             return false;
         };
         let range = ranges.iter().find(|range| range.contains(&height));
-        self.scrubbed_from = range.map_or(Height::MAX, |range| range.end);
+        let first_height = self.reader.get_first_height();
+        self.scrubbed_from = match range {
+            Some(range) => range.end,
+            None if height < first_height => first_height,
+            None => Height::MAX,
+        };
         true
     }
 
-    /// Verifies every checksum of the next segment. Unless the store prunes, blocks before
-    /// the first segment count as damaged, so a node that joined from a snapshot fetches them.
+    /// Verifies every checksum of the next segment. Blocks before the first segment count as damaged
+    /// if execution waits for one, or if the store does not prune, so a node that joined from a
+    /// snapshot fetches them.
     pub fn scrub_next_segment(&mut self) -> Result<ScrubStep> {
+        let step = self.check_next_segment()?;
+        if let ScrubStep::Damaged(heights) = &step {
+            let is_unreadable = |height: &Height| self.reader.log.read_block(*height).is_err();
+            let height = heights.clone().find(is_unreadable).unwrap_or(heights.start);
+            self.reader
+                .state
+                .lock()
+                .damaged_ranges
+                .insert(heights.end, height);
+        }
+        Ok(step)
+    }
+
+    fn check_next_segment(&mut self) -> Result<ScrubStep> {
         let log = &self.reader.log;
         if self.scrubbed_from == Height::MAX
             && let Some(first_height) = log.list_segments().pop()
@@ -53,9 +76,22 @@ impl Maintenance {
             .rfind(|range| range.start < self.scrubbed_from)
         else {
             let first_height = log.get_first_height();
+            let is_awaited = (self.reader.get_awaited_height()).is_some_and(|it| it < first_height);
             let keeps_history = !matches!(self.retention, Retention::Prune { .. });
-            if keeps_history && first_height > 1 && self.scrubbed_from >= first_height {
-                return self.report_gap(1..first_height);
+            // The disk of a node that prunes may be too small for every block.
+            let has_space = || check_space(&log.directory, 0, Some(BACKFILL_RESERVE_BYTES)).is_ok();
+            if (keeps_history || is_awaited && has_space())
+                && first_height > 1
+                && self.scrubbed_from >= first_height
+            {
+                return self.report_gap(1, 1..first_height);
+            }
+            if let Some(size_bytes) = self.scrub_next_state_file()? {
+                return Ok(ScrubStep::Intact { size_bytes });
+            }
+            self.state_cursor = Default::default();
+            if self.reader.get_damaged_height().is_none() {
+                self.quarantine_superseded_segments()?;
             }
             self.reader.headers.scrub_files()?;
             self.scrubbed_from = Height::MAX;
@@ -63,7 +99,7 @@ impl Maintenance {
         };
         self.scrubbed_from = heights.start;
         let Some(scan) = scan_from_device(log, heights.start)? else {
-            return Ok(ScrubStep::Damaged(heights));
+            return Ok(self.report_damage(heights));
         };
         let (size_bytes, blocks) = (scan.segment.file.get_size()?, &scan.segment.table.blocks);
         let stored_end = blocks
@@ -71,21 +107,37 @@ impl Maintenance {
             .map_or(heights.start, |(height, _)| height.saturating_add(1));
         let gap = stored_end.min(heights.end)..heights.end;
         if gap.end - gap.start > MAX_FETCHED_BLOCK_COUNT
-            || log.find_unchecked_segment(gap.clone()).is_some()
+            || !gap.is_empty()
+                && !log
+                    .list_unchecked_segments(heights.start + 1..heights.end)
+                    .is_empty()
         {
-            return self.report_gap(gap);
+            return self.report_gap(heights.start + 1, gap);
         }
         if scan.damage_offset.is_some()
             || scan.valid_bytes != size_bytes
             || stored_end < heights.end
         {
-            return Ok(ScrubStep::Damaged(heights));
+            return Ok(self.report_damage(heights));
         }
+        self.clear_damage(&heights);
         let (directory, file) = log.open_segment_file(heights.start)?;
         if read_table(directory, &file, heights.start)?.as_ref() != Some(&scan.segment.table) {
             save_table(directory, &scan.segment)?;
         }
         Ok(ScrubStep::Intact { size_bytes })
+    }
+
+    fn report_damage(&self, heights: Range<Height>) -> ScrubStep {
+        let state = &mut *self.reader.state.lock();
+        state.damage_count += u64::from(!state.damaged_ranges.contains_key(&heights.end));
+        ScrubStep::Damaged(heights)
+    }
+
+    /// The log holds the blocks of `heights` intact, or has pruned them.
+    pub(super) fn clear_damage(&self, heights: &Range<Height>) {
+        let damaged_ranges = &mut self.reader.state.lock().damaged_ranges;
+        damaged_ranges.retain(|end, _| !heights.contains(&(end - 1)));
     }
 
     /// A commit that is being written looks like a torn tail, which is no damage.
@@ -102,12 +154,10 @@ impl Maintenance {
         })
     }
 
-    /// Reports the end of `gap`. The pass returns to the rest only if the repair succeeds.
-    fn report_gap(&mut self, gap: Range<Height>) -> Result<ScrubStep> {
-        let unchecked_height = self.reader.log.find_unchecked_segment(gap.clone());
-        if let Some(first_height) = unchecked_height
-            && let Some(size_bytes) = self.adopt_segment(first_height..gap.end)?
-        {
+    /// Reports the end of `gap`, unless an archived segment that starts at `min_first_height` or later
+    /// holds it. The pass returns to the rest only if the repair succeeds.
+    fn report_gap(&mut self, min_first_height: Height, gap: Range<Height>) -> Result<ScrubStep> {
+        if let Some(size_bytes) = self.adopt_segment(min_first_height..gap.end)? {
             return Ok(ScrubStep::Intact { size_bytes });
         }
         let start = gap
@@ -118,11 +168,8 @@ impl Maintenance {
     }
 }
 
-/// Drops the segment from the page cache first, which could hide damage until the next reboot.
 /// Returns `None` if the file is missing or its header is damaged.
 fn scan_from_device(log: &LogReader, first_height: Height) -> Result<Option<SegmentScan>> {
-    tolerate_damage(log.open_segment_file(first_height).and_then(|(_, file)| {
-        file.release_cache();
-        SegmentScan::scan_file(file, first_height)
-    }))
+    let opened = log.open_segment_file(first_height);
+    tolerate_damage(opened.and_then(|(_, file)| SegmentScan::scan_device(file, first_height)))
 }

@@ -64,6 +64,7 @@ impl CheckpointJob {
         self.checkpoint.ids = id_checkpoint;
         self.directory
             .write_value_with_copy(CHECKPOINT_NAME, &self.checkpoint)?;
+        self.readable.lock().page_files = ids.files.clone();
         remove_runs(&self.directory, &self.ids.runs.obsolete_numbers)?;
         self.ids.remove_expired_files(&self.directory)?;
         self.readable.lock().checkpoint_height = self.checkpoint.height();

@@ -15,7 +15,7 @@ use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT};
 use super::history_queue::{HistoryQueue, QueuedEntry};
 use crate::directory::DataDirectory;
 use crate::error::Result;
-use crate::index::{Index, IndexContext, IndexPolicy, Key, KeyHasher, Lookup};
+use crate::index::{Index, IndexContext, IndexPolicy, Key, KeyHasher, Lookup, Run};
 
 /// Execution never reads history, so its filters stay on disk and its loss stops no payment.
 const POLICY: IndexPolicy = IndexPolicy {
@@ -32,7 +32,7 @@ pub(crate) struct History {
     pub(super) queue: HistoryQueue,
     pub(super) context: IndexContext,
     hash_secret: u128,
-    /// Entries or evidence of blocks up to this height are missing, which an execution from block 1
+    /// Entries or evidence of blocks up to this height are missing or pruned, which an execution from block 1
     /// would restore. 0 if nothing is.
     pub lost_height: Height,
 }
@@ -78,7 +78,7 @@ impl History {
         std::mem::swap(&mut self.index, &mut replacement.index);
         std::mem::swap(&mut self.tails, &mut replacement.tails);
         self.index.run_set.supersede(&mut replacement.index.run_set);
-        self.lost_height = 0;
+        self.lost_height = replacement.lost_height;
     }
 
     /// Returns the checkpoint without its runs, which the index's flush lists.
@@ -95,6 +95,23 @@ impl History {
 
     pub fn record_loss(&mut self, height: Height) {
         self.lost_height = self.lost_height.max(height);
+    }
+
+    /// A merge's loss is recorded before any checkpoint lists its output.
+    pub fn advance_merges(&mut self) -> Result<()> {
+        let result = self.index.advance_merges();
+        self.record_loss(self.index.get_lost_until());
+        result
+    }
+
+    pub fn list_runs(&self) -> Arc<Vec<Run>> {
+        self.index.run_set.runs().clone()
+    }
+
+    /// Returns true if the index has fewer chunks than the accounts have completed.
+    pub(super) fn lacks_chunks(&self) -> bool {
+        let tails = self.tails.iter().flatten();
+        self.index.count_entries() < tails.map(|tail| tail.entry_count / CHUNK_ENTRY_COUNT).sum()
     }
 
     pub fn stop_merges(&mut self) {

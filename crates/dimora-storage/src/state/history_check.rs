@@ -78,8 +78,13 @@ impl StoredHistory {
         Ok(true)
     }
 
-    /// Returns an account with an entry that `derived` lacks or contradicts.
-    pub fn find_difference(&self, derived: &mut History) -> Result<Option<(BankId, Currency)>> {
+    /// Returns an account with an entry that `derived` lacks or contradicts. If `must_be_complete`,
+    /// an absent chunk is a difference too, unless the history has recorded a loss.
+    pub fn find_difference(
+        &self,
+        derived: &mut History,
+        must_be_complete: bool,
+    ) -> Result<Option<(BankId, Currency)>> {
         derived.apply_queue();
         for (bank, tails) in (0..).map(BankId).zip(&self.checkpoint.tails) {
             for tail in tails {
@@ -89,6 +94,12 @@ impl StoredHistory {
                 }
                 for number in 0..tail.entry_count.div_ceil(CHUNK_ENTRY_COUNT) {
                     let stored = self.read_chunk(bank, currency, number)?.unwrap_or_default();
+                    if stored.entries.is_empty()
+                        && must_be_complete
+                        && self.checkpoint.lost_height == 0
+                    {
+                        return Ok(Some((bank, currency)));
+                    }
                     let bytes = derived
                         .start_chunk_lookup(bank, currency, number)
                         .read_value()?;

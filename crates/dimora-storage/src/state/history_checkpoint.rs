@@ -28,7 +28,7 @@ pub(crate) struct HistoryCheckpoint {
     pub tails: Vec<Vec<AccountTail>>,
     /// The number of evidence files, which shows when one is gone.
     pub evidence_count: u64,
-    /// Entries or evidence of blocks up to this height are missing, which an execution from block 1
+    /// Entries or evidence of blocks up to this height are missing or pruned, which an execution from block 1
     /// would restore. 0 if nothing is.
     pub lost_height: Height,
 }
@@ -41,6 +41,9 @@ pub(crate) fn write_history_checkpoint(readable: &Mutex<ReadableState>) -> Resul
     let (mut flush, mut checkpoint, run_directory, directory) = {
         let state = &mut *readable.lock();
         state.history.apply_queue();
+        state
+            .history
+            .record_loss(state.pruned_below.saturating_sub(1));
         (
             state.history.index.start_flush(state.pruned_below),
             state

@@ -72,6 +72,8 @@ impl State {
         let ids = IdIndex::open(context.clone(), options, checkpoint.ids, &ledger)?;
         let readable = &mut *source.readable.lock();
         readable.checkpoint_height = ledger.height();
+        readable.page_files = ids.page_files().to_vec();
+        readable.damaged_page_numbers.clear();
         readable.history.skip_to_ledger(&ledger);
         Ok(Self {
             ids,
@@ -147,7 +149,7 @@ impl State {
             self.history_job = Some(self.history_worker.submit(move || {
                 let history = &mut readable.lock().history;
                 history.apply_queue();
-                history.index.advance_merges()
+                history.advance_merges()
             }));
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! The part of the state that readers on other threads see. Execution never reads it, so damage
 //! here stops no payment: the missing parts are refused until they are rebuilt.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dimora_types::Height;
@@ -10,6 +11,7 @@ use super::history_checkpoint::{HISTORY_NAME, HISTORY_RUN_NAMES, HistoryCheckpoi
 use super::{EvidenceSet, History};
 use crate::directory::DataDirectory;
 use crate::error::{Result, tolerate_damage};
+use crate::ids::PageFile;
 use crate::index::Run;
 use crate::options::StoreOptions;
 
@@ -25,8 +27,19 @@ pub(crate) struct ReadableState {
     pub checkpoint_height: Height,
     /// The blocks below this height are pruned, so history that points at them can go too.
     pub pruned_below: Height,
+    /// Whether the maintenance deletes old blocks.
+    pub is_pruning: bool,
+    /// The id log of the durable checkpoint.
+    pub page_files: Vec<PageFile>,
+    /// The first page of each file of the id log in which the scrub has found damage.
+    pub damaged_page_numbers: BTreeSet<u64>,
+    /// How often the start and the scrub have found damage.
+    pub damage_count: u64,
     /// The damaged or missing block for which execution waits.
     pub awaited_height: Option<Height>,
+    /// The first unreadable block of each range that the scrub has reported and no repair has
+    /// supplied, by the range's end.
+    pub damaged_ranges: BTreeMap<Height, Height>,
     /// Held while the history's checkpoint is written or the history is replaced.
     pub flush_lock: Arc<Mutex<()>>,
 }
@@ -39,15 +52,27 @@ impl ReadableState {
             evidence: EvidenceSet::default(),
             checkpoint_height: 0,
             pruned_below: 0,
+            is_pruning: false,
+            page_files: Vec::new(),
+            damaged_page_numbers: BTreeSet::new(),
+            damage_count: 0,
             awaited_height: None,
+            damaged_ranges: BTreeMap::new(),
             flush_lock: Arc::default(),
         }
     }
 
-    /// A loss that the start has found can be of no block after `last_height`.
-    pub fn bound_loss(&mut self, last_height: Height) {
+    /// Records the losses that the start has found, given the blocks of the log.
+    pub fn bound_loss(&mut self, first_height: Height, last_height: Height) {
         if self.history.lost_height == UNKNOWN_HEIGHT {
             self.history.lost_height = last_height;
+        }
+        // Format 2 recorded neither pruning nor the entries that a merge had dropped.
+        if self.history.lost_height == 0 && self.history.lacks_chunks() {
+            self.history.record_loss(match first_height {
+                1 => last_height,
+                _ => first_height - 1,
+            });
         }
     }
 
@@ -59,12 +84,16 @@ impl ReadableState {
             hash_secret: options.seed,
             ..HistoryCheckpoint::default()
         };
+        let mut damage_count = 0;
         if directory.contains_value(HISTORY_NAME)? {
             match tolerate_damage(directory.repair_value(HISTORY_NAME))? {
                 Some(stored) => checkpoint = stored,
-                None => unlisted_numbers.drain(..).try_for_each(|number| {
-                    directory.quarantine_file(&HISTORY_RUN_NAMES.format_name(number))
-                })?,
+                None => {
+                    damage_count += 1;
+                    for number in unlisted_numbers.drain(..) {
+                        directory.quarantine_file(&HISTORY_RUN_NAMES.format_name(number))?;
+                    }
+                }
             }
         }
         unlisted_numbers.retain(|number| checkpoint.runs.iter().all(|run| run.number != *number));
@@ -76,12 +105,14 @@ impl ReadableState {
             || evidence.count_files() < checkpoint.evidence_count
             || has_damaged_run
         {
+            damage_count += 1;
             checkpoint.lost_height = UNKNOWN_HEIGHT;
             directory.write_value_with_copy(HISTORY_NAME, &checkpoint)?;
         }
         let history = History::open(run_directory, checkpoint, options.uses_threads)?;
         Ok(Self {
             evidence,
+            damage_count,
             ..Self::new(directory, history)
         })
     }

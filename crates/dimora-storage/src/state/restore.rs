@@ -94,6 +94,8 @@ impl StateSource {
         if !directory.contains_value(CHECKPOINT_NAME)? {
             return Ok(None);
         }
-        tolerate_damage(restore())
+        let state = tolerate_damage(restore())?;
+        self.readable.lock().damage_count += u64::from(state.is_none());
+        Ok(state)
     }
 }

@@ -1,9 +1,12 @@
 //! Verifies the checksums of a directory's files.
 
-use dimora_types::{Evidence, Height};
+use std::sync::Arc;
+
+use dimora_types::{ClusterFile, Evidence};
 use rayon::prelude::*;
 
-use super::VerifyError;
+use super::{VerifyError, VerifyOptions};
+use crate::backup::Manifest;
 use crate::commit::{Commit, CommitScanner};
 use crate::directory::{COPY_SUFFIX, DataDirectory};
 use crate::error::{Result, StorageError};
@@ -15,6 +18,53 @@ use crate::journal::JOURNAL_NAME;
 use crate::log::LogReader;
 use crate::record::{FILE_HEADER_BYTES, RecordKind};
 use crate::state::{CHECKPOINT_NAME, EVIDENCE_NAMES, HISTORY_NAME, StoredHistory, StoredState};
+use crate::unconfirmed::UNCONFIRMED_NAME;
+
+/// The files of a directory at one moment. They stay readable if a running node removes them.
+pub(super) struct OpenFiles {
+    /// The last log commit that the journal proves to have been durable.
+    pub durable_sequence: u64,
+    pub evidence_views: Vec<u64>,
+    pub state: Option<StoredState>,
+    pub history: Option<StoredHistory>,
+    pub log: Arc<LogReader>,
+}
+
+impl OpenFiles {
+    /// A running node keeps writing, so the files that refer to the log are read before it.
+    pub fn open(
+        directory: &DataDirectory,
+        cluster: &ClusterFile,
+        options: &VerifyOptions,
+    ) -> Result<Self> {
+        let (mut history, mut durable_sequence, mut evidence_views) = (None, 0, Vec::new());
+        if options.checks_files {
+            durable_sequence = check_journal(directory)?;
+            evidence_views = directory.list_numbers(EVIDENCE_NAMES)?;
+        }
+        let state = match StoredState::read(directory, cluster) {
+            Err(error) if error.is_damage() && !options.checks_files => None,
+            result => result?,
+        };
+        if options.checks_files {
+            history = StoredHistory::read(directory)?;
+        }
+        let log = Arc::new(LogReader::open(directory.clone(), options.archive.clone())?);
+        log.select_archived_segments()?;
+        log.pin_segments(log.list_segments())?;
+        let checkpoint_height = state.as_ref().map_or(0, |state| state.ledger.height());
+        if checkpoint_height + 1 < log.get_first_height() {
+            return Err(StorageError::MissingBlock(checkpoint_height + 1));
+        }
+        Ok(Self {
+            durable_sequence,
+            evidence_views,
+            state,
+            history,
+            log,
+        })
+    }
+}
 
 /// Checks the files that execution derives, and both copies of each value that has two.
 pub(super) fn check_derived_files(
@@ -24,7 +74,14 @@ pub(super) fn check_derived_files(
 ) -> Result<()> {
     for name in directory.list_files()? {
         let first_name = name.strip_suffix(COPY_SUFFIX).unwrap_or(&name);
-        if [CHECKPOINT_NAME, HISTORY_NAME, IDENTITY_NAME].contains(&first_name) {
+        if [
+            CHECKPOINT_NAME,
+            HISTORY_NAME,
+            IDENTITY_NAME,
+            UNCONFIRMED_NAME,
+        ]
+        .contains(&first_name)
+        {
             let file = directory.open_file(&name)?;
             file.read_record(FILE_HEADER_BYTES, RecordKind::Value)?;
         } else if EVIDENCE_NAMES.parse_name(&name).is_some() {
@@ -43,36 +100,33 @@ pub(super) fn check_derived_files(
 }
 
 /// Activates the last segment and returns the length of its torn tail. The log must reach the commit
-/// `durable_sequence` and the block `manifest_height`.
+/// `durable_sequence` and the last block of `manifest`.
 pub(crate) fn open_log(
     log: &LogReader,
     durable_sequence: u64,
-    manifest_height: Height,
-    checks_files: bool,
+    manifest: &Manifest,
 ) -> Result<u64, VerifyError> {
     let first_height = log.list_segments().pop().ok_or(VerifyError::NoLog)?;
     let scan = log.scan_segment(first_height)?;
     let size_bytes = scan.segment.file.get_size()?;
     let torn_tail_bytes = size_bytes.saturating_sub(scan.valid_bytes);
     scan.check_damage()?;
-    if scan.sequences.log < durable_sequence || scan.last_height() < manifest_height {
+    if scan.sequences.log < durable_sequence
+        || scan.last_height() < manifest.last_height
+        || (manifest.is_log_sealed && torn_tail_bytes > 0)
+    {
         return Err(scan.segment.file.report_damage(scan.valid_bytes).into());
     }
     log.activate_segment(scan.segment);
     if log.get_last_height() < first_height - 1 {
         return Err(StorageError::MissingBlock(first_height).into());
     }
-    if checks_files {
-        for heights in log.list_sealed_ranges() {
-            log.scan_segment(heights.start)?.check_damage()?;
-        }
-    }
     Ok(torn_tail_bytes)
 }
 
 /// Returns the last log commit that the journal proves to have been durable. A backup has no
 /// journal.
-pub(super) fn check_journal(directory: &DataDirectory) -> Result<u64> {
+fn check_journal(directory: &DataDirectory) -> Result<u64> {
     if !directory.contains_file(JOURNAL_NAME)? {
         return Ok(0);
     }

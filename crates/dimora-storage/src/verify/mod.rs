@@ -15,6 +15,7 @@ use dimora_types::{
     BankId, Block, BlockCertificateError, BlockHeader, ChainError, ClusterFile, Currency, Digest,
     Height, TransferKey, View, admit_certificate,
 };
+use files::OpenFiles;
 pub(crate) use files::open_log;
 use records::{check_running_hashes, compare_records};
 pub(crate) use replay::{Replay, install_checkpoint};
@@ -26,7 +27,7 @@ use crate::error::{IoContext, StorageError};
 use crate::executed_block::ExecutedBlock;
 use crate::log::LogReader;
 use crate::staging::open_committed;
-use crate::state::{EVIDENCE_NAMES, StoredHistory, StoredState};
+use crate::state::retry_read;
 
 #[derive(Debug, thiserror::Error)]
 pub enum VerifyError {
@@ -143,27 +144,24 @@ pub fn verify_ledger(
     options: VerifyOptions,
     mut visit: impl FnMut(&Block, &ExecutedBlock),
 ) -> Result<LedgerReport, VerifyError> {
-    // A running node keeps writing, so the files that refer to the log are read before it.
     let directory = open_committed(&DataDirectory::new(disk, *cluster.cluster_id(), 0))?;
-    let (completeness, manifest_height) = check_completeness(&directory)?;
-    let (mut history, mut durable_sequence, mut evidence_views) = (None, 0, Vec::new());
-    let state = match StoredState::read(&directory, cluster) {
-        Err(error) if error.is_damage() && !options.checks_files => None,
-        result => result?,
-    };
-    if options.checks_files {
-        history = StoredHistory::read(&directory)?;
-        evidence_views = directory.list_numbers(EVIDENCE_NAMES)?;
-        files::check_derived_files(&directory, state.as_ref(), history.as_ref())?;
-        durable_sequence = files::check_journal(&directory)?;
-    }
-    let log = Arc::new(LogReader::open(directory.clone(), options.archive.clone())?);
-    let torn_tail_bytes = open_log(
-        &log,
+    let (completeness, manifest) = check_completeness(&directory)?;
+    let OpenFiles {
         durable_sequence,
-        manifest_height,
-        options.checks_files,
-    )?;
+        evidence_views,
+        state,
+        history,
+        log,
+    } = retry_read(|| OpenFiles::open(&directory, cluster, &options))?;
+    if options.checks_files {
+        files::check_derived_files(&directory, state.as_ref(), history.as_ref())?;
+    }
+    let torn_tail_bytes = open_log(&log, durable_sequence, &manifest)?;
+    if options.checks_files {
+        for heights in log.list_sealed_ranges() {
+            log.scan_segment(heights.start)?.check_sealed()?;
+        }
+    }
     let certified_header = find_certificate(&log, cluster)?.0.map(|it| it.header);
     let certified_height = certified_header.map_or(0, |header| header.height);
     let (first_height, last_height) = (log.get_first_height(), log.get_last_height());
@@ -173,9 +171,8 @@ pub fn verify_ledger(
     }
     let snapshot = state.as_ref().map(|state| &state.ledger);
     let checkpoint_height = snapshot.map_or(0, Ledger::height);
-    if !(first_height - 1..=last_height).contains(&checkpoint_height) {
-        let missing_height = checkpoint_height.min(last_height) + 1;
-        return Err(StorageError::MissingBlock(missing_height).into());
+    if checkpoint_height > last_height {
+        return Err(StorageError::MissingBlock(last_height + 1).into());
     }
     let is_whole = first_height == 1;
     let mut report = LedgerReport {
@@ -221,7 +218,13 @@ pub fn verify_ledger(
     }
     match (&mut replay, snapshot, &history) {
         (Some(replay), ..) if is_whole => {
-            compare_records(replay, &directory, history.as_ref(), &evidence_views)?;
+            compare_records(
+                replay,
+                &directory,
+                history.as_ref(),
+                &evidence_views,
+                completeness,
+            )?;
         }
         (_, Some(ledger), Some(history)) => check_running_hashes(history, ledger, &log)?,
         _ => {}

@@ -5,6 +5,7 @@ use dimora_types::View;
 
 use super::VerifyError;
 use super::replay::Replay;
+use crate::backup::Completeness;
 use crate::directory::DataDirectory;
 use crate::log::LogReader;
 use crate::state::{StoredHistory, load_evidence};
@@ -15,11 +16,14 @@ pub(super) fn compare_records(
     directory: &DataDirectory,
     history: Option<&StoredHistory>,
     evidence_views: &[u64],
+    completeness: Completeness,
 ) -> Result<(), VerifyError> {
     replay.executor.wait_for_background_work()?;
     let derived = &mut *replay.executor.readable_state().lock();
+    // A backup of format 2 may have all blocks, and the history of a node that had pruned some.
+    let is_served = completeness == Completeness::NotABackup;
     if let Some(history) = history
-        && let Some((bank, currency)) = history.find_difference(&mut derived.history)?
+        && let Some((bank, currency)) = history.find_difference(&mut derived.history, is_served)?
     {
         return Err(VerifyError::WrongHistory { bank, currency });
     }

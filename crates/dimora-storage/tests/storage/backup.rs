@@ -8,8 +8,9 @@ use dimora_storage::*;
 use dimora_types::Timestamp;
 
 use crate::damage::prune_store;
-use crate::restore::restore_disk;
-use crate::script::{Script, flip_bit, list_files, read_file, read_files};
+use crate::faulty_disk::FaultyDisk;
+use crate::restore::{count_served_entries, restore_disk};
+use crate::script::{Script, create_options, flip_bit, list_files, read_file, read_files};
 
 pub fn write_backup(
     script: &Script,
@@ -263,7 +264,14 @@ fn a_damaged_history_never_replaces_that_of_an_earlier_backup() {
     prune_store(&script.open_store(&disk).unwrap().reader, 2);
     let pruned = copy_disk(&script, &disk, BackupScope::Full);
     script.write_certified_blocks(&disk, 30);
-    let (image, files) = (disk.copy_image(), read_files(&pruned));
+    let (image, earlier_image) = (disk.copy_image(), pruned.copy_image());
+    let count_restored_entries = || {
+        let (restored, _) = restore_disk(&script, &pruned, true).unwrap();
+        count_served_entries(&script, &script.open_store(&restored).unwrap().reader)
+    };
+    write_backup(&script, &disk, &pruned, BackupScope::Full).unwrap();
+    let expected_count = count_restored_entries();
+    pruned.restore_image(earlier_image.clone());
     let mut run_names = list_files(&disk, ".run");
     run_names.retain(|name| name.starts_with("history") && pruned.open_file(name).is_err());
     let run_name = run_names.pop().unwrap();
@@ -279,13 +287,15 @@ fn a_damaged_history_never_replaces_that_of_an_earlier_backup() {
         if restarts_node {
             script.open_store(&disk).unwrap();
         }
-        let result = write_backup(&script, &disk, &pruned, BackupScope::Full);
-        assert!(
-            matches!(result, Err(StorageError::DamagedHistory)),
-            "{result:?}"
-        );
-        assert!(read_files(&pruned) == files);
-        write_backup(&script, &disk, &SimulatedDisk::default(), BackupScope::Full).unwrap();
+        pruned.restore_image(earlier_image.clone());
+        let report = write_backup(&script, &disk, &pruned, BackupScope::Full).unwrap();
+        assert!(report.last_height == 30 && !report.is_history_incomplete);
+        assert!(count_restored_entries() >= expected_count);
+
+        let first = SimulatedDisk::default();
+        let report = write_backup(&script, &disk, &first, BackupScope::Full).unwrap();
+        assert!(report.is_history_incomplete);
+        script.verify_disk(&first).unwrap();
         write_backup(&script, &disk, &whole, BackupScope::Full).unwrap();
         script.verify_disk(&whole).unwrap();
     }
@@ -300,4 +310,185 @@ fn a_start_removes_the_files_of_a_killed_restore_in_place() {
     disk.create_file("staged-checkpoint").unwrap();
     script.open_store(&disk).unwrap();
     assert!(disk.open_file("staged-checkpoint").is_err());
+}
+
+#[test]
+fn a_damaged_history_never_replaces_that_of_an_earlier_snapshot() {
+    let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 20);
+    let snapshot = copy_disk(&script, &disk, BackupScope::Snapshot);
+    script.write_certified_blocks(&disk, 30);
+    let mut run_names = list_files(&disk, ".run");
+    run_names.retain(|name| name.starts_with("history"));
+    flip_bit(&disk, &run_names.pop().unwrap(), 100);
+    let files = read_files(&snapshot);
+    let result = write_backup(&script, &disk, &snapshot, BackupScope::Snapshot);
+    assert!(matches!(result, Err(StorageError::DamagedHistory)));
+    assert!(read_files(&snapshot) == files);
+    copy_disk(&script, &disk, BackupScope::Snapshot);
+}
+
+#[test]
+fn a_repeated_backup_replaces_a_damaged_file_of_the_earlier_one() {
+    let (script, disk) = (Script::generate(20, 40, 3600), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 20);
+    let backup = copy_disk(&script, &disk, BackupScope::Full);
+    for name in list_files(&backup, "")
+        .iter()
+        .filter(|it| *it != "manifest")
+    {
+        flip_bit(&backup, name, read_file(&backup, name).len() - 1);
+        script.verify_disk(&backup).expect_err(name);
+        write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
+        script.verify_disk(&backup).expect(name);
+    }
+    flip_bit(&backup, "segment-000000000001.log", 500);
+    prune_store(&script.open_store(&disk).unwrap().reader, 1);
+    let result = write_backup(&script, &disk, &backup, BackupScope::Full);
+    assert!(matches!(result, Err(StorageError::DamagedBackup(_))));
+}
+
+#[test]
+fn a_repeated_backup_leaves_no_gap_before_or_among_its_kept_segments() {
+    let script = Script::new(30);
+    let mut success_count = 0;
+    for height in 10..20 {
+        let disk = SimulatedDisk::default();
+        // At some heights the last segment is full, and the next commit seals it.
+        script.advance_store(&mut script.open_store(&disk).unwrap(), height);
+        let backup = copy_disk(&script, &disk, BackupScope::Full);
+        script.write_certified_blocks(&disk, 30);
+        disk.remove_file(&list_files(&backup, ".log").pop().unwrap())
+            .unwrap();
+        success_count +=
+            usize::from(write_backup(&script, &disk, &backup, BackupScope::Full).is_ok());
+        let report = script.verify_disk(&backup).unwrap();
+        assert!(report.first_height == 1 && report.last_height >= height);
+    }
+    assert!(success_count > 0);
+
+    let disk = script.write_disk();
+    let (image, names) = (disk.copy_image(), list_files(&disk, ".log"));
+    prune_store(&script.open_store(&disk).unwrap().reader, 2);
+    let pruned = copy_disk(&script, &disk, BackupScope::Full);
+    let kept_count = list_files(&pruned, ".log").len();
+    disk.restore_image(image);
+    disk.remove_file(&names[names.len() - kept_count - 1])
+        .unwrap();
+    let result = write_backup(&script, &disk, &pruned, BackupScope::Full);
+    assert!(matches!(result, Err(StorageError::BackupGap(_))));
+}
+
+#[test]
+fn a_repeated_backup_refuses_another_chain() {
+    let (script, fork) = (Script::new(12), Script::generate(30, 3, 3600));
+    let [disk, other_disk] = std::array::from_fn(|_| SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 12);
+    fork.write_certified_blocks(&other_disk, 30);
+    for scope in [BackupScope::Full, BackupScope::Snapshot] {
+        let backup = copy_disk(&script, &disk, scope);
+        let result = write_backup(&script, &other_disk, &backup, scope);
+        assert!(matches!(result, Err(StorageError::DivergentSource(_))));
+    }
+}
+
+#[test]
+fn a_snapshot_gets_the_certificate_that_its_source_lacks_or_is_refused() {
+    let (script, fork) = (Script::generate(30, 40, 3600), Script::new(30));
+    let (disk, snapshot) = (Arc::new(script.write_disk()), SimulatedDisk::default());
+    let create_snapshot = |peers: &Script| {
+        let options = BackupOptions {
+            scope: BackupScope::Snapshot,
+            fetch_certificate: peers.create_certificate_source(),
+            ..BackupOptions::default()
+        };
+        let target = Arc::new(snapshot.clone());
+        create_backup(disk.clone(), target, &script.cluster.file, &options)
+    };
+    let result = create_snapshot(&fork);
+    assert!(matches!(result, Err(StorageError::UncertifiedBackup(30))));
+    assert_eq!(create_snapshot(&script).unwrap().certified_height, 30);
+    let store = script.open_store(&snapshot).unwrap();
+    assert_eq!(store.executor.ledger().height(), 30);
+}
+
+#[test]
+fn a_start_refuses_a_backup_and_restores_a_copy_of_it() {
+    let (script, disk) = (Script::new(8), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 8);
+    let [original, copy] = std::array::from_fn(|_| tempfile::tempdir().unwrap());
+    let (backup, cluster) = (
+        Arc::new(FileDisk::open(original.path()).unwrap()),
+        &script.cluster.file,
+    );
+    create_backup(Arc::new(disk), backup.clone(), cluster, &Default::default()).unwrap();
+    let files = read_files(&*backup);
+    for (name, bytes) in &files {
+        std::fs::write(copy.path().join(name), bytes).unwrap();
+    }
+    let store = Store::open_directory(copy.path(), cluster, create_options()).unwrap();
+    assert_eq!(store.reader.get_last_height(), 8);
+    // A file system without birth times cannot tell the two apart.
+    if std::fs::metadata(original.path())
+        .unwrap()
+        .created()
+        .is_ok()
+    {
+        let result = Store::open_directory(original.path(), cluster, create_options());
+        assert!(matches!(result, Err(StorageError::BackupAsDataDirectory)));
+        assert!(read_files(&*backup) == files);
+    }
+}
+
+/// The node records evidence, seals segments, writes checkpoints and may prune, all at one step of the tool.
+#[test]
+fn a_node_may_advance_at_any_step_of_a_backup_or_a_verification() {
+    let script = Arc::new(Script::new(14));
+    for (start_height, prunes) in [(2, false), (8, true)] {
+        for (operation_count, is_backup) in (0..120).flat_map(|it| [(it, true), (it, false)]) {
+            let (source, backup) = (FaultyDisk::default(), SimulatedDisk::default());
+            script.write_certified_blocks(&source.inner, start_height);
+            let (node_script, disk) = (script.clone(), source.inner.clone());
+            source.schedule_action(operation_count, move || {
+                node_script.write_certified_blocks(&disk, 14);
+                if prunes {
+                    prune_store(&node_script.open_store(&disk).unwrap().reader, 1);
+                }
+            });
+            let (mut disk, cluster): (Arc<dyn Disk>, _) = (Arc::new(source), &script.cluster.file);
+            if is_backup {
+                let options = BackupOptions {
+                    fetch_certificate: script.create_certificate_source(),
+                    ..BackupOptions::default()
+                };
+                let source = std::mem::replace(&mut disk, Arc::new(backup));
+                create_backup(source, disk.clone(), cluster, &options).unwrap();
+            }
+            let result = verify_ledger(disk, cluster, VerifyOptions::default(), |_, _| {});
+            assert!(result.is_ok(), "{operation_count}, {is_backup}: {result:?}");
+        }
+    }
+}
+
+#[test]
+fn a_backup_opens_the_evidence_one_file_at_a_time() {
+    let script = Script::new(8);
+    let source = FaultyDisk::new(script.write_disk());
+    let bytes = read_file(&source, "evidence-000000000000.dat");
+    for view in 1..300 {
+        let file = source
+            .inner
+            .create_file(&format!("evidence-{view:012}.dat"));
+        file.unwrap().write_at(0, &bytes).unwrap();
+    }
+    let (backup, options) = (Arc::new(SimulatedDisk::default()), BackupOptions::default());
+    create_backup(
+        Arc::new(source.clone()),
+        backup.clone(),
+        &script.cluster.file,
+        &options,
+    )
+    .unwrap();
+    assert_eq!(list_files(&*backup, ".dat").len(), 300);
+    assert!(source.get_max_open_file_count() < 30);
 }

@@ -91,3 +91,16 @@ fn a_group_commit_lists_no_directory() {
     }
     assert_eq!(disk.get_listing_count(), listing_count);
 }
+
+#[test]
+fn a_node_prunes_although_it_cannot_write_a_table() {
+    let (script, disk) = (Script::new(20), FaultyDisk::default());
+    let mut store = open_store(&script, &disk).unwrap();
+    let retention = Retention::Prune {
+        local_segment_count: 1,
+    };
+    let mut maintenance = Maintenance::new(store.reader.clone(), retention).unwrap();
+    script.advance_store(&mut store, 20);
+    disk.set_sync_failure(true);
+    assert!(maintenance.process_sealed_segments().unwrap());
+}

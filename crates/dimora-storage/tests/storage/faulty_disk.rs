@@ -24,6 +24,11 @@ struct DiskState {
     files: BTreeMap<String, Arc<Mutex<FileState>>>,
     fails_syncs: bool,
     listing_count: usize,
+    max_open_file_count: usize,
+    /// Each open file holds a clone.
+    open_files: Arc<()>,
+    /// The listings and opens that precede the action.
+    action: Option<(usize, Box<dyn FnOnce() + Send>)>,
 }
 
 #[derive(Default)]
@@ -38,6 +43,7 @@ struct FaultyFile {
     inner: Arc<dyn DiskFile>,
     state: Arc<Mutex<FileState>>,
     disk: Arc<Mutex<DiskState>>,
+    _open_files: Arc<()>,
 }
 
 impl FaultyDisk {
@@ -70,16 +76,38 @@ impl FaultyDisk {
         self.state.lock().listing_count
     }
 
+    pub fn get_max_open_file_count(&self) -> usize {
+        self.state.lock().max_open_file_count
+    }
+
+    /// Runs `action` after `operation_count` listings and opens, as another process might.
+    pub fn schedule_action(&self, operation_count: usize, action: impl FnOnce() + Send + 'static) {
+        self.state.lock().action = Some((operation_count, Box::new(action)));
+    }
+
+    fn count_operation(&self) {
+        let scheduled = self.state.lock().action.take();
+        match scheduled {
+            Some((0, action)) => action(),
+            Some((count, action)) => self.state.lock().action = Some((count - 1, action)),
+            None => {}
+        }
+    }
+
     fn get_file_state(&self, name: &str) -> Arc<Mutex<FileState>> {
         let files = &mut self.state.lock().files;
         files.entry(name.to_owned()).or_default().clone()
     }
 
     fn wrap_file(&self, name: &str, inner: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
+        let (state, mut disk) = (self.get_file_state(name), self.state.lock());
+        disk.max_open_file_count =
+            Arc::strong_count(&disk.open_files).max(disk.max_open_file_count);
         Arc::new(FaultyFile {
             inner,
-            state: self.get_file_state(name),
+            state,
             disk: self.state.clone(),
+            _open_files: disk.open_files.clone(),
         })
     }
 }
@@ -90,10 +118,12 @@ impl Disk for FaultyDisk {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.count_operation();
         Ok(self.wrap_file(name, self.inner.open_file(name)?))
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
+        self.count_operation();
         self.state.lock().listing_count += 1;
         self.inner.list_files()
     }

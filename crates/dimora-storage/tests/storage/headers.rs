@@ -9,7 +9,8 @@ use dimora_types::{BlockCertificate, Digest, Height, SignedBatch, SignedProposal
 use crate::identity::{create_owner, open_as};
 use crate::restore::restore_disk;
 use crate::script::{
-    Script, ScriptSource, create_options, flip_bit, forge_value, list_files, read_file,
+    Script, ScriptSource, certify_header, create_options, flip_bit, forge_value, list_files,
+    read_file,
 };
 
 fn list_unknown_heights(script: &Script, reader: &Reader) -> Vec<Height> {
@@ -154,4 +155,81 @@ fn a_repair_keeps_the_intact_certificates_of_its_segment() {
             "{height}"
         );
     }
+}
+
+/// f hostile nodes and a stolen key certify other results for the genuine blocks.
+struct SourceWithFalseHeaders<'a>(ScriptSource<'a>);
+
+fn forge_certificate(script: &Script, height: Height) -> Arc<BlockCertificate> {
+    let mut header = script.get_step(height).certificate.header;
+    header.outcome_root = Digest([9; 32]);
+    certify_header(&script.cluster, header)
+}
+
+impl RepairSource for SourceWithFalseHeaders<'_> {
+    fn fetch_proposal(
+        &mut self,
+        height: Height,
+    ) -> Option<(Arc<SignedProposal>, Option<Arc<BlockCertificate>>)> {
+        let certificate = forge_certificate(self.0.0, height);
+        Some((self.0.fetch_proposal(height)?.0, Some(certificate)))
+    }
+
+    fn fetch_batch(&mut self, digest: &Digest) -> Option<Arc<SignedBatch>> {
+        self.0.fetch_batch(digest)
+    }
+}
+
+/// Checks that the node refuses block 1's header until it has executed the block, and never gives a
+/// false one.
+fn check_header_is_derived(script: &Script, disk: &SimulatedDisk) {
+    let open_reader = || script.open_store(disk).unwrap().reader;
+    let reader = open_reader();
+    assert!(list_unknown_heights(script, &reader).contains(&1));
+    script.repair_store(&reader);
+    drop(reader);
+    assert_eq!(list_unknown_heights(script, &open_reader()), [0; 0]);
+    flip_bit(disk, "headers-000000000000.dat", 100);
+    assert!(list_unknown_heights(script, &open_reader()).contains(&1));
+    for name in ["unconfirmed-heights", "unconfirmed-heights.copy"] {
+        flip_bit(disk, name, 70);
+    }
+    assert!(list_unknown_heights(script, &open_reader()).contains(&1));
+}
+
+#[test]
+fn a_header_from_a_repair_counts_only_once_the_node_has_derived_it() {
+    let script = Script::new(12);
+    let disk = script.write_disk();
+    disk.remove_file("segment-000000000001.log").unwrap();
+    let reader = script.open_store(&disk).unwrap().reader;
+    let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    let mut source = SourceWithFalseHeaders(ScriptSource(&script));
+    let (heights, committee) = (
+        1..reader.get_first_height(),
+        script.cluster.file.committee(),
+    );
+    (maintenance.repair_blocks(heights, committee, &mut source)).unwrap();
+    drop((maintenance, reader));
+    check_header_is_derived(&script, &disk);
+}
+
+#[test]
+fn a_header_from_before_a_restored_checkpoint_counts_only_once_the_node_has_derived_it() {
+    let (script, copy) = (Script::new(12), SimulatedDisk::default());
+    let mut store = script.open_store(&copy).unwrap();
+    for height in 1..=12 {
+        let mut group = script.build_group(height);
+        if height == 2 {
+            group.certificates = vec![forge_certificate(&script, 1)];
+        }
+        store.writer.commit(&group).unwrap();
+        script.execute_block(&mut store, height).unwrap();
+        if height == 10 {
+            store.executor.write_checkpoint().unwrap();
+        }
+    }
+    drop(store);
+    script.write_certified_blocks(&copy, 12);
+    check_header_is_derived(&script, &restore_disk(&script, &copy, false).unwrap().0);
 }

@@ -66,11 +66,14 @@ fn only_a_certificate_of_its_block_confirms_a_snapshot() {
     script.advance_store(&mut store, 30);
     let verify_snapshot = || {
         let snapshot = SimulatedDisk::default();
-        write_backup(&script, &disk, &snapshot, BackupScope::Snapshot).unwrap();
+        write_backup(&script, &disk, &snapshot, BackupScope::Snapshot)?;
         script.verify_disk(&snapshot)
     };
     // The snapshot starts at the checkpoint's block, and the whole log has earlier certificates.
-    assert!(matches!(verify_snapshot(), Err(VerifyError::NoCertificate)));
+    assert!(matches!(
+        verify_snapshot(),
+        Err(VerifyError::Storage(StorageError::UncertifiedBackup(30)))
+    ));
     crate::damage::prune_store(&store.reader, 1);
     assert!(script.verify_disk(&disk).unwrap().is_checkpoint_unconfirmed);
     let group = GroupCommit {

@@ -1,4 +1,6 @@
+mod archive;
 mod backup;
+mod backup_histories;
 mod bit_flip;
 mod compaction;
 mod crash;
@@ -9,6 +11,7 @@ mod faulty_disk;
 mod forks;
 mod format;
 mod headers;
+mod history;
 mod id_window;
 mod identity;
 mod maintenance;

@@ -52,7 +52,7 @@ fn create_copy(script: &Script, height: Height, scope: BackupScope) -> Simulated
 }
 
 /// Returns how many entries `reader` serves, and checks each of them.
-fn count_served_entries(script: &Script, reader: &Reader) -> usize {
+pub fn count_served_entries(script: &Script, reader: &Reader) -> usize {
     let mut count = 0;
     for (&(bank, currency), entries) in &script.model.entries {
         for entry in entries {
@@ -165,14 +165,8 @@ fn a_snapshot_with_another_node_table_is_refused() {
 #[test]
 fn an_uncertified_snapshot_needs_a_matching_certificate_from_the_nodes() {
     let (script, fork) = (Script::generate(30, 40, 3600), Script::new(30));
-    let snapshot = SimulatedDisk::default();
-    write_backup(
-        &script,
-        &script.write_disk(),
-        &snapshot,
-        BackupScope::Snapshot,
-    )
-    .unwrap();
+    let snapshot = script.write_disk();
+    prune_store(&script.open_store(&snapshot).unwrap().reader, 0);
     for (peers, is_restored) in [(None, false), (Some(&fork), false), (Some(&script), true)] {
         let fetch_certificate = |height| Some((*peers?.get_step(height).certificate).clone());
         let options = RestoreOptions {
@@ -380,5 +374,26 @@ fn results_that_follow_an_unproved_checkpoint_are_not_kept() {
         );
         script.repair_store(&reader);
         script.check_reads(&reader);
+    }
+}
+
+/// The operator's guide takes that refusal to mean that the restore has finished.
+#[test]
+fn a_repeated_restore_refuses_only_a_finished_target() {
+    let script = Script::new(8);
+    let backup = create_copy(&script, 8, BackupScope::Full);
+    let expected_names = list_files(&restore_disk(&script, &backup, true).unwrap().0, "");
+    for operation_count in 0.. {
+        let target = SimulatedDisk::default();
+        let restore = || restore_with(&script.cluster.file, &backup, &target, Default::default());
+        target.schedule_failure(operation_count);
+        if restore().is_ok() {
+            return;
+        }
+        target.clear_failure();
+        if let Err(error) = restore() {
+            assert!(error.to_string().contains("must be empty"), "{error}");
+        }
+        assert_eq!(list_files(&target, ""), expected_names, "{operation_count}");
     }
 }

@@ -221,6 +221,14 @@ impl Script {
         );
     }
 
+    /// Returns running nodes that certify any block of the script.
+    pub fn create_certificate_source(
+        &self,
+    ) -> Arc<dyn Fn(Height) -> Option<BlockCertificate> + Send + Sync> {
+        let certificates: Vec<_> = self.steps.iter().map(|it| it.certificate.clone()).collect();
+        Arc::new(move |height| Some((**certificates.get(height as usize - 1)?).clone()))
+    }
+
     pub fn verify_disk(&self, disk: &SimulatedDisk) -> Result<LedgerReport, VerifyError> {
         verify_ledger(
             Arc::new(disk.clone()),

@@ -162,3 +162,30 @@ fn a_damaged_file_is_named() {
         Err(VerifyError::NoLog)
     ));
 }
+
+#[test]
+fn damage_in_the_last_commit_of_a_sealed_segment_is_named() {
+    let (script, disk) = (Script::new(20), SimulatedDisk::default());
+    // Each stop ends the segment with a commit that holds no block.
+    (1..=20).for_each(|height| script.write_certified_blocks(&disk, height));
+    let mut names = list_files(&disk, ".log");
+    names.pop();
+    for name in names {
+        let offset = read_file(&disk, &name).len() - 1;
+        flip_bit(&disk, &name, offset);
+        let message = script.verify_disk(&disk).expect_err(&name).to_string();
+        assert!(message.contains(&name), "{message}");
+        flip_bit(&disk, &name, offset);
+    }
+}
+
+#[test]
+fn a_node_may_prune_during_the_verification() {
+    let script = Script::new(300);
+    let disk = script.write_disk();
+    let reader = script.open_store(&disk).unwrap().reader;
+    let (source, cluster) = (Arc::new(disk), &script.cluster.file);
+    let prune = |_: &Block, _: &_| crate::damage::prune_store(&reader, 0);
+    let report = dimora_storage::verify_ledger(source, cluster, Default::default(), prune);
+    assert_eq!(report.unwrap().last_height, 300);
+}

@@ -1,0 +1,217 @@
+//! Chooses and copies the derived files of a backup: the checkpoint, the id log and the history.
+//!
+//! A restore from block 1 derives them all. One that starts later takes the history only as far back
+//! as it is unbroken, so the earlier backup's files stay if they yield more than the source's.
+
+use std::sync::Arc;
+
+use dimora_types::{ClusterFile, Height};
+
+use super::create::check_cancellation;
+use super::{BackupOptions, BackupScope};
+use crate::directory::DataDirectory;
+use crate::error::{Result, StorageError, tolerate_damage};
+use crate::ids::PageFile;
+use crate::index::Run;
+use crate::record::RecordFile;
+use crate::state::{
+    CHECKPOINT_NAME, Checkpoint, HISTORY_NAME, HISTORY_RUN_NAMES, StoredHistory, StoredState,
+};
+
+/// The checked files of one directory.
+#[derive(Default)]
+pub(super) struct StateFiles {
+    pub state: Option<StoredState>,
+    history: Option<StoredHistory>,
+    /// Of the files whose copy in the earlier backup is intact.
+    pub kept_names: Vec<String>,
+    new_files: Vec<StateFile>,
+}
+
+enum StateFile {
+    Pages(PageFile),
+    Run(Run),
+}
+
+impl StateFile {
+    /// Returns the file with its name in a backup.
+    fn get_file(&self) -> (String, &RecordFile) {
+        match self {
+            Self::Pages(pages) => (pages.file.name.clone(), &pages.file),
+            Self::Run(run) => (
+                HISTORY_RUN_NAMES.format_name(run.descriptor.number),
+                &run.file,
+            ),
+        }
+    }
+
+    fn verify_content(&self) -> Result<()> {
+        match self {
+            Self::Pages(pages) => pages.verify_digest(),
+            Self::Run(run) => run.verify_checksums(),
+        }
+    }
+
+    fn verify_copy(&self, backup: &DataDirectory) -> Result<()> {
+        let copy = match self {
+            Self::Pages(pages) => Self::Pages(pages.open_copy(backup)?),
+            Self::Run(run) => {
+                let directory = backup.with_run_names(HISTORY_RUN_NAMES);
+                Self::Run(Run::open(&directory, run.descriptor)?)
+            }
+        };
+        copy.get_file().1.release_cache();
+        copy.verify_content()
+    }
+}
+
+/// The state and the history of a directory, before any check of their content.
+pub(super) struct StateCandidate {
+    pub state: Result<Option<StoredState>>,
+    history: Option<StoredHistory>,
+}
+
+impl StateCandidate {
+    pub fn read(directory: &DataDirectory, cluster: &ClusterFile) -> Result<Self> {
+        Ok(Self {
+            state: StoredState::read(directory, cluster),
+            history: tolerate_damage(StoredHistory::read(directory))?.flatten(),
+        })
+    }
+
+    /// Leaves out the damaged runs of the history. A damaged id log is an error unless the backup
+    /// starts at block 1.
+    fn check_files(
+        self,
+        target: &DataDirectory,
+        first_height: Height,
+        options: &BackupOptions,
+    ) -> Result<StateFiles> {
+        let mut files = StateFiles::default();
+        match (self.state).and_then(|state| files.add_state(state, target, options)) {
+            Err(error) if error.is_damage() && first_height == 1 => files = StateFiles::default(),
+            result => result?,
+        }
+        if files.get_checkpoint_height() + 1 < first_height {
+            return Err(StorageError::MissingBlock(
+                files.get_checkpoint_height() + 1,
+            ));
+        }
+        let Some(mut history) = self.history else {
+            return Ok(files);
+        };
+        let mut runs = Vec::new();
+        for run in history.runs.iter() {
+            match tolerate_damage(files.add_file(StateFile::Run(run.clone()), target, options))? {
+                Some(()) => runs.push(run.clone()),
+                None => {
+                    let lost_height = &mut history.checkpoint.lost_height;
+                    *lost_height = run.descriptor.retain_until.max(*lost_height);
+                }
+            }
+        }
+        history.checkpoint.runs = runs.iter().map(|run| run.descriptor).collect();
+        history.runs = Arc::new(runs);
+        files.history = Some(history);
+        Ok(files)
+    }
+}
+
+impl StateFiles {
+    /// Returns the files for a backup in `target` that starts at `first_height`. The log of the
+    /// `source` starts at `source_first_height`.
+    pub fn select(
+        source: StateCandidate,
+        source_first_height: Height,
+        target: &DataDirectory,
+        first_height: Height,
+        cluster: &ClusterFile,
+        options: &BackupOptions,
+    ) -> Result<Self> {
+        let files = source.check_files(target, first_height, options);
+        let is_sufficient = files.as_ref().map_or_else(
+            |error| !error.is_damage(),
+            |files| source_first_height <= first_height && files.has_history_from(first_height),
+        );
+        if is_sufficient || first_height == 1 {
+            return files;
+        }
+        let earlier = StateCandidate::read(target, cluster)?;
+        if options.scope == BackupScope::Snapshot {
+            let is_complete = |it: &StoredHistory| it.checkpoint.lost_height < first_height;
+            return match earlier.history.as_ref().is_some_and(is_complete) {
+                true => files.and(Err(StorageError::DamagedHistory)),
+                false => files,
+            };
+        }
+        match tolerate_damage(earlier.check_files(target, first_height, options))? {
+            Some(earlier) => Ok(earlier),
+            None => files,
+        }
+    }
+
+    pub fn get_checkpoint_height(&self) -> Height {
+        self.state.as_ref().map_or(0, |state| state.ledger.height())
+    }
+
+    /// Returns true if the history lacks no entry of the blocks from `first_height` to the checkpoint.
+    pub fn has_history_from(&self, first_height: Height) -> bool {
+        let lost_height = self.history.as_ref().map(|it| it.checkpoint.lost_height);
+        lost_height.unwrap_or(self.get_checkpoint_height()) < first_height
+    }
+
+    fn add_state(
+        &mut self,
+        state: Option<StoredState>,
+        target: &DataDirectory,
+        options: &BackupOptions,
+    ) -> Result<()> {
+        for pages in state.iter().flat_map(|state| &state.page_files) {
+            self.add_file(StateFile::Pages(pages.clone()), target, options)?;
+        }
+        self.state = state;
+        Ok(())
+    }
+
+    fn add_file(
+        &mut self,
+        file: StateFile,
+        target: &DataDirectory,
+        options: &BackupOptions,
+    ) -> Result<()> {
+        check_cancellation(&options.is_cancelled)?;
+        if tolerate_damage(file.verify_copy(target))?.is_some() {
+            self.kept_names.push(file.get_file().0);
+        } else {
+            file.verify_content()?;
+            self.new_files.push(file);
+        }
+        Ok(())
+    }
+
+    pub fn measure_new_files(&self) -> Result<u64> {
+        let sizes = self.new_files.iter().map(|it| it.get_file().1.get_size());
+        let checkpoint_bytes = self
+            .state
+            .as_ref()
+            .map_or(0, |it| it.checkpoint.ledger.len());
+        Ok(sizes.sum::<Result<u64>>()? + checkpoint_bytes as u64)
+    }
+
+    pub fn copy_files(&self, staged: &DataDirectory, options: &BackupOptions) -> Result<()> {
+        for file in &self.new_files {
+            check_cancellation(&options.is_cancelled)?;
+            let (name, source) = file.get_file();
+            staged.copy_file_as(source, &name)?;
+            file.verify_copy(staged)?;
+        }
+        if let Some(history) = &self.history {
+            staged.write_value(HISTORY_NAME, &history.checkpoint)?;
+        }
+        if let Some(state) = &self.state {
+            let checkpoint = Checkpoint::new(state.checkpoint.last_proposal.clone(), &state.ledger);
+            staged.write_value(CHECKPOINT_NAME, &checkpoint)?;
+        }
+        Ok(())
+    }
+}

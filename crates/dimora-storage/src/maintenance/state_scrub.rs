@@ -1,0 +1,85 @@
+//! Finds damage in the id log and in the runs of the account history before a lookup or a merge does.
+
+use super::Maintenance;
+use crate::error::{Result, tolerate_damage};
+use crate::index::Run;
+
+/// The buckets of one step, which hold about 40 MB of history.
+const STEP_BUCKET_COUNT: u64 = 4096;
+
+/// The position of a pass. Files come and go meanwhile, so it holds none open.
+#[derive(Default)]
+pub(super) struct StateCursor {
+    page_number: u64,
+    run_number: u64,
+    bucket_index: u64,
+}
+
+impl Maintenance {
+    /// Checks the next part, and returns its size, or `None` at the end of the pass.
+    pub(super) fn scrub_next_state_file(&mut self) -> Result<Option<u64>> {
+        match self.scrub_next_page_file()? {
+            None => self.scrub_next_history_part(),
+            size_bytes => Ok(size_bytes),
+        }
+    }
+
+    fn scrub_next_page_file(&mut self) -> Result<Option<u64>> {
+        let (cursor, state) = (&mut self.state_cursor, &self.reader.state);
+        let files = state.lock().page_files.clone();
+        let Some(file) = files
+            .iter()
+            .find(|it| it.first_page_number() >= cursor.page_number)
+        else {
+            return Ok(None);
+        };
+        cursor.page_number = file.first_page_number() + 1;
+        file.file.release_cache();
+        // It is opened again, since a start will need its name and its header too.
+        let copy = file.open_copy(&self.reader.log.directory);
+        let is_intact = tolerate_damage(copy.and_then(|it| it.verify_digest()))?.is_some();
+        let (state, number) = (&mut *state.lock(), file.first_page_number());
+        if is_intact {
+            state.damaged_page_numbers.remove(&number);
+        } else if state
+            .page_files
+            .iter()
+            .any(|it| it.file.salt == file.file.salt)
+        {
+            state.damage_count += u64::from(state.damaged_page_numbers.insert(number));
+        }
+        file.file.get_size().map(Some)
+    }
+
+    fn scrub_next_history_part(&mut self) -> Result<Option<u64>> {
+        let cursor = &mut self.state_cursor;
+        let runs = self.reader.state.lock().history.list_runs();
+        let get_number = |run: &&Run| run.descriptor.number;
+        let later_runs = runs
+            .iter()
+            .filter(|run| get_number(run) >= cursor.run_number);
+        let Some(run) = later_runs.min_by_key(get_number) else {
+            return Ok(None);
+        };
+        let descriptor = run.descriptor;
+        if descriptor.number != cursor.run_number || cursor.bucket_index == 0 {
+            (cursor.run_number, cursor.bucket_index) = (descriptor.number, 0);
+            run.file.release_cache();
+        }
+        let end_index = descriptor
+            .bucket_count
+            .min(cursor.bucket_index + STEP_BUCKET_COUNT);
+        let indexes = std::mem::replace(&mut cursor.bucket_index, end_index)..end_index;
+        if end_index == descriptor.bucket_count {
+            (cursor.run_number, cursor.bucket_index) = (descriptor.number + 1, 0);
+        }
+        let size_bytes =
+            descriptor.size_bytes / descriptor.bucket_count * (end_index - indexes.start);
+        if tolerate_damage(run.verify_buckets(indexes))?.is_none() {
+            let state = &mut *self.reader.state.lock();
+            state.history.record_loss(descriptor.retain_until);
+            state.damage_count += 1;
+        }
+        Ok(Some(size_bytes))
+    }
+}

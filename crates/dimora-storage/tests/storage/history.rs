@@ -1,0 +1,129 @@
+//! History that is lost is reported, never passes for pruned, and is rebuilt.
+
+use std::sync::Arc;
+
+use dimora_sim::SimulatedDisk;
+use dimora_storage::*;
+use dimora_types::{BankId, Currency};
+
+use crate::damage::prune_store;
+use crate::script::{Script, create_options, flip_bit, forge_value, list_files};
+
+fn list_history_runs(disk: &SimulatedDisk) -> Vec<String> {
+    let mut names = list_files(disk, ".run");
+    names.retain(|name| name.starts_with("history"));
+    names
+}
+
+/// Checks that only entries before the first block count as pruned, and returns their number.
+fn count_pruned_entries(script: &Script, reader: &Reader) -> usize {
+    let entries = script.model.entries[&(BankId(1), Currency::EUR)].iter();
+    let pruned: Vec<_> = entries
+        .filter(|it| (reader.is_entry_pruned(BankId(1), Currency::EUR, it.sequence)).unwrap())
+        .collect();
+    assert!(
+        pruned
+            .iter()
+            .all(|it| it.height < reader.get_first_height())
+    );
+    pruned.len()
+}
+
+#[test]
+fn a_merge_that_drops_damaged_entries_has_them_rebuilt() {
+    let (script, disk) = (Script::generate(40, 40, 3600), SimulatedDisk::default());
+    let mut store = script.open_store(&disk).unwrap();
+    script.advance_store(&mut store, 6);
+    let name = list_history_runs(&disk).remove(0);
+    flip_bit(&disk, &name, 70);
+    script.advance_store(&mut store, 40);
+    assert!(
+        !list_history_runs(&disk).contains(&name),
+        "no merge has run"
+    );
+    assert!(store.reader.is_history_incomplete());
+    assert_eq!(count_pruned_entries(&script, &store.reader), 0);
+    drop(store);
+
+    // An earlier release did not record the loss, which is the checkpoint's last field.
+    for name in ["history", "history.copy"] {
+        forge_value(&disk, name, |bytes| {
+            *bytes.last_chunk_mut().unwrap() = [0; 8]
+        });
+    }
+    let result = script.verify_disk(&disk);
+    assert!(matches!(result, Err(VerifyError::WrongHistory { .. })));
+    let reader = script.open_store(&disk).unwrap().reader;
+    assert!(reader.is_history_incomplete());
+    script.repair_store(&reader);
+    script.check_reads(&reader);
+}
+
+#[test]
+fn the_scrub_finds_a_damaged_history_run_and_a_damaged_id_log() {
+    let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
+    let mut store = script.open_store(&disk).unwrap();
+    script.advance_store(&mut store, 20);
+    for name in [
+        list_history_runs(&disk).remove(0),
+        list_files(&disk, ".pages").remove(0),
+    ] {
+        flip_bit(&disk, &name, 70);
+        let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll).unwrap();
+        while maintenance.scrub_next_segment().unwrap() != ScrubStep::PassComplete {}
+        let list_problems = || {
+            [
+                store.reader.is_history_incomplete(),
+                store.reader.is_id_log_damaged(),
+            ]
+        };
+        assert_eq!(
+            list_problems(),
+            [name.ends_with(".run"), name.ends_with(".pages")]
+        );
+        assert!(store.reader.get_damage_count() > 0);
+        while maintenance.rebuild_history().unwrap() {}
+        assert_eq!(list_problems(), [false; 2]);
+        script.verify_disk(&disk).unwrap();
+    }
+    script.advance_store(&mut store, 30);
+    script.check_reads(&store.reader);
+}
+
+#[test]
+fn a_node_that_stops_pruning_regains_its_history() {
+    let (script, disk) = (Script::generate(40, 40, 3600), SimulatedDisk::default());
+    let mut store = script.open_store(&disk).unwrap();
+    script.advance_store(&mut store, 36);
+    prune_store(&store.reader, 0);
+    script.advance_store(&mut store, 40);
+    drop(store);
+    let reader = script.open_store(&disk).unwrap().reader;
+    assert!(!reader.is_history_incomplete() && count_pruned_entries(&script, &reader) > 0);
+    script.repair_store(&reader);
+    script.check_reads(&reader);
+}
+
+#[test]
+fn blocks_that_a_node_is_fetching_do_not_count_as_pruned() {
+    let script = Script::generate(20, 40, 3600);
+    let disk = script.write_disk();
+    disk.remove_file("segment-000000000001.log").unwrap();
+    let store = Store::open(Arc::new(disk), &script.cluster.file, create_options()).unwrap();
+    assert!(store.reader.get_first_height() > 1);
+    assert_eq!(count_pruned_entries(&script, &store.reader), 0);
+}
+
+#[test]
+fn a_gap_in_the_log_is_reported_until_it_is_filled() {
+    let script = Script::new(20);
+    let disk = script.write_disk();
+    disk.remove_file(&list_files(&disk, ".log")[2]).unwrap();
+    let reader = script.open_store(&disk).unwrap().reader;
+    let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    while maintenance.scrub_next_segment().unwrap() != ScrubStep::PassComplete {}
+    let height = reader.get_damaged_height().unwrap();
+    assert!(reader.read_block(height).unwrap().is_none());
+    script.repair_store(&reader);
+    assert_eq!(reader.get_damaged_height(), None);
+}
