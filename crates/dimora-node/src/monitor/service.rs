@@ -230,7 +230,11 @@ impl Context {
         let is_available = self.check_availability().is_ok();
         let service = &self.metrics.service;
         service.complete_status(&mut status, is_available, Instant::now());
-        let directory = self.directory.read();
+        // A node that catches up replays key changes that the proven updates have finished.
+        let proven = self.updates.borrow().cluster.directory().clone();
+        let directory = std::cmp::max_by_key(proven, self.directory.read().clone(), |it| {
+            it.nodes().revision()
+        });
         let former_keys = directory.nodes().former_keys();
         for node in self.cluster.committee().nodes() {
             if (former_keys.iter()).any(|key| key.node == node && key.revocation.is_none()) {

@@ -1,14 +1,16 @@
 //! A true cluster file, however old, gets current as long as one correct node and its holder connect.
 
 use std::fs;
+use std::process::Stdio;
 
 use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 
 use crate::admin::execute_command;
+use crate::deployment::NodeGuard;
 use crate::fixture::{Fixture, allocate_ports, wait_until};
-use crate::node_replacement::{kill_node, replace_key, start_all_nodes};
+use crate::node_replacement::{end_view, kill_node, replace_key, start_all_nodes};
 
 fn move_node(cluster: &Fixture, node: u64) {
     let port = allocate_ports(1);
@@ -103,4 +105,35 @@ fn node_with_an_empty_disk_and_its_first_file_finds_peers_that_have_all_changed(
     wait_until("node 0 votes", || {
         cluster.get_status()["nodes"][0]["is_voting"] == true
     });
+}
+
+#[test]
+fn node_that_is_behind_reports_no_finished_key_change_as_unfinished() {
+    let cluster = Fixture::start_cluster(7);
+    cluster.run("keygen --output new.key").expect_code(0);
+    let run = execute_command(&cluster, "set-node-key --node 3 --public-key new.key.pub");
+    let height = &run.expect_json(0)["height"];
+    fs::rename(
+        cluster.get_path("new.key"),
+        cluster.get_path("node-3/node.key"),
+    )
+    .unwrap();
+    wait_until("every node has executed the key change", || {
+        cluster.run("local start --dir .");
+        let status = cluster.get_status();
+        (0..7).all(|node| status["nodes"][node]["block_height"].as_u64() > height.as_u64())
+    });
+    kill_node(&cluster, 6);
+    let view = end_view(&cluster);
+    let action = format!("revoke-node-key --node 3 --last-height {height} --last-view {view}");
+    execute_command(&cluster, &action).expect_code(0);
+    cluster.run("local stop --dir .").expect_code(0);
+
+    let mut command = cluster.build_command("node run --config node-6/node.toml");
+    let _node = NodeGuard(command.stderr(Stdio::null()).spawn().unwrap());
+    wait_until("node 6 answers", || {
+        cluster.get_status()["reached_node_count"] == 1
+    });
+    let problems = cluster.get_status()["problems"].to_string();
+    assert!(!problems.contains("unfinished_key_change"), "{problems}");
 }

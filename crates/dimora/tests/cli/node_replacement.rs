@@ -190,7 +190,7 @@ fn running_nodes_follow_a_node_to_its_new_address() {
     });
 }
 
-fn end_view(cluster: &Fixture) -> u64 {
+pub fn end_view(cluster: &Fixture) -> u64 {
     let view = cluster.get_status()["view"].as_u64().unwrap();
     wait_until("the view ends", || {
         let primary = &cluster.get_status()["master_primary"];
