@@ -204,6 +204,7 @@ mod tests {
             rule_version: 0,
             process_id: 0,
             duplicated_nodes: Vec::new(),
+            key_changes: Default::default(),
             echoed_uptimes_ms: Vec::new(),
             sync_ms: 0,
         };

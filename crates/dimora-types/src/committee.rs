@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use crate::hash::Digest;
 use crate::ids::{Height, InstanceId, InstanceView, NodeId, View};
 use crate::keys::{KeyError, PublicKey};
-use crate::node_table::{FormerKey, NodeTable, Revocation};
+use crate::node_table::{FormerKey, KeyChanges, NodeTable, Revocation};
 
 pub const MAX_NODE_COUNT: usize = 31;
 pub const MAX_INSTANCE_COUNT: usize = MAX_NODE_COUNT / 3 + 1;
@@ -136,6 +136,19 @@ impl Committee {
 
     pub fn has_retiring_key(&self, node: NodeId) -> bool {
         self.get_accepted_keys(node).count() > 1
+    }
+
+    pub fn count_key_changes(&self) -> KeyChanges {
+        let mut changes = KeyChanges {
+            replaced_counts: vec![0; self.node_count()],
+            revoked_count: 0,
+        };
+        // An update without a receipt can revoke a key that is still listed as current.
+        for former in (self.former_keys.iter()).filter(|it| !self.keys.contains(&it.key)) {
+            changes.replaced_counts[former.node.index()] += 1;
+            changes.revoked_count += u16::from(former.revocation.is_some());
+        }
+        changes
     }
 
     /// Returns the same nodes with the keys of `table`.

@@ -17,6 +17,7 @@ use crate::encoding::decode_list;
 use crate::evidence::Evidence;
 use crate::hash::{Digest, Tip};
 use crate::ids::{Height, InstanceId, InstanceView, NodeId, Timestamp};
+use crate::node_table::KeyChanges;
 use crate::proposal::SignedProposal;
 use crate::service_status::ServiceStatus;
 use crate::signed::Signed;
@@ -112,6 +113,8 @@ pub struct Progress {
     pub echoed_uptimes_ms: Vec<u64>,
     /// The duration of the sender's last group commit, or of its current one if that is longer.
     pub sync_ms: u64,
+    /// The changes of keys that the sender knows. It confirms the keys of a node that knows as many.
+    pub key_changes: KeyChanges,
 }
 
 /// Whether a node takes part in agreement.

@@ -40,6 +40,16 @@ pub struct FormerKey {
     pub revocation: Option<Revocation>,
 }
 
+/// How many changes of the nodes' keys a party knows. No count exceeds [`MAX_FORMER_KEY_COUNT`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyChanges {
+    /// The former keys of each node.
+    #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
+    pub replaced_counts: Vec<u16>,
+    /// How many of all those are revoked.
+    pub revoked_count: u16,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NodeEntry {
     pub key: PublicKey,

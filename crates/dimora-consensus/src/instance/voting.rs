@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    Cut, Height, Phase, ProposalCertificate, SignedProposal, Tip, are_contradictory, get_rank,
+    Cut, Height, Phase, ProposalCertificate, SignedProposal, SignedStatement, Tip,
+    are_contradictory, get_rank,
 };
 
 use super::Instance;
 use crate::chain::Chain;
 use crate::journal::JournalRecord;
+use crate::tally::Vote;
 
 impl Instance {
     /// Returns a proposal of the current view that `proposal` contradicts.
@@ -142,21 +144,28 @@ impl Instance {
         self.votes != previous
     }
 
-    /// Returns a certificate of `phase` that the recorded votes form, if it is a new one.
-    pub fn form_certificate(&self, phase: Phase) -> Option<Arc<ProposalCertificate>> {
+    /// Returns a certificate of `phase` that the recorded votes form, if it is a new one. Only the
+    /// statements that satisfy `is_counted` take part.
+    pub fn form_certificate(
+        &self,
+        phase: Phase,
+        is_counted: impl Fn(&SignedStatement) -> bool,
+    ) -> Option<Arc<ProposalCertificate>> {
         let chain = self.chain.as_ref()?;
+        let is_counted = |vote: &Vote| is_counted(&vote.statement);
         let tally = match phase {
             Phase::Prepare => &self.prepares,
             Phase::Commit => &self.commits,
         };
         let quorum = self.committee.quorum();
-        let height = tally.find_height(chain, quorum, |vote| vote.tip.height)?;
+        let get_height = |vote: &Vote| if is_counted(vote) { vote.tip.height } else { 0 };
+        let height = tally.find_height(chain, quorum, get_height)?;
         let proposal = self.proposals.find(chain.get_tip(height)?)?;
         // A proposal of an earlier view is certified only through a descendant in this view.
         if proposal.view != self.view() || !self.is_new_certificate(phase, proposal) {
             return None;
         }
-        let (statements, links) = tally.collect_support(chain, height, quorum, |_| true);
+        let (statements, links) = tally.collect_support(chain, height, quorum, is_counted);
         Some(Arc::new(ProposalCertificate {
             proposal: proposal.clone(),
             statements,

@@ -169,10 +169,12 @@ fn combine_proofs<'a>(
 }
 
 /// Learns what `certificate` proves. Signatures are checked only where it proves something new.
+/// A proof counts only if each of its statements satisfies `is_admitted`.
 pub fn adopt_cut_certificate(
     lanes: &mut [Lane],
     certificate: &CutCertificate,
     committee: &Committee,
+    is_admitted: impl Fn(&SignedStatement) -> bool,
 ) -> Result<(), &'static str> {
     for proof in &certificate.lanes {
         let lane = lanes
@@ -193,9 +195,13 @@ pub fn adopt_cut_certificate(
                 }
                 return Err("invalid cut certificate");
             }
+            let statements = certificate.get_statements(proof).unwrap_or_default();
+            if !statements.iter().all(|statement| is_admitted(statement)) {
+                continue;
+            }
             lane.record_proof(Proof {
                 tip: proof.tip,
-                statements: certificate.get_statements(proof).unwrap_or_default(),
+                statements,
                 links,
             });
             lane.mark_certified(proof.tip);

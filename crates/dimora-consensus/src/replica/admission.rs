@@ -177,7 +177,7 @@ impl Replica {
             return Some(sealed_at + self.config.batch_interval);
         }
         // An empty batch takes the same path as any other, so it exposes a dead primary (I5) and
-        // keeps ledger time current. The nodes' turns are staggered, so that one usually suffices.
+        // keeps ledger time current. The voting nodes' turns are staggered, so that one usually suffices.
         let undelivered_count = lane.tip().height - lane.store.delivered().height;
         if self.announcements.are_heartbeats_requested
             && undelivered_count < self.config.lane_window
@@ -185,7 +185,11 @@ impl Replica {
             return Some(sealed_at + self.config.batch_interval);
         }
         let interval = self.config.heartbeat_interval;
-        let idle_limit = interval + interval / 4 * u32::from(self.node.0);
+        let earlier_nodes = self.peers.iter().take(self.node.index());
+        let rank = earlier_nodes
+            .filter(|(_, peer)| peer.is_voting(self.now.uptime))
+            .count();
+        let idle_limit = interval + interval / 4 * rank as u32;
         let is_idle = self.now.uptime > self.admission.delivered_at + idle_limit;
         (is_idle && undelivered_count == 0).then_some(sealed_at + interval)
     }

@@ -73,7 +73,10 @@ impl Replica {
         // Correct nodes have voted in the certificate's view, so a quorum has voted to enter it.
         self.enter_view(id, view);
         self.check_contradiction(&certificate.proposal);
-        if self.holds_retiring_key(&certificate) {
+        if self.holds_retiring_key(&certificate)
+            || (phase == Phase::Prepare
+                && !self.key_lease.admits_lock(&certificate, &self.committee))
+        {
             return Ok(());
         }
         let was_awaiting = self.is_awaiting_new_view(id);
@@ -131,7 +134,14 @@ impl Replica {
                 self.relay_first_proposal();
             }
             for phase in [Phase::Prepare, Phase::Commit] {
-                if let Some(certificate) = self.instances[id.index()].form_certificate(phase) {
+                let instance = &self.instances[id.index()];
+                let view = instance.view().master;
+                let is_counted = |statement: &_| {
+                    !id.is_master()
+                        || phase == Phase::Commit
+                        || (self.key_lease).admits_prepare(statement, view, &self.committee)
+                };
+                if let Some(certificate) = instance.form_certificate(phase, is_counted) {
                     self.adopt_certificate(phase, certificate);
                 }
             }

@@ -53,7 +53,9 @@ impl Replica {
     }
 
     pub(super) fn handle_cut_certificate(&mut self, certificate: &CutCertificate) -> MessageResult {
-        let result = adopt_cut_certificate(&mut self.lanes, certificate, &self.committee);
+        let is_admitted = |it: &_| self.key_lease.admits_statement(it, &self.committee);
+        let result =
+            adopt_cut_certificate(&mut self.lanes, certificate, &self.committee, is_admitted);
         self.report_certified_heights();
         result
     }

@@ -29,12 +29,7 @@ impl Replica {
         self.prune_master_proposals();
     }
 
-    /// T2: the commit certificates for the blocks after a revocation were checked before it. One that
-    /// needs the revoked key may cover a proposal that too few correct nodes are locked on.
-    pub(super) fn handle_keys_changed(&mut self, committee: Arc<Committee>) {
-        self.committee = committee;
-        self.delivery
-            .discard_agreement(self.replies.executed_height());
+    pub(super) fn record_trusted_commit(&mut self) {
         if let Some(certificate) = self.get_trusted_commit().cloned() {
             self.record_committed(&certificate.proposal, CommitProof::Votes);
         }
@@ -141,10 +136,11 @@ impl Replica {
         self.certify_block(header.height);
     }
 
-    /// T1: signs the headers of the executed blocks that a commit certificate covers.
+    /// T1: signs the headers of the executed blocks that a commit certificate covers, under confirmed keys.
     fn send_replies(&mut self) {
+        let signable_height = self.update_signable_height();
         while !self.is_halted
-            && let Some(header) = self.replies.pop_own_reply(self.delivery.agreed_height())
+            && let Some(header) = self.replies.pop_own_reply(signable_height)
         {
             let reply = self.sign(header);
             self.replies.record_reply(reply.clone());

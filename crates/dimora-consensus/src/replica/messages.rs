@@ -48,7 +48,10 @@ impl Replica {
             PeerMessage::ProbeResponse(response) => self.handle_probe_response(from, &response),
             PeerMessage::Service(_) => Ok(()),
         };
-        if let Err(cause) = result {
+        // A signature under a key that this node does not know yet looks invalid.
+        if let Err(cause) = result
+            && self.key_lease.is_complete()
+        {
             self.report_invalid_message(from, cause);
         }
     }

@@ -17,6 +17,7 @@ mod floors;
 mod forwarding;
 mod group_commit;
 mod inspection;
+mod key_lease;
 mod log_check;
 mod messages;
 mod probe;
@@ -89,6 +90,7 @@ pub struct Replica {
     pub(crate) outbox: Outbox,
     /// The newest statement of each peer that has sent one since the last group commit.
     unchecked_statements: BTreeMap<NodeId, Arc<SignedStatement>>,
+    key_lease: key_lease::KeyLease,
     delivery: Delivery,
     replies: ReplyCollector,
     admission: admission::AdmissionQueue,
@@ -185,6 +187,7 @@ impl Core for Replica {
         if self.is_halted {
             return;
         }
+        self.update_key_lease();
         // These are most of the messages, and they give `advance` nothing to do.
         self.needs_advance |= !matches!(
             input,
@@ -220,6 +223,7 @@ impl Core for Replica {
 
     fn poll_effect(&mut self, now: Now) -> Option<Effect> {
         self.now = now;
+        self.update_key_lease();
         while self.outbox.effects.is_empty() && !self.is_halted {
             if self.needs_advance {
                 self.advance();

@@ -63,7 +63,7 @@ impl Replica {
         {
             return Err("probe response with an invalid statement");
         }
-        // A correct peer's lock can be older than a revocation. The response still shows whether the
+        // A correct peer's lock can hold a revoked or unconfirmed key. The response still shows whether the
         // disk is current, but without its master lock it bounds no floor, and is requested again.
         let mut has_master_lock = true;
         for lock in &response.locks {
@@ -75,6 +75,10 @@ impl Replica {
         }
         if let Some(statement) = &response.newest_statement {
             self.record_own_statement(statement);
+        }
+        if let Some(statement) = &response.own_statement {
+            let height = statement.acks[self.node.index()].stored.height;
+            self.recovery.acked_heights.entry(from).or_insert(height);
         }
         let statement = self.recovery.responses.entry(from).or_default();
         *statement =

@@ -49,10 +49,12 @@ impl Replica {
     ) -> MessageResult {
         if progress.certified_heights.len() != self.lanes.len()
             || progress.instances.len() != self.instances.len()
+            || progress.key_changes.replaced_counts.len() != self.lanes.len()
         {
             return Err("progress with the wrong number of lanes or instances");
         }
         self.refute_master_progress(from, &progress.instances[InstanceId::MASTER.index()]);
+        self.note_key_claims(from, &progress);
         self.peers[from].record_progress(progress, self.now.uptime);
         Ok(())
     }
@@ -128,29 +130,35 @@ impl Replica {
             && (self.peers).grant_heartbeats(self.node, self.config.tick_interval, uptime);
     }
 
+    pub(super) fn send_progress(&mut self) {
+        let uptime = self.now.uptime;
+        self.announcements.next_progress_at = uptime + self.config.progress_interval;
+        let progress = Progress {
+            uptime_ms: convert_to_ms(uptime),
+            clock: self.now.wall,
+            role: self.role,
+            heartbeat_lanes: self.list_heartbeat_lanes(),
+            certified_heights: self.get_certified_heights(),
+            instances: self.instances.iter().map(Instance::get_progress).collect(),
+            block_height: self.get_durable_height(),
+            first_block_height: self.announcements.first_block_height,
+            rule_version: self.delivery.rule_version() as u8,
+            process_id: self.recovery.get_process_id(),
+            duplicated_nodes: self.list_duplicated_peers(),
+            echoed_uptimes_ms: (self.peers.iter())
+                .map(|(_, peer)| peer.last_progress().map_or(0, |it| it.uptime_ms))
+                .collect(),
+            key_changes: self.key_lease.own_changes.clone(),
+            sync_ms: convert_to_ms(self.get_sync_duration()),
+        };
+        self.outbox
+            .send_now(Recipient::All, PeerMessage::Progress(Arc::new(progress)));
+    }
+
     pub(super) fn announce_progress(&mut self) {
         let uptime = self.now.uptime;
         if uptime >= self.announcements.next_progress_at {
-            self.announcements.next_progress_at = uptime + self.config.progress_interval;
-            let progress = Progress {
-                uptime_ms: convert_to_ms(uptime),
-                clock: self.now.wall,
-                role: self.role,
-                heartbeat_lanes: self.list_heartbeat_lanes(),
-                certified_heights: self.get_certified_heights(),
-                instances: self.instances.iter().map(Instance::get_progress).collect(),
-                block_height: self.get_durable_height(),
-                first_block_height: self.announcements.first_block_height,
-                rule_version: self.delivery.rule_version() as u8,
-                process_id: self.recovery.get_process_id(),
-                duplicated_nodes: self.list_duplicated_peers(),
-                echoed_uptimes_ms: (self.peers.iter())
-                    .map(|(_, peer)| peer.last_progress().map_or(0, |it| it.uptime_ms))
-                    .collect(),
-                sync_ms: convert_to_ms(self.get_sync_duration()),
-            };
-            self.outbox
-                .send_now(Recipient::All, PeerMessage::Progress(Arc::new(progress)));
+            self.send_progress();
         }
         let sent_at = self
             .commits
@@ -194,7 +202,7 @@ impl Replica {
             view: self.master().view().master,
             master_primary: self.master().primary(),
             block_height: self.replies.executed_height(),
-            agreed_height: self.delivery.agreed_height(),
+            agreed_height: self.get_signable_height(),
 
             ledger_time: self.announcements.ledger_time,
             voting_node_count: self.count_voting_nodes(now.uptime) as u32,

@@ -39,6 +39,8 @@ pub struct Recovery {
     is_probe_complete: bool,
     /// Each peer that has answered, with its own statement if the answer bounds the floors.
     pub responses: BTreeMap<NodeId, Option<Arc<SignedStatement>>>,
+    /// The height up to which each answer acks this node's lane.
+    pub acked_heights: BTreeMap<NodeId, Height>,
     /// The highest sequence number of this node that a peer has shown.
     pub peer_sequence: u64,
     /// The same under the current key alone. The thief of a former key may have signed any number.
@@ -130,9 +132,7 @@ impl Replica {
         recovery.is_probe_complete = true;
         let (stored_sequence, peer_sequence) = (self.commits.sequence, recovery.peer_sequence);
         // An ack carries no proof, so it takes f+1 of them to show batches that the disk lacks.
-        let statements = recovery.responses.values().flatten();
-        let ack_heights =
-            statements.map(|statement| statement.acks[self.node.index()].stored.height);
+        let ack_heights = recovery.acked_heights.values().copied();
         let acked_height = find_nth_highest(ack_heights, self.committee.weak_quorum()).unwrap_or(0);
         // Below its floor the lane is known to lack batches, which says nothing about the votes.
         recovery.has_lost_data |= acked_height > recovery.stored_lane_height

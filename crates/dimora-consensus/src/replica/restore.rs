@@ -6,8 +6,8 @@ use dimora_types::{Cut, DecodeError, Phase, RecoveredState, Role, Tip};
 use dimora_watchdog::Watchdog;
 
 use super::{
-    Replica, ReplicaOptions, admission, agreement, block_sync, forwarding, group_commit, progress,
-    recovery, repair, resends, verification, view_change,
+    Replica, ReplicaOptions, admission, agreement, block_sync, forwarding, group_commit, key_lease,
+    progress, recovery, repair, resends, verification, view_change,
 };
 use crate::api::Now;
 use crate::delivery::Delivery;
@@ -82,6 +82,7 @@ impl Replica {
             replacement: Replacement::new(&committee),
             outbox: Outbox::default(),
             unchecked_statements: Default::default(),
+            key_lease: key_lease::KeyLease::new(&committee),
             delivery: Delivery::new(recovered.last_proposal.as_deref(), &config),
             replies: ReplyCollector::new(tip.height),
             admission: admission::AdmissionQueue::default(),

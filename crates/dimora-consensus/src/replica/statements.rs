@@ -93,7 +93,9 @@ impl Replica {
                 if let Err(cause) = self.check_revoked_signers("invalid statement", verify) {
                     self.report_invalid_message(peer, cause);
                 }
-            } else if !statement.is_under_retiring_key(&self.committee) {
+            } else if !statement.is_under_retiring_key(&self.committee)
+                && self.key_lease.admits_statement(&statement, &self.committee)
+            {
                 self.record_statement(statement);
             }
         }

@@ -164,6 +164,8 @@ impl Replica {
             self.committee
                 .instances()
                 .for_each(|backup| self.enter_view(backup, view.master.into()));
+            // The peers' locks in this view wait for the confirmation of their keys.
+            self.send_progress();
         }
     }
 
@@ -318,6 +320,7 @@ impl Replica {
             && get_rank(Some(base)) > get_rank(instance.lock())
             && base.verify(Phase::Prepare, &self.committee)
             && instance.may_adopt_lock(base, &self.committee)
+            && self.key_lease.admits_lock(base, &self.committee)
         {
             instance.adopt_certificate(Phase::Prepare, base.clone());
         }

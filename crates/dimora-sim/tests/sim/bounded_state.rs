@@ -173,6 +173,9 @@ fn long_certificates_take_no_answer_of_31_nodes_past_the_message_limit() -> Test
         simulation.crash_node(node, dimora_sim::CrashKind::Kill);
         simulation.mark_faulty(node);
     }
+    let peers = simulation.committee().nodes().skip(1).collect();
+    add_behavior(&simulation, NodeId(0), MirrorAnnouncements(peers));
+    simulation.run_for(from_ms(50))?;
     let certificates = (simulation.committee().nodes()).map(|lane| {
         (
             1,

@@ -3,11 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_consensus::{Config, Core, Effect, Input, JournalRecord, Now, Replica, ReplicaOptions};
+use dimora_consensus::{
+    Config, Core, Effect, Envelope, Input, JournalRecord, Now, Replica, ReplicaOptions,
+};
 use dimora_types::{
     Committee, Digest, NodeId, PeerMessage, ProbeResponse, RecoveredState, SecretKey, Signed,
     SignedStatement, Statement, Timestamp, View, encode,
 };
+
+use crate::support::build_echo;
 
 const PEER: NodeId = NodeId(1);
 
@@ -61,6 +65,18 @@ impl Driver {
         self.now.uptime += Duration::from_millis(100);
         let mut response = None;
         while let Some(effect) = self.replica.poll_effect(self.now) {
+            // The peers confirm the node's keys.
+            if let Effect::Send(Envelope {
+                message: PeerMessage::Progress(own),
+                ..
+            }) = &effect
+            {
+                for from in [NodeId(2), NodeId(3)] {
+                    let message = build_echo(own, NodeId(0));
+                    self.replica
+                        .handle_input(Input::Message { from, message }, self.now);
+                }
+            }
             let Effect::Persist { then_send, .. } = effect else {
                 continue;
             };
@@ -85,6 +101,7 @@ impl Driver {
 #[test]
 fn statement_under_a_new_key_supersedes_any_sequence_number_of_a_stolen_key() {
     let mut driver = Driver::new(RecoveredState::default());
+    driver.deliver_message(PeerMessage::Probe { nonce: 1 });
     assert!(driver.offer_statement(sign_statement(1, u64::MAX)));
     let input = Input::KeysChanged(build_committee(9));
     driver.replica.handle_input(input, driver.now);

@@ -330,3 +330,17 @@ fn peer_is_not_blamed_for_relaying_messages_under_a_revoked_key() -> TestResult 
     assert_eq!(simulation.get_view(), previous_view);
     Ok(())
 }
+
+/// The peers' certificates hold a key that node 6 does not know yet, and their announcements tell it so.
+#[test]
+fn node_that_has_missed_a_key_replacement_blames_no_peer() -> TestResult {
+    let (mut simulation, _) = start_cluster(build_small_config(19, 7))?;
+    let node = NodeId(6);
+    simulation.crash_node(node, CrashKind::Kill);
+    simulation.replace_node_key(NodeId(0), from_s(30))?;
+    simulation.run_for(from_s(5))?;
+    simulation.start_node(node);
+    simulation.check_progress(from_s(20))?;
+    assert_eq!(simulation.record().invalid_message_count, 0);
+    Ok(())
+}

@@ -160,3 +160,30 @@ impl Behavior for AlterProgress {
         Verdict::Replace(PeerMessage::Progress(Arc::new(progress)))
     }
 }
+
+/// Returns the announcement of a peer that is in the same state as `node`, and has just received `own`.
+pub fn build_echo(own: &Progress, node: NodeId) -> PeerMessage {
+    let mut progress = own.clone();
+    progress.echoed_uptimes_ms[node.index()] = own.uptime_ms;
+    PeerMessage::Progress(Arc::new(progress))
+}
+
+/// Answers each announcement of the node with a copy from each of these peers, so all confirm its keys.
+pub struct MirrorAnnouncements(pub Vec<NodeId>);
+
+impl Behavior for MirrorAnnouncements {
+    fn filter_send(
+        &mut self,
+        from: NodeId,
+        message: &PeerMessage,
+        context: &mut Context,
+    ) -> Verdict {
+        if let PeerMessage::Progress(own) = message
+            && self.0.contains(&from)
+        {
+            let message = build_echo(own, context.identity.node);
+            context.inject_input(Input::Message { from, message });
+        }
+        Verdict::Pass
+    }
+}
