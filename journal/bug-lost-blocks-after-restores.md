@@ -17,3 +17,5 @@ or damage on f+1 nodes would stall the ledger.
 
 **Test.** `carried_journal::stall_without_the_later_blocks_is_named_and_ends_on_the_replaced_disks` in `dimora-sim`. Without the change it fails at
 the missing report.
+`lost_directories::replaced_directories_with_the_newer_journals_end_a_stall_without_the_later_blocks` in `dimora` follows the guide on real nodes. Its first
+version went back on all four and stalled again, by reading for lack of the batches that were ordered meanwhile. So the guide allows at most 2f.

@@ -20,6 +20,8 @@ pub struct NodeConfig {
     pub node: NodeId,
     pub key: SecretKey,
     pub data_directory: PathBuf,
+    /// The file outside `data_directory` in which the node notes that the ledger has started, if any.
+    pub ledger_marker_path: Option<PathBuf>,
     /// Where nodes and banks connect, as `host:port`.
     pub listen_address: String,
     /// Dialled before the addresses that the cluster file and the ledger give.
@@ -68,6 +70,7 @@ impl NodeConfig {
             node,
             key,
             data_directory,
+            ledger_marker_path: None,
             http_address: None,
             log_format: LogFormat::default(),
             bank_limits: BankLimits::default(),

@@ -169,7 +169,10 @@ impl NodeConfig {
                 path: path.to_owned(),
                 cause,
             })?;
-        file.resolve(path.parent().unwrap_or(Path::new("")))
+        Ok(Self {
+            ledger_marker_path: Some(path.with_extension("started")),
+            ..file.resolve(path.parent().unwrap_or(Path::new("")))?
+        })
     }
 }
 

@@ -21,6 +21,7 @@ mod context;
 mod error;
 mod hooks;
 mod journal_writers;
+mod ledger_marker;
 mod lifecycle;
 mod listener;
 mod maintenance;

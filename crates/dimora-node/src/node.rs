@@ -18,6 +18,7 @@ use crate::context::{Context, merge_nodes};
 use crate::error::NodeError;
 use crate::hooks::Hooks;
 use crate::journal_writers::list_journal_writers;
+use crate::ledger_marker::{LedgerMarker, is_directory_lost};
 use crate::lifecycle::Threads;
 use crate::listener::{BoundSocket, Listener};
 use crate::maintenance::spawn_maintenance;
@@ -66,7 +67,7 @@ impl Node {
         {
             return Err(error);
         }
-        let store = Store::open(disk, &updated, storage).map_err(|cause| {
+        let mut store = Store::open(disk, &updated, storage).map_err(|cause| {
             if let StorageError::UnlistedKey(members) = &cause
                 && let Err(error) = merge_nodes(&updated, members, node, &public_key)
             {
@@ -85,6 +86,15 @@ impl Node {
             recovery_ms = recovery_start.elapsed().as_millis(),
             "the node starts"
         );
+
+        let ledger_marker = LedgerMarker::new(&config);
+        if is_directory_lost(&store.recovered, ledger_marker.as_ref(), &updated) {
+            tracing::warn!(
+                path = %config.data_directory.display(),
+                "the data directory is empty although the ledger has started, so the node must recover"
+            );
+            store.recovered.is_damaged = true;
+        }
 
         let directory = store.executor.ledger().directory().clone();
         let current_nodes = merge_nodes(&updated, &directory, node, &public_key)?;
@@ -141,7 +151,7 @@ impl Node {
             outbound: outbound.clone(),
             verifier,
             committer: spawn_committer(&mut threads, &context, store.writer, outbound.clone())?,
-            executor: spawn_executor(&mut threads, &context, store.executor)?,
+            executor: spawn_executor(&mut threads, &context, store.executor, ledger_marker)?,
             block_server: BlockServer::spawn(
                 &accept_runtime,
                 &context,

@@ -9,6 +9,7 @@ use dimora_types::Block;
 use super::CoreEvent;
 use crate::context::Context;
 use crate::error::NodeError;
+use crate::ledger_marker::LedgerMarker;
 use crate::lifecycle::Threads;
 use crate::maintenance::wait_for_repair;
 
@@ -27,6 +28,7 @@ pub fn spawn_executor(
     threads: &mut Threads,
     context: &Arc<Context>,
     mut executor: Executor,
+    mut ledger_marker: Option<LedgerMarker>,
 ) -> Result<BlockQueue, NodeError> {
     let (sender, blocks) = mpsc::channel::<(Arc<Block>, Instant)>();
     let context = context.clone();
@@ -36,6 +38,9 @@ pub fn spawn_executor(
         context.command_inbox.record_ledger(&executor, Vec::new());
         let mut next = None;
         while let Some((block, queued_at)) = next.take().or_else(|| blocks.recv().ok()) {
+            if let Some(marker) = ledger_marker.take() {
+                marker.write_file();
+            }
             next = blocks.try_recv().ok();
             next.iter()
                 .for_each(|(block, _)| executor.announce_block(block));

@@ -15,6 +15,7 @@ mod guide;
 mod import;
 mod import_agents;
 mod import_dates;
+mod lost_directories;
 mod margin;
 mod moves;
 mod node_replacement;

@@ -1,0 +1,62 @@
+//! Remembers outside the data directory that this node has executed a block of its cluster.
+//!
+//! An empty directory looks like the founding, and only a peer's answer shows otherwise. So 2f+1 nodes on
+//! empty directories, as after a failed mount, would start a second ledger while the others are down.
+
+use std::fs::{self, File};
+use std::io::{self, Write as _};
+use std::path::{Path, PathBuf};
+
+use dimora_types::{ClusterFile, RecoveredState};
+
+use crate::config::NodeConfig;
+
+/// A file that holds the cluster id as text.
+pub struct LedgerMarker {
+    path: PathBuf,
+    text: String,
+}
+
+impl LedgerMarker {
+    pub fn new(config: &NodeConfig) -> Option<Self> {
+        Some(Self {
+            path: config.ledger_marker_path.clone()?,
+            text: format!("{}\n", config.cluster.cluster_id()),
+        })
+    }
+
+    fn is_set(&self) -> bool {
+        fs::read_to_string(&self.path).is_ok_and(|text| text == self.text)
+    }
+
+    /// A failure only warns, since the configuration may be on a read-only file system.
+    pub fn write_file(self) {
+        if !self.is_set()
+            && let Err(error) = write_durably(&self.path, &self.text)
+        {
+            tracing::warn!(
+                path = %self.path.display(),
+                %error,
+                "cannot note that the ledger has started; on an empty data directory this node \
+                 could help to start a second one"
+            );
+        }
+    }
+}
+
+fn write_durably(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
+}
+
+/// Returns true if `recovered` is empty although `marker` or an update in `cluster` shows that the ledger has started.
+pub fn is_directory_lost(
+    recovered: &RecoveredState,
+    marker: Option<&LedgerMarker>,
+    cluster: &ClusterFile,
+) -> bool {
+    let is_empty = recovered.journal_records.is_empty() && recovered.last_proposal.is_none();
+    is_empty && (marker.is_some_and(LedgerMarker::is_set) || !cluster.updates().is_empty())
+}
