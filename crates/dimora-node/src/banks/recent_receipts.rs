@@ -9,12 +9,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_storage::ExecutedBlock;
-use dimora_types::{BlockCertificate, Digest, Height, NodeMessage};
+use dimora_types::{BlockCertificate, Digest, Height, NodeMessage, Outcome};
 
 use crate::monitor::limit::Limit;
 
-/// A client resends within 500 ms.
-const RETENTION: Duration = Duration::from_secs(2);
+/// A client resends until its timeout, which is 10 s by default.
+const RETENTION: Duration = Duration::from_secs(30);
+
+/// The results of a bulk request that take about the memory of one outcome.
+const OUTCOME_RESULT_COUNT: usize = 16;
+
 pub const MAX_RECENT_OUTCOME_COUNT: usize = 1 << 18;
 
 struct RecentBlock {
@@ -50,7 +54,7 @@ impl RecentReceipts {
         now: Instant,
     ) {
         self.outcomes
-            .set_usage(self.outcomes.usage() + block.outcomes.len());
+            .set_usage(self.outcomes.usage() + measure_outcomes(&block));
         self.blocks.push_back(RecentBlock {
             block,
             certificate,
@@ -71,7 +75,7 @@ impl RecentReceipts {
             return;
         };
         self.outcomes
-            .set_usage(self.outcomes.usage() - block.outcomes.len());
+            .set_usage(self.outcomes.usage() - measure_outcomes(&block));
         if self.indexed_count > 0 {
             self.indexed_count -= 1;
             for outcome in &block.outcomes {
@@ -100,4 +104,14 @@ impl RecentReceipts {
             proofs: vec![recent.block.build_proof(index)?],
         })
     }
+}
+
+/// Returns the memory of `block`, in outcomes of one transfer.
+fn measure_outcomes(block: &ExecutedBlock) -> usize {
+    let measure = |outcome: &Outcome| match outcome {
+        Outcome::Transfers(results) => results.len().div_ceil(OUTCOME_RESULT_COUNT),
+        Outcome::Accounts(accounts) => accounts.len().div_ceil(4).max(1),
+        _ => 1,
+    };
+    block.outcomes.iter().map(|it| measure(&it.outcome)).sum()
 }

@@ -322,12 +322,17 @@ async fn resend_of_an_executed_request_gets_its_first_receipt() {
     let mut other_node = cluster.connect(1, get_bank_key(1)).await;
     let mut entry_node = cluster.connect(0, get_bank_key(1)).await;
     let first = entry_node.submit(request.clone()).await.unwrap();
-    // No other request follows, so the block stays the newest that has outcomes.
     let series = "dimora_limit_usage{limit=\"recent_outcomes\",peer=\"\"}";
     wait_until("node 1 has certified the block", async || {
         read_metric(&cluster, 1, series).await > 0.0
     })
     .await;
+    // The answer was lost for 3 s, and a further block has made node 1 drop what is too old.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    other_node
+        .submit(cluster.sign_transfer(1, 3))
+        .await
+        .unwrap();
     let (resend, is_resend) = (request.clone(), true);
     let message = ClientMessage::Submit {
         request: resend,

@@ -144,7 +144,9 @@ fn format_result(result: &TransferResult) -> String {
     let (status, height) = (format_status(result.status), result.height);
     match result.is_duplicate {
         true => {
-            format!("{status} in block {height}; this request is a duplicate and moved no money")
+            format!(
+                "{status} in block {height}; this receipt is a duplicate, and proves no further payment"
+            )
         }
         false => status,
     }

@@ -1,0 +1,15 @@
+# A first submission was reported as a duplicate
+
+**Found by** models that tested the `clients` and `files` areas on real processes.
+
+**Symptom.** After its answers were lost for 3 s, the only call under an id paid and reported that it had "moved no money". An import marked 8,000 new UETRs `DUPL`.
+
+**Cause.** Nodes kept receipts for 2 s, and clients resend for 10 s. The copy was ordered again, and its outcome was reported.
+
+**Fix.** Nodes keep receipts for 30 s, within the same limit of 262,144 outcomes, in which bulk results now count by their size. `verify receipt` says only what a second receipt proves.
+
+**Rejected** (argued). Clearing the flag by comparing times would also clear it for a true repeat that was resent.
+
+**Cost.** Above 8,700 requests/s the cache is now full, and holds 262,144 outcomes instead of 80,000 at the peak load.
+
+**Test.** `resend_of_an_executed_request_gets_its_first_receipt`.
