@@ -5,17 +5,30 @@ python3 examples/pay.py --token-file bank-1.token INV-1001 bank-2 12.50
 """
 
 import argparse
+import contextlib
 import http.client
 import json
+import os
 import sys
 import time
+import traceback
 import urllib.error
 import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-RETRYABLE_HTTP_STATUSES = (429, 503, 504)
+# The gateway's final answers: the values of `status` that each HTTP status can have. With None it
+# has sent nothing. Any other answer may be a proxy's, which says nothing about the transfer.
+FINAL_STATUSES: "dict[int, tuple[str | None, ...]]" = {
+    200: ("settled",),
+    400: (None,),
+    401: (None,),
+    403: (None, "unknown"),
+    409: ("conflict", "unknown"),
+    413: (None,),
+    422: ("rejected",),
+}
 MAX_ATTEMPT_COUNT = 10
 RETRY_DELAY_S = 1
 # Longer than the gateway's own timeout, so that its answer arrives first.
@@ -28,8 +41,8 @@ class Gateway:
     url: str
     token: str
 
-    def send_request(self, path: str, body: object = None) -> dict[str, Any]:
-        """Repeats the request until it is answered. The transfer id makes that safe."""
+    def send_request(self, path: str, body: object = None) -> tuple[int, Any]:
+        """Returns the HTTP status and the JSON body."""
         request = urllib.request.Request(
             self.url + path,
             data=None if body is None else json.dumps(body).encode(),
@@ -38,24 +51,41 @@ class Gateway:
         request.add_unredirected_header("Authorization", f"Bearer {self.token}")
         # The default opener would send the token to the proxy in `http_proxy`.
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            response = opener.open(request, None, REQUEST_TIMEOUT_S)
+        except urllib.error.HTTPError as error_response:
+            response = error_response
+        with response:
+            return response.status, json.load(response)
+
+    def send_transfer(self, transfer: dict[str, str]) -> tuple[str, str]:
+        """Repeats the request until it is answered, which the id makes safe.
+
+        Returns the status and a message.
+        """
         for attempt_index in range(MAX_ATTEMPT_COUNT):
             try:
-                try:
-                    response = opener.open(request, None, REQUEST_TIMEOUT_S)
-                except urllib.error.HTTPError as error_response:
-                    response = error_response
-                with response:
-                    answer: dict[str, Any] = json.load(response)
-                if response.status not in RETRYABLE_HTTP_STATUSES:
+                http_status, answer = self.send_request("/v1/transfers", transfer)
+                if is_final_answer(http_status, answer):
                     # An error says nothing about an earlier attempt, which may have settled.
-                    return {"status": "unknown", **answer} if attempt_index else answer
-                cause = answer["message"]
-            # A proxy's error page is not JSON, and raises ValueError.
+                    default_status = "unknown" if attempt_index else "invalid"
+                    return answer.get("status") or default_status, answer["message"] or ""
+                cause = f"HTTP {http_status}: {answer}"
+            # A proxy's error page need not be JSON, and then raises ValueError.
             except (OSError, ValueError, http.client.HTTPException) as error:
                 cause = str(error)
             print(f"retrying: {cause}", file=sys.stderr)
             time.sleep(RETRY_DELAY_S)
-        return {"status": "unknown", "message": "no answer; run the same command again"}
+        return "unknown", "no answer; run the same command again"
+
+
+def is_final_answer(http_status: int, answer: Any) -> bool:
+    return (
+        isinstance(answer, dict)
+        and "message" in answer
+        and ("status" in answer or "error" in answer)
+        and answer.get("status") in FINAL_STATUSES.get(http_status, ())
+    )
 
 
 def main() -> int:
@@ -69,21 +99,26 @@ def main() -> int:
     arguments = parser.parse_args()
     try:
         gateway = Gateway(arguments.url, arguments.token_file.read_text().strip())
-    except OSError as error:
+    except (OSError, ValueError) as error:
         # An uncaught exception exits with 1, which means rejected.
         parser.error(str(error))
 
     fields = ("id", "payee", "amount", "currency")
     transfer = {field: getattr(arguments, field) for field in fields}
-    answer = gateway.send_request("/v1/transfers", transfer)
-    status = answer.get("status", "invalid")
-    print(f"{arguments.id}: {status}", answer["message"] or "")
-
-    if status == "settled":
-        for account in gateway.send_request("/v1/accounts").get("accounts", []):
-            print(f"balance: {account['balance']} {account['currency']}")
-    return EXIT_CODES.get(status, EXIT_CODES["unknown"])
+    status = "unknown"
+    try:
+        status, message = gateway.send_transfer(transfer)
+        print(f"{arguments.id}: {status}", message, flush=True)
+        if status == "settled":
+            for account in gateway.send_request("/v1/accounts")[1]["accounts"]:
+                print(f"balance: {account['balance']} {account['currency']}", flush=True)
+    # No local failure changes what has happened to the transfer, so none changes the exit code.
+    except BaseException:
+        with contextlib.suppress(OSError):
+            traceback.print_exc()
+    return EXIT_CODES[status]
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    # `sys.exit` would flush the output again, and replace the exit code if that fails.
+    os._exit(main())

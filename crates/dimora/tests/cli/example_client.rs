@@ -3,10 +3,17 @@
 use std::io::{self, Read as _, Write as _};
 use std::net::{Ipv4Addr, Shutdown, TcpListener};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 /// Returns the exit code after a mock gateway has sent `responses`, each a status and a body.
 fn run_example(responses: &'static [(u16, &'static str)]) -> Option<i32> {
+    run_example_with_output(responses, Stdio::null())
+}
+
+fn run_example_with_output(
+    responses: &'static [(u16, &'static str)],
+    stdout: Stdio,
+) -> Option<i32> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
@@ -25,6 +32,7 @@ fn run_example(responses: &'static [(u16, &'static str)]) -> Option<i32> {
         .args(["--url", &url, "--token-file"])
         .arg(token_file.path())
         .args(["INV-1", "bank-2", "7.00"])
+        .stdout(stdout)
         .output();
     output.unwrap().status.code()
 }
@@ -43,4 +51,28 @@ fn error_is_invalid_input_only_in_the_first_attempt() {
 fn conflict_ends_without_a_retry() {
     let responses = &[(409, r#"{"status": "conflict", "message": "m"}"#)];
     assert_eq!(run_example(responses), Some(4));
+}
+
+const SETTLED: (u16, &str) = (200, r#"{"status": "settled", "message": null}"#);
+
+#[test]
+fn json_error_page_of_a_proxy_is_retried() {
+    let responses = &[
+        (502, r#"{"message": "Bad Gateway"}"#),
+        (504, r#"{"error": "upstream timeout"}"#),
+        (500, r#"{"status": "rejected", "message": "m"}"#),
+        (502, "[]"),
+        SETTLED,
+    ];
+    assert_eq!(run_example(responses), Some(0));
+}
+
+#[test]
+fn failed_output_leaves_the_exit_code_of_the_outcome() {
+    let full_device = std::fs::File::create("/dev/full").unwrap();
+    let responses = &[SETTLED, (200, r#"{"accounts": []}"#)];
+    assert_eq!(
+        run_example_with_output(responses, full_device.into()),
+        Some(0)
+    );
 }
