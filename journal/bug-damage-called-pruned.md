@@ -12,4 +12,5 @@ a move has pruned nothing.
 
 **Cost.** A read of history that is lost everywhere ends in a timeout instead of a refusal.
 
-**Test.** `history::blocks_that_a_node_is_fetching_do_not_count_as_pruned`, and `a_gap_in_the_log_is_a_problem_*` in the node.
+**Test.** `history::blocks_that_a_node_is_fetching_do_not_count_as_pruned`, and `a_gap_in_the_log_is_a_problem_*` and
+`damaged_history_is_not_reported_as_pruned` in the node.

@@ -4,6 +4,7 @@
 //! for one slice of each other member, however many queries those have sent.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use dimora_storage::{HistoryPage, Reader, StorageError};
 use dimora_types::{AccountEntry, BankId, Currency, Height, HistoryRange, Refusal, Timestamp};
@@ -13,8 +14,15 @@ use super::member::Member;
 
 const READER_THREAD_COUNT: usize = 2;
 
-/// The entries of one slice. Each can cost the decoding of a whole request.
-const SLICE_ENTRY_COUNT: u32 = 128;
+/// The entries of a query's first slice, and of any slice. Each can cost reading a whole request.
+const MIN_SLICE_ENTRY_COUNT: u32 = 4;
+const MAX_SLICE_ENTRY_COUNT: u32 = 128;
+
+/// A slice that takes less is followed by a larger one, and any other by a smaller one.
+const TARGET_SLICE_TIME: Duration = Duration::from_millis(5);
+
+/// By default a client has given up on a query by this time, so no further slice of it is read.
+const HISTORY_QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The oldest blocks that are searched for a certificate, which holds the block's time.
 const MAX_CERTIFICATE_SEARCH_COUNT: usize = 256;
@@ -61,17 +69,31 @@ impl DiskReader {
         member: &Member,
         range: HistoryRange,
     ) -> Result<Vec<AccountEntry>, Refusal> {
-        let mut entries = Vec::new();
-        for offset in (0..range.entry_count).step_by(SLICE_ENTRY_COUNT as usize) {
+        let deadline = tokio::time::Instant::now() + HISTORY_QUERY_TIMEOUT;
+        let (mut entries, mut slice_entry_count) = (Vec::new(), MIN_SLICE_ENTRY_COUNT);
+        while let offset = entries.len() as u32
+            && offset < range.entry_count
+        {
             let slice = HistoryRange {
                 first_sequence: range.first_sequence.saturating_add(offset.into()),
-                entry_count: SLICE_ENTRY_COUNT.min(range.entry_count - offset),
+                entry_count: slice_entry_count.min(range.entry_count - offset),
                 ..range
             };
-            entries.extend(
-                self.read(member, move |reader| read_entries(reader, &slice))
-                    .await?,
-            );
+            let read = self.read(member, move |reader| {
+                let started_at = Instant::now();
+                Ok(read_entries(reader, &slice)?.map(|entries| (entries, started_at.elapsed())))
+            });
+            // The smallest query is always answered, so that every reader advances.
+            let (mut slice_entries, read_time) = match offset {
+                0 => read.await?,
+                _ => (tokio::time::timeout_at(deadline, read).await)
+                    .map_err(|_| Refusal::Overloaded)??,
+            };
+            entries.append(&mut slice_entries);
+            slice_entry_count = match read_time < TARGET_SLICE_TIME {
+                true => MAX_SLICE_ENTRY_COUNT.min(4 * slice_entry_count),
+                false => MIN_SLICE_ENTRY_COUNT.max(slice_entry_count / 2),
+            };
         }
         Ok(entries)
     }

@@ -1,10 +1,12 @@
 //! Statements by date on nodes that have pruned the earlier entries.
 
+use std::os::unix::fs::FileExt as _;
+
 use dimora_client::{Client, ClientError};
 use dimora_storage::Retention;
-use dimora_types::{Currency, Refusal, Timestamp};
+use dimora_types::{BankId, Currency, HistoryRange, NodeQuery, Refusal, Timestamp, Transfer};
 
-use crate::fixture::{Cluster, create_transfer, wait_until};
+use crate::fixture::{Cluster, create_transfer, get_bank_key, wait_until};
 use crate::monitoring::read_metric;
 
 async fn pay(client: &Client, payee: u32) -> Timestamp {
@@ -80,4 +82,44 @@ async fn search_by_date_needs_only_the_entries_of_its_period() {
     };
     let count = count_entries_before(&quiet_bank, oldest_time).await;
     assert_eq!(count.unwrap(), 8);
+}
+
+#[tokio::test]
+async fn damaged_history_is_not_reported_as_pruned() {
+    const REFERENCE: &str = "a reference that occurs once in the log";
+    let cluster = Cluster::start().await;
+    let transfer = Transfer {
+        reference: REFERENCE.parse().unwrap(),
+        ..create_transfer(2, 1)
+    };
+    cluster
+        .create_client(1)
+        .send_transfer(transfer)
+        .await
+        .unwrap();
+    let query = NodeQuery::History(HistoryRange {
+        bank: BankId(1),
+        currency: Currency::EUR,
+        first_sequence: 1,
+        entry_count: 1,
+    });
+    // Every copy is damaged, so no repair can end the damage.
+    for index in 0..4 {
+        let mut bank = cluster.connect(index, get_bank_key(1)).await;
+        wait_until("the node serves the entry", async || {
+            bank.query(query.clone()).await.is_ok()
+        })
+        .await;
+        let directory = cluster.build_config(index).data_directory;
+        let path = directory.join("segment-000000000001.log");
+        let bytes = std::fs::read(&path).unwrap();
+        let file = std::fs::File::options().write(true).open(path).unwrap();
+        for (offset, window) in (0..).zip(bytes.windows(REFERENCE.len())) {
+            if window == REFERENCE.as_bytes() {
+                file.write_all_at(b"A", offset).unwrap();
+            }
+        }
+    }
+    let mut bank = cluster.connect(3, get_bank_key(1)).await;
+    assert_eq!(bank.query(query).await.err(), Some(Refusal::NotReady));
 }

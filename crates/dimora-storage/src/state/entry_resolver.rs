@@ -1,7 +1,7 @@
 //! Turns stored history entries into whole ones.
 
 use dimora_ledger::TransferSource;
-use dimora_types::{AccountEntry, BankId, Direction, Height, Transfer};
+use dimora_types::{AccountEntry, BankId, Direction, Height, SignedRequest, Transfer};
 
 use super::history_chunk::{ChunkEntry, EntryContent};
 use crate::error::{Result, StorageError};
@@ -13,9 +13,9 @@ pub(crate) struct EntryResolver<'a> {
     log: &'a LogReader,
     sparse_file: Option<RecordFile>,
     block: Option<StoredBlock>,
-    /// The height and the index of the request that holds `payer` and `transfers`.
-    request_position: Option<(Height, u32)>,
-    payer: Option<BankId>,
+    /// The last request that was read, with its height and index.
+    request: Option<((Height, u32), SignedRequest)>,
+    /// Its transfers, once a second entry has needed one.
     transfers: Vec<Transfer>,
 }
 
@@ -25,8 +25,7 @@ impl<'a> EntryResolver<'a> {
             log,
             sparse_file: None,
             block: None,
-            request_position: None,
-            payer: None,
+            request: None,
             transfers: Vec::new(),
         }
     }
@@ -101,23 +100,25 @@ impl<'a> EntryResolver<'a> {
         source: TransferSource,
     ) -> Result<Option<(BankId, Transfer)>> {
         let position = (height, source.request_index);
-        if self.request_position != Some(position) {
-            let block = match &mut self.block {
-                Some(block) if block.record.proposal.height() == height => block,
-                slot => slot.insert(
-                    self.log
-                        .find_block_sparsely(height, &mut self.sparse_file)?,
-                ),
-            };
-            let request = block.read_request(source.request_index)?;
-            (self.payer, self.transfers) =
-                (request.submitter().as_bank(), request.transfers().collect());
-            self.request_position = Some(position);
+        let index = usize::from(source.transfer_index);
+        if let Some((_, request)) = self.request.as_ref().filter(|it| it.0 == position) {
+            if self.transfers.is_empty() {
+                self.transfers.extend(request.transfers());
+            }
+            let payer = request.submitter().as_bank();
+            return Ok(payer.zip(self.transfers.get(index).cloned()));
         }
-        Ok(self.payer.zip(
-            self.transfers
-                .get(usize::from(source.transfer_index))
-                .cloned(),
-        ))
+        let block = match &mut self.block {
+            Some(block) if block.record.proposal.height() == height => block,
+            slot => slot.insert(
+                self.log
+                    .find_block_sparsely(height, &mut self.sparse_file)?,
+            ),
+        };
+        let request = block.read_request(source.request_index)?;
+        let found = (request.submitter().as_bank()).zip(request.get_transfer(index));
+        self.request = Some((position, request));
+        self.transfers.clear();
+        Ok(found)
     }
 }
