@@ -10,7 +10,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use dimora_transport::Refusal::{UnsupportedVersion, WrongCluster};
 use dimora_transport::TransportError;
-use dimora_types::{BankId, NodeId, PublicKey, Refusal, RequestError, RequestFailure, Timestamp};
+use dimora_types::{
+    BankId, Currency, NodeId, PublicKey, Refusal, RequestError, RequestFailure, Timestamp,
+};
 
 use crate::connection::sanitize_text;
 
@@ -38,6 +40,15 @@ pub enum ClientError {
     PeriodPruned {
         last_sequence: u64,
         oldest_time: Timestamp,
+    },
+    /// A feed's cursor is before an entry that the nodes have pruned.
+    #[error(
+        "the cluster no longer stores entries 1 to {last_sequence} of the {currency} account; the \
+         lowest usable cursor has `{currency}:{last_sequence}`, and skips any unread credit among them"
+    )]
+    CursorPruned {
+        currency: Currency,
+        last_sequence: u64,
     },
     /// The ledger ordered the request and ignored it.
     #[error("the ledger ignored the request ({0}): {description}", description = .0.description())]
@@ -91,6 +102,7 @@ impl ClientError {
             Self::Incompatible { .. }
             | Self::Refused(_)
             | Self::PeriodPruned { .. }
+            | Self::CursorPruned { .. }
             | Self::Failed(_)
             | Self::InvalidAnswer(_) => ClientErrorKind::Refused,
             Self::UnknownKey(_)
@@ -106,6 +118,14 @@ impl ClientError {
     /// failed: see [`Self::is_outcome_unknown`].
     pub fn is_retryable(&self) -> bool {
         self.kind() == ClientErrorKind::Retryable
+    }
+
+    /// Returns true if the nodes no longer store the data that the call needs.
+    pub fn is_pruned(&self) -> bool {
+        matches!(
+            self,
+            Self::Refused(Refusal::Pruned) | Self::PeriodPruned { .. } | Self::CursorPruned { .. }
+        )
     }
 
     /// Returns true if the request may have executed or may still execute. A node that refuses a
@@ -138,7 +158,7 @@ impl ClientError {
             Self::Timeout { .. } => "timeout",
             Self::NoQuorum { .. } => "no_quorum",
             Self::Incompatible { .. } => "incompatible",
-            Self::Refused(_) | Self::PeriodPruned { .. } => "refused",
+            Self::Refused(_) | Self::PeriodPruned { .. } | Self::CursorPruned { .. } => "refused",
             Self::Failed(failure) => failure.as_str(),
             Self::Closed => "closed",
             Self::UnknownKey(_) | Self::NotABank | Self::NoSigner => "unknown_key",

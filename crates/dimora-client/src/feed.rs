@@ -7,15 +7,23 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::str::FromStr;
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-use dimora_types::{AccountEntry, Currency, Direction, HistoryRange, MAX_PAGE_ENTRY_COUNT};
+use dimora_types::{AccountEntry, Currency, Direction, HistoryRange, Refusal};
+use futures::stream::{self, BoxStream, StreamExt};
+use tokio::time::{Instant, sleep};
 
 use crate::client::Client;
 use crate::error::ClientError;
 use crate::statement::StatementReader;
 
 const HINT_INTERVAL: Duration = Duration::from_millis(200);
+/// The shortest time between two polls of one client, for all of its feeds and currencies. They use
+/// a fifth of the queries that a node allows a bank by default.
+const HINT_SPACING: Duration = Duration::from_millis(25);
+/// The longest time for which a feed that reads only debits reports no cursor.
+const CURSOR_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest time without an ordered read. It bounds the delay of a credit that the entry node
 /// conceals, and of the first credit in a new currency.
 const ORDERED_READ_INTERVAL: Duration = Duration::from_secs(3);
@@ -74,6 +82,18 @@ pub struct Credit {
     pub cursor: Cursor,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FeedEvent {
+    Credit(Box<Credit>),
+    /// The feed has passed only debits. Store this cursor too, since an earlier one stops working
+    /// once the nodes prune those debits.
+    Cursor(Cursor),
+}
+
+/// Held during [`HINT_SPACING`] before each poll. The feeds of a client get it in turn.
+#[derive(Default)]
+pub(crate) struct HintTurn(tokio::sync::Mutex<()>);
+
 /// The credits of one bank, in ledger order within each currency.
 ///
 /// ```no_run
@@ -86,8 +106,16 @@ pub struct Credit {
 /// # }
 /// ```
 pub struct CreditFeed {
+    /// The stream holds the read in progress, so a cancelled call loses no progress. The mutex only
+    /// makes the feed `Sync`.
+    events: Mutex<BoxStream<'static, Result<FeedEvent, ClientError>>>,
+}
+
+struct FeedState {
     client: Client,
     cursor: Cursor,
+    /// When `cursor` first passed a debit since the last event.
+    unreported_since: Option<Instant>,
     /// The statements of the last ordered read that have unread entries.
     statements: VecDeque<StatementReader>,
     entries: VecDeque<AccountEntry>,
@@ -99,12 +127,19 @@ impl Client {
     /// Returns the feed of the credits after `cursor`.
     pub fn watch_credits(&self, cursor: Cursor) -> CreditFeed {
         let (statements, entries) = Default::default();
-        CreditFeed {
+        let state = FeedState {
             client: self.clone(),
             cursor,
+            unreported_since: None,
             statements,
             entries,
             is_idle: false,
+        };
+        let events = stream::unfold(state, |mut state| async {
+            Some((state.read_event().await, state))
+        });
+        CreditFeed {
+            events: Mutex::new(events.boxed()),
         }
     }
 
@@ -122,22 +157,43 @@ impl Client {
 
 impl CreditFeed {
     /// Waits for the next credit. After an error or a cancellation, call it again: nothing is lost.
+    /// If the nodes prune, use [`Self::read_event`], which also reports the cursors after debits.
     pub async fn read_credit(&mut self) -> Result<Credit, ClientError> {
+        loop {
+            if let FeedEvent::Credit(credit) = self.read_event().await? {
+                return Ok(*credit);
+            }
+        }
+    }
+
+    /// Waits for the next credit or cursor. Errors and cancellations are as in [`Self::read_credit`].
+    pub async fn read_event(&mut self) -> Result<FeedEvent, ClientError> {
+        let events = self
+            .events
+            .get_mut()
+            .unwrap_or_else(PoisonError::into_inner);
+        events.next().await.expect("the stream is endless")
+    }
+}
+
+impl FeedState {
+    async fn read_event(&mut self) -> Result<FeedEvent, ClientError> {
         loop {
             if let Some(entry) = self.entries.pop_front() {
                 self.cursor.0.insert(entry.currency, entry.sequence);
                 if entry.direction == Direction::Credit {
-                    return Ok(Credit {
-                        entry,
-                        cursor: self.cursor.clone(),
-                    });
+                    self.unreported_since = None;
+                    let cursor = self.cursor.clone();
+                    return Ok(FeedEvent::Credit(Box::new(Credit { entry, cursor })));
                 }
+                self.unreported_since.get_or_insert_with(Instant::now);
+            } else if let Some(since) = self.unreported_since
+                && (self.is_idle || since.elapsed() >= CURSOR_REPORT_INTERVAL)
+            {
+                self.unreported_since = None;
+                return Ok(FeedEvent::Cursor(self.cursor.clone()));
             } else if let Some(statement) = self.statements.front_mut() {
-                self.entries = statement
-                    .read_page(MAX_PAGE_ENTRY_COUNT)
-                    .await?
-                    .entries
-                    .into();
+                self.entries = read_entries(statement).await?.into();
                 // The accounts take turns, so that a busy one does not hold up the others.
                 self.statements.rotate_left(1);
                 self.statements.retain(|statement| !statement.is_finished());
@@ -168,7 +224,7 @@ impl CreditFeed {
     /// Returns once the entry node claims to have an entry after the cursor.
     async fn wait_for_hint(&self) {
         loop {
-            tokio::time::sleep(HINT_INTERVAL).await;
+            sleep(HINT_INTERVAL - HINT_SPACING).await;
             let Ok(bank) = self.client.bank() else { return };
             let node = self.client.get_statistics().entry_node;
             for (&currency, sequence) in &self.cursor.0 {
@@ -179,10 +235,29 @@ impl CreditFeed {
                     first_sequence,
                     entry_count: 1,
                 };
+                let turn = self.client.session().hint_turn.0.lock().await;
+                sleep(HINT_SPACING).await;
+                drop(turn);
                 if self.client.query_history(node, range).await.is_ok() {
                     return;
                 }
             }
         }
+    }
+}
+
+/// If the next entries are pruned, the error names the cursor from which the feed works.
+async fn read_entries(statement: &mut StatementReader) -> Result<Vec<AccountEntry>, ClientError> {
+    match statement.read_short_page().await {
+        Err(ClientError::Refused(Refusal::Pruned)) => {
+            Err(match statement.explain_pruning().await {
+                ClientError::PeriodPruned { last_sequence, .. } => ClientError::CursorPruned {
+                    currency: statement.account().currency,
+                    last_sequence,
+                },
+                error => error,
+            })
+        }
+        page => Ok(page?.entries),
     }
 }

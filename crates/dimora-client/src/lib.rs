@@ -30,6 +30,7 @@
 //! # Ok(()) }
 //! ```
 
+mod agreement;
 mod client;
 mod config;
 mod connection;
@@ -37,6 +38,7 @@ mod context;
 mod dispatch;
 mod error;
 mod feed;
+mod history;
 mod node_queries;
 mod operations;
 mod renewal;
@@ -50,7 +52,7 @@ pub use client::{Client, Verified, read_wall_clock};
 pub use config::ClientConfig;
 pub use context::ClusterContext;
 pub use error::{ClientError, ClientErrorKind, NodeFailure, NodeFailures};
-pub use feed::{Credit, CreditFeed, Cursor, InvalidCursor};
+pub use feed::{Credit, CreditFeed, Cursor, FeedEvent, InvalidCursor};
 pub use operations::is_registered_alias;
 pub use signer::Signer;
 pub use statement::{StatementPage, StatementReader};

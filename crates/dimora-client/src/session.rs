@@ -18,12 +18,16 @@ use crate::connection::{ConnectionId, run_connection};
 use crate::context::ClusterContext;
 use crate::dispatch::{Dispatcher, Effect, MAX_QUERY_COUNT};
 use crate::error::NodeFailure;
+use crate::feed::HintTurn;
+use crate::history::QuerySize;
 use crate::signer::Identity;
 
 pub(crate) struct Session {
     pub context: Arc<ClusterContext>,
     pub identity: Identity,
     pub dialer: Dialer,
+    pub query_size: QuerySize,
+    pub hint_turn: HintTurn,
     /// The limit on the messages that wait for one connection. A node that exceeds it has stopped
     /// reading, and is disconnected.
     queue_capacity: usize,
@@ -66,6 +70,8 @@ impl Session {
                 Arc::new(identity.clone()),
                 connector,
             ),
+            query_size: QuerySize::default(),
+            hint_turn: HintTurn::default(),
             queue_capacity: 2 * (config.max_pending_count.min(1 << 24) + MAX_QUERY_COUNT),
             runtime: Handle::current(),
             started_at: Instant::now(),

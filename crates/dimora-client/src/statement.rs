@@ -4,11 +4,14 @@
 //! count never change, so they are fetched unordered, and f+1 nodes must send the same page. The
 //! reader also checks that the sequence numbers have no gap and that the balances add up.
 
+use std::ops::Range;
+
 use dimora_types::{
-    AccountEntry, AccountState, Balance, Currency, Height, HistoryRange, MAX_PAGE_ENTRY_COUNT,
-    Outcome, Query, Refusal, Timestamp,
+    AccountEntry, AccountState, Balance, Currency, Height, MAX_PAGE_ENTRY_COUNT, Outcome, Query,
+    Refusal, TimeFalls, Timestamp,
 };
 
+use crate::agreement::PruningQuorum;
 use crate::client::{Client, Verified};
 use crate::error::ClientError;
 
@@ -118,20 +121,71 @@ impl StatementReader {
     /// of a clock error counts at its [corrected time](dimora_types::TimeFalls::correct_time). It fails with
     /// [`ClientError::PeriodPruned`] only if an entry at or after `time` may be pruned.
     pub async fn count_entries_before(&self, time: Timestamp) -> Result<u64, ClientError> {
+        let falls = self.read_time_falls().await?;
+        // A node that is down may hold an entry that others have pruned, so waiting for a conclusive
+        // answer fails. The search needs none for an entry that is before `time`.
+        let result = self.search_entries(&falls, time, PruningQuorum::Weak).await;
+        let result = match result {
+            Err(error) if error.is_pruned() => {
+                (self.search_entries(&falls, time, PruningQuorum::Conclusive)).await
+            }
+            result => result,
+        };
+        match result {
+            Err(error) => Err(self.complete_pruning_error(&falls, error).await),
+            count => count,
+        }
+    }
+
+    /// Returns the error for a page that has failed with [`Refusal::Pruned`]. If the nodes can tell
+    /// where the stored entries start, that is [`ClientError::PeriodPruned`].
+    pub async fn explain_pruning(&self) -> ClientError {
+        let page_end = self.position + MAX_PAGE_ENTRY_COUNT as u64;
+        let page = self.position..page_end.min(self.account.entry_count);
+        let check = async {
+            let sequence = self.find_readable_start(page).await?;
+            if sequence > self.position {
+                let currency = self.account.currency;
+                (self
+                    .client
+                    .check_entry_before(currency, sequence, Timestamp(0)))
+                .await?;
+            }
+            Ok(())
+        };
+        match (check.await, self.read_time_falls().await) {
+            (Err(error), Ok(falls)) => self.complete_pruning_error(&falls, error).await,
+            (_, Err(error)) => error,
+            (Ok(()), _) => ClientError::Refused(Refusal::Pruned),
+        }
+    }
+
+    async fn read_time_falls(&self) -> Result<TimeFalls, ClientError> {
         let extract_falls = |outcome: &Outcome| match outcome {
             Outcome::TimeFalls(falls) => Some(falls.clone()),
             _ => None,
         };
-        let falls = self
-            .client
-            .read(Query::TimeFalls, extract_falls)
-            .await?
-            .value;
-        let (mut low, mut high) = (0, self.account.entry_count);
+        let falls = self.client.read(Query::TimeFalls, extract_falls);
+        Ok(falls.await?.value)
+    }
+
+    async fn search_entries(
+        &self,
+        falls: &TimeFalls,
+        time: Timestamp,
+        pruning_quorum: PruningQuorum,
+    ) -> Result<u64, ClientError> {
+        let (currency, entry_count) = (self.account.currency, self.account.entry_count);
+        let (mut low, mut high) = (0, entry_count);
         let mut is_last_pruned = false;
         while low < high {
-            let middle = low + (high - low) / 2;
-            let entry_time = match self.fetch_entries(middle, 1).await {
+            // Most periods end after the last entry.
+            let middle = match (low, high) == (0, entry_count) {
+                true => high - 1,
+                false => low + (high - low) / 2,
+            };
+            let entries = (self.client).fetch_entries(currency, middle..middle + 1, pruning_quorum);
+            let entry_time = match entries.await {
                 Ok(entries) => Some(falls.correct_time(entries[0].height, entries[0].time)),
                 Err(ClientError::Refused(Refusal::Pruned)) => None,
                 Err(error) => return Err(error),
@@ -144,22 +198,79 @@ impl StatementReader {
         }
         // The search has assumed that each pruned entry is earlier, and the last one decides that.
         if is_last_pruned {
-            self.client
-                .check_entry_before(self.account.currency, low, time)
-                .await?;
+            self.client.check_entry_before(currency, low, time).await?;
+        }
+        Ok(low)
+    }
+
+    /// Makes a [`ClientError::PeriodPruned`] name the last pruned entry instead of any. Some entries,
+    /// such as an acceptance, outlast their block, so a readable entry can precede pruned ones.
+    async fn complete_pruning_error(&self, falls: &TimeFalls, error: ClientError) -> ClientError {
+        let ClientError::PeriodPruned {
+            last_sequence,
+            oldest_time,
+        } = error
+        else {
+            return error;
+        };
+        let find_last_sequence = async {
+            let end = self.search_entries(falls, oldest_time, PruningQuorum::Conclusive);
+            let end = end.await?;
+            let start = last_sequence.max(end.saturating_sub(MAX_PAGE_ENTRY_COUNT as u64));
+            self.find_readable_start(start..end).await
+        };
+        match find_last_sequence.await {
+            Ok(last_sequence) => ClientError::PeriodPruned {
+                last_sequence,
+                oldest_time,
+            },
+            Err(error) => error,
+        }
+    }
+
+    /// Returns the lowest index in `range` from which none of its entries is pruned, or its end.
+    async fn find_readable_start(&self, range: Range<u64>) -> Result<u64, ClientError> {
+        let (mut low, mut high) = (range.start, range.end);
+        while low < high {
+            let middle = low + (high - low) / 2;
+            match self.fetch_entries(middle..high).await {
+                Ok(_) => high = middle,
+                Err(ClientError::Refused(Refusal::Pruned)) => low = middle + 1,
+                Err(error) => return Err(error),
+            }
         }
         Ok(low)
     }
 
     /// Reads the next 1 to `max_entry_count` entries, and at most 1,000. At the end it returns a
     /// page without entries. After an error or a cancellation the position is unchanged.
+    ///
+    /// A page can take several queries, and the client's timeout applies to each.
     pub async fn read_page(
         &mut self,
         max_entry_count: usize,
     ) -> Result<StatementPage, ClientError> {
+        let end = self.position + max_entry_count.clamp(1, MAX_PAGE_ENTRY_COUNT) as u64;
+        let entries = self.fetch_entries(self.position..end.min(self.account.entry_count));
+        let entries = entries.await?;
+        self.accept_page(entries)
+    }
+
+    /// Reads as many entries as one query returns. The statement must not be finished.
+    pub(crate) async fn read_short_page(&mut self) -> Result<StatementPage, ClientError> {
+        let (currency, range) = (
+            self.account.currency,
+            self.position..self.account.entry_count,
+        );
+        let entries = (self.client).fetch_first_entries(currency, range, PruningQuorum::Conclusive);
+        let entries = entries.await?;
+        self.accept_page(entries)
+    }
+
+    /// Checks the balances of the next `entries`, and moves past them.
+    fn accept_page(&mut self, entries: Vec<AccountEntry>) -> Result<StatementPage, ClientError> {
+        let count = entries.len() as u64;
         let remaining_count = self.account.entry_count - self.position;
-        let count = remaining_count.min(max_entry_count.clamp(1, MAX_PAGE_ENTRY_COUNT) as u64);
-        let entries = self.fetch_entries(self.position, count).await?;
         let imbalance = || ClientError::InvalidAnswer("the balances of a statement do not add up");
         let opening_balance = match (self.balance, entries.first()) {
             (Some(balance), _) => balance,
@@ -186,31 +297,11 @@ impl StatementReader {
         })
     }
 
-    /// Returns exactly the `count` entries that follow entry `position`.
-    async fn fetch_entries(
-        &self,
-        position: u64,
-        count: u64,
-    ) -> Result<Vec<AccountEntry>, ClientError> {
-        if count == 0 {
-            return Ok(Vec::new());
-        }
-        let range = HistoryRange {
-            bank: self.client.bank()?,
-            currency: self.account.currency,
-            first_sequence: position + 1,
-            entry_count: count as u32,
-        };
-        let entries = self.client.fetch_agreed_entries(range).await?;
-        if !entries
-            .iter()
-            .map(|entry| entry.sequence)
-            .eq(position + 1..=position + count)
-        {
-            return Err(ClientError::InvalidAnswer(
-                "a statement has a gap in its sequence numbers",
-            ));
-        }
-        Ok(entries)
+    async fn fetch_entries(&self, range: Range<u64>) -> Result<Vec<AccountEntry>, ClientError> {
+        let currency = self.account.currency;
+        (self
+            .client
+            .fetch_entries(currency, range, PruningQuorum::Conclusive))
+        .await
     }
 }

@@ -4,6 +4,7 @@
 pub mod account;
 pub mod banks;
 pub mod export;
+pub mod feed;
 pub mod http;
 pub mod import;
 pub mod redating;

@@ -6,6 +6,7 @@ use clap::{Args, Subcommand};
 use dimora_client::Cursor;
 use dimora_gateway::account::{Account, AccountList, Entry};
 use dimora_gateway::banks::BankResolver;
+use dimora_gateway::feed::{EntryFeed, EntryFeedEvent};
 use serde::Serialize;
 
 use crate::exit::{CommandResult, ExitStatus};
@@ -41,6 +42,10 @@ pub struct WatchOptions {
     /// Exit after this many credits
     #[arg(long, value_name = "COUNT")]
     count: Option<u64>,
+    /// Also print the first cursor, and each cursor that has passed only debits. Use it if the nodes
+    /// prune, since an earlier cursor stops working once they prune those debits
+    #[arg(long)]
+    all_cursors: bool,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -97,22 +102,31 @@ async fn watch_credits(options: WatchOptions, output: Output) -> anyhow::Result<
     } else {
         options.cursor
     };
-    let banks = BankResolver::new(client.clone());
-    let mut feed = client.watch_credits(cursor);
-    for _ in 0..options.count.unwrap_or(u64::MAX) {
-        let credit = loop {
-            match feed.read_credit().await {
-                Err(error) if error.is_retryable() => {
-                    print_diagnostic(format_args!("warning: {error}; retrying"));
-                    tokio::time::sleep(WATCH_RETRY_DELAY).await;
-                }
-                result => break result?,
+    let print_cursor = |cursor: &Cursor| match options.all_cursors {
+        true => output.print(
+            &serde_json::json!({ "kind": "cursor", "cursor": cursor.to_string() }),
+            format_args!("cursor {cursor}"),
+        ),
+        false => Ok(()),
+    };
+    print_cursor(&cursor)?;
+    let mut feed = EntryFeed::new(BankResolver::new(client), cursor);
+    let mut credit_count = 0;
+    while options.count.is_none_or(|count| credit_count < count) {
+        match feed.read_event().await {
+            Ok(EntryFeedEvent::Credit(credit, entry)) => {
+                let (entry, cursor) = (*entry, credit.cursor.to_string());
+                let text = format!("{} cursor {cursor}", format_entry(&entry));
+                output.print(&CreditReport { entry, cursor }, text)?;
+                credit_count += 1;
             }
-        };
-        let entry = Entry::build(&credit.entry, &banks).await?;
-        let cursor = credit.cursor.to_string();
-        let text = format!("{} cursor {cursor}", format_entry(&entry));
-        output.print(&CreditReport { entry, cursor }, text)?;
+            Ok(EntryFeedEvent::Cursor(cursor)) => print_cursor(&cursor)?,
+            Err(error) if error.is_retryable() => {
+                print_diagnostic(format_args!("warning: {error}; retrying"));
+                tokio::time::sleep(WATCH_RETRY_DELAY).await;
+            }
+            Err(error) => return Err(error.into()),
+        }
     }
     Ok(())
 }

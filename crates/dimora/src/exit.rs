@@ -1,7 +1,7 @@
 //! Exit codes. An error exits with [`ExitStatus::BadInput`] unless its type says otherwise.
 
 use dimora_client::ClientError;
-use dimora_types::{Refusal, TransferStatus};
+use dimora_types::TransferStatus;
 
 pub type CommandResult = anyhow::Result<ExitStatus>;
 
@@ -51,10 +51,7 @@ impl From<&ClientError> for ExitStatus {
     fn from(error: &ClientError) -> Self {
         match error {
             ClientError::InvalidAnswer(_) => Self::Rejected,
-            ClientError::Refused(Refusal::Pruned) | ClientError::PeriodPruned { .. } => {
-                Self::Unknown
-            }
-            _ if error.is_retryable() => Self::Unknown,
+            _ if error.is_pruned() || error.is_retryable() => Self::Unknown,
             _ => Self::BadInput,
         }
     }

@@ -34,6 +34,13 @@ pub enum Lie {
     RevokedSigner,
     /// No lie, but every connection is closed.
     Unreachable,
+    /// `NotReady` for every history query.
+    LaggingHistory,
+    /// No answer to a history query for more entries than this.
+    SlowHistory(u32),
+    /// No lie, but the blocks up to this entry are pruned. Every third entry outlasts its block,
+    /// like an acceptance.
+    PrunedHistory(u64),
 }
 
 struct State {
@@ -44,6 +51,9 @@ struct State {
     lies: [Option<Lie>; 4],
     updates: Vec<ClusterUpdate>,
     ignored_query_count: usize,
+    history_query_counts: [usize; 4],
+    /// By node, the further queries for an entry's time that are refused as overloaded.
+    overload_counts: [usize; 4],
     clock_lead: Duration,
 }
 
@@ -70,6 +80,8 @@ impl MockCluster {
             lies: [None; 4],
             updates: Vec::new(),
             ignored_query_count: 0,
+            history_query_counts: [0; 4],
+            overload_counts: [0; 4],
             clock_lead: Duration::ZERO,
         });
         let mock = Arc::new(Self { cluster, state });
@@ -100,6 +112,14 @@ impl MockCluster {
 
     pub fn count_ignored_queries(&self) -> usize {
         self.state.lock().unwrap().ignored_query_count
+    }
+
+    pub fn refuse_entry_time_queries(&self, count: usize) {
+        self.state.lock().unwrap().overload_counts = [count; 4];
+    }
+
+    pub fn count_history_queries(&self, node_index: usize) -> usize {
+        self.state.lock().unwrap().history_query_counts[node_index]
     }
 
     /// Adds an update that new connections receive. The mock's ledger does not execute it.
@@ -150,9 +170,12 @@ impl MockCluster {
         state.updates[after_sequence as usize..].to_vec()
     }
 
-    fn ignore_query(&self, node: NodeId) -> bool {
+    fn ignore_query(&self, node: NodeId, query: &NodeQuery) -> bool {
         let mut state = self.state.lock().unwrap();
-        let is_ignored = state.lies[node.index()] == Some(Lie::IgnoredHistory);
+        let is_ignored = match (state.lies[node.index()], query) {
+            (Some(Lie::SlowHistory(count)), NodeQuery::History(range)) => range.entry_count > count,
+            (lie, _) => lie == Some(Lie::IgnoredHistory),
+        };
         state.ignored_query_count += usize::from(is_ignored);
         is_ignored
     }
@@ -163,12 +186,21 @@ impl MockCluster {
     }
 
     pub fn create_client_with(&self, bank: u32, config: ClientConfig) -> Client {
+        self.create_client_in(ClusterContext::new(self.cluster.file.clone()), bank, config)
+    }
+
+    pub fn create_client_in(
+        &self,
+        context: Arc<ClusterContext>,
+        bank: u32,
+        config: ClientConfig,
+    ) -> Client {
         let key = derive_test_key(Submitter::Bank(BankId(bank)));
         let config = ClientConfig {
             entry_node: Some(NodeId(0)),
             ..config
         };
-        Client::new(ClusterContext::new(self.cluster.file.clone()), key, config).unwrap()
+        Client::new(context, key, config).unwrap()
     }
 
     async fn serve(self: Arc<Self>, node: NodeId, socket: TcpStream) -> Result<(), TransportError> {
@@ -189,7 +221,19 @@ impl MockCluster {
                     id,
                     result: Ok(Answer::Status(Box::new(build_status(node)))),
                 },
-                ClientMessage::Query { .. } if self.ignore_query(node) => continue,
+                ClientMessage::Query { query, .. } if self.ignore_query(node, &query) => continue,
+                ClientMessage::Query {
+                    id,
+                    query:
+                        NodeQuery::EntryTime {
+                            bank,
+                            currency,
+                            sequence,
+                        },
+                } => NodeMessage::Answer {
+                    id,
+                    result: self.read_entry_time(node, (bank, currency), sequence),
+                },
                 ClientMessage::Query {
                     id,
                     query: NodeQuery::History(range),
@@ -316,8 +360,29 @@ impl MockCluster {
         })
     }
 
+    fn read_entry_time(
+        &self,
+        node: NodeId,
+        account: (BankId, Currency),
+        sequence: u64,
+    ) -> Result<Answer, Refusal> {
+        let mut state = self.state.lock().unwrap();
+        if let Some(count) = state.overload_counts[node.index()].checked_sub(1) {
+            state.overload_counts[node.index()] = count;
+            return Err(Refusal::Overloaded);
+        }
+        let sequence = match state.lies[node.index()] {
+            Some(Lie::PrunedHistory(last)) if is_pruned(sequence, last) => last + 1,
+            _ => sequence,
+        };
+        Ok(Answer::EntryTime(
+            state.store.entries[&account][sequence as usize - 1].time,
+        ))
+    }
+
     fn read_history(&self, node: NodeId, range: HistoryRange) -> Result<Answer, Refusal> {
-        let state = self.state.lock().unwrap();
+        let mut state = self.state.lock().unwrap();
+        state.history_query_counts[node.index()] += 1;
         let all_entries = state
             .store
             .entries
@@ -329,10 +394,22 @@ impl MockCluster {
         match state.lies[node.index()] {
             Some(Lie::AlteredHistory) => entries[0].reference = "forged".parse().unwrap(),
             Some(Lie::ConcealedHistory) => return Err(Refusal::NotAuthorized),
+            Some(Lie::LaggingHistory) => return Err(Refusal::NotReady),
+            Some(Lie::PrunedHistory(last_sequence))
+                if entries
+                    .iter()
+                    .any(|it| is_pruned(it.sequence, last_sequence)) =>
+            {
+                return Err(Refusal::Pruned);
+            }
             _ => {}
         }
         Ok(Answer::History(entries))
     }
+}
+
+fn is_pruned(sequence: u64, last_sequence: u64) -> bool {
+    sequence <= last_sequence && !sequence.is_multiple_of(3)
 }
 
 fn build_status(node: NodeId) -> ReplicaStatus {

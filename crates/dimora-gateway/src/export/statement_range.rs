@@ -153,9 +153,8 @@ async fn read_page(
     reader: &mut StatementReader,
     max_entry_count: usize,
 ) -> Result<StatementPage, ClientError> {
-    let result = reader.read_page(max_entry_count).await;
-    if matches!(result, Err(ClientError::Refused(Refusal::Pruned))) {
-        reader.count_entries_before(Timestamp(0)).await?;
+    match reader.read_page(max_entry_count).await {
+        Err(ClientError::Refused(Refusal::Pruned)) => Err(reader.explain_pruning().await),
+        result => result,
     }
-    result
 }

@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
-use dimora_client::{ClientError, Credit, CreditFeed, Cursor};
+use dimora_client::{ClientError, Cursor};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::OwnedSemaphorePermit;
@@ -15,8 +15,7 @@ use utoipa::IntoParams;
 use super::error::ApiError;
 use super::extract::{Query, parse_optional};
 use super::state::SharedGateway;
-use crate::account::Entry;
-use crate::banks::BankResolver;
+use crate::feed::{EntryFeed, EntryFeedEvent};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -30,10 +29,7 @@ pub struct FeedOptions {
 }
 
 struct EventSource {
-    banks: BankResolver,
-    feed: CreditFeed,
-    /// A credit that has left the feed but whose event could not be built yet.
-    unsent_credit: Option<Credit>,
+    feed: EntryFeed,
     last_error: Option<ClientError>,
     _permit: OwnedSemaphorePermit,
 }
@@ -41,7 +37,8 @@ struct EventSource {
 /// Follow incoming credits
 ///
 /// After `ready`, each `credit` event holds an `Entry` that has increased the balance. The events
-/// `reservation` and `release` hold the entries of incoming two-phase transfers. `unavailable`
+/// `reservation` and `release` hold the entries of incoming two-phase transfers. `cursor` has
+/// only an id, which has passed debits; store it like the others. `unavailable`
 /// reports that the gateway is retrying, and `failure` ends the stream; both hold an `ApiError`.
 #[utoipa::path(get, path = "/v1/credits",
     params(FeedOptions, ("Last-Event-ID" = Option<String>, Header, nullable = false, description = "Overrides `cursor`")),
@@ -61,14 +58,9 @@ pub async fn watch_credits(
         text => parse_optional("cursor", text)?.unwrap_or_default(),
     };
     // Without this id, a caller that reconnects before the first credit would skip to a later `now`.
-    let ready = Event::default()
-        .event("ready")
-        .id(cursor.to_string())
-        .data("{}");
+    let ready = build_cursor_event("ready", &cursor);
     let source = EventSource {
-        banks: gateway.banks.clone(),
-        feed: gateway.client().watch_credits(cursor),
-        unsent_credit: None,
+        feed: EntryFeed::new(gateway.banks.clone(), cursor),
         last_error: None,
         _permit: permit,
     };
@@ -90,8 +82,8 @@ impl EventSource {
             Some(_) => return None,
             None => {}
         }
-        Some(match self.read_credit().await {
-            Ok((credit, entry)) => {
+        Some(match self.feed.read_event().await {
+            Ok(EntryFeedEvent::Credit(credit, entry)) => {
                 let kind = credit.entry.kind;
                 let name = if kind.is_booked() {
                     "credit"
@@ -103,6 +95,7 @@ impl EventSource {
                     .id(credit.cursor.to_string())
                     .json_data(entry)
             }
+            Ok(EntryFeedEvent::Cursor(cursor)) => Ok(build_cursor_event("cursor", &cursor)),
             Err(error) => {
                 let name = if error.is_retryable() {
                     "unavailable"
@@ -116,14 +109,9 @@ impl EventSource {
             }
         })
     }
+}
 
-    async fn read_credit(&mut self) -> Result<(Credit, Entry), ClientError> {
-        let credit = match self.unsent_credit.take() {
-            Some(credit) => credit,
-            None => self.feed.read_credit().await?,
-        };
-        let entry = Entry::build(&credit.entry, &self.banks).await;
-        let entry = entry.inspect_err(|_| self.unsent_credit = Some(credit.clone()))?;
-        Ok((credit, entry))
-    }
+fn build_cursor_event(name: &str, cursor: &Cursor) -> Event {
+    let event = Event::default().event(name);
+    event.id(cursor.to_string()).data("{}")
 }

@@ -8,7 +8,6 @@ use axum::extract::rejection::BytesRejection;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use dimora_client::{ClientError, ClientErrorKind};
-use dimora_types::Refusal;
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -65,9 +64,7 @@ impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
         let status = match error {
             ClientError::CursorBeyondEnd { .. } => StatusCode::BAD_REQUEST,
-            ClientError::Refused(Refusal::Pruned) | ClientError::PeriodPruned { .. } => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            _ if error.is_pruned() => StatusCode::SERVICE_UNAVAILABLE,
             _ if error.kind() == ClientErrorKind::Refused => StatusCode::FORBIDDEN,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };

@@ -4,7 +4,6 @@ use anyhow::{Context, Result};
 use dimora_client::{Client, ClientConfig, ClientError, ClusterContext};
 use dimora_types::{BankId, Currency, MAX_PAGE_ENTRY_COUNT};
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::Semaphore;
 
 use super::{apply_evidence, fetch_evidence};
 use crate::checker::{Account, BalanceChange, Entry, LedgerImage, Violations};
@@ -15,9 +14,6 @@ use crate::terms::ViewLog;
 const CONCURRENT_BANK_COUNT: usize = 64;
 /// The busiest bank has thousands of pages, and each takes a wide-area round trip.
 const CONCURRENT_PAGE_COUNT: usize = 8;
-/// For all banks together. A node serves banks in turn, so a page waits for the other pages of its
-/// bank in every turn, and it would exceed the client's timeout if every bank had 8 outstanding.
-const TOTAL_CONCURRENT_PAGE_COUNT: usize = 32;
 
 fn query_banks<T>(
     deployment: &Deployment,
@@ -46,13 +42,11 @@ pub fn read_statements(
     banks: &[BankId],
     openings: &[AccountSnapshot],
 ) -> Result<Vec<Account>> {
-    let page_permits = Semaphore::new(TOTAL_CONCURRENT_PAGE_COUNT);
     query_banks(deployment, banks, async |index, client| {
         let opening = openings[index];
         let mut statement = client.open_statement(Currency::EUR).await?;
         statement.seek_after(opening.entry_count)?;
         let read_page = async |position| {
-            let _permit = page_permits.acquire().await;
             let mut reader = statement.clone();
             reader.seek_after(position)?;
             reader.read_page(MAX_PAGE_ENTRY_COUNT).await

@@ -1,0 +1,238 @@
+//! Unordered queries about immutable data, whose answer counts once f+1 nodes give it.
+//!
+//! Invariant: an answer counts only while the key under which it arrived is its node's current key.
+//! At most f nodes are hostile at a time, so the answers of successive ones must not add up.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use dimora_types::{Answer, Currency, NodeId, NodeQuery, PublicKey, Refusal, Timestamp};
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::client::Client;
+use crate::error::{ClientError, NodeFailure, NodeFailures, find_most_common};
+use crate::node_queries::build_answer_failure;
+
+/// The delay before a node that failed is asked again. It doubles with each attempt.
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The growth of the time before f more nodes are asked. Slow answers mostly come from busy nodes
+/// or a slow link, which further copies delay further.
+const WIDENING_DELAY_FACTOR: u32 = 4;
+
+/// When a query ends with [`Refusal::Pruned`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PruningQuorum {
+    /// Once the remaining nodes cannot agree on an answer.
+    Conclusive,
+    /// Once f+1 nodes have pruned the data, although f+1 others may hold it.
+    Weak,
+}
+
+struct Attempt<T> {
+    node: NodeId,
+    key: Option<PublicKey>,
+    delay: Option<Duration>,
+    result: Result<T, NodeFailure>,
+}
+
+/// One query to several nodes. A node whose failure can pass is asked again.
+struct QueryRound<'a, T> {
+    client: &'a Client,
+    query: NodeQuery,
+    extract: fn(Answer) -> Option<T>,
+    /// The nodes to ask next, each with the delay before that.
+    candidates: VecDeque<(NodeId, Option<Duration>)>,
+    attempts: FuturesUnordered<BoxFuture<'a, Attempt<T>>>,
+    answers: Vec<(NodeId, Option<PublicKey>, T)>,
+    failures: NodeFailures,
+}
+
+impl<'a, T: Send + 'a> QueryRound<'a, T> {
+    fn new(client: &'a Client, query: NodeQuery, extract: fn(Answer) -> Option<T>) -> Self {
+        let session = client.session();
+        let ranking = session.inspect(|dispatcher, now| dispatcher.rank_query_nodes(now));
+        Self {
+            client,
+            query,
+            extract,
+            candidates: ranking.into_iter().map(|node| (node, None)).collect(),
+            attempts: FuturesUnordered::new(),
+            answers: Vec::new(),
+            failures: NodeFailures::default(),
+        }
+    }
+
+    /// Asks further nodes until `attempt_count` attempts are in progress.
+    fn start_attempts(&mut self, attempt_count: usize) {
+        while self.attempts.len() < attempt_count
+            && let Some((node, delay)) = self.candidates.pop_front()
+        {
+            let (client, query, extract) = (self.client, self.query.clone(), self.extract);
+            let attempt = async move {
+                if let Some(delay) = delay {
+                    sleep(delay).await;
+                }
+                let key = client.cluster().committee().get_key(node).copied();
+                let result = client.query_node(node, query).await;
+                Attempt {
+                    node,
+                    key,
+                    delay,
+                    result: result.and_then(|it| extract(it).ok_or_else(build_answer_failure)),
+                }
+            };
+            self.attempts.push(attempt.boxed());
+        }
+    }
+
+    /// Records the next result. Returns false if none has arrived by `deadline`.
+    async fn receive_result(&mut self, deadline: Instant) -> bool {
+        let Ok(Some(attempt)) = timeout_at(deadline, self.attempts.next()).await else {
+            return false;
+        };
+        let node = attempt.node;
+        self.failures.0.retain(|(other, _)| *other != node);
+        match attempt.result {
+            Ok(answer) => self.answers.push((node, attempt.key, answer)),
+            Err(failure) => {
+                if extract_final_refusal(&failure).is_none() {
+                    let delay = attempt.delay.map_or(INITIAL_RETRY_DELAY, |delay| 2 * delay);
+                    (self.candidates).push_back((node, Some(delay.min(MAX_RETRY_DELAY))));
+                }
+                self.failures.0.push((node, failure));
+            }
+        }
+        let cluster = self.client.cluster();
+        let replaced = (self.answers).extract_if(.., |(node, key, _)| {
+            cluster.committee().get_key(*node) != key.as_ref()
+        });
+        (self.candidates).extend(replaced.map(|(node, ..)| (node, None)));
+        true
+    }
+
+    /// Returns the number of nodes that can still answer.
+    fn count_open_nodes(&self) -> usize {
+        self.attempts.len() + self.candidates.len()
+    }
+
+    fn count_pruned_nodes(&self) -> usize {
+        let is_pruned = |(_, it): &&_| *it == NodeFailure::Refused(Refusal::Pruned);
+        self.failures.0.iter().filter(is_pruned).count()
+    }
+
+    /// Returns the most common refusal that a retry does not remove.
+    fn find_final_refusal(&self) -> Option<Refusal> {
+        let failures = self.failures.0.iter();
+        let refusals = failures.filter_map(|(_, failure)| extract_final_refusal(failure));
+        find_most_common(&refusals.cloned().collect::<Vec<_>>())
+    }
+
+    fn into_error(self) -> ClientError {
+        let (open_count, refusal) = (self.count_open_nodes(), self.find_final_refusal());
+        let (timeout, failures) = (self.client.timeout(), self.failures);
+        match (open_count, refusal) {
+            (0, Some(refusal)) => ClientError::Refused(refusal),
+            (0, None) => ClientError::NoQuorum { failures },
+            _ => ClientError::Timeout { timeout, failures },
+        }
+    }
+}
+
+impl Client {
+    /// Returns the answer that f+1 nodes send alike, so that one of them is correct.
+    ///
+    /// It asks only as many nodes as could complete the agreement, and f more after the resend
+    /// delay. A node that is behind is asked again.
+    pub(crate) async fn fetch_agreed_answer<T: PartialEq + Send>(
+        &self,
+        query: NodeQuery,
+        extract: fn(Answer) -> Option<T>,
+        pruning_quorum: PruningQuorum,
+        deadline: Instant,
+    ) -> Result<T, ClientError> {
+        let weak_quorum = self.cluster().committee().weak_quorum();
+        let mut round = QueryRound::new(self, query, extract);
+        let (mut spare_count, mut widening_delay) = (0, self.resend_delay());
+        let mut widen_at = Instant::now() + widening_delay;
+        loop {
+            let answers = || round.answers.iter().map(|(.., answer)| answer);
+            let counts = answers().map(|answer| answers().filter(|it| *it == answer).count());
+            let (match_count, index) = counts.zip(0..).max().unwrap_or_default();
+            if match_count >= weak_quorum {
+                return Ok(round.answers.swap_remove(index).2);
+            }
+            if pruning_quorum == PruningQuorum::Weak && round.count_pruned_nodes() >= weak_quorum {
+                return Err(ClientError::Refused(Refusal::Pruned));
+            }
+            if match_count + round.count_open_nodes() < weak_quorum
+                && let Some(refusal) = round.find_final_refusal()
+            {
+                return Err(ClientError::Refused(refusal));
+            }
+            round.start_attempts(weak_quorum + spare_count - match_count);
+            if !round.receive_result(widen_at.min(deadline)).await {
+                if round.count_open_nodes() == 0 || Instant::now() >= deadline {
+                    return Err(round.into_error());
+                }
+                spare_count += weak_quorum - 1;
+                widening_delay *= WIDENING_DELAY_FACTOR;
+                widen_at += widening_delay;
+            }
+        }
+    }
+
+    /// Succeeds if f+1 nodes know that this bank's entry `sequence` is before `time`.
+    pub(crate) async fn check_entry_before(
+        &self,
+        currency: Currency,
+        sequence: u64,
+        time: Timestamp,
+    ) -> Result<(), ClientError> {
+        let (bank, cluster) = (self.bank()?, self.cluster());
+        let committee = cluster.committee();
+        let query = NodeQuery::EntryTime {
+            bank,
+            currency,
+            sequence,
+        };
+        let mut round = QueryRound::new(self, query, |answer| match answer {
+            Answer::EntryTime(bound) => Some(bound),
+            _ => None,
+        });
+        let deadline = Instant::now() + self.timeout();
+        loop {
+            let mut bounds: Vec<_> = round.answers.iter().map(|(.., bound)| *bound).collect();
+            bounds.sort_unstable();
+            let match_count = bounds.partition_point(|bound| *bound < time);
+            if match_count >= committee.weak_quorum() {
+                return Ok(());
+            }
+            if bounds.len() - match_count + round.count_pruned_nodes() >= committee.quorum() {
+                if bounds.len() < committee.quorum() {
+                    return Err(ClientError::Refused(Refusal::Pruned));
+                }
+                // f+1 nodes accept any later time, and a correct node's bound is at least this one.
+                return Err(ClientError::PeriodPruned {
+                    last_sequence: sequence,
+                    oldest_time: Timestamp(bounds[committee.weak_quorum() - 1].0.saturating_add(1)),
+                });
+            }
+            round.start_attempts(usize::MAX);
+            if !round.receive_result(deadline).await {
+                return Err(round.into_error());
+            }
+        }
+    }
+}
+
+fn extract_final_refusal(failure: &NodeFailure) -> Option<&Refusal> {
+    match failure {
+        NodeFailure::Refused(refusal) if !refusal.is_transient() => Some(refusal),
+        _ => None,
+    }
+}

@@ -1,0 +1,119 @@
+//! A feed advances under cancellation, pruning and slow nodes.
+
+use std::time::{Duration, Instant};
+
+use dimora_client::{ClientConfig, ClientError, CreditFeed, Cursor, FeedEvent};
+use tokio::time::timeout;
+
+use crate::mock::{Lie, MockCluster, create_transfer};
+
+/// It only ends a test that hangs.
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[tokio::test]
+async fn feed_advances_while_the_nodes_answer_only_small_queries_in_time() {
+    let mock = MockCluster::start().await;
+    let transfers = (1..=300).map(|id| create_transfer(id, 2, 1)).collect();
+    mock.create_client(1)
+        .send_transfers(transfers)
+        .await
+        .unwrap();
+    (0..4).for_each(|index| mock.set_lie(index, Lie::SlowHistory(16)));
+    let config = ClientConfig {
+        timeout: Duration::from_secs(2),
+        ..ClientConfig::default()
+    };
+    let mut feed = (mock.create_client_with(2, config)).watch_credits(Cursor::default());
+    let read_credits = async {
+        let mut sequences = Vec::new();
+        while sequences.len() < 40 {
+            match feed.read_credit().await {
+                Ok(credit) => sequences.push(credit.entry.sequence),
+                Err(error) => assert!(error.is_retryable(), "{error}"),
+            }
+        }
+        sequences
+    };
+    let sequences = timeout(TEST_TIMEOUT, read_credits).await;
+    assert!(sequences.expect("the feed stalls").into_iter().eq(1..=40));
+}
+
+/// Returns once `feed` waits for a credit.
+async fn wait_until_idle(mock: &MockCluster, feed: &mut CreditFeed) {
+    while (0..4).all(|index| mock.count_history_queries(index) == 0) {
+        let read = timeout(Duration::from_millis(500), feed.read_credit());
+        assert!(read.await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn feed_that_is_cancelled_periodically_delivers_a_credit() {
+    let mock = MockCluster::start().await;
+    mock.set_lie(0, Lie::ConcealedHistory);
+    let mut feed = mock
+        .create_client(2)
+        .watch_credits("EUR:0".parse().unwrap());
+    wait_until_idle(&mock, &mut feed).await;
+    let payer = mock.create_client(1);
+    payer.send_transfer(create_transfer(7, 2, 1)).await.unwrap();
+    let poll = async {
+        loop {
+            if let Ok(credit) = timeout(Duration::from_millis(20), feed.read_credit()).await {
+                return credit.unwrap();
+            }
+        }
+    };
+    let credit = timeout(TEST_TIMEOUT, poll).await.expect("the feed stalls");
+    assert_eq!(credit.entry.id, 7.into());
+}
+
+#[tokio::test]
+async fn idle_feeds_of_a_client_share_one_rate_of_polls() {
+    let mock = MockCluster::start().await;
+    let (client, started_at) = (mock.create_client(2), Instant::now());
+    let cursor: Cursor = "CHF:0,EUR:0,GBP:0,JPY:0,USD:0".parse().unwrap();
+    for _ in 0..10 {
+        let mut feed = client.watch_credits(cursor.clone());
+        tokio::spawn(async move { feed.read_credit().await });
+    }
+    let count_polls = || {
+        (0..4)
+            .map(|it| mock.count_history_queries(it))
+            .sum::<usize>()
+    };
+    while count_polls() < 60 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let polls_per_s = count_polls() as f64 / started_at.elapsed().as_secs_f64();
+    assert!(polls_per_s <= 40.0, "{polls_per_s} polls per second");
+}
+
+#[tokio::test]
+async fn feed_reports_the_cursor_after_debits_and_names_the_lowest_usable_one() {
+    let mock = MockCluster::start().await;
+    let (client, other) = (mock.create_client(1), mock.create_client(2));
+    other.send_transfer(create_transfer(1, 1, 1)).await.unwrap();
+    client
+        .send_transfer(create_transfer(2, 2, 1))
+        .await
+        .unwrap();
+    let mut feed = client.watch_credits(Cursor::default());
+    let credit_cursor = feed.read_credit().await.unwrap().cursor;
+    let event = timeout(TEST_TIMEOUT, feed.read_event()).await;
+    let Ok(Ok(FeedEvent::Cursor(debit_cursor))) = event else {
+        panic!("{event:?}");
+    };
+
+    mock.set_clock_lead(Duration::from_secs(1));
+    other.send_transfer(create_transfer(3, 1, 1)).await.unwrap();
+    (0..4).for_each(|index| mock.set_lie(index, Lie::PrunedHistory(2)));
+    let credit = client.watch_credits(debit_cursor).read_credit().await;
+    assert_eq!(credit.unwrap().entry.id, 3.into());
+    let error = client
+        .watch_credits(credit_cursor)
+        .read_credit()
+        .await
+        .unwrap_err();
+    assert!(matches!(error, ClientError::CursorPruned { .. }), "{error}");
+    assert!(error.to_string().contains("`EUR:2`"), "{error}");
+}

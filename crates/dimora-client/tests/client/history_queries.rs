@@ -1,0 +1,111 @@
+//! Queries for history while nodes prune, fail or lose their keys.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_client::{ClientConfig, ClientError, ClusterContext, StatementReader};
+use dimora_types::*;
+
+use crate::mock::{Lie, MockCluster, create_transfer};
+
+/// Returns a statement of 40 entries, each with a later time than the last, and those times.
+async fn start_with_entries() -> (Arc<MockCluster>, StatementReader, Vec<Timestamp>) {
+    let mock = MockCluster::start().await;
+    let client = mock.create_client(1);
+    for id in 1..=40 {
+        mock.set_clock_lead(Duration::from_millis(100) * id);
+        let transfer = create_transfer(id.into(), 2, 1);
+        client.send_transfer(transfer).await.unwrap();
+    }
+    let statement = client.open_statement(Currency::EUR).await.unwrap();
+    let entries = statement.clone().read_page(40).await.unwrap().entries;
+    (mock, statement, entries.iter().map(|it| it.time).collect())
+}
+
+#[tokio::test]
+async fn search_needs_no_pruned_entry_from_a_node_that_is_down() {
+    let (mock, _, times) = start_with_entries().await;
+    (1..3).for_each(|index| mock.set_lie(index, Lie::PrunedHistory(32)));
+    mock.set_lie(3, Lie::Unreachable);
+    let statement = mock
+        .create_client(1)
+        .open_statement(Currency::EUR)
+        .await
+        .unwrap();
+    assert_eq!(statement.count_entries_before(times[35]).await.unwrap(), 35);
+}
+
+#[tokio::test]
+async fn search_finds_an_entry_that_only_a_weak_quorum_holds() {
+    let (mock, statement, times) = start_with_entries().await;
+    (0..2).for_each(|index| mock.set_lie(index, Lie::PrunedHistory(29)));
+    assert_eq!(statement.count_entries_before(times[10]).await.unwrap(), 10);
+}
+
+#[tokio::test]
+async fn query_for_the_time_of_a_pruned_entry_is_repeated_after_overload() {
+    let (mock, statement, times) = start_with_entries().await;
+    (0..4).for_each(|index| mock.set_lie(index, Lie::PrunedHistory(29)));
+    mock.refuse_entry_time_queries(2);
+    let time = times[29].saturating_add(Duration::from_millis(1));
+    let error = statement.count_entries_before(times[0]).await.unwrap_err();
+    assert!(!error.is_retryable(), "{error}");
+    assert_eq!(statement.count_entries_before(time).await.unwrap(), 30);
+}
+
+#[tokio::test]
+async fn pruning_error_names_the_last_pruned_entry_although_earlier_ones_are_readable() {
+    let (mock, mut statement, times) = start_with_entries().await;
+    (0..4).for_each(|index| mock.set_lie(index, Lie::PrunedHistory(30)));
+    let search_error = statement.count_entries_before(times[0]).await.unwrap_err();
+    statement.seek_after(2).unwrap();
+    for error in [search_error, statement.explain_pruning().await] {
+        let ClientError::PeriodPruned {
+            last_sequence: 29,
+            oldest_time,
+        } = error
+        else {
+            panic!("{error}");
+        };
+        let count = statement.count_entries_before(oldest_time).await.unwrap();
+        assert_eq!(count, 31);
+    }
+}
+
+#[tokio::test]
+async fn answer_under_a_key_that_was_replaced_since_does_not_count() {
+    let mock = MockCluster::start().await;
+    let context = ClusterContext::new(mock.cluster.file.clone());
+    let config = ClientConfig {
+        timeout: Duration::from_secs(120),
+        ..ClientConfig::default()
+    };
+    let create_client = || mock.create_client_in(context.clone(), 1, config.clone());
+    let client = create_client();
+    client
+        .send_transfer(create_transfer(1, 2, 1))
+        .await
+        .unwrap();
+    let mut statement = client.open_statement(Currency::EUR).await.unwrap();
+    (0..4).for_each(|index| mock.set_lie(index, Lie::LaggingHistory));
+    mock.set_lie(1, Lie::AlteredHistory);
+    let page = tokio::spawn(async move { statement.read_page(1).await });
+    let wait_for_queries = async |node_index, count| {
+        let target = mock.count_history_queries(node_index) + count;
+        while mock.count_history_queries(node_index) < target && !page.is_finished() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    wait_for_queries(1, 1).await;
+    wait_for_queries(2, 1).await;
+
+    let (node, public_key) = (NodeId(1), SecretKey::from_seed([8; 32]).public_key());
+    mock.add_update(AdminAction::SetNodeKey { node, public_key });
+    create_client().get_accounts().await.unwrap();
+    assert_eq!(client.cluster().chain().last_sequence(), 1);
+    mock.set_lie(0, Lie::AlteredHistory);
+    wait_for_queries(2, 3).await;
+    (2..4).for_each(|index| mock.clear_lie(index));
+    let entries = page.await.unwrap().unwrap().entries;
+    assert_eq!(entries[0].reference, Reference::EMPTY);
+}
