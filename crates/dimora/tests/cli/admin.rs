@@ -36,6 +36,16 @@ pub fn execute_command(cluster: &Fixture, action: &str) -> Run {
     run_as_operator(cluster, 1, &format!("submit {name}"))
 }
 
+/// Executes a command that `bank-<number>` must sign too, such as the registration of its branch.
+pub fn execute_with_consent(cluster: &Fixture, action: &str, number: u32) {
+    let name = create_command(cluster, action);
+    for operator in [1, 2] {
+        run_as_operator(cluster, operator, &format!("sign {name}")).expect_code(0);
+    }
+    (cluster.run_as_bank(number, &format!("admin sign {name}"))).expect_code(0);
+    run_as_operator(cluster, 1, &format!("submit {name}")).expect_code(0);
+}
+
 /// Returns the transfer's reason, or its status if it has none.
 fn send_from_bank(cluster: &Fixture, number: u32, amount: &str) -> Value {
     let run = cluster.run_as_bank(

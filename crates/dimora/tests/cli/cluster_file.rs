@@ -149,7 +149,7 @@ fn a_stale_file_that_is_read_only_still_pays_the_registered_branch() {
     .unwrap();
     generate_key(&cluster, "banks/bank-4.key");
     let action = "register-bank --name Branch --bic DIMOZZ02LON --public-key banks/bank-4.key.pub";
-    execute_command(&cluster, action).expect_code(0);
+    crate::admin::execute_with_consent(&cluster, action, 2);
 
     let suspend = "--sequence 2 -o suspend.json suspend-bank --bank DIMOZZ02LON";
     (cluster.run(&format!("admin create --cluster stale.toml {suspend}")))

@@ -1,6 +1,6 @@
 //! The identifiers in a payment file must agree on its payer and its payees.
 
-use crate::admin::{create_command, run_as_operator};
+use crate::admin::execute_with_consent;
 use crate::fixture::{Fixture, Run};
 use crate::gateway_fixture::{Gateway, read_body};
 
@@ -115,13 +115,7 @@ fn branch_that_registers_later_is_paid_instead_of_its_head_office() {
         .run("keygen --output banks/bank-4.key")
         .expect_code(0);
     let register = "register-bank --name Rome --bic DIMOZZ02ROM --public-key banks/bank-4.key.pub";
-    let name = create_command(&fixture, register);
-    for operator in [1, 2] {
-        run_as_operator(&fixture, operator, &format!("sign {name}")).expect_code(0);
-    }
-    let sign = format!("admin sign {name} --cluster cluster.toml --key banks/bank-2.key");
-    fixture.run(&sign).expect_code(0);
-    run_as_operator(&fixture, 1, &format!("submit {name}")).expect_code(0);
+    execute_with_consent(&fixture, register, 2);
     pay_branch("B");
     assert_eq!(
         [2, 4].map(|bank| fixture.get_balance(bank)),
