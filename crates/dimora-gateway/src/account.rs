@@ -32,15 +32,20 @@ pub struct AccountList {
     pub answer: Verified<Vec<AccountState>>,
 }
 
+/// Returns true if the client's bank is suspended. A cluster file can predate a suspension, so only
+/// an ordered read is current.
+pub(crate) async fn read_suspension(client: &Client) -> Result<bool, ClientError> {
+    let answer = client.read(Query::GetBank(client.bank()?), |outcome| match outcome {
+        Outcome::Bank(Some(bank)) => Some(bank.is_suspended),
+        _ => None,
+    });
+    Ok(answer.await?.value)
+}
+
 impl AccountList {
     pub async fn read(client: &Client) -> Result<Self, ClientError> {
-        // A cluster file can predate a suspension, so only an ordered read is current.
-        let suspension = client.read(Query::GetBank(client.bank()?), |outcome| match outcome {
-            Outcome::Bank(Some(bank)) => Some(bank.is_suspended),
-            _ => None,
-        });
-        let (answer, suspension) = futures::try_join!(client.get_accounts(), suspension)?;
-        let is_suspended = suspension.value;
+        let (answer, is_suspended) =
+            futures::try_join!(client.get_accounts(), read_suspension(client))?;
         let states = answer.value.iter();
         Ok(Self {
             accounts: states.map(|it| Account::new(it, is_suspended)).collect(),

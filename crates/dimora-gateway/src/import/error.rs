@@ -66,8 +66,9 @@ pub enum Problem {
     #[error("the XML declaration's {0}")]
     UnknownEncoding(String),
     #[error(
-        "the text is UTF-8, but --encoding or the XML declaration names {0}, which would alter \
-         its ids and references; set --encoding utf-8"
+        "the text is UTF-8, but --encoding or the XML declaration names {0}, in which an earlier \
+         release read it under other ids. If it may have been imported then, remove the transfers \
+         that the statement shows, or they are paid again. Then pass --encoding utf-8"
     )]
     UnexpectedUtf8(&'static str),
     #[error(

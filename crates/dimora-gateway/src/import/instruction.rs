@@ -98,6 +98,17 @@ impl OriginalIds {
         Uuid::new_v5(&MESSAGE_ID_NAMESPACE, name.as_bytes()).into()
     }
 
+    /// Returns true if the transfer's id depends on the file's encoding.
+    pub(super) fn has_non_ascii_id(&self) -> bool {
+        let ids = [
+            &self.message_id,
+            &self.instruction_id,
+            &self.end_to_end_id,
+            &self.transaction_id,
+        ];
+        !self.has_uetr && !ids.iter().all(|id| id.is_ascii())
+    }
+
     /// Returns true if `InstrId` or `TxId` is `NOTPROVIDED`, and there is no real identifier.
     pub(super) fn has_only_placeholders(&self) -> bool {
         let ids = [self.instruction_id.as_str(), &self.transaction_id];

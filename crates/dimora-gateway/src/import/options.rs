@@ -60,20 +60,33 @@ pub struct ImportOptions {
 }
 
 impl ImportOptions {
-    /// Transcodes `input` to UTF-8. A byte order mark overrides `encoding`.
+    /// Transcodes `input` to UTF-8. A byte order mark overrides `encoding`. Also returns the
+    /// name of an encoding that a UTF-8 mark has overridden.
     pub(super) fn decode_input<R: Read>(
         &self,
         mut input: R,
-    ) -> Result<impl Read + use<R>, ImportError> {
+    ) -> Result<(impl Read + use<R>, Option<&'static str>), ImportError> {
         let mut prefix = Vec::new();
         (input.by_ref().take(PREFIX_BYTES)).read_to_end(&mut prefix)?;
         let encoding = (self.choose_encoding(&prefix)).map_err(|it| it.at(Location::File))?;
-        Ok(DecodeReaderBytesBuilder::new()
+        let overridden = (prefix.strip_prefix("\u{feff}".as_bytes()))
+            .and_then(|text| self.find_stated_encoding(text).ok()?.0);
+        let reader = DecodeReaderBytesBuilder::new()
             .encoding(encoding.0)
             .bom_override(true)
             .utf8_passthru(true)
             .strip_bom(true)
-            .build(io::Cursor::new(prefix).chain(input)))
+            .build(io::Cursor::new(prefix).chain(input));
+        Ok((reader, overridden.map(|it| it.name())))
+    }
+
+    fn find_stated_encoding(&self, prefix: &[u8]) -> Result<Encoding, Problem> {
+        let mut reader = quick_xml::Reader::from_reader(prefix.trim_ascii_start());
+        match (self.encoding, reader.read_event()) {
+            (Some(encoding), _) => Ok(encoding),
+            (None, Ok(Event::Decl(declaration))) => Encoding::from_declaration(&declaration),
+            (None, _) => Ok(Encoding::default()),
+        }
     }
 
     fn choose_encoding(&self, prefix: &[u8]) -> Result<Encoding, Problem> {
@@ -81,12 +94,7 @@ impl ImportOptions {
         if encoding_rs::Encoding::for_bom(prefix).is_some() {
             return Ok(Encoding::default());
         }
-        let mut reader = quick_xml::Reader::from_reader(prefix.trim_ascii_start());
-        let encoding = match (self.encoding, reader.read_event()) {
-            (Some(encoding), _) => encoding,
-            (None, Ok(Event::Decl(declaration))) => Encoding::from_declaration(&declaration)?,
-            (None, _) => Encoding::default(),
-        };
+        let encoding = self.find_stated_encoding(prefix)?;
         match encoding.0 {
             Some(other) if other.is_ascii_compatible() && is_multibyte_utf8(prefix) => {
                 Err(Problem::UnexpectedUtf8(other.name()))

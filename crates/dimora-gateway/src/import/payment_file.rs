@@ -71,7 +71,8 @@ pub struct PaymentFile {
 impl PaymentFile {
     /// Reads and checks CSV, pacs.008 or pacs.009. The content determines the format.
     pub fn read(input: impl Read, options: &ImportOptions) -> Result<Self, ImportError> {
-        let mut input = options.decode_input(input)?.take(MAX_FILE_BYTES);
+        let (input, overridden_encoding) = options.decode_input(input)?;
+        let mut input = input.take(MAX_FILE_BYTES);
         let mut prefix = Vec::new();
         input.by_ref().take(PREFIX_BYTES).read_to_end(&mut prefix)?;
         let format = FileFormat::detect(&prefix).map_err(|problem| problem.at(Location::File))?;
@@ -83,6 +84,14 @@ impl PaymentFile {
         let mut first_id = None;
         let (now, mut has_undated_transfer) = (read_wall_clock(), false);
         let accept = |instruction: Instruction, checks| {
+            // Earlier releases derived such an id in the overridden encoding.
+            if let Some(name) =
+                overridden_encoding.filter(|_| instruction.original.has_non_ascii_id())
+            {
+                return Err(
+                    Problem::UnexpectedUtf8(name).at(format.get_location(instruction.position))
+                );
+            }
             transfer_count += 1;
             first_id.get_or_insert(instruction.id);
             has_undated_transfer |=

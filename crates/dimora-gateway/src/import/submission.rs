@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_client::{Client, ClientError};
+use dimora_client::{Client, ClientError, read_wall_clock};
 use dimora_types::{BankId, Label, Timestamp, Transfer, TransferId, TransferResult};
 use tokio::task::JoinHandle;
 
@@ -18,6 +18,7 @@ use super::error::ImportError;
 use super::instruction::Instruction;
 use super::options::ImportOptions;
 use super::payment_file::PaymentFile;
+use crate::account::read_suspension;
 use crate::banks::BankResolver;
 use crate::redating::send_transfers_with_redating;
 use crate::report::{StatusCounts, TransferReport};
@@ -164,13 +165,31 @@ impl Submission {
         let client = self.client.clone();
         let task = tokio::spawn(async move {
             let is_due = |transfer: &Transfer| !stated_times.contains(&transfer.created_at);
-            match send_transfers_with_redating(&client, transfers, is_due).await {
-                Ok(answer) => (build_reports(&ids, &digests, &answer.value), true),
-                Err(error) => {
-                    let reports = ids.iter().map(|id| TransferReport::from_error(*id, &error));
-                    (reports.collect(), false)
+            let send = async {
+                // Past the record limit, a time in the future would block the bank until then.
+                let now = read_wall_clock();
+                if transfers.iter().any(|it| it.created_at > now)
+                    && read_suspension(&client).await?
+                {
+                    return Ok(None);
                 }
-            }
+                send_transfers_with_redating(&client, transfers, is_due)
+                    .await
+                    .map(Some)
+            };
+            let report = match send.await {
+                Ok(Some(answer)) => return (build_reports(&ids, &digests, &answer.value), true),
+                Ok(None) => {
+                    let message = "not sent, because the bank is suspended".into();
+                    TransferReport::from_failure(TransferId::default(), "not_sent", message)
+                }
+                Err(error) => TransferReport::from_error(TransferId::default(), &error),
+            };
+            let reports = ids.into_iter().map(|id| TransferReport {
+                id,
+                ..report.clone()
+            });
+            (reports.collect(), false)
         });
         self.pending_requests
             .push_back(PendingRequest { instructions, task });

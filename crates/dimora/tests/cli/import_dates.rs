@@ -141,3 +141,18 @@ fn resumed_bank_pays_what_is_dated_during_its_suspension() {
         (&json!(16_384), &json!(616))
     );
 }
+
+#[test]
+fn file_that_is_dated_ahead_does_not_block_a_suspended_bank() {
+    let fixture = Fixture::start_cluster(4);
+    execute_command(&fixture, "suspend-bank --bank bank-1").expect_code(0);
+    let rows = (0..10_000).map(|index| format!("S{index},bank-2,0.01,EUR,\n"));
+    fixture.write_file("rows.csv", &(HEADER.to_owned() + &rows.collect::<String>()));
+    set_modification_time(&fixture, "rows.csv", SystemTime::now() + HOUR);
+    let import = || fixture.run_as_bank(1, "transfer import rows.csv --timeout 60s");
+    let first_run = import();
+    execute_command(&fixture, "resume-bank --bank bank-1").expect_code(0);
+    (fixture.run_as_bank(1, "transfer send --to bank-3 --amount 1")).expect_code(0);
+    first_run.expect_error(3, "the bank is suspended");
+    import().expect_code(0);
+}

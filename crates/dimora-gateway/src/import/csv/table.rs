@@ -33,6 +33,7 @@ pub fn read_table(
     let mut text = Vec::new();
     ImportOptions::default()
         .decode_input(input)?
+        .0
         .read_to_end(&mut text)?;
     let (header_number, delimiter, names) = find_header_row(&text, columns, |row, delimiter| {
         let names: Vec<_> = row.iter_cells().map(str::to_owned).collect();
