@@ -117,6 +117,11 @@ pub enum Problem {
     FutureSettlement(String),
     #[error("the creation time {0:?} is in the future (DT01); check the clock and the UTC offset")]
     FutureCreation(String),
+    #[error(
+        "the creation date has not begun in UTC, and the id window is too short for a date alone; \
+         add its time and UTC offset, or set --created-at to when the file was first sent"
+    )]
+    CoarseDate,
     #[error("{0:?} is not a UUID")]
     InvalidUuid(String),
     #[error(transparent)]

@@ -14,7 +14,7 @@ use tempfile::SpooledTempFile;
 
 use super::agents::Agents;
 use super::csv::{find_header, read_csv};
-use super::dates::get_id_time;
+use super::dates::{TimeRange, get_id_time};
 use super::error::{ImportError, Location, Problem};
 use super::instruction::Instruction;
 use super::options::ImportOptions;
@@ -62,6 +62,8 @@ pub struct PaymentFile {
     transfer_count: u64,
     first_id: TransferId,
     has_undated_transfer: bool,
+    /// The dates that end last, and the position of their first transfer.
+    pub(super) latest_dates: Option<(TimeRange, u64)>,
     ignored_columns: Vec<String>,
     pub(super) agents: Agents,
     pub(super) options: ImportOptions,
@@ -82,6 +84,7 @@ impl PaymentFile {
         let mut agents = Agents::new();
         let mut transfer_count = 0;
         let mut first_id = None;
+        let mut latest_dates: Option<(TimeRange, u64)> = None;
         let (now, mut has_undated_transfer) = (read_wall_clock(), false);
         let accept = |instruction: Instruction, checks| {
             // Earlier releases derived such an id in the overridden encoding.
@@ -94,6 +97,9 @@ impl PaymentFile {
             }
             transfer_count += 1;
             first_id.get_or_insert(instruction.id);
+            if instruction.dates.map(|it| it.end) > latest_dates.map(|it| it.0.end) {
+                latest_dates = instruction.dates.map(|dates| (dates, instruction.position));
+            }
             has_undated_transfer |=
                 instruction.dates.is_none() && get_id_time(instruction.id, now).is_none();
             check_limit("transfers", transfer_count, MAX_FILE_TRANSFER_COUNT)?;
@@ -133,6 +139,7 @@ impl PaymentFile {
             transfer_count,
             first_id,
             has_undated_transfer,
+            latest_dates,
             ignored_columns,
             agents,
             options: options.clone(),

@@ -14,13 +14,13 @@ use tokio::task::JoinHandle;
 
 use super::customers::{build_customer_record, compare_customers};
 use super::dates::{choose_creation_time, get_id_time};
-use super::error::ImportError;
+use super::error::{ImportError, Problem};
 use super::instruction::Instruction;
 use super::options::ImportOptions;
 use super::payment_file::PaymentFile;
 use crate::account::read_suspension;
 use crate::banks::BankResolver;
-use crate::redating::send_transfers_with_redating;
+use crate::redating::{MAX_RETAINED_LEAD, send_transfers_with_redating};
 use crate::report::{StatusCounts, TransferReport};
 
 /// This many fit in a request, even with the longest references and their customer records.
@@ -62,7 +62,14 @@ impl Submission {
         mut file: PaymentFile,
         default_time: Timestamp,
     ) -> Result<Self, SubmissionError> {
-        let format = file.format();
+        let (format, id_window) = (file.format(), banks.client().cluster().id_window());
+        if let Some((dates, position)) = file.latest_dates
+            && dates.choose_time(id_window) > read_wall_clock().saturating_add(MAX_RETAINED_LEAD)
+            && file.options.created_at.is_none()
+            && !file.options.allow_old_file
+        {
+            return Err(Problem::CoarseDate.at(format.get_location(position)).into());
+        }
         let payees = file.agents.resolve_payees(banks, format).await?;
         Ok(Self {
             client: banks.client().clone(),
@@ -70,7 +77,7 @@ impl Submission {
             instructions: Box::new(file.into_instructions().map_err(ImportError::from)?),
             payees,
             default_time,
-            id_window: banks.client().cluster().id_window(),
+            id_window,
             pending_requests: VecDeque::new(),
             stop_message: None,
             counts: StatusCounts::default(),

@@ -165,8 +165,7 @@ fn has_escape(text: &str) -> bool {
 /// Recognises UTF-8 that was decoded in a single-byte encoding, as in `Ã¼` or `ĂĽ` for `ü`.
 fn is_misdecoded(text: &str) -> bool {
     // Two letters such as `ÓŁ` are UTF-8 by chance, but of a character that is rarely used.
-    let is_common =
-        |it: char| matches!(it, '\u{a0}'..='\u{24f}' | '\u{391}'..='\u{45f}' | '\u{800}'..);
+    let is_common = |it: char| matches!(it, '\u{a0}'..='\u{24f}' | '\u{391}'..='\u{3c9}' | '\u{400}'..='\u{45f}' | '\u{800}'..);
     let (bytes, _, _) = WINDOWS_1252.encode(text);
     let has_utf8_sequence = (bytes.utf8_chunks()).any(|chunk| chunk.valid().contains(is_common));
     // Such chances are higher in these encodings, so all of `text` must be UTF-8.

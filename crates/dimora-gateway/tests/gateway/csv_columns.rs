@@ -265,14 +265,13 @@ fn reference_column_is_read_under_its_other_names() {
         let input = build_file(&format!("{name};reference"), "RF18;Rent");
         assert_eq!(import_file(input)[0].reference.as_str(), "Rent", "{name}");
     }
-    assert_refused(
-        build_file("Ref;Payment Reference", "1;2"),
-        "two `reference` columns",
-    );
+    let input = build_file("Ref;Payment Reference", "77;Rent");
+    assert_eq!(import_file(input)[0].reference.as_str(), "Rent");
 }
 
 #[test]
 fn amount_column_may_name_its_currency() {
+    assert_refused("id,payee,Amount All\nA,b,7.00\n", "no `amount` column");
     for name in [
         "Amount (USD)",
         "amount_usd",

@@ -213,6 +213,7 @@ fn short_row_is_refused_if_a_missing_cell_could_change_its_payment() {
         "id,payee,currency,reference,amount,invoice no\nA,b,EUR,Rent,99.95,4710\nB,c,EUR,12.55,4711\n",
         "id,payee,currency,reference,amount,note\nA,b,EUR,Rent,100.50\n",
         "id,payee,currency,reference,amount,note\nB,c,EUR,Fee for 1,250.00,25.00\n",
+        "id,payee,currency,reference,amount,note\nA,b,EUR,Inv,4711,12.5\n",
         "id,payee,amount,reference\nA,b,200,Rent\nB,b,1004711\n",
     ] {
         let error = import_in_euros(input).unwrap_err();
@@ -249,6 +250,7 @@ fn amount_with_two_readings_is_refused() {
     assert_refused(build("1.250", "KWD") + "B,b,\"12,50\",EUR\n", "ambiguous");
     for (amount, currency, expected) in [
         ("$.50", "USD", 50),
+        ("1250,0000", "EUR", 125_000),
         ("kr.50", "DKK", 5000),
         ("1.2505E+03", "EUR", 125_050),
     ] {
@@ -264,6 +266,13 @@ fn control_total_is_compared_in_any_spelling_or_refused() {
         (",", "Number of payments: 1,200"),
         (";", "Number of payments;1.200"),
         (",", "Number of payments 1200"),
+        (",", "# Number of payments: 1200"),
+        (",", "Payroll - Total number of payments: 1200"),
+        (",", "Total: 1200 payments"),
+        (",", "Control total [EUR]: 15000.00"),
+        (",", "Total amount,15000.00,2021-01-08"),
+        (";", "Gesamtbetrag: 15000,00 Euro"),
+        (";", "Number of payments: 1200, Control total: 15000,00"),
         (",", "Control total: 15,000.00"),
         (";", "Control total;15000.00;EUR"),
         (";", "Total amount (EUR);15.000,00"),
@@ -294,6 +303,8 @@ fn control_total_is_compared_in_any_spelling_or_refused() {
         "Control total: 15",
         "Total amount by supplier",
         "Total: see below",
+        "Summe Januar 2027",
+        "Payment run,January,2027,",
     ] {
         assert_eq!(import_file(build(title)).len(), 2, "{title}");
     }

@@ -330,6 +330,7 @@ fn customer_digest_depends_only_on_who_pays_whom() {
     for other in [
         name.clone() + &account.replace("02", "03"),
         name.replace("Cdtr", "Dbtr") + &account,
+        name.clone() + &account + &nest("UltmtCdtr/Id/OrgId/LEI", "1"),
     ] {
         assert_ne!(get_digest(&other), digest);
     }

@@ -72,6 +72,7 @@ fn ordinary_id_keeps_its_derivation() {
         "VÝŠE-1",
         "Ні-1",
         "Счет-1",
+        "П№123",
         "請求A1",
         "Größe-1",
         "dGVzdA==",

@@ -118,6 +118,13 @@ impl<S: LedgerStore> Execution<'_, S> {
             && self.charge_record(key.payer, transfer)
         {
             self.put_status(key, transfer, status, retain_until);
+        } else if reason == UnknownReason::CreatedInFuture
+            && !is_retained
+            && self.ledger.has_version_3_rules()
+        {
+            // A client takes `created_in_future` as proof that the id is retained for that time.
+            let status = TransferStatus::Unknown(UnknownReason::RecordLimit);
+            return Ok(Lookup::Answered(self.build_result(status)));
         }
         Ok(Lookup::Answered(self.build_result(status)))
     }

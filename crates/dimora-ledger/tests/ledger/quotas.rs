@@ -194,9 +194,19 @@ fn ids_that_are_dated_far_ahead_are_bounded_and_no_replay_pays() {
         ..corrected.clone()
     };
     assert_eq!(
-        send_copies(&mut fixture, 1, 0..RECORD_COUNT + 100, &future),
+        send_copies(&mut fixture, 1, 0..RECORD_COUNT, &future),
         Unknown(CreatedInFuture)
     );
+    // Only an id that is retained gets `created_in_future`.
+    for (numbers, reason) in [
+        (RECORD_COUNT..RECORD_COUNT + 100, RecordLimit),
+        (0..100, CreatedInFuture),
+    ] {
+        assert_eq!(
+            send_copies(&mut fixture, 1, numbers, &future),
+            Unknown(reason)
+        );
+    }
     assert_eq!(fixture.store.records.len() as u128, RECORD_COUNT);
     assert_eq!(fixture.send_transfer(1, &corrected).status, Settled);
     fixture.run_for(ID_WINDOW * 2);

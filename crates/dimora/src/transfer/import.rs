@@ -126,8 +126,8 @@ impl Command {
         )?;
         let send_all = async {
             while let Some(results) = submission.send_next_requests().await? {
-                progress.suspend(|| reporter.add_results(&results))?;
                 progress.inc(results.len() as u64);
+                progress.suspend(|| reporter.add_results(&results))?;
             }
             progress.finish_and_clear();
             reporter.finish_report(submission.counts(), retry_advice)

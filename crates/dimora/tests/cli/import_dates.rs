@@ -156,3 +156,18 @@ fn file_that_is_dated_ahead_does_not_block_a_suspended_bank() {
     first_run.expect_error(3, "the bank is suspended");
     import().expect_code(0);
 }
+
+#[test]
+fn creation_date_that_has_not_begun_is_refused_in_a_short_id_window() {
+    let fixture = start_cluster_with_short_id_window();
+    let format_tomorrow =
+        || format_time(read_wall_clock().saturating_add(24 * HOUR))[..10].to_owned();
+    let date = format_tomorrow();
+    fixture.write_file(
+        "row.csv",
+        &format!("id,payee,amount,currency,created_at\nA,bank-2,1.00,EUR,{date}\n"),
+    );
+    let run = fixture.run_as_bank(1, "transfer import row.csv");
+    let has_date_begun = format_tomorrow() != date;
+    assert!(run.code == 2 || has_date_begun, "{run:?}");
+}

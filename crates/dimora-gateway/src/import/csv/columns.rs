@@ -7,6 +7,7 @@ use unicode_normalization::UnicodeNormalization as _;
 use unicode_normalization::char::is_combining_mark;
 
 use super::harmless_names::is_harmless_name;
+use super::title::WORDS_LIKE_CODES;
 use crate::import::agents::AliasKind;
 use crate::import::dates::DateKind;
 
@@ -83,9 +84,10 @@ const KNOWN_NAMES: [(ColumnKind, &str); 9] = [
     ),
 ];
 
-const REFERENCE_NAMES: &str = "reference ref referencetext paymentreference paymentref remittance \
-    remittanceinformation remittanceinfo remittancetext rmtinf ustrd verwendungszweck referenz \
-    zahlungsreferenz referencia riferimento causale referentie betalingskenmerk";
+/// In order of preference.
+const REFERENCE_NAMES: &str = "reference paymentreference paymentref remittanceinformation \
+    remittanceinfo remittancetext remittance rmtinf ustrd verwendungszweck zahlungsreferenz causale \
+    betalingskenmerk referencetext referenz referencia riferimento referentie ref";
 
 pub fn classify_column(name: &str) -> ColumnKind {
     match name.to_ascii_lowercase().as_str() {
@@ -116,16 +118,22 @@ pub fn classify_column(name: &str) -> ColumnKind {
     }
 }
 
-/// Returns true if `name` stands for `reference` in a file without that column.
-pub fn is_reference_name(name: &str) -> bool {
-    is_listed(REFERENCE_NAMES, &split_words(name).concat())
+/// Returns the rank of `name` among those that stand for `reference` in a file without that column.
+pub fn find_reference_rank(name: &str) -> Option<usize> {
+    let key = split_words(name).concat();
+    REFERENCE_NAMES.split(' ').position(|it| it == key)
 }
 
 /// Returns the currency of a column such as `Amount (EUR)` or `amount in EUR`.
 pub fn find_amount_currency(name: &str) -> Option<Currency> {
     let words = split_words(&name.replace(['[', ']'], " "));
     match &words.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        ["amount", code] | ["amount", "in", code] => code.to_uppercase().parse().ok(),
+        ["amount", code] | ["amount", "in", code]
+            if !is_listed(WORDS_LIKE_CODES, code)
+                || name.contains(&format!("({})", code.to_uppercase())) =>
+        {
+            code.to_uppercase().parse().ok()
+        }
         _ => None,
     }
 }

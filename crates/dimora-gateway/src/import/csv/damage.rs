@@ -127,7 +127,7 @@ pub fn check_split_amount(
             && !row.is_quoted(previous)
             && !row.is_quoted(header.amount)
             && (is_whole || (header.delimiter == b',' && is_digit_group))
-            && find_decimal_separator(next, currency).is_some()
+            && next.contains(['.', ','])
             && is_number(next)
     });
     if is_split || is_displaced {
@@ -273,7 +273,10 @@ fn has_enclosed_row(row: &Row<'_>, index: usize, header: &Header) -> bool {
 /// Returns true if `row`, which is above the header, is a transfer with at most one missing cell.
 pub fn is_defective_transfer(row: &Row<'_>, header: &Header) -> bool {
     let is_amount = |cell: &str| is_number(cell.trim_matches(['-', '(', ')']));
-    let has_amount = is_amount(row.get_cell(header.amount));
+    // `Payment run,January,2027` is a title.
+    let is_year = |cell: &str| cell.len() == 4 && cell.starts_with("20") && is_digits(cell);
+    let amount = row.get_cell(header.amount);
+    let has_amount = is_amount(amount) && !is_year(amount);
     let has_currency = (header.currency).is_some_and(|index| is_currency(row.get_cell(index)));
     let [has_id, has_payee] = [header.id, header.payee].map(|it| !row.get_cell(it).is_empty());
     let matches = [has_id, has_payee, has_amount, has_currency];

@@ -2,7 +2,7 @@
 
 use dimora_types::Currency;
 
-use super::columns::{ColumnKind, classify_column, find_amount_currency, is_reference_name};
+use super::columns::{ColumnKind, classify_column, find_amount_currency, find_reference_rank};
 use super::damage::is_number;
 use super::rows::{Row, RowReader};
 use crate::import::ImportOptions;
@@ -109,8 +109,17 @@ pub fn is_same_name(cell: &str, name: &str) -> bool {
 }
 
 fn parse_header(row: &Row<'_>, delimiter: u8, options: &ImportOptions) -> Result<Header, Problem> {
-    let kinds = row.iter_cells().filter(|name| !options.is_ignored(name));
-    let kinds: Vec<_> = kinds.map(classify_column).collect();
+    let names: Vec<_> = row
+        .iter_cells()
+        .filter(|name| !options.is_ignored(name))
+        .collect();
+    let kinds: Vec<_> = names.iter().map(|name| classify_column(name)).collect();
+    let best_rank = names
+        .iter()
+        .filter_map(|name| find_reference_rank(name))
+        .min();
+    let is_reference_name =
+        |name: &str| best_rank.is_some() && find_reference_rank(name) == best_rank;
     // Another name stands for a column only in a file without it.
     let is_absent = |kind| !kinds.contains(&kind);
     let build_column = |name: &str| Column {

@@ -3,6 +3,7 @@
 use dimora_types::Currency;
 
 use super::amount::split_unit;
+use super::columns::is_listed;
 use crate::import::error::{ImportError, Location, Problem};
 use crate::import::number::{DecimalSeparator, NumberError, normalize_cell_number};
 
@@ -56,7 +57,12 @@ impl SeparatorChecker {
 /// `1'250,000` is a Latin American million, and `100,0000` an East Asian one.
 fn has_certain_decimals(number: &str, separator: char, currency: Currency) -> bool {
     let decimals = number.split_once(separator).map_or("", |(_, it)| it);
-    let max_group_length = if separator == ',' { 4 } else { 3 };
+    let is_east_asian = is_listed("CNY JPY KRW TWD HKD", currency.as_str());
+    let max_group_length = if separator == ',' && is_east_asian {
+        4
+    } else {
+        3
+    };
     decimals.len() <= currency.decimal_count() as usize
         || !(3..=max_group_length).contains(&decimals.len())
         || decimals.contains(['e', 'E'])

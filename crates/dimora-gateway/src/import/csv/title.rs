@@ -13,7 +13,7 @@ pub const SCALE_WORDS: &str = "thousand thousands million millions cent cents pe
     x100 x1000 teur keur meur tausend tsd millionen mio milliers centimes millones migliaia \
     milioni";
 /// These are currency codes only in capitals.
-const WORDS_LIKE_CODES: &str = "all top try cup mad bob sos pen gel ron mop";
+pub const WORDS_LIKE_CODES: &str = "all top try cup mad bob sos pen gel ron mop";
 /// Names and symbols, with the currencies that use them.
 const CURRENCY_NAMES: [(&str, &str); 6] = [
     ("€ euro euros", "EUR"),
@@ -135,6 +135,13 @@ pub fn states_other_currency(note: &str, currency: Currency) -> bool {
         let currencies = list_stated_currencies(&[note]);
         !currencies.is_empty() && !currencies.contains(&currency)
     }
+}
+
+/// Returns true if `word` is a name of `currency`, such as `Euro`.
+pub fn is_currency_name(word: &str, currency: Currency) -> bool {
+    (CURRENCY_NAMES.iter()).any(|(names, codes)| {
+        is_listed(names, &word.to_lowercase()) && is_listed(codes, currency.as_str())
+    })
 }
 
 /// Returns true if `word` can follow a number as its currency or its scale.

@@ -73,7 +73,7 @@ pub fn find_customer_party(path: &str) -> Option<&'static str> {
     let ((party, _), (_, name)) = (path.split_once('/')?, path.rsplit_once('/')?);
     match name {
         "EndToEndId" => Some("EndToEndId"),
-        "Nm" | "IBAN" | "Id" | "BIC" | "BICFI" | "AnyBIC" | "BICOrBEI" | "MmbId" => {
+        "Nm" | "IBAN" | "Id" | "BIC" | "BICFI" | "AnyBIC" | "BICOrBEI" | "MmbId" | "LEI" => {
             PARTIES.into_iter().find(|it| *it == party)
         }
         _ => None,
