@@ -40,7 +40,8 @@ pub enum JournalRecord {
     UnconfirmedStart {
         lane_height: Height,
     },
-    /// The resignation or proof of misbehaviour that the node repeats until the view ends.
+    /// The resignation or proof of misbehaviour that the node repeats until the view ends, the complaints
+    /// on which it has voted, or its endorsed evidence, which it submits until that is ordered.
     Proof(Arc<Evidence>),
     /// The acks and votes that bind the node, where its last signed statement shows fewer.
     WithheldStatement(Statement),

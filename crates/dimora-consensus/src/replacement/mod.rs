@@ -6,13 +6,15 @@ mod complaints;
 mod proofs;
 mod resignation;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Committee, Evidence, Height, InstanceId, Role, Rule, convert_to_ms};
+use dimora_types::{Committee, Evidence, Height, InstanceId, Role, Rule, View, convert_to_ms};
 use dimora_watchdog::Conditions;
 
 use self::complaints::ComplaintPeriod;
+use self::proofs::ComplaintVote;
 use crate::journal::JournalRecord;
 use crate::replica::Replica;
 
@@ -38,8 +40,9 @@ pub struct Replacement {
     unproven_since: Option<Duration>,
     /// The proof on which this node has voted to end the view, and when it next sends it.
     proof: Option<(Arc<Evidence>, Duration)>,
-    /// The complaints on which this node has voted to end the current view, and the uptime then.
-    complaint_vote: Option<(Evidence, Duration)>,
+    complaint_vote: Option<ComplaintVote>,
+    /// This node's endorsed evidence that no delivered block holds yet.
+    unordered_evidence: BTreeMap<View, Arc<Evidence>>,
 }
 
 impl Replacement {
@@ -55,6 +58,7 @@ impl Replacement {
             unproven_since: None,
             proof: None,
             complaint_vote: None,
+            unordered_evidence: BTreeMap::new(),
         }
     }
 
@@ -73,6 +77,7 @@ impl Replacement {
 
 impl Replica {
     pub(crate) fn monitor_primaries(&mut self) {
+        self.expire_complaint_vote();
         if self.role == Role::Starting {
             return;
         }

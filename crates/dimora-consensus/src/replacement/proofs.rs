@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Cause, Endorsement, Evidence, InstanceId, Operation, PeerMessage, Proof, SignedRequest,
-    Submitter,
+    Block, Cause, Endorsement, Evidence, Height, InstanceId, Operation, PeerMessage, Proof, Role,
+    SignedRequest, Submitter,
 };
 use dimora_watchdog::verify_evidence;
 
@@ -15,6 +15,16 @@ use crate::journal::JournalRecord;
 use crate::replica::{MessageResult, Replica};
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The complaints on which this node has voted to end a view.
+#[derive(Debug)]
+pub(super) struct ComplaintVote {
+    evidence: Arc<Evidence>,
+    /// The last uptime at which the node heard a quorum of complaints, or could not have heard one.
+    renewed_at: Duration,
+    /// The master's committed height when the complaints were last live.
+    committed_height: Height,
+}
 
 impl Replica {
     pub(crate) fn report_misbehavior(&mut self, proof: Proof) {
@@ -34,8 +44,51 @@ impl Replica {
         Ok(())
     }
 
+    /// Acts on the content of a [`JournalRecord::Proof`], when it is written and at a start.
     pub(crate) fn set_proof(&mut self, evidence: Arc<Evidence>) {
-        self.replacement.proof = Some((evidence, self.now.uptime));
+        let uptime = self.now.uptime;
+        match evidence.proof {
+            Proof::Complaints(_) => {
+                self.replacement.complaint_vote = Some(ComplaintVote {
+                    evidence,
+                    renewed_at: uptime,
+                    committed_height: self.master().committed_height(),
+                });
+            }
+            Proof::Endorsed { .. } => self.submit_evidence(evidence),
+            _ => {
+                // If the view has outlived the complaints, this proof is what ends it. The journal
+                // does not show their age.
+                self.replacement.complaint_vote.take_if(|vote| {
+                    self.role == Role::Starting || uptime >= vote.renewed_at + LIFETIME
+                });
+                self.replacement.proof = Some((evidence, uptime));
+            }
+        }
+    }
+
+    fn journal_proof(&mut self, evidence: Evidence) {
+        let evidence = Arc::new(evidence);
+        let journal = &mut self.instances[InstanceId::MASTER.index()].journal;
+        journal.push(JournalRecord::Proof(evidence.clone()));
+        self.set_proof(evidence);
+    }
+
+    /// A commit after the complaints have ended shows that the view has outlived them. Time alone
+    /// does not, since the end of the view may wait for an outage.
+    pub(super) fn expire_complaint_vote(&mut self) {
+        let (view, uptime) = (self.master().view().master, self.now.uptime);
+        let committed_height = self.master().committed_height();
+        let can_hear_quorum = self.role == Role::Voting && self.has_quorum();
+        self.replacement.complaint_vote.take_if(|vote| {
+            if !can_hear_quorum {
+                vote.renewed_at = uptime;
+            }
+            if uptime < vote.renewed_at + LIFETIME {
+                vote.committed_height = committed_height;
+            }
+            vote.evidence.view != view || vote.committed_height < committed_height
+        });
     }
 
     fn get_current_proof(&self) -> Option<&Arc<Evidence>> {
@@ -43,8 +96,16 @@ impl Replica {
         (evidence.view == self.master().view().master).then_some(evidence)
     }
 
-    pub(crate) fn build_proof_record(&self) -> Option<JournalRecord> {
-        self.get_current_proof().cloned().map(JournalRecord::Proof)
+    pub(crate) fn build_proof_record(&self) -> Vec<JournalRecord> {
+        let vote = self
+            .replacement
+            .complaint_vote
+            .iter()
+            .map(|it| &it.evidence);
+        (vote.chain(self.get_current_proof()))
+            .chain(self.replacement.unordered_evidence.values())
+            .map(|evidence| JournalRecord::Proof(evidence.clone()))
+            .collect()
     }
 
     /// Repeats the proof until the view ends. If it were lost, this node's vote would stand alone.
@@ -67,8 +128,14 @@ impl Replica {
         let is_proof = evidence.proof.get_cause() != Cause::Complaints;
         // A crash can keep the proof and lose the vote, so a proof that is held shows no vote.
         let has_voted = votes.voted_view.master > votes.view.master;
-        let is_redundant = has_voted && (!is_proof || self.get_current_proof().is_some());
-        if evidence.view != votes.view.master || is_redundant {
+        if evidence.view != votes.view.master {
+            return;
+        }
+        let (has_proof, uptime) = (self.get_current_proof().is_some(), self.now.uptime);
+        let vote = (self.replacement.complaint_vote.as_mut())
+            .filter(|vote| !is_proof && vote.evidence.view == evidence.view);
+        let is_renewal = vote.map(|vote| vote.renewed_at = uptime).is_some();
+        if has_voted && (has_proof || is_renewal) {
             return;
         }
         let Ok(verdict) = verify_evidence(&evidence, &self.committee) else {
@@ -80,18 +147,7 @@ impl Replica {
                 rule: Some(verdict.rule),
             });
         }
-        let uptime = self.now.uptime;
-        if !is_proof {
-            self.replacement.complaint_vote = Some((evidence, uptime));
-            return;
-        }
-        // The view has outlived those complaints, so this proof is what ends it.
-        (self.replacement.complaint_vote).take_if(|(_, voted_at)| uptime >= *voted_at + LIFETIME);
-        self.set_proof(Arc::new(evidence));
-        let record = self.build_proof_record();
-        self.instances[InstanceId::MASTER.index()]
-            .journal
-            .extend(record);
+        self.journal_proof(evidence);
         self.send_proof();
     }
 
@@ -99,10 +155,10 @@ impl Replica {
     /// votes has seen no cause, and submits just its own finding.
     pub(crate) fn submit_evidence_on_leaving(&mut self) {
         let view = self.master().view().master;
-        let accepted = match self.replacement.complaint_vote.take() {
-            Some((evidence, _)) => Some(evidence.proof),
-            None => self.get_current_proof().map(|it| it.proof.clone()),
-        };
+        let vote = self.replacement.complaint_vote.take().map(|it| it.evidence);
+        let accepted = (vote.as_ref().filter(|evidence| evidence.view == view))
+            .or(self.get_current_proof())
+            .map(|evidence| evidence.proof.clone());
         let complaints = self.list_live_complaints();
         let own_complaint = complaints.iter().find(|it| it.signer() == self.node);
         if accepted.is_none() && own_complaint.is_none() {
@@ -115,10 +171,20 @@ impl Replica {
             needs_attestations: true,
         });
         let proof = accepted.unwrap_or(Proof::Complaints(Vec::new()));
-        let evidence = Evidence { view, proof }.with_endorsement(endorsement);
+        self.journal_proof(Evidence { view, proof }.with_endorsement(endorsement));
+    }
+
+    /// The ledger ignores a second copy, as after a restart.
+    fn submit_evidence(&mut self, evidence: Arc<Evidence>) {
+        let unordered = &mut self.replacement.unordered_evidence;
+        unordered.insert(evidence.view, evidence.clone());
+        // A view needs no commit to end, so only one round of the succession is kept (T4).
+        if unordered.len() > self.committee.node_count() {
+            unordered.pop_first();
+        }
         let (submitter, operation) = (
             Submitter::Node(self.node),
-            Operation::RecordEvidence(evidence),
+            Operation::RecordEvidence(Arc::unwrap_or_clone(evidence)),
         );
         let request = SignedRequest::sign(
             self.committee.cluster_id(),
@@ -129,5 +195,19 @@ impl Replica {
         self.queue_request(Arc::new(
             request.expect("the limits on evidence keep it within a request"),
         ));
+    }
+
+    pub(crate) fn forget_ordered_evidence(&mut self, block: &Block) {
+        if self.replacement.unordered_evidence.is_empty() {
+            return;
+        }
+        for request in block.requests() {
+            if request.submitter() == Submitter::Node(self.node)
+                && request.public_key() == self.key.public_key()
+                && let Operation::RecordEvidence(evidence) = request.decode_operation()
+            {
+                self.replacement.unordered_evidence.remove(&evidence.view);
+            }
+        }
     }
 }

@@ -107,6 +107,7 @@ impl Replica {
             {
                 Ok(Some(block)) => {
                     self.admission.delivered_at = self.now.uptime;
+                    self.forget_ordered_evidence(&block);
                     self.resends.record_block(block);
                 }
                 Ok(None) => break,

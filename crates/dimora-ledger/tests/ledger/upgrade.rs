@@ -113,3 +113,18 @@ fn a_trimmed_resend_matches_the_padded_reference_of_a_version_1_record() {
         assert_eq!((result.status, result.is_duplicate), (expected, true));
     }
 }
+
+/// The two references have the same 64-bit hash, which is all that the record holds.
+#[test]
+#[should_panic(expected = "another reference reads as settled")]
+fn a_colliding_reference_conflicts_with_a_version_1_record() {
+    let mut fixture = Fixture::with_version_1();
+    let [first, second] = ["ffca0866c3575d1b", "a7f7b9ceba86b62b"].map(|reference| Transfer {
+        reference: reference.parse().unwrap(),
+        ..fixture.build_transfer(1, 2, 10)
+    });
+    fixture.send_transfer(1, &first);
+    fixture.cluster.rule_version = RuleVersion::CURRENT;
+    let status = fixture.send_transfer(1, &second).status;
+    assert_ne!(status, Settled, "another reference reads as settled");
+}

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dimora_consensus::Recipient;
+use dimora_consensus::{Event, Recipient};
 use dimora_sim::adversary::{Behavior, Context};
 use dimora_sim::{CrashKind, Fault, LinkConditions, Simulation, SimulationConfig};
 use dimora_types::ResignationReason::*;
@@ -157,5 +157,53 @@ fn handover_completes_although_every_node_has_kept_the_proof_and_lost_its_vote()
         simulation.run_for(from_s(4))?;
         assert_eq!(simulation.get_view(), View(1), "{crash_count} crashes");
     }
+    Ok(())
+}
+
+/// The primary dies, and the others lose power at each instant from their vote until the record.
+#[test]
+fn replacement_leaves_evidence_whenever_all_nodes_crash() -> TestResult {
+    for delay_ms in (0..200).step_by(10) {
+        let (mut simulation, _) = start_cluster(build_small_config(1, 4))?;
+        simulation.crash_node(simulation.get_master_primary(), CrashKind::Kill);
+        let count_votes = |simulation: &Simulation| {
+            let events = simulation.record().events.iter();
+            events
+                .filter(|(_, _, it)| matches!(it, Event::ReplacementVoted { .. }))
+                .count()
+        };
+        for _ in 0..10_000 {
+            if count_votes(&simulation) >= 2 {
+                break;
+            }
+            simulation.run_for(from_ms(1))?;
+        }
+        simulation.run_for(from_ms(delay_ms))?;
+        for node in (1..4).map(NodeId) {
+            simulation.restart_node(node, CrashKind::Kill, from_ms(1500));
+        }
+        simulation.check_progress(from_s(30))?;
+        simulation.run_for(from_s(2))?;
+        let evidence = simulation.history().evidence().get(&View(0));
+        let cause = evidence.map(|it| it.proof.get_cause());
+        assert_eq!(cause, Some(Cause::Complaints), "crash after {delay_ms} ms");
+    }
+    Ok(())
+}
+
+/// The witness follows the votes for a handover whose proof it never gets. With its endorsement of
+/// the earlier complaints, f hostile nodes could record a replacement.
+#[test]
+fn node_does_not_endorse_complaints_that_the_view_has_outlived() -> TestResult {
+    let (mut simulation, _) = start_cluster(build_small_config(1, 4))?;
+    let witness = NodeId(3);
+    deliver_complaints(&simulation, witness, (0..3).map(NodeId), &[]);
+    simulation.run_for(from_s(3))?;
+    let filter = DropInputs(|message| matches!(message, PeerMessage::Evidence(_)));
+    add_behavior(&simulation, witness, filter);
+    simulation.resign_primary(simulation.get_master_primary());
+    simulation.run_for(from_s(3))?;
+    assert_eq!(simulation.get_view(), View(1));
+    assert_eq!(list_endorsed_causes(&simulation, witness), []);
     Ok(())
 }
