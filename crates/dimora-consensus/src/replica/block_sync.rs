@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use dimora_types::{Fetch, Height, InstanceId, NodeId, Progress};
+use dimora_types::{Fetch, Height, InstanceId, NodeId, Progress, Tip};
 
 use super::Replica;
 use super::proposal_search::WalkStep;
@@ -31,6 +31,10 @@ pub const RANGE_TIMEOUT: Duration = Duration::from_millis(400);
 /// Added to the wait for a source that has timed out.
 const TIMEOUT_PENALTY: Duration = Duration::from_millis(1600);
 
+/// What changes as the next block's data arrives: the last block, the highest missing proposal, and how far
+/// each lane has no gap.
+type FetchPosition = (Height, Option<Tip>, Vec<Height>);
+
 #[derive(Debug)]
 pub struct BlockSync {
     /// Set while the node is more than two windows behind. It then neither acks nor votes. One
@@ -44,6 +48,8 @@ pub struct BlockSync {
     wait_totals: Vec<Duration>,
     /// The timeouts since the node last advanced.
     stall_count: Height,
+    /// The position at the last timeout, and the timeouts in a row that found it unchanged.
+    last_position: (FetchPosition, Height),
     /// The block height that f+1 peers claim.
     pub target_height: Height,
     pub walk: Option<WalkStep>,
@@ -59,6 +65,7 @@ impl BlockSync {
             waiting_since: (0, Duration::ZERO),
             wait_totals: vec![Duration::ZERO; node_count],
             stall_count: 0,
+            last_position: Default::default(),
             target_height: 0,
             walk: None,
             lookahead: None,
@@ -89,6 +96,22 @@ impl BlockSync {
     /// Returns true if the next block has timed out once for each node.
     pub fn has_asked_every_peer(&self) -> bool {
         self.stall_count >= self.wait_totals.len() as Height
+    }
+
+    /// Returns true if, moreover, nothing that the block needs has arrived during that many timeouts.
+    pub fn has_received_nothing(&self) -> bool {
+        self.has_asked_every_peer() && self.last_position.1 >= self.wait_totals.len() as Height
+    }
+
+    fn record_timeout(&mut self, position: FetchPosition) {
+        self.stall_count += 1;
+        let (last_position, count) = &self.last_position;
+        let count = if *last_position == position {
+            count + 1
+        } else {
+            1
+        };
+        self.last_position = (position, count);
     }
 }
 
@@ -141,7 +164,12 @@ impl Replica {
                 sync.charge_timeout(slow_peer);
             }
             let timeout_count = sync.stall_count;
-            sync.stall_count += 1;
+            let complete_heights = self
+                .lanes
+                .iter()
+                .map(|lane| lane.store.find_complete_height());
+            let missing = self.delivery.find_missing_ancestor();
+            sync.record_timeout((height, missing, complete_heights.collect()));
             // These come first, because the retry may occupy the only idle peer.
             self.search_certificate(timeout_count);
             self.walk_proposals(timeout_count > 0 || has_near_gap);

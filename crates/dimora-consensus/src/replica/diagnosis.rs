@@ -115,7 +115,7 @@ impl Replica {
         let pruned_count = (self.peers.get_responsive(self.now.uptime))
             .filter(|(_, progress)| progress.first_block_height > next_height)
             .count();
-        (pruned_count >= self.committee.weak_quorum() && self.block_sync.has_asked_every_peer())
+        (pruned_count >= self.committee.weak_quorum() && self.block_sync.has_received_nothing())
             .then_some(next_height)
     }
 }

@@ -3,9 +3,10 @@
 use dimora_consensus::{Effect, Event, Input};
 use dimora_sim::adversary::{Behavior, Context};
 use dimora_sim::{CrashKind, DiskDamage, Fault, Property, Simulation};
-use dimora_types::{Height, NodeId, Problem};
+use dimora_types::{Fetch, Height, NodeId, PeerMessage, Problem};
 
 use crate::support::*;
+use crate::unproven_blocks::StripCertificates;
 
 fn list_problems(simulation: &Simulation, node: u8) -> Vec<Problem> {
     simulation.get_status(NodeId(node)).unwrap().problems
@@ -95,5 +96,58 @@ fn node_halts_by_name_once_f_plus_1_peers_have_committed_a_later_rule_version() 
         violation.detail.contains("rule version 4 is not supported"),
         "{violation}"
     );
+    Ok(())
+}
+
+/// Delays each fetch of a walk by 250 ms.
+#[derive(Default)]
+struct PaceRanges {
+    queue: std::collections::VecDeque<Input>,
+    next_at: std::time::Duration,
+}
+
+impl Behavior for PaceRanges {
+    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
+        let Input::Message {
+            message: PeerMessage::Fetch(Fetch::Blocks { count: 33.., .. }),
+            ..
+        } = input
+        else {
+            return Some(input);
+        };
+        self.queue.push_back(input);
+        None
+    }
+
+    fn handle_tick(&mut self, context: &mut Context) {
+        if self.queue.is_empty() {
+            self.next_at = context.now.uptime + from_ms(250);
+        } else if context.now.uptime >= self.next_at {
+            self.next_at = context.now.uptime + from_ms(250);
+            self.queue
+                .pop_front()
+                .into_iter()
+                .for_each(|input| context.inject_input(input));
+        }
+    }
+}
+
+/// No certificate is valid, so the node walks the proposals of its one source for over 4 s.
+#[test]
+fn node_names_no_block_while_its_walk_advances() -> TestResult {
+    let (mut simulation, _) = start_cluster(build_small_config(4, 4))?;
+    let node = NodeId(3);
+    simulation.crash_node(node, CrashKind::Kill);
+    simulation.start_load(dimora_sim::Load::new(50.0));
+    assert!(simulation.run_until(from_s(200), |it| it.history().height() > 4000)?);
+    let first_height = simulation.history().height();
+    for peer in [NodeId(0), NodeId(1)] {
+        add_behavior(&simulation, peer, PruneBlocks(first_height));
+    }
+    add_behavior(&simulation, NodeId(2), PaceRanges::default());
+    add_behavior(&simulation, node, StripCertificates);
+    simulation.start_node(node);
+    assert!(simulation.run_until(from_s(30), |it| get_block_height(it, node) > 100)?);
+    assert_eq!(count_logged_problems(&simulation), 0);
     Ok(())
 }

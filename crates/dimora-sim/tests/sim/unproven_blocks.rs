@@ -141,7 +141,7 @@ fn forged_tail_in_the_log_certifies_no_tip() -> TestResult {
 }
 
 /// Removes the certificate from each block that the node receives.
-struct StripCertificates;
+pub struct StripCertificates;
 
 impl Behavior for StripCertificates {
     fn filter_input(&mut self, mut input: Input, _: &mut Context) -> Option<Input> {
