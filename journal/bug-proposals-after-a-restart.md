@@ -9,6 +9,9 @@
 **Fix.** It is also measured after the journal is read. Each view without a commit still adds one proposal. That stays open: a view commits its base
 only through a new proposal, which can become the ancestor of a hidden lock, so an absolute bound would end liveness.
 
+A start also drops the proposals below its log and its lock. The simulator's `Memory` check had excused whatever a process read from its journal. It no
+longer does, and seeds 180 and 500 failed it until this change.
+
 **Cost.** None.
 
 **Test.** `instance::tests::restart_opens_no_window_once_four_are_stored` in `dimora-consensus`.

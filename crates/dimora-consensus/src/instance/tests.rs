@@ -166,7 +166,7 @@ fn restart_opens_no_window_once_four_are_stored() {
     for (view_count, expected_height) in [(3, WINDOW), (4, 1)] {
         let mut master = create_master();
         start_view(&mut master, 9, None, 0);
-        master.restore_proposals(build_backlog(view_count));
+        master.restore_proposals(build_backlog(view_count), 0);
         let chain = build_chain(9, Tip::GENESIS, WINDOW);
         assert_eq!(
             offer_proposals(&mut master, &chain, 0..=5000),
@@ -180,11 +180,25 @@ fn restart_opens_no_window_once_four_are_stored() {
 #[should_panic(expected = "each view without a commit adds a proposal")]
 fn views_without_a_commit_stay_within_five_windows_of_proposals() {
     let mut master = create_master();
-    master.restore_proposals(build_backlog(5));
+    master.restore_proposals(build_backlog(5), 0);
     start_view(&mut master, 5, None, 0);
     offer_proposals(&mut master, &build_chain(5, Tip::GENESIS, 1), 0..=100);
     assert!(
         master.proposals.get_journaled().count() as Height <= 5 * WINDOW,
         "each view without a commit adds a proposal"
     );
+}
+
+#[test]
+fn restart_keeps_no_proposal_below_the_log_and_the_lock() {
+    for (logged_height, first_height) in [(50, 50), (200, 100)] {
+        let (mut master, chain) = (create_master(), build_chain(0, Tip::GENESIS, 110));
+        master.adopt_certificate(Phase::Prepare, build_certificate(&chain[99]));
+        master.restore_proposals(chain, logged_height);
+        let heights = master.proposals.get_journaled().map(|it| it.height());
+        assert!(
+            heights.eq(first_height..=110),
+            "logged_height {logged_height}"
+        );
+    }
 }

@@ -47,8 +47,13 @@ impl Instance {
         );
     }
 
-    /// Takes the proposals from the journal, after the view and the root have been restored.
-    pub fn restore_proposals(&mut self, proposals: Vec<Arc<SignedProposal>>) {
+    /// Takes the proposals from the journal, after the view and the root have been restored. Those below
+    /// both the root and `logged_height` are obsolete.
+    pub fn restore_proposals(
+        &mut self,
+        proposals: Vec<Arc<SignedProposal>>,
+        logged_height: Height,
+    ) {
         for proposal in proposals {
             self.proposals.insert(&proposal);
             self.proposals.mark_journaled(proposal.tip());
@@ -57,6 +62,7 @@ impl Instance {
                 self.extend_chain();
             }
         }
+        self.prune_proposals(logged_height, logged_height);
         self.update_proposal_backlog();
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dimora_types::{Cut, DecodeError, Phase, RecoveredState, Role, Tip};
+use dimora_types::{Cut, DecodeError, Phase, RecoveredState, Role, Tip, get_rank};
 use dimora_watchdog::Watchdog;
 
 use super::{
@@ -177,7 +177,12 @@ impl Replica {
             }
         }
         for (instance, proposals) in self.instances.iter_mut().zip(proposals) {
-            instance.restore_proposals(proposals);
+            // A backup has no log, and needs nothing below its lock.
+            let logged_height = match instance.id().is_master() {
+                true => self.delivery.height(),
+                false => get_rank(instance.lock()).1,
+            };
+            instance.restore_proposals(proposals, logged_height);
         }
         for statement in self.peers.get_statements().cloned().collect::<Vec<_>>() {
             self.record_statement(statement);

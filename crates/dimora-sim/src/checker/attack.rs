@@ -25,7 +25,7 @@ struct Timed<T> {
 
 #[derive(Default)]
 pub struct AttackMonitor {
-    /// For each node, a tip that it has accepted and that some other node has not.
+    /// For each node, a tip that its watchdog has counted and that some other node has not.
     accepted_tips: BTreeMap<NodeId, Timed<Tip>>,
     /// Heights that all correct nodes know to be certified, and that none has in a block.
     certified_heights: Option<Timed<Vec<Height>>>,
@@ -78,15 +78,18 @@ impl AttackMonitor {
         for sample in nodes.iter().filter(|sample| sample.state.view == view) {
             // A tip that the watchdog has not counted cannot make its node a veto.
             let value = sample.state.counted_tip;
-            if sample.state.accepted_tip != Some(value) {
-                continue;
+            let proposal = sample.replica.find_master_proposal(value);
+            if proposal.is_some_and(|proposal| proposal.view == view) {
+                let tip = Timed {
+                    value,
+                    view,
+                    since: now,
+                };
+                self.accepted_tips.entry(sample.node).or_insert(tip);
             }
-            let tip = Timed {
-                value,
-                view,
-                since: now,
+            let Some(tip) = self.accepted_tips.get(&sample.node) else {
+                continue;
             };
-            let tip = self.accepted_tips.entry(sample.node).or_insert(tip);
             require!(
                 OneChain,
                 now < tip.since + ACCEPTANCE_TIMEOUT,

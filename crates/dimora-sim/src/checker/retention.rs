@@ -18,8 +18,6 @@ pub struct NodeSample<'a> {
     pub replica: &'a Replica,
     pub state: Inspection,
     pub is_complaining: bool,
-    /// The most proposals of one instance that the process read from its journal.
-    pub restored_proposal_count: usize,
 }
 
 /// Requires that f+1 of `nodes`, which are all the correct ones, hold each height up to the highest lock.
@@ -73,9 +71,8 @@ pub fn check_depth(
 /// A lane holds four budgets of certified batches and two of uncertified ones, beside one batch in
 /// transit. An instance holds a few windows of proposals.
 pub fn check_memory(sample: &NodeSample<'_>, config: &Config) -> CheckResult {
-    let limit_count = MAX_WINDOW_COUNT * config.proposal_window as usize
-        + 2 * UNEXECUTED_BLOCK_COUNT
-        + sample.restored_proposal_count;
+    let limit_count =
+        MAX_WINDOW_COUNT * config.proposal_window as usize + 2 * UNEXECUTED_BLOCK_COUNT;
     for (instance, count) in sample.state.proposal_counts.iter().enumerate() {
         require!(
             Memory,

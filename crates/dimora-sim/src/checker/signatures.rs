@@ -73,6 +73,11 @@ impl SignedMessages {
         }
     }
 
+    pub fn get_acked_height(&self, lane: NodeId) -> Height {
+        let statement = self.newest_statement.as_ref();
+        statement.map_or(0, |statement| statement.acks[lane.index()].stored.height)
+    }
+
     /// Describes the node's newest acks, each as a height and the start of a digest.
     pub fn format_acks(&self) -> String {
         let acks = self

@@ -100,8 +100,6 @@ pub struct Process {
     pub reader: Reader,
     pub maintenance: Maintenance,
     pub started_at: Duration,
-    /// The most proposals of one instance that the core held at its start.
-    pub restored_proposal_count: usize,
     /// The time of the earliest scheduled [`Task::Poll`].
     pub next_poll: Duration,
     /// The time at which the last scheduled block is executed.

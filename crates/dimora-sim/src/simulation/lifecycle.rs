@@ -89,6 +89,34 @@ impl Simulation {
         }
     }
 
+    /// Returns true if `node` holds a batch that f+1 of `reliable_nodes` have acked, and that no other of
+    /// them still holds. Damage to that copy could lose a certified batch, which nothing can repair.
+    pub fn holds_last_copy(&self, node: NodeId, reliable_nodes: &[NodeId]) -> bool {
+        let read_log = |node: NodeId| {
+            let (disk, options) = (self.get_disk(node).fork_disk(), self.config.store.clone());
+            let store = Store::open(Arc::new(disk), self.history.cluster(), options).ok()?;
+            Some(store.recovered)
+        };
+        let mut batches = read_log(node).map_or(Vec::new(), |log| log.pending_batches);
+        batches.retain(|batch| {
+            let hosts = reliable_nodes.iter().map(|it| &self.hosts[it.index()]);
+            let acks = hosts.map(|host| host.signed_messages.get_acked_height(batch.lane()));
+            acks.filter(|height| *height >= batch.height()).count() >= self.committee.weak_quorum()
+        });
+        for other in reliable_nodes.iter().filter(|other| **other != node) {
+            if !batches.is_empty()
+                && let Some(log) = read_log(*other)
+            {
+                batches.retain(|batch| {
+                    let is_in_block = (log.last_proposal.as_ref())
+                        .is_some_and(|it| it.cut.0[batch.lane().index()].height >= batch.height());
+                    !is_in_block && log.pending_batches.iter().all(|it| it.tip() != batch.tip())
+                });
+            }
+        }
+        !batches.is_empty()
+    }
+
     pub fn get_durable_height(&self, node: NodeId) -> Height {
         self.hosts[node.index()].durable_height
     }
@@ -227,9 +255,7 @@ impl Simulation {
             )
         })?;
         host.incarnation += 1;
-        let proposal_counts = replica.inspect_state().proposal_counts;
         host.process = Some(Process {
-            restored_proposal_count: proposal_counts.into_iter().max().unwrap_or(0),
             core: Adversary::new(
                 replica,
                 identity,

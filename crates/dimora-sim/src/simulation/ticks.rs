@@ -62,7 +62,6 @@ impl Simulation {
                     node: host.node,
                     replica,
                     state: replica.inspect_state(),
-                    restored_proposal_count: process.restored_proposal_count,
                     is_complaining: (host.last_complaint).is_some_and(|(of_view, at)| {
                         of_view == view && self.now < at + COMPLAINT_GAP
                     }),

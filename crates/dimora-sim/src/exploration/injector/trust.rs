@@ -72,18 +72,18 @@ impl Injector {
         }
     }
 
-    /// Flips a bit in the log of each node of `group` whose blocks one fixed reliable node holds too.
+    /// Flips a bit in the log of each node of `group` whose blocks one fixed reliable node holds too, and
+    /// whose certified batches some reliable node does.
     pub(super) fn flip_log_bits(&mut self, simulation: &mut Simulation, group: Vec<NodeId>) {
         let is_reliable = |node: &&NodeId| {
             !self.hostile_nodes.contains(node) && !self.unreliable_nodes.contains(node)
         };
-        let keeper = *self
-            .nodes
-            .iter()
-            .rfind(is_reliable)
-            .expect("2f+1 nodes are reliable");
+        let reliable_nodes: Vec<_> = self.nodes.iter().filter(is_reliable).copied().collect();
+        let keeper = *reliable_nodes.last().expect("2f+1 nodes are reliable");
         for node in group.into_iter().filter(|node| *node != keeper) {
-            if simulation.get_durable_height(node) <= simulation.get_durable_height(keeper) {
+            if simulation.get_durable_height(node) <= simulation.get_durable_height(keeper)
+                && !simulation.holds_last_copy(node, &reliable_nodes)
+            {
                 simulation.flip_log_bit(node);
                 simulation.restart_node(node, CrashKind::Kill, self.random.draw_duration(0..=500));
             }
