@@ -12,6 +12,7 @@ use siphasher::sip::SipHasher13;
 
 use crate::disk::{Disk, DiskFile, PrefixedDisk};
 use crate::error::{IoContext, Result, tolerate_damage};
+use crate::format::is_managed_file;
 use crate::index::RUN_NAMES;
 use crate::record::{FILE_HEADER_BYTES, RecordFile, RecordKind};
 
@@ -242,9 +243,16 @@ impl DataDirectory {
         names.iter().try_for_each(|name| self.remove_file(name))
     }
 
+    /// Removes a file that was created as `name`, unless it has been published.
+    pub fn remove_temporary_file(&self, name: &str) -> Result<()> {
+        self.remove_file(&format!("{name}{TEMPORARY_SUFFIX}"))
+    }
+
     pub fn remove_temporary_files(&self) -> Result<()> {
         let names = self.list_files()?;
-        let mut temporary_names = names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX));
+        let mut temporary_names = names
+            .iter()
+            .filter(|name| name.ends_with(TEMPORARY_SUFFIX) && is_managed_file(name));
         temporary_names.try_for_each(|name| self.remove_file(name))
     }
 

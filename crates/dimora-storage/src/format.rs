@@ -8,14 +8,16 @@
 //! The manifest is at version 3, which adds its creation id. The other kinds are at version 1. Every older version stays readable.
 
 use crate::backup::MANIFEST_NAME;
-use crate::directory::{COPY_SUFFIX, DAMAGED_SUFFIX, DataDirectory, NamePattern};
+use crate::directory::{COPY_SUFFIX, DAMAGED_SUFFIX, DataDirectory, NamePattern, TEMPORARY_SUFFIX};
 use crate::error::Result;
 use crate::headers::HEADER_NAMES;
+use crate::identity::IDENTITY_NAME;
 use crate::ids::PAGE_FILE_NAMES;
 use crate::index::RUN_NAMES;
-use crate::journal::JOURNAL_NAME;
+use crate::journal::{JOURNAL_NAME, PREVIOUS_NAME, SPARE_NAME};
 use crate::log::{ARCHIVE_LIST_NAME, SEGMENT_NAMES, TABLE_NAMES};
 use crate::recovery::{DAMAGE_MARKER_NAME, LOG_DAMAGE_MARKER_NAME};
+use crate::staging::COMMIT_NAME;
 use crate::state::{CHECKPOINT_NAME, EVIDENCE_NAMES, HISTORY_NAME, HISTORY_RUN_NAMES};
 use crate::unconfirmed::UNCONFIRMED_NAME;
 
@@ -64,6 +66,16 @@ pub(crate) fn is_store_file(name: &str) -> bool {
         || [SEGMENT_NAMES, PAGE_FILE_NAMES]
             .iter()
             .any(|it| it.parse_name(name).is_some())
+}
+
+/// Returns true for a name that the store writes, or its temporary form. No cleanup removes another.
+pub(crate) fn is_managed_file(name: &str) -> bool {
+    let name = name.strip_suffix(TEMPORARY_SUFFIX).unwrap_or(name);
+    let name = name.strip_suffix(COPY_SUFFIX).unwrap_or(name);
+    if name.starts_with(JOURNAL_NAME) {
+        return [JOURNAL_NAME, SPARE_NAME, PREVIOUS_NAME].contains(&name);
+    }
+    is_store_file(name) || [IDENTITY_NAME, COMMIT_NAME].contains(&name)
 }
 
 /// Returns the highest version among the journal, the checkpoint and the newest segment, or 0. It

@@ -13,9 +13,9 @@ use crate::record::{FILE_HEADER_BYTES, RawBytes, Record, RecordFile, RecordKind}
 
 pub(crate) const JOURNAL_NAME: &str = "journal";
 /// The file that the next replacement overwrites.
-const SPARE_NAME: &str = "journal.spare";
+pub(crate) const SPARE_NAME: &str = "journal.spare";
 /// The name of the old journal while it swaps places with the spare file.
-const PREVIOUS_NAME: &str = "journal.previous";
+pub(crate) const PREVIOUS_NAME: &str = "journal.previous";
 
 /// No LZ4 block expands by more than this factor.
 const MAX_EXPANSION: usize = 255;

@@ -12,9 +12,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::directory::DataDirectory;
 use crate::disk::{Disk, DiskFile};
 use crate::error::Result;
+use crate::format::is_managed_file;
 
 pub(crate) const STAGED_PREFIX: &str = "staged-";
-const COMMIT_NAME: &str = "staged.commit";
+pub(crate) const COMMIT_NAME: &str = "staged.commit";
 
 /// The old files that a commit takes away. A staged file replaces one of its name in any case.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -99,7 +100,12 @@ pub(crate) fn open_committed(directory: &DataDirectory) -> Result<DataDirectory>
 
 /// Returns true for a file of a staging that has not been committed.
 pub(crate) fn is_uncommitted(name: &str) -> bool {
-    name.starts_with(STAGED_PREFIX) || name.starts_with(COMMIT_NAME)
+    parse_staged_name(name).is_some() || name.starts_with(COMMIT_NAME) && is_managed_file(name)
+}
+
+/// Returns the name that the staged file `name` has after the commit.
+fn parse_staged_name(name: &str) -> Option<&str> {
+    (name.strip_prefix(STAGED_PREFIX)).filter(|name| is_managed_file(name))
 }
 
 struct CommittedView {
@@ -122,7 +128,7 @@ impl Disk for CommittedView {
         let mut names = self.disk.list_files()?;
         names.retain(|name| !self.hidden_names.contains(name) && !name.ends_with(".tmp"));
         for name in &mut names {
-            *name = name.trim_start_matches(STAGED_PREFIX).to_owned();
+            *name = parse_staged_name(name).unwrap_or(name).to_owned();
         }
         names.sort_unstable();
         names.dedup();

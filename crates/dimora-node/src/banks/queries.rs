@@ -67,7 +67,11 @@ impl QueryService {
             return Ok(Err(refusal));
         }
         let Some(header) = reader.read_header(height)? else {
-            return Ok(Err(Refusal::Pruned));
+            // Unless it has pruned, the node regains every block and derives its header.
+            return Ok(Err(match reader.has_pruned() {
+                true => Refusal::Pruned,
+                false => Refusal::NotReady,
+            }));
         };
         let (node, cluster_id) = (self.context.node, self.context.cluster.cluster_id());
         let reply = Reply::sign(header, node, &self.node_key, cluster_id);

@@ -205,12 +205,13 @@ impl MaintenanceThread {
     /// Starts with each peer once, since any may supply a wrong block. Returns true on success.
     fn repair_blocks(&mut self, heights: Range<Height>) -> Result<bool, StorageError> {
         let committee = &self.context.current_nodes.borrow().committee().clone();
+        let send = |envelope: &_| self.outbound.send(envelope);
         let mut has_timed_out = false;
         for _ in 0..self.plan.peers.len() {
             let peer = self.plan.peers[0];
             let mut source = PeerSource::new(
-                &self.context,
-                &self.outbound,
+                &self.context.repair_inbox,
+                &send,
                 &self.stop_signal,
                 self.plan.clone(),
                 heights.end,

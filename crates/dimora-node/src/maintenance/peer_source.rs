@@ -17,8 +17,6 @@ use parking_lot::{Condvar, Mutex};
 use tokio_util::sync::CancellationToken;
 
 use super::STOP_POLL_INTERVAL;
-use crate::context::Context;
-use crate::peers::OutboundLinks;
 
 /// The largest block of 13 lanes fits. Later messages of the same request are dropped.
 const MAX_RESPONSE_BYTES: usize = 192 << 20;
@@ -91,7 +89,7 @@ impl RepairInbox {
 
 pub struct PeerSource<'a> {
     inbox: &'a RepairInbox,
-    outbound: &'a OutboundLinks,
+    send: &'a dyn Fn(&Envelope),
     stop_signal: &'a CancellationToken,
     plan: PeerPlan,
     end_height: Height,
@@ -108,15 +106,15 @@ pub struct PeerSource<'a> {
 impl<'a> PeerSource<'a> {
     /// The repair needs no block from `end_height` on.
     pub fn new(
-        context: &'a Context,
-        outbound: &'a OutboundLinks,
+        inbox: &'a RepairInbox,
+        send: &'a dyn Fn(&Envelope),
         stop_signal: &'a CancellationToken,
         plan: PeerPlan,
         end_height: Height,
     ) -> Self {
         Self {
-            inbox: &context.repair_inbox,
-            outbound,
+            inbox,
+            send,
             stop_signal,
             plan,
             end_height,
@@ -159,7 +157,7 @@ impl<'a> PeerSource<'a> {
             count: count as u16,
             filter: BatchFilter::default(),
         });
-        self.outbound.send(&Envelope {
+        (self.send)(&Envelope {
             recipient: Recipient::Node(peer),
             message,
         });
@@ -254,7 +252,80 @@ impl Drop for PeerSource<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
+
+    use dimora_ledger::testing::TestCluster;
+    use dimora_types::{Block, Timestamp};
+
     use super::*;
+
+    /// Fetches `heights` from node 1, which sends each block `block_bytes` long, after asking node 0 in
+    /// vain if `has_silent_peer`. Returns the requests to node 1, and the new order of the peers.
+    fn fetch_blocks(
+        heights: &[Height],
+        block_bytes: usize,
+        has_silent_peer: bool,
+    ) -> (Vec<Range<Height>>, Vec<NodeId>) {
+        let (cluster, mut blocks) = (TestCluster::new(4, 1), Vec::<Block>::new());
+        for _ in 0..40 {
+            blocks.push(cluster.build_block(blocks.last(), Timestamp(1), Vec::new()));
+        }
+        let (inbox, requests) = (RepairInbox::default(), RefCell::new(Vec::new()));
+        let send = |envelope: &Envelope| {
+            let (
+                Recipient::Node(NodeId(1)),
+                PeerMessage::Fetch(Fetch::Blocks {
+                    first_height,
+                    count,
+                    ..
+                }),
+            ) = (&envelope.recipient, &envelope.message)
+            else {
+                return;
+            };
+            let heights = *first_height..first_height + Height::from(*count);
+            requests.borrow_mut().push(heights.clone());
+            for block in heights.rev().map(|height| &blocks[height as usize - 1]) {
+                let message = PeerMessage::Block {
+                    proposal: block.proposal.clone(),
+                    certificate: None,
+                };
+                inbox.offer_message(NodeId(1), &message, block_bytes);
+                for batch in &block.batches {
+                    inbox.offer_message(NodeId(1), &PeerMessage::Batch(batch.clone()), 0);
+                }
+            }
+        };
+        let plan = PeerPlan {
+            peers: (u8::from(!has_silent_peer)..2).map(NodeId).collect(),
+            timeout_factor: 1,
+        };
+        let stop_signal = CancellationToken::new();
+        let mut source = PeerSource::new(&inbox, &send, &stop_signal, plan, 41);
+        for &height in heights {
+            assert!(source.fetch_proposal(height).is_some());
+            let digest = blocks[height as usize - 1].batches[0].digest();
+            assert!(source.fetch_batch(&digest).is_some(), "{height}");
+        }
+        (requests.take(), source.list_peers())
+    }
+
+    #[test]
+    fn a_request_grows_only_while_consecutive_blocks_are_needed() {
+        let (requests, _) = fetch_blocks(&[1, 2, 3, 4, 20, 30], 0, false);
+        assert_eq!(requests, [1..2, 2..4, 4..8, 20..21, 30..31]);
+    }
+
+    #[test]
+    fn a_response_that_exceeds_its_limit_before_the_batches_is_requested_alone() {
+        let (requests, _) = fetch_blocks(&[1, 2, 3], MAX_RESPONSE_BYTES / 2, false);
+        assert_eq!(requests, [1..2, 2..4, 2..3, 3..4]);
+    }
+
+    #[test]
+    fn the_next_repair_asks_the_supplier_first() {
+        assert_eq!(fetch_blocks(&[1], 0, true).1, [NodeId(1), NodeId(0)]);
+    }
 
     #[test]
     fn correct_peers_that_lack_different_blocks_are_asked_before_the_last_peer() {

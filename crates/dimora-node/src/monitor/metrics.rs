@@ -73,7 +73,7 @@ impl Metrics {
             complaints: builder.create("complaints", "Complaints of this node about the master"),
             outdated_disk_events: builder.create(
                 "outdated_disk_events",
-                "Starts with an old, empty or damaged disk",
+                "Starts with an old or empty disk, and findings of damage",
             ),
             failed_handshakes: builder.create("failed_handshakes", "Failed incoming handshakes"),
             peer_sent_bytes: builder.create("peer_sent_bytes", "Bytes sent to nodes"),

@@ -6,7 +6,7 @@ use dimora_types::Height;
 use super::BackupScope;
 use crate::directory::{DataDirectory, TEMPORARY_SUFFIX};
 use crate::error::{Result, StorageError, tolerate_damage};
-use crate::format::read_newest_version;
+use crate::format::{is_managed_file, read_newest_version};
 use crate::identity::IDENTITY_NAME;
 use crate::journal::JOURNAL_NAME;
 use crate::log::SEGMENT_NAMES;
@@ -125,7 +125,7 @@ pub(crate) fn check_completeness(directory: &DataDirectory) -> Result<(Completen
     let has_segment = !directory.list_numbers(SEGMENT_NAMES)?.is_empty();
     let is_unfinished = |name: &&String| match is_uncommitted(name) {
         true => !has_segment,
-        false => name.ends_with(TEMPORARY_SUFFIX),
+        false => name.ends_with(TEMPORARY_SUFFIX) && is_managed_file(name),
     };
     if let Some(name) = names.iter().find(is_unfinished) {
         let cause = format!("its creation was interrupted, and left {name}");

@@ -1,47 +1,43 @@
 //! [`Disk`] on a directory of the local file system.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, fchown};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
+
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags};
 
 use super::{Disk, DiskFile, DiskSpace};
 
 /// Payments are stored in clear, so only the owner may read them.
-const FILE_MODE: u32 = 0o600;
+const FILE_MODE: Mode = Mode::RUSR.union(Mode::WUSR);
 const DIRECTORY_MODE: u32 = 0o700;
 
-/// A directory of the local file system.
+/// A directory of the local file system. It follows the directory through renames, as its open files
+/// do, so it never writes to another one that takes the path.
 pub struct FileDisk {
-    directory: PathBuf,
+    /// Holds any lock until the last user drops the disk.
+    directory: File,
     is_writable: bool,
-    /// Holds the lock of the directory until the last user drops the disk.
-    _lock: Option<File>,
 }
 
 impl FileDisk {
     /// Opens `directory`, durably creating it and its ancestors if they do not exist.
     pub fn open(directory: &Path) -> io::Result<Self> {
-        let directory = std::path::absolute(directory)?;
-        create_directory(&directory)?;
+        create_directory(&std::path::absolute(directory)?)?;
         Ok(Self {
-            directory,
             is_writable: true,
-            _lock: None,
+            ..Self::open_read_only(directory)?
         })
     }
 
     /// Like [`Self::open`], but fails with `ResourceBusy` while another disk holds `directory`.
     pub fn open_exclusive(directory: &Path) -> io::Result<Self> {
         let disk = Self::open(directory)?;
-        let lock = File::open(directory)?;
-        match lock.try_lock() {
-            Ok(()) => Ok(Self {
-                _lock: Some(lock),
-                ..disk
-            }),
+        match disk.directory.try_lock() {
+            Ok(()) => Ok(disk),
             Err(TryLockError::Error(error)) => Err(error),
             Err(TryLockError::WouldBlock) => {
                 let message = "the directory is in use by another process";
@@ -52,22 +48,16 @@ impl FileDisk {
 
     /// Opens an existing `directory`. Writes to its files fail.
     pub fn open_read_only(directory: &Path) -> io::Result<Self> {
-        fs::read_dir(directory)?;
+        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
         Ok(Self {
-            directory: directory.to_owned(),
+            directory: rustix::fs::open(directory, flags, Mode::empty())?.into(),
             is_writable: false,
-            _lock: None,
         })
     }
 
-    fn open_with(&self, name: &str, is_new: bool) -> io::Result<Arc<dyn DiskFile>> {
-        let mut options = OpenOptions::new();
-        options
-            .read(true)
-            .write(self.is_writable)
-            .create_new(is_new)
-            .mode(FILE_MODE);
-        Ok(Arc::new(options.open(self.directory.join(name))?))
+    fn open_with(&self, name: &str, flags: OFlags) -> io::Result<File> {
+        let flags = flags | OFlags::CLOEXEC;
+        Ok(rustix::fs::openat(&self.directory, name, flags, FILE_MODE)?.into())
     }
 }
 
@@ -80,50 +70,94 @@ fn create_directory(directory: &Path) -> io::Result<()> {
         .recursive(true)
         .mode(DIRECTORY_MODE)
         .create(directory)?;
-    File::open(parent)?.sync_all()
+    // The parent's owner could have put a link there meanwhile.
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let (created, parent) = (
+        rustix::fs::open(directory, flags, Mode::empty())?,
+        File::open(parent)?,
+    );
+    inherit_owner(&created.into(), &parent)?;
+    parent.sync_all()
+}
+
+/// Gives a file that root has just created to the owner of its `directory`, who could not read it otherwise.
+fn inherit_owner(file: &File, directory: &File) -> io::Result<()> {
+    let expected = directory.metadata()?;
+    if expected.uid() != 0 && file.metadata()?.uid() == 0 {
+        fchown(file, Some(expected.uid()), Some(expected.gid()))?;
+    }
+    Ok(())
 }
 
 impl Disk for FileDisk {
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.open_with(name, true)
+        if !self.is_writable {
+            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
+        }
+        let file = self.open_with(name, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL)?;
+        inherit_owner(&file, &self.directory)?;
+        Ok(Arc::new(file))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.open_with(name, false)
+        let flags = if self.is_writable {
+            OFlags::RDWR
+        } else {
+            OFlags::RDONLY
+        };
+        Ok(Arc::new(self.open_with(name, flags)?))
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.directory)? {
+        for entry in Dir::read_from(&self.directory)? {
             let entry = entry?;
-            if !entry.file_type()?.is_dir() {
-                names.extend(entry.file_name().into_string());
+            let (name, mut file_type) = (entry.file_name(), entry.file_type());
+            // Some file systems do not store the type in the directory.
+            if file_type == FileType::Unknown
+                && let Ok(status) =
+                    rustix::fs::statat(&self.directory, name, AtFlags::SYMLINK_NOFOLLOW)
+            {
+                file_type = FileType::from_raw_mode(status.st_mode);
+            }
+            if file_type != FileType::Directory {
+                names.extend(name.to_str().ok().map(str::to_owned));
             }
         }
         Ok(names)
     }
 
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
-        fs::rename(self.directory.join(source), self.directory.join(target))
+        Ok(rustix::fs::renameat(
+            &self.directory,
+            source,
+            &self.directory,
+            target,
+        )?)
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.directory.join(name))
+        Ok(rustix::fs::unlinkat(
+            &self.directory,
+            name,
+            AtFlags::empty(),
+        )?)
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        File::open(&self.directory)?.sync_all()
+        // An error is reported once per handle, so threads must not share one.
+        self.open_with(".", OFlags::RDONLY)?.sync_all()
     }
 
     fn get_device_id(&self) -> io::Result<Option<u64>> {
-        Ok(Some(fs::metadata(&self.directory)?.dev()))
+        Ok(Some(self.directory.metadata()?.dev()))
     }
 
     fn get_space(&self) -> io::Result<Option<DiskSpace>> {
-        let statistics = fs4::statvfs(&self.directory)?;
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
         Ok(Some(DiskSpace {
-            available_bytes: statistics.available_space(),
-            total_bytes: statistics.total_space(),
+            available_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
+            total_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
         }))
     }
 }

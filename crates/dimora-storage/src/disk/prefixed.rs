@@ -4,8 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use super::{Disk, DiskFile, DiskSpace};
+use crate::format::is_managed_file;
 
-/// The files of `disk` whose names start with `prefix`, under their names without it.
+/// The store's files on `disk` whose names start with `prefix`, under their names without it.
 pub(crate) struct PrefixedDisk {
     pub disk: Arc<dyn Disk>,
     pub prefix: &'static str,
@@ -29,7 +30,10 @@ impl Disk for PrefixedDisk {
     fn list_files(&self) -> io::Result<Vec<String>> {
         let names = self.disk.list_files()?;
         let own_names = names.iter().filter_map(|it| it.strip_prefix(self.prefix));
-        Ok(own_names.map(str::to_owned).collect())
+        Ok((own_names
+            .filter(|name| is_managed_file(name))
+            .map(str::to_owned))
+        .collect())
     }
 
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {

@@ -75,7 +75,12 @@ impl IdIndex {
             return Ok(None);
         }
         for memtable in memtables {
-            if let Some(record) = search_pages(&mut self.pages, memtable.list_pages(hash), key)? {
+            if let Some(record) = search_pages(
+                &mut self.pages,
+                &self.hasher,
+                memtable.list_pages(hash),
+                key,
+            )? {
                 return Ok(Some(record));
             }
         }
@@ -92,7 +97,7 @@ impl IdIndex {
             let bytes = run.read_candidates(hash.expand_bits(), &mask)?;
             let entries = IdEntry::decode_entries(&bytes).filter(|entry| entry.hash == hash);
             let page_numbers = entries.map(|entry| entry.page_number);
-            if let Some(record) = search_pages(&mut self.pages, page_numbers, key)? {
+            if let Some(record) = search_pages(&mut self.pages, &self.hasher, page_numbers, key)? {
                 return Ok(Some(record));
             }
         }
@@ -173,10 +178,12 @@ impl IdIndex {
     }
 }
 
-/// Returns the newest record of `key` in `page_numbers`.
+/// Returns the newest record of `key` in `page_numbers`, which the entries with its hash point at. A
+/// page without any key of that hash is not the one that was indexed, whatever its checksum says.
 #[inline]
 fn search_pages(
     pages: &mut PageStore,
+    hasher: &KeyHasher,
     mut page_numbers: impl Iterator<Item = u64>,
     key: &TransferKey,
 ) -> Result<Option<TransferRecord>> {
@@ -186,8 +193,16 @@ fn search_pages(
     let mut page_numbers: Vec<_> = page_numbers.chain([first_number]).collect();
     page_numbers.sort_unstable();
     for number in page_numbers.into_iter().rev() {
-        if let Some((_, record)) = pages.read_page(number)?.iter().rfind(|it| it.0 == *key) {
+        let records = pages.read_page(number)?;
+        if let Some((_, record)) = records.iter().rfind(|it| it.0 == *key) {
             return Ok(Some(*record));
+        }
+        let hash = IdHash::compute(hasher, key);
+        let mut hashes = records
+            .iter()
+            .map(|(other, _)| IdHash::compute(hasher, other));
+        if !records.is_empty() && !hashes.any(|other| other == hash) {
+            return Err(page_store::report_page_damage(number));
         }
     }
     Ok(None)

@@ -50,10 +50,14 @@ impl PageBuffer {
 }
 
 pub(super) fn decode_page(number: u64, bytes: &[u8]) -> Result<PageRecords> {
-    decode_id_page(bytes).map_err(|_| StorageError::Damaged {
+    decode_id_page(bytes).map_err(|_| report_page_damage(number))
+}
+
+pub(super) fn report_page_damage(number: u64) -> StorageError {
+    StorageError::Damaged {
         file: format!("page {number} of the id log"),
         offset: 0,
-    })
+    }
 }
 
 impl PageStore {

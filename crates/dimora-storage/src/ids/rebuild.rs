@@ -4,10 +4,10 @@ use dimora_ledger::Ledger;
 
 use super::lookahead::Lookahead;
 use super::memtable::Memtable;
-use super::page_store::{PageStore, decode_page};
+use super::page_store::{PageStore, decode_page, report_page_damage};
 use super::prepared::PreparedBlock;
 use super::{IdCheckpoint, IdIndex, PageFile};
-use crate::error::{Result, StorageError};
+use crate::error::Result;
 use crate::index::{IndexContext, KeyHasher, RunSet, remove_runs};
 use crate::options::StoreOptions;
 
@@ -69,10 +69,7 @@ impl IdIndex {
             if key.payer != dimora_ledger::NO_BANK
                 && ledger.directory().get_bank(key.payer).is_none()
             {
-                return Err(StorageError::Damaged {
-                    file: format!("page {number} of the id log"),
-                    offset: 0,
-                });
+                return Err(report_page_damage(number));
             }
             self.add_entry(&key, number);
         }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::Maintenance;
 use crate::backup::check_space;
 use crate::directory::DataDirectory;
-use crate::error::{Result, StorageError};
+use crate::error::{Result, StorageError, tolerate_damage};
 use crate::executor::Executor;
 use crate::reader::Reader;
 use crate::state::{ReadableState, StateSource, load_evidence, write_history_checkpoint};
@@ -140,9 +140,12 @@ impl HistoryRebuild {
             let source = (rebuilt_files.iter()).find(|it| it.first_page_number() == number);
             let is_damaged = reader.state.lock().damaged_page_numbers.contains(&number);
             if let Some(source) = source.filter(|_| is_damaged) {
-                file.repair_pages(source)?;
-                let copy = file.open_copy(&reader.log.directory);
-                if copy.and_then(|copy| copy.verify_digest()).is_ok() {
+                // A sync through the executor's handle could take an error that is meant for it.
+                let result = file.open_copy(&reader.log.directory).and_then(|file| {
+                    file.repair_pages(source)?;
+                    file.verify_digest()
+                });
+                if tolerate_damage(result)?.is_some() {
                     reader.state.lock().damaged_page_numbers.remove(&number);
                 }
             }

@@ -19,7 +19,7 @@ pub use scrub::ScrubStep;
 use state_scrub::StateCursor;
 
 use crate::commit::Sequences;
-use crate::directory::{DataDirectory, TEMPORARY_SUFFIX};
+use crate::directory::DataDirectory;
 use crate::disk::DiskSpace;
 use crate::error::{IoContext, Result, StorageError, tolerate_damage};
 use crate::log::{LogAppender, LogReader, SEGMENT_NAMES, Segment, TABLE_NAMES, UncheckedSegments};
@@ -106,7 +106,7 @@ impl Maintenance {
             if let Err(error) = self.optimize_segment(heights) {
                 tracing::warn!(?heights, %error, "a sealed segment is not compacted");
                 let name = SEGMENT_NAMES.format_name(heights.start);
-                (log.directory).remove_file(&format!("{name}{TEMPORARY_SUFFIX}"))?;
+                log.directory.remove_temporary_file(&name)?;
             }
         }
         self.processed_below = ranges.last().map_or(self.processed_below, |last| last.end);

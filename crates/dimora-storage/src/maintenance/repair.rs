@@ -1,23 +1,27 @@
 //! Rewrites a sealed segment from its intact blocks and those that a peer supplies.
 //!
 //! The peer is not trusted. The new segment replaces the old one only if its hash chain ends in
-//! the proposal with which the next segment starts.
+//! the proposal with which the next segment starts. Beyond [`MAX_UNPROVED_SEGMENT_COUNT`] that is
+//! checked before any further block is written, so that a forged chain cannot fill the disk (T4).
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use dimora_types::{
     Block, BlockCertificate, ChainError, Committee, Digest, Height, SignedBatch, SignedProposal,
-    admit_block, admit_certificate, admit_proposal,
+    Tip, admit_block, admit_certificate, admit_proposal,
 };
 
 use super::{Maintenance, install_segment};
 use crate::directory::DataDirectory;
 use crate::error::StorageError;
-use crate::log::LogAppender;
+use crate::log::{LogAppender, SEGMENT_NAMES};
 
 /// Unconfirmed certificates that are at most this far apart share a range, which keeps their list short.
 const MAX_BRIDGED_BLOCK_COUNT: Height = 64;
+
+/// What a repair writes before it has followed the proposals to the next segment, in segment sizes.
+const MAX_UNPROVED_SEGMENT_COUNT: u64 = 2;
 
 /// One peer's blocks. A method returns `None` if the peer does not answer in time.
 pub trait RepairSource {
@@ -62,6 +66,19 @@ impl Maintenance {
         committee: &Committee,
         source: &mut dyn RepairSource,
     ) -> Result<(), RepairError> {
+        let name = SEGMENT_NAMES.format_name(heights.start);
+        let result = self.write_blocks(directory, heights, committee, source);
+        directory.remove_temporary_file(&name)?;
+        result
+    }
+
+    fn write_blocks(
+        &mut self,
+        directory: &DataDirectory,
+        heights: Range<Height>,
+        committee: &Committee,
+        source: &mut dyn RepairSource,
+    ) -> Result<(), RepairError> {
         let log = &self.reader.log;
         let expected_last = log.read_segment_start(heights.end)?;
         let mut parent = self.find_parent(heights.start, committee, source)?;
@@ -73,19 +90,28 @@ impl Maintenance {
             }
         }
         let mut unconfirmed: Vec<Range<Height>> = Vec::new();
+        let max_unproved_bytes =
+            (self.reader.settings.options.segment_bytes).saturating_mul(MAX_UNPROVED_SEGMENT_COUNT);
+        let mut proved_tips: Option<std::vec::IntoIter<Tip>> = None;
         for height in heights.clone() {
+            let size_bytes =
+                appender.commits.written_bytes() + appender.commits.buffered_bytes() as u64;
+            if proved_tips.is_none() && size_bytes > max_unproved_bytes {
+                let tips = self.follow_proposals(height..heights.end, parent.as_deref(), source)?;
+                if tips.last().copied() != expected_last.as_ref().map(|last| last.tip()) {
+                    return Err(build_fork_error(heights.end - 1));
+                }
+                proved_tips = Some(tips.into_iter());
+            }
             let (block, fetched) = match self.reader.read_block(height)? {
                 Some(block) => (block, None),
                 None => fetch_block(height, parent.as_deref(), committee, source)?,
             };
-            if parent
-                .as_ref()
-                .is_some_and(|parent| parent.tip() != block.proposal.parent)
+            let proved_tip = proved_tips.as_mut().and_then(Iterator::next);
+            if (parent.as_ref()).is_some_and(|parent| parent.tip() != block.proposal.parent)
+                || proved_tip.is_some_and(|tip| tip != block.proposal.tip())
             {
-                return Err(RepairError::Chain {
-                    height,
-                    cause: ChainError::WrongParent,
-                });
+                return Err(build_fork_error(height));
             }
             // The compact form stores no field of a batch that its digest does not cover.
             appender.add_compact_block(&block)?;
@@ -107,10 +133,7 @@ impl Maintenance {
             appender.sync_large_commit()?;
         }
         if parent.map(|last| last.tip()) != expected_last.map(|last| last.tip()) {
-            return Err(RepairError::Chain {
-                height: heights.end - 1,
-                cause: ChainError::WrongParent,
-            });
+            return Err(build_fork_error(heights.end - 1));
         }
         (self.reader.headers)
             .add_unconfirmed(&unconfirmed, || install_segment(log, directory, appender))?;
@@ -118,6 +141,27 @@ impl Maintenance {
         // The pass continues here, so it checks the new segment and returns to the rest of a gap.
         self.scrubbed_from = heights.end;
         Ok(())
+    }
+
+    /// Returns the tips of a chain of proposals for `heights` that starts at `parent`.
+    fn follow_proposals(
+        &self,
+        heights: Range<Height>,
+        parent: Option<&SignedProposal>,
+        source: &mut dyn RepairSource,
+    ) -> Result<Vec<Tip>, RepairError> {
+        let mut tip = parent.map_or(Tip::GENESIS, |parent| parent.tip());
+        let follow = |height| {
+            let stored = self.reader.log.find_block(height).ok();
+            let proposal = (stored.map(|block| block.record.proposal))
+                .or_else(|| Some(source.fetch_proposal(height)?.0))
+                .ok_or(RepairError::Unavailable(height))?;
+            if std::mem::replace(&mut tip, proposal.tip()) != proposal.parent {
+                return Err(build_fork_error(height));
+            }
+            Ok(tip)
+        };
+        heights.map(follow).collect()
     }
 
     fn find_parent(
@@ -141,6 +185,11 @@ impl Maintenance {
             fetched.filter(|p| p.height() == height && admit_proposal(committee, p).is_ok());
         proposal.map(Some).ok_or(RepairError::Unavailable(height))
     }
+}
+
+fn build_fork_error(height: Height) -> RepairError {
+    let cause = ChainError::WrongParent;
+    RepairError::Chain { height, cause }
 }
 
 fn fetch_block(

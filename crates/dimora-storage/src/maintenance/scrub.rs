@@ -160,9 +160,19 @@ impl Maintenance {
         if let Some(size_bytes) = self.adopt_segment(min_first_height..gap.end)? {
             return Ok(ScrubStep::Intact { size_bytes });
         }
-        let start = gap
+        let mut start = gap
             .start
             .max(gap.end.saturating_sub(MAX_FETCHED_BLOCK_COUNT));
+        // The peers may have pruned the blocks that the archive holds.
+        let candidates = (self.reader.log).list_unchecked_segments(min_first_height..gap.end);
+        if let Some(segments) = &mut self.unchecked_segments {
+            for first_height in candidates {
+                let end_height = segments.read_last_height(first_height)? + 1;
+                if end_height < gap.end {
+                    start = start.max(end_height);
+                }
+            }
+        }
         self.scrubbed_from = self.scrubbed_from.min(start);
         Ok(ScrubStep::Damaged(start..gap.end))
     }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use dimora_types::Height;
+use dimora_types::{Height, hash_value};
 use parking_lot::Mutex;
 
 use super::history_checkpoint::{HISTORY_NAME, HISTORY_RUN_NAMES, HistoryCheckpoint};
@@ -80,8 +80,10 @@ impl ReadableState {
     pub fn open(directory: &DataDirectory, options: &StoreOptions) -> Result<Self> {
         let run_directory = directory.with_run_names(HISTORY_RUN_NAMES);
         let mut unlisted_numbers = directory.list_numbers(HISTORY_RUN_NAMES)?;
+        // Every backup holds this secret, so it must not reveal the seed.
+        let digest = hash_value("dimora/history-secret/1", &options.seed);
         let mut checkpoint = HistoryCheckpoint {
-            hash_secret: options.seed,
+            hash_secret: u128::from_le_bytes(std::array::from_fn(|index| digest.0[index])),
             ..HistoryCheckpoint::default()
         };
         let mut damage_count = 0;

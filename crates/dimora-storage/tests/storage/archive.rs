@@ -169,3 +169,22 @@ fn a_backup_notices_that_it_lacks_the_archive() {
     let result = create_with(Node::default().get_archive());
     assert!(matches!(result, Err(StorageError::AbsentArchive)));
 }
+
+/// The peers may have pruned the blocks that the archive holds.
+#[test]
+fn a_gap_is_fetched_only_from_where_the_archive_ends() {
+    let (script, mut node) = (Script::new(30), Node::default());
+    node.write_blocks(&script, 12, create_options());
+    let next_name = list_files(&node.data, ".log").remove(0);
+    let archive_end: Height = next_name[8..20].parse().unwrap();
+    node.data = script.write_disk();
+    prune_store(&script.open_store(&node.data).unwrap().reader, 0);
+    let reader = node.open_store(&script, create_options()).reader;
+    let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    let mut steps = std::iter::repeat_with(|| maintenance.scrub_next_segment().unwrap());
+    let step = steps.find(|step| !matches!(step, ScrubStep::Intact { .. }));
+    assert_eq!(
+        step,
+        Some(ScrubStep::Damaged(archive_end..reader.get_first_height()))
+    );
+}

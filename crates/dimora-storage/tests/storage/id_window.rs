@@ -220,3 +220,44 @@ fn an_announced_block_finds_the_ids_of_the_block_before_it() {
         }
     }
 }
+
+/// A start checks the digests of only the newest files.
+#[test]
+fn intact_pages_of_another_ledger_hide_no_id() {
+    let (script, fork) = (
+        Script::generate(40, 40, 3600),
+        Script::generate(40, 50, 3600),
+    );
+    let disk = SimulatedDisk::default();
+    script.write_certified_blocks(&disk, 30);
+    let name = list_files(&disk, ".pages").remove(0);
+    let file = disk.open_file(&name).unwrap();
+    file.write_at(0, &read_file(&fork.write_disk(), &name))
+        .unwrap();
+    let options = StoreOptions {
+        startup_verification_bytes: 0,
+        ..create_options()
+    };
+    let mut store = Store::open(Arc::new(disk), &script.cluster.file, options).unwrap();
+    script.advance_store(&mut store, 40);
+}
+
+/// With the id index's secret, a bank could choose ids that collide.
+#[test]
+fn a_backup_does_not_hold_the_seed() {
+    let (script, disk, seed) = (Script::new(8), SimulatedDisk::default(), u128::MAX / 7);
+    let options = StoreOptions {
+        seed,
+        ..create_options()
+    };
+    let mut store = Store::open(Arc::new(disk.clone()), &script.cluster.file, options).unwrap();
+    script.advance_store(&mut store, 8);
+    let backup = copy_disk(&script, &disk, BackupScope::Full);
+    for name in list_files(&backup, "") {
+        let bytes = read_file(&backup, &name);
+        assert!(
+            bytes.windows(16).all(|it| it != seed.to_le_bytes()),
+            "{name}"
+        );
+    }
+}

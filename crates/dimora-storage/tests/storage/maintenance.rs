@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
-use dimora_types::{BankId, ChainError, Currency, HistoryRange};
+use dimora_types::*;
 
 use crate::script::{Script, ScriptSource, create_options, flip_bit, list_files, read_file};
 
@@ -173,4 +173,40 @@ fn a_pruned_store_stops_when_its_id_log_is_damaged() {
         matches!(result, Err(StorageError::IncompleteLog(1))),
         "{result:?}"
     );
+}
+
+/// Counts the batches that it supplies.
+struct CountingSource<'a>(ScriptSource<'a>, usize);
+
+impl RepairSource for CountingSource<'_> {
+    fn fetch_proposal(
+        &mut self,
+        height: Height,
+    ) -> Option<(Arc<SignedProposal>, Option<Arc<BlockCertificate>>)> {
+        self.0.fetch_proposal(height)
+    }
+
+    fn fetch_batch(&mut self, digest: &Digest) -> Option<Arc<SignedBatch>> {
+        self.1 += 1;
+        self.0.fetch_batch(digest)
+    }
+}
+
+/// Any node can sign proposals for a view of its own, and a gap has up to 1,024 large blocks.
+#[test]
+fn a_forged_chain_cannot_fill_the_disk() {
+    let (script, fork) = (Script::new(100), Script::generate(100, 3, 3600));
+    let disk = script.write_disk();
+    let reader = script.open_store(&disk).unwrap().reader;
+    crate::damage::prune_store(&reader, 0);
+    let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    let (heights, committee) = (
+        1..reader.get_first_height(),
+        script.cluster.file.committee(),
+    );
+    let mut source = CountingSource(ScriptSource(&fork), 0);
+    (maintenance.repair_blocks(heights.clone(), committee, &mut source)).unwrap_err();
+    assert!(source.1 < 30, "{} batches were stored", source.1);
+    assert!(list_files(&disk, ".tmp").is_empty());
+    (maintenance.repair_blocks(heights, committee, &mut ScriptSource(&script))).unwrap();
 }

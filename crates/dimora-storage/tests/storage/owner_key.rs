@@ -27,7 +27,7 @@ fn check_refusal(script: &Script, owner: Owner, disk: &SimulatedDisk) {
 }
 
 /// Logs a command with `sequence` that gives node 1 the new key, and does not execute it.
-fn log_key_change(script: &Script, disk: &SimulatedDisk, sequence: u64) {
+pub fn log_key_change(script: &Script, disk: &SimulatedDisk, sequence: u64) {
     let mut store = open_as(script, create_owner(1), disk, None).unwrap();
     script.advance_store(&mut store, script.last_height());
     let action = AdminAction::SetNodeKey {

@@ -116,3 +116,14 @@ fn two_nodes_on_a_mistyped_data_directory_resume_on_their_own() {
     site.runner.run_block(&site.owners[0], "Recover", 0);
     load.stop_and_check();
 }
+
+#[test]
+fn the_journal_step_names_a_directory_without_votes() {
+    let site = Site::new(Runner::new(false));
+    let (pages, owner) = (&site.runner.pages, &site.owners[0]);
+    fs::create_dir_all(owner.get_path("/var/lib/dimora/data")).unwrap();
+    fs::write(owner.get_path("/var/lib/dimora/data/recovering"), "").unwrap();
+    let block = pages.use_block("Restore while the ledger is stalled", 0);
+    let run = owner.run(&block.list_commands()[0]);
+    run.expect_error(1, "has lost its votes");
+}

@@ -1,0 +1,14 @@
+# One command as root broke the service user's next one
+
+**Found by** a model, following the public documents (area `public`).
+
+**How it showed.** After `backup create` had run once as root, the service user's backups into that directory failed.
+
+**Cause.** New files belonged to the caller, and only their owner can read them.
+
+**Fix.** A file or directory that root creates gets the owner of the directory that holds it.
+
+**Cost.** Whoever owns the target's parent directory can read a backup that root has made.
+
+**Test.** `file_system::new_files_and_directories_get_the_owner_of_their_directory`, which differs from the old behaviour only as
+root.
