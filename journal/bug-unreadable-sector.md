@@ -12,7 +12,6 @@ every flipped bit.
 twice. A scan skips such pages, and never takes an unreadable last commit for a torn one. A segment that the scrub cannot open or
 rewrite counts in `dimora_damaged_segments`.
 
-**Cost.** A read error that passes after two attempts has the same consequences as lasting damage. A device that fails as a whole
-changes nothing, since recovery must write before it discards anything.
+**Cost.** This alone also took passing errors for damage: see `bug-passing-read-errors.md`.
 
 **Test.** `device_errors::an_unreadable_sector_anywhere_heals`, for every sector of every file.

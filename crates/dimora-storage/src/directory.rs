@@ -184,7 +184,7 @@ impl DataDirectory {
         self.rename_file(&format!("{}{TEMPORARY_SUFFIX}", file.name), &file.name)
     }
 
-    /// Durably copies `source` into this directory, up to its size at the call. Damage is copied too.
+    /// Durably copies `source` into this directory, up to its size at the call. An unreadable sector is an error.
     pub fn copy_file(&self, source: &RecordFile) -> Result<u64> {
         self.copy_file_as(source, &source.name)
     }
@@ -192,9 +192,8 @@ impl DataDirectory {
     pub fn copy_file_as(&self, source: &RecordFile, name: &str) -> Result<u64> {
         let (size, target) = (source.get_size()?, self.create_file(name)?);
         for offset in (0..size).step_by(COPY_CHUNK_BYTES as usize) {
-            let mut chunk = vec![0; COPY_CHUNK_BYTES.min(size - offset) as usize];
-            source.read_available(offset, &mut chunk)?;
-            target.write_at(offset, &chunk)?;
+            let length = COPY_CHUNK_BYTES.min(size - offset) as usize;
+            target.write_at(offset, &source.read_bytes(offset, length)?)?;
             target.sync()?;
         }
         self.publish_file(&target)?;

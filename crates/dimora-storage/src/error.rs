@@ -45,6 +45,11 @@ pub enum StorageError {
     /// Nothing has changed, and the same call succeeds after the repair.
     #[error("execution waits for block {0}, which is damaged or missing until a peer supplies it")]
     AwaitingRepair(Height),
+    #[error(
+        "cannot read the journal, which holds this node's votes: {0}; start again once the device works. \
+         If the error lasts and 2f+1 other nodes vote, rename journal to journal.damaged"
+    )]
+    UnreadableJournal(io::Error),
     #[error("the target directory must be empty, but it holds {0}")]
     NonEmptyTarget(String),
     #[error(

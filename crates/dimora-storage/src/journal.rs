@@ -4,11 +4,13 @@
 //! statements. A replacement overwrites the file before last under a new salt, which invalidates
 //! its old content. Allocating and freeing its blocks instead would stall every sync on the device.
 
+use std::io;
+
 use dimora_types::encode;
 
 use crate::commit::{CommitScanner, CommitWriter, Sequences, rewrite_commit};
 use crate::directory::DataDirectory;
-use crate::error::Result;
+use crate::error::{IoContext, Result, StorageError, is_media_error};
 use crate::record::{FILE_HEADER_BYTES, RawBytes, Record, RecordFile, RecordKind};
 
 pub(crate) const JOURNAL_NAME: &str = "journal";
@@ -182,4 +184,18 @@ fn decompress_records(file: &RecordFile, record: &Record<'_>) -> Result<Vec<Vec<
         record.offset,
         &bytes.ok_or_else(|| file.report_damage(record.offset))?,
     )
+}
+
+/// Nothing can rebuild votes, and the loss of more than f journals stops the ledger for good. So only
+/// the owner may give up a journal that the device might read later.
+pub(crate) fn check_journal_is_readable(directory: &DataDirectory) -> Result<()> {
+    let read_journal = || {
+        let file = directory.disk.open_file(JOURNAL_NAME)?;
+        file.read_at(0, &mut vec![0; file.get_size()? as usize])
+    };
+    match read_journal() {
+        Err(error) if is_media_error(&error) => Err(StorageError::UnreadableJournal(error)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.add_context("read", JOURNAL_NAME),
+    }
 }

@@ -1,6 +1,7 @@
 //! Limits and intervals of the store. None of them changes an outcome or the disk format.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::disk::Disk;
 use crate::identity::Owner;
@@ -26,6 +27,8 @@ pub struct StoreOptions {
     pub id_filter_bytes: u64,
     /// A start verifies the newest index runs up to this size. Damage elsewhere is found on use.
     pub startup_verification_bytes: u64,
+    /// How long a read error must last before it counts as damage.
+    pub read_error_timeout: Duration,
     /// Where archived segments are.
     pub archive: Option<Arc<dyn Disk>>,
     /// The node that opens the directory. Without one, any node's directory opens.
@@ -44,6 +47,7 @@ impl Default for StoreOptions {
             id_memtable_record_count: 1_100_000,
             id_filter_bytes: 96 << 20,
             startup_verification_bytes: 512 << 20,
+            read_error_timeout: Duration::from_secs(5),
             archive: None,
             owner: None,
         }

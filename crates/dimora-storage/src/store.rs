@@ -7,11 +7,12 @@ use dimora_types::{ClusterFile, RecoveredState};
 
 use crate::backup::restore_in_place;
 use crate::directory::DataDirectory;
-use crate::disk::{Disk, FileDisk};
+use crate::disk::{Disk, FileDisk, RetryingDisk};
 use crate::error::{IoContext, Result, StorageError};
 use crate::executor::Executor;
 use crate::headers::HeaderStore;
 use crate::identity::{Origin, Purpose, inspect_archive, inspect_directory, write_identity};
+use crate::journal::check_journal_is_readable;
 use crate::log::{ArchiveList, LogReader};
 use crate::maintenance::REBUILD_PREFIX;
 use crate::options::StoreOptions;
@@ -33,8 +34,14 @@ pub struct Store {
 impl Store {
     /// Opens `disk`, which may be empty, and recovers from any crash or damage. Everything that
     /// it returns is durable. A directory that it refuses stays unchanged.
-    pub fn open(disk: Arc<dyn Disk>, cluster: &ClusterFile, options: StoreOptions) -> Result<Self> {
-        let directory = DataDirectory::new(disk, *cluster.cluster_id(), options.seed);
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        cluster: &ClusterFile,
+        mut options: StoreOptions,
+    ) -> Result<Self> {
+        let add_retries = |disk| RetryingDisk::wrap_disk(disk, options.read_error_timeout);
+        options.archive = options.archive.take().map(add_retries);
+        let directory = DataDirectory::new(add_retries(disk), *cluster.cluster_id(), options.seed);
         claim_directories(&directory, cluster, &options)?;
         let mut log = LogReader::open(directory.clone(), options.archive.clone())?;
         log.exclude_unchecked_segments()?;
@@ -104,6 +111,7 @@ fn claim_directories(
         inspect_archive(archive, owner)?;
     }
     let committed = open_committed(directory)?;
+    check_journal_is_readable(&committed)?;
     let origin = inspect_directory(&committed, cluster, owner)?;
     // The restore of a copy checks the key against the ledger that it has proved.
     if let Some(owner) = owner.filter(|_| origin != Origin::Copy) {

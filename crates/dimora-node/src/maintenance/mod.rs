@@ -44,6 +44,7 @@ struct MaintenanceThread {
     outbound: Arc<OutboundLinks>,
     stop_signal: CancellationToken,
     maintenance: Maintenance,
+    reader: Reader,
     scrub_bytes_per_s: f64,
     plan: PeerPlan,
     unrepaired_count: i64,
@@ -52,6 +53,8 @@ struct MaintenanceThread {
 
 /// Does one step of work and returns the time until the next.
 type Task = fn(&mut MaintenanceThread) -> Result<Duration, StorageError>;
+
+const SCRUB_TASK_INDEX: usize = 2;
 
 pub fn spawn_maintenance(
     threads: &mut Threads,
@@ -67,7 +70,8 @@ pub fn spawn_maintenance(
         context: context.clone(),
         outbound,
         stop_signal: threads.stop_signal().clone(),
-        maintenance: Maintenance::new(reader, config.retention)?,
+        maintenance: Maintenance::new(reader.clone(), config.retention)?,
+        reader,
         scrub_bytes_per_s: config.scrub_bytes_per_s.max(1) as f64,
         plan: PeerPlan {
             peers,
@@ -106,7 +110,12 @@ impl MaintenanceThread {
             Self::rebuild_history,
         ];
         let mut schedule = tasks.map(|task| (task, Instant::now()));
+        let mut damage_count = 0;
         while !self.stop_signal.is_cancelled() {
+            // The archiver waits for the repair of a segment that it cannot read.
+            if std::mem::replace(&mut damage_count, self.reader.get_damage_count()) < damage_count {
+                schedule[SCRUB_TASK_INDEX].1 = Instant::now();
+            }
             for (task, due_at) in schedule
                 .iter_mut()
                 .filter(|entry| entry.1 <= Instant::now())

@@ -6,12 +6,14 @@
 
 mod file;
 mod prefixed;
+mod retrying;
 
 use std::io;
 use std::sync::Arc;
 
 pub use file::FileDisk;
 pub(crate) use prefixed::PrefixedDisk;
+pub(crate) use retrying::RetryingDisk;
 
 /// One flat directory. File names contain no path separator.
 pub trait Disk: Send + Sync {

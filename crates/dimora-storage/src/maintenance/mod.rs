@@ -22,7 +22,9 @@ use crate::commit::Sequences;
 use crate::directory::DataDirectory;
 use crate::disk::DiskSpace;
 use crate::error::{IoContext, Result, StorageError, tolerate_damage};
-use crate::log::{LogAppender, LogReader, SEGMENT_NAMES, Segment, TABLE_NAMES, UncheckedSegments};
+use crate::log::{
+    LogAppender, LogReader, SEGMENT_NAMES, Segment, SegmentScan, TABLE_NAMES, UncheckedSegments,
+};
 use crate::reader::{BACKUP_TIME_NAMES, Reader};
 
 /// A segment with fewer blocks has filled within seconds. At that rate the log would displace the
@@ -134,9 +136,7 @@ impl Maintenance {
             return Ok(false);
         }
         match (self.retention, &log.archive) {
-            (Retention::Archive { .. }, Some(archive)) => {
-                self.archive_segment(oldest.start, archive)
-            }
+            (Retention::Archive { .. }, Some(archive)) => self.archive_segment(oldest, archive),
             _ => self.prune_segment(oldest),
         }
     }
@@ -153,17 +153,32 @@ impl Maintenance {
         Ok(())
     }
 
-    fn archive_segment(&self, first_height: Height, archive: &DataDirectory) -> Result<bool> {
-        let log = &self.reader.log;
+    /// A segment that the device cannot read whole stays until it can, or until the scrub has repaired it.
+    fn archive_segment(&self, heights: &Range<Height>, archive: &DataDirectory) -> Result<bool> {
+        let (log, first_height) = (&self.reader.log, heights.start);
         let name = SEGMENT_NAMES.format_name(first_height);
-        // A segment with a damaged file header stays until it is repaired.
-        let Some(file) = tolerate_damage(log.directory.open_file(&name))? else {
+        let copy_segment = || {
+            let file = log.directory.open_file(&name)?;
+            log.quarantine_unchecked_segment(first_height)?;
+            archive.copy_file(&file).map(|_| file)
+        };
+        let Some(file) = tolerate_damage(copy_segment())? else {
+            archive.remove_temporary_file(&name)?;
+            self.record_damage(heights);
             return Ok(false);
         };
-        log.quarantine_unchecked_segment(first_height)?;
-        archive.copy_file(&file)?;
-        let segment =
-            crate::log::SegmentScan::scan_file(archive.open_file(&name)?, first_height)?.segment;
+        let copy = SegmentScan::scan_device(archive.open_file(&name)?, first_height)?;
+        if let Err(error) = copy.check_sealed()
+            && SegmentScan::scan_file(file, first_height)?
+                .check_sealed()
+                .is_ok()
+        {
+            return Err(error);
+        }
+        if copy.check_sealed().is_ok() && copy.last_height() + 1 >= heights.end {
+            self.clear_damage(heights);
+        }
+        let segment = copy.segment;
         save_table(archive, &segment)?;
         log.add_archived_segment(&segment)?;
         // This closes the local file, so that removing it frees its space.

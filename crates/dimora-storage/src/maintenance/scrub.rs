@@ -52,13 +52,7 @@ impl Maintenance {
     pub fn scrub_next_segment(&mut self) -> Result<ScrubStep> {
         let step = self.check_next_segment()?;
         if let ScrubStep::Damaged(heights) = &step {
-            let is_unreadable = |height: &Height| self.reader.log.read_block(*height).is_err();
-            let height = heights.clone().find(is_unreadable).unwrap_or(heights.start);
-            self.reader
-                .state
-                .lock()
-                .damaged_ranges
-                .insert(heights.end, height);
+            self.record_range(heights);
         }
         Ok(step)
     }
@@ -129,9 +123,25 @@ impl Maintenance {
     }
 
     fn report_damage(&self, heights: Range<Height>) -> ScrubStep {
-        let state = &mut *self.reader.state.lock();
-        state.damage_count += u64::from(!state.damaged_ranges.contains_key(&heights.end));
+        self.record_damage(&heights);
         ScrubStep::Damaged(heights)
+    }
+
+    /// Like [`Self::record_range`], for blocks that this node has held.
+    pub(super) fn record_damage(&self, heights: &Range<Height>) {
+        let is_new = self.record_range(heights);
+        self.reader.state.lock().damage_count += u64::from(is_new);
+    }
+
+    /// Records that `heights` need a repair, and returns true unless that was known.
+    fn record_range(&self, heights: &Range<Height>) -> bool {
+        let is_new = !(self.reader.state.lock().damaged_ranges).contains_key(&heights.end);
+        if is_new {
+            let is_unreadable = |height: &Height| self.reader.log.read_block(*height).is_err();
+            let height = heights.clone().find(is_unreadable).unwrap_or(heights.start);
+            (self.reader.state.lock().damaged_ranges).insert(heights.end, height);
+        }
+        is_new
     }
 
     /// The log holds the blocks of `heights` intact, or has pruned them.

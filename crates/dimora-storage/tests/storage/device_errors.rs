@@ -1,15 +1,20 @@
 //! Failed syncs and unreadable sectors.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
 use dimora_types::encode;
 
 use crate::faulty_disk::FaultyDisk;
-use crate::script::{Script, create_options, list_files, read_file};
+use crate::script::{Script, create_options, list_files, read_file, read_files};
 
 fn open_store(script: &Script, disk: &FaultyDisk) -> Result<Store, StorageError> {
-    let options = create_options();
+    let options = StoreOptions {
+        read_error_timeout: Duration::ZERO,
+        ..create_options()
+    };
     Store::open(Arc::new(disk.clone()), &script.cluster.file, options)
 }
 
@@ -66,6 +71,11 @@ fn an_unreadable_sector_anywhere_heals() {
             let (disk, context) = (FaultyDisk::default(), format!("{name} at {offset}"));
             disk.inner.restore_image(source.inner.copy_image());
             disk.mark_unreadable(&name, offset);
+            if name == "journal" {
+                let result = open_store(&script, &disk);
+                assert!(matches!(result, Err(StorageError::UnreadableJournal(_))));
+                disk.rename_file("journal", "journal.damaged").unwrap();
+            }
             let mut store = open_store(&script, &disk).expect(&context);
             assert_eq!(store.recovered.is_damaged, name == "journal", "{context}");
             let is_log_damaged = store.recovered.is_log_damaged;
@@ -103,4 +113,76 @@ fn a_node_prunes_although_it_cannot_write_a_table() {
     script.advance_store(&mut store, 20);
     disk.set_sync_failure(true);
     assert!(maintenance.process_sealed_segments().unwrap());
+}
+
+#[test]
+fn a_start_waits_for_a_passing_read_error() {
+    let script = Script::new(8);
+    let source = script.write_disk();
+    for name in [
+        "journal".to_owned(),
+        list_files(&source, ".log").pop().unwrap(),
+    ] {
+        let disk = FaultyDisk::default();
+        disk.inner.restore_image(source.copy_image());
+        disk.fail_reads(&name, 10);
+        let options = StoreOptions {
+            read_error_timeout: Duration::from_secs(600),
+            ..create_options()
+        };
+        let store = Store::open(Arc::new(disk), &script.cluster.file, options).unwrap();
+        assert!(!store.recovered.is_damaged && !store.recovered.is_log_damaged);
+    }
+}
+
+#[test]
+fn an_outage_of_the_device_is_no_damage() {
+    let script = Script::generate(30, 40, 3600);
+    let disk = FaultyDisk::default();
+    let mut store = open_store(&script, &disk).unwrap();
+    script.advance_store(&mut store, 20);
+    let names = list_files(&disk, "");
+    names
+        .iter()
+        .for_each(|name| disk.fail_reads(name, usize::MAX));
+    let result = (21..=30).try_for_each(|height| {
+        store.writer.commit(&script.build_group(height))?;
+        script.execute_block(&mut store, height)
+    });
+    assert!(matches!(result, Err(StorageError::Io { .. })), "{result:?}");
+    drop(store);
+    let files = read_files(&disk.inner);
+    assert!(open_store(&script, &disk).is_err() && read_files(&disk.inner) == files);
+    assert!(list_files(&disk, "checkpoint").len() == 1);
+}
+
+#[test]
+fn an_unreadable_segment_is_neither_archived_nor_backed_up() {
+    let script = Script::new(30);
+    let (disk, archive) = (FaultyDisk::default(), Arc::new(SimulatedDisk::default()));
+    script.write_certified_blocks(&disk.inner, 11);
+    let options = StoreOptions {
+        archive: Some(archive.clone()),
+        read_error_timeout: Duration::ZERO,
+        segment_bytes: 1 << 20,
+        checkpoint_transfer_count: 1 << 30,
+        ..create_options()
+    };
+    let (source, cluster) = (Arc::new(disk.clone()), &script.cluster.file);
+    let mut store = Store::open(source.clone(), cluster, options).unwrap();
+    script.advance_store(&mut store, 30);
+    let names = list_files(&disk, ".log");
+    let last_name = names.last().unwrap();
+    disk.mark_unreadable(last_name, read_file(&disk, last_name).len() as u64 - 1);
+    let target = Arc::new(SimulatedDisk::default());
+    assert!(create_backup(source, target, cluster, &BackupOptions::default()).is_err());
+
+    disk.mark_unreadable(&names[0], read_file(&disk, &names[0]).len() as u64 - 1);
+    let retention = Retention::Archive {
+        local_segment_count: 0,
+    };
+    let mut maintenance = Maintenance::new(store.reader.clone(), retention).unwrap();
+    assert!(!maintenance.process_sealed_segments().unwrap());
+    assert!(list_files(&disk, ".log") == names && list_files(&*archive, ".log").is_empty());
+    assert!(store.reader.get_damaged_height().is_some());
 }

@@ -37,6 +37,7 @@ struct FileState {
     /// The bytes that a failed sync has marked as clean without writing them.
     cached_offsets: BTreeSet<u64>,
     unreadable_sectors: BTreeSet<u64>,
+    failing_read_count: usize,
 }
 
 struct FaultyFile {
@@ -70,6 +71,11 @@ impl FaultyDisk {
             .lock()
             .unreadable_sectors
             .insert(offset / SECTOR_BYTES);
+    }
+
+    /// The next `read_count` reads of the file fail.
+    pub fn fail_reads(&self, name: &str, read_count: usize) {
+        self.get_file_state(name).lock().failing_read_count = read_count;
     }
 
     pub fn get_listing_count(&self) -> usize {
@@ -152,8 +158,10 @@ fn list_sectors(offset: u64, length: usize) -> std::ops::Range<u64> {
 
 impl DiskFile for FaultyFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let (state, sectors) = (self.state.lock(), list_sectors(offset, buffer.len()));
-        if state.unreadable_sectors.range(sectors).next().is_some() {
+        let (mut state, sectors) = (self.state.lock(), list_sectors(offset, buffer.len()));
+        let is_failing = state.failing_read_count > 0;
+        state.failing_read_count -= usize::from(is_failing);
+        if is_failing || state.unreadable_sectors.range(sectors).next().is_some() {
             return Err(io::Error::from_raw_os_error(EIO));
         }
         self.inner.read_at(offset, buffer)

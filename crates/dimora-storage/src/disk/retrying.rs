@@ -1,0 +1,165 @@
+//! Tells a bad sector from an outage of the device, which report the same errors.
+//!
+//! The store discards and rebuilds what is damaged, and an outage on several nodes must not cause that.
+//! So a read error passes on as such only if it lasts, and while the device reads another file.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use super::{Disk, DiskFile, DiskSpace};
+use crate::directory::COPY_SUFFIX;
+use crate::error::is_media_error;
+use crate::identity::IDENTITY_NAME;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct RetryingDisk(Arc<RetryState>);
+
+struct RetryState {
+    disk: Arc<dyn Disk>,
+    timeout: Duration,
+    /// The files with a lasting error, whose reads wait no more.
+    damaged_names: Mutex<BTreeSet<String>>,
+}
+
+struct RetryingFile {
+    state: Arc<RetryState>,
+    name: String,
+    file: Arc<dyn DiskFile>,
+}
+
+impl RetryingDisk {
+    /// A read is repeated for up to `timeout`.
+    pub fn wrap_disk(disk: Arc<dyn Disk>, timeout: Duration) -> Arc<dyn Disk> {
+        Arc::new(Self(Arc::new(RetryState {
+            disk,
+            timeout,
+            damaged_names: Mutex::default(),
+        })))
+    }
+
+    fn wrap_file(&self, name: &str, file: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
+        let (state, name) = (self.0.clone(), name.to_owned());
+        Arc::new(RetryingFile { state, name, file })
+    }
+}
+
+impl RetryState {
+    /// Returns true if the directory has an identity, and the device reads neither copy of it.
+    fn is_device_failing(&self) -> bool {
+        let names = [
+            IDENTITY_NAME.to_owned(),
+            format!("{IDENTITY_NAME}{COPY_SUFFIX}"),
+        ];
+        let results = names.map(|name| {
+            let file = self.disk.open_file(&name)?;
+            file.release_cache();
+            file.read_at(0, &mut [0])
+        });
+        let has_media_error = |result: &io::Result<()>| result.as_ref().is_err_and(is_media_error);
+        results.iter().all(Result::is_err) && results.iter().any(has_media_error)
+    }
+}
+
+impl RetryingFile {
+    #[cold]
+    fn retry_read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let is_known = self.state.damaged_names.lock().contains(&self.name);
+        let start = Instant::now();
+        loop {
+            let is_last_attempt = is_known || start.elapsed() >= self.state.timeout;
+            // The read follows the probe, so an outage that ends between them is no damage.
+            let is_outage = is_last_attempt && self.state.is_device_failing();
+            match self.file.read_at(offset, buffer) {
+                Err(error) if is_media_error(&error) && is_outage => {
+                    return Err(io::Error::other(format!(
+                        "the device reads no file: {error}"
+                    )));
+                }
+                Err(error) if is_media_error(&error) && is_last_attempt => {
+                    self.state.damaged_names.lock().insert(self.name.clone());
+                    return Err(error);
+                }
+                Err(error) if is_media_error(&error) => std::thread::sleep(RETRY_INTERVAL),
+                result => return result,
+            }
+        }
+    }
+}
+
+impl Disk for RetryingDisk {
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(self.wrap_file(name, self.0.disk.create_file(name)?))
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(self.wrap_file(name, self.0.disk.open_file(name)?))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.0.disk.list_files()
+    }
+
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
+        self.0.damaged_names.lock().remove(target);
+        self.0.disk.rename_file(source, target)
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.0.damaged_names.lock().remove(name);
+        self.0.disk.remove_file(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.0.disk.sync_directory()
+    }
+
+    fn get_space(&self) -> io::Result<Option<DiskSpace>> {
+        self.0.disk.get_space()
+    }
+
+    fn get_device_id(&self) -> io::Result<Option<u64>> {
+        self.0.disk.get_device_id()
+    }
+}
+
+impl DiskFile for RetryingFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        match self.file.read_at(offset, buffer) {
+            Err(error) if is_media_error(&error) => self.retry_read(offset, buffer),
+            result => result,
+        }
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_at(offset, bytes)
+    }
+
+    fn get_size(&self) -> io::Result<u64> {
+        self.file.get_size()
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.file.set_size(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync()
+    }
+
+    fn get_creation_id(&self) -> io::Result<Option<u128>> {
+        self.file.get_creation_id()
+    }
+
+    fn release_cache(&self) {
+        self.file.release_cache();
+    }
+
+    fn disable_read_ahead(&self) {
+        self.file.disable_read_ahead();
+    }
+}

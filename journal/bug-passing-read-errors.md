@@ -1,0 +1,19 @@
+# A passing read error was taken for damage
+
+**Found by** a model, testing the fix of `bug-unreadable-sector.md`, which had caused it.
+
+**How it showed.** One second of `EIO` at a start set intact journals or segments aside, and the ledger did not resume. A copy to
+the archive or to a backup got zeros for the unreadable pages: the archiver then deleted the intact segment, and the backup cut
+its last blocks.
+
+**Cause.** The second read followed the first at once, and a copy ignored the result.
+
+**Fix.** A read is repeated for 5 s, and its error counts as damage only if the device then reads the file `identity`. Otherwise
+it stops the node, as before. A journal that cannot be read refuses the start. A copy fails on an unreadable page, and the
+archiver reads its copy back before it deletes the original.
+
+**Cost.** A bad sector delays one read per file by 5 s, and one in the journal needs a manual step. Errors that last longer and
+spare `identity` still count as damage in any other file.
+
+**Test.** `device_errors::a_start_waits_for_a_passing_read_error`, `an_outage_of_the_device_is_no_damage` and
+`an_unreadable_segment_is_neither_archived_nor_backed_up`.
