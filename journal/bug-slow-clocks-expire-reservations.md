@@ -24,8 +24,12 @@ and no longer depends on the 256 open steps.
 | apply that bound only at falls | 240 histories released early |
 | no upper bound on a slow error | in 36 histories a default expiry gained an outage |
 
-**What remains.** One history of the 5,000 ended a reservation of a forward error at its uncorrected expiry, 11 minutes
-late: a later slow error made that forward error look right. A reservation of fast clocks keeps its remaining lifetime
+**Second find**, by a model that tested this fix on real processes. If the slow clocks were corrected by a restart, or in two steps,
+the rise counted as an outage and a reservation was still released early. Now a rise after a fall counts against a reservation only if
+the fall reversed an earlier step and time is still below where it fell from. So a reservation of fast clocks that meets a longer outage
+after their correction ends at its signed expiry, and the random histories allow that.
+
+**What remains.** A reservation of fast clocks keeps its remaining lifetime
 and not its signed expiry, as the documents promise; the two differ if the payer's clock was right.
 
 An error that builds up in rises of at most 10 s is still confirmed. Following its correction would put ledger time
@@ -36,4 +40,5 @@ time only stands still. `ledger_time_follows_the_correction_of_a_gradual_error` 
 **Cost.** 41 bytes of state per jump, for the last 512, and 8 per reservation in a snapshot.
 
 **Tests.** `dimora-ledger/tests/ledger/true_time.rs`: `a_reservation_keeps_its_expiry_through_slow_clocks`,
-`a_reservation_of_fast_clocks_gains_nothing_from_an_outage` and the random histories. They fail under version 2.
+`a_reservation_of_fast_clocks_gains_nothing_from_an_outage` and the random histories, which fail under version 2, and
+`a_reservation_keeps_its_expiry_however_slow_clocks_are_corrected`.

@@ -12,6 +12,10 @@ estimated true time of each. A search limits an entry to the range between the f
 error count at its start and the search stays monotonic. Dropping the fall instead would have left those entries in the
 middle of a binary search. The answer's encoding is unchanged.
 
+**Second find**, by a model that tested this fix. A slow error as large as an earlier outage, which a restart ended, read as fast clocks
+and an outage, however short it was. A rise that undoes a fall now costs an event, so the durations decide. Charging that only between
+adjacent segments misdated entries in 6 of 3,000 random histories. Now 1 does: two equal forward errors, each followed by an equal outage.
+
 **Cost.** A client of the previous release applies only the upper limit. It no longer gets a wrong cap, but a search that
 lands on an entry of the error can still mislead it. Falls from before the upgrade cannot be explained anew.
 

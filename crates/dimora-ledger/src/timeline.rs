@@ -125,12 +125,7 @@ impl Timeline {
             is_clamped: clock.time().duration_since(stamp) > MAX_GRADUAL_RISE,
             ..Segment::default()
         });
-        self.update_corrections();
-        let fall_ms = convert_to_ms(previous_time.duration_since(clock.time()));
-        for segment in self.segments.iter_mut().rev().skip(1) {
-            let lower_bound = (segment.expiry_correction_ms).saturating_sub_unsigned(fall_ms);
-            segment.expiry_correction_ms = segment.correction_ms.max(lower_bound);
-        }
+        self.update_corrections(convert_to_ms(previous_time.duration_since(clock.time())));
     }
 
     /// Returns each segment whose reservations have a correction, and that correction.
@@ -162,11 +157,12 @@ impl Timeline {
     }
 
     /// Estimates the true offset of each segment, which never decreases from one to the next.
-    fn update_corrections(&mut self) {
+    fn update_corrections(&mut self, fall_ms: u64) {
         let offsets: Vec<_> = (self.segments.iter().map(Segment::compute_offset_ms)).collect();
         let trusted_indexes = select_trusted_segments(&self.segments, &offsets);
         let mut true_offsets = offsets.clone();
-        for index in (0..offsets.len()).rev() {
+        for index in (0..offsets.len().saturating_sub(1)).rev() {
+            let mut refund_ms = 0;
             if let Err(position) = trusted_indexes.binary_search(&index) {
                 // At most the rise up to a later segment of the same error was spent in outages.
                 let end = trusted_indexes[position];
@@ -185,11 +181,46 @@ impl Timeline {
                     estimate = estimate.clamp(offsets[earlier], upper_bound);
                 }
                 true_offsets[index] = estimate.min(next_offset);
+                let start = trusted_indexes[..position].last().map_or(0, |it| it + 1);
+                refund_ms = compute_refund_ms(&offsets, start, end);
             }
             let correction_ms = true_offsets[index] - offsets[index];
-            self.segments[index].correction_ms =
-                correction_ms.clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+            let refunded_ms = correction_ms.max((correction_ms + refund_ms).min(0));
+            let segment = &mut self.segments[index];
+            let lower_bound = segment
+                .expiry_correction_ms
+                .saturating_sub_unsigned(fall_ms);
+            segment.correction_ms = saturate_to_i64(correction_ms);
+            segment.expiry_correction_ms = saturate_to_i64(refunded_ms).max(lower_bound);
         }
+    }
+}
+
+fn saturate_to_i64(value: i128) -> i64 {
+    value.clamp(i64::MIN.into(), i64::MAX.into()) as i64
+}
+
+/// Returns true if the jump into segment `end` is nearly the opposite of that into segment `start`.
+fn is_reversed(offsets: &[i128], start: usize, end: usize) -> bool {
+    (1..end).contains(&start) && {
+        let [entry_ms, exit_ms] = [start, end].map(|index| offsets[index] - offsets[index - 1]);
+        (entry_ms + exit_ms).abs() <= TOLERANCE_MS.max(entry_ms.abs() / 8)
+    }
+}
+
+/// Returns how much of their correction the reservations of the error before segment `end` get back.
+///
+/// A rise since then may be an outage, or the end of slow clocks that began at `end`. A release before
+/// the signed expiry is final, so the rise counts as an outage only if the error began with a jump that
+/// its end reversed, and time is still below where it fell from.
+fn compute_refund_ms(offsets: &[i128], start: usize, end: usize) -> i128 {
+    let current_offset = offsets[offsets.len() - 1];
+    if end + 1 < offsets.len() && current_offset >= offsets[end - 1] - TOLERANCE_MS {
+        i64::MAX.into()
+    } else if is_reversed(offsets, start, end) {
+        0
+    } else {
+        current_offset - offsets[end]
     }
 }
 
@@ -215,15 +246,13 @@ fn select_trusted_segments(segments: &[Segment], offsets: &[i128]) -> Vec<usize>
     };
     let compute_transition_cost = |earlier: usize, later: usize| {
         let rise_ms = offsets[later] - offsets[earlier];
-        let (entry_ms, exit_ms) = (
-            offsets[earlier + 1] - offsets[earlier],
-            offsets[later] - offsets[later - 1],
-        );
-        let has_outage = rise_ms > TOLERANCE_MS;
         // Two jumps of nearly opposite size are unlikely to be unrelated, which outweighs an outage.
-        let is_reversed = later > earlier + 1
-            && (entry_ms + exit_ms).abs() <= TOLERANCE_MS.max(entry_ms.abs() / 8);
-        let event_count = i128::from(has_outage) - i128::from(has_outage && is_reversed);
+        let has_outage = rise_ms > TOLERANCE_MS && !is_reversed(offsets, earlier + 1, later);
+        // A rise that undoes the fall before it may as well end slow clocks, so durations decide.
+        let undoes_fall = (earlier.checked_sub(1)).is_some_and(|previous| {
+            (offsets[earlier] + 1..=offsets[later] + TOLERANCE_MS).contains(&offsets[previous])
+        });
+        let event_count = i128::from(has_outage) + i128::from(undoes_fall);
         (rise_ms >= -TOLERANCE_MS)
             .then(|| event_count * EVENT_COST_MS + compute_error_cost(earlier + 1, later))
     };

@@ -92,6 +92,43 @@ fn a_reservation_keeps_its_expiry_through_slow_clocks() {
     }
 }
 
+/// Each history is a list of an outage, the error after it, and how long that lasts.
+#[test]
+fn a_reservation_keeps_its_expiry_however_slow_clocks_are_corrected() {
+    for history in [
+        &[(0, -100, 25), (20, 0, 0)][..],
+        &[(0, -7200, 4), (0, -3600, 4), (0, 0, 0)],
+        &[(0, -600, 200), (15, -300, 100), (90, 0, 0)],
+    ] {
+        for outage_s in [0, 100, 600] {
+            let mut cluster = Cluster::start();
+            cluster.resume(outage_s, 0);
+            cluster.reserve_amount(1, Some(3000));
+            let mut remaining_s = 3000;
+            for &(outage_s, error_s, duration_s) in history {
+                cluster.resume(outage_s, error_s);
+                cluster.run_for(duration_s);
+                remaining_s -= outage_s + duration_s;
+            }
+            cluster.assert_expires_after(1, remaining_s);
+        }
+    }
+}
+
+/// The stamps are also those of fast clocks for 30 s, right ones for 3 s, and an outage.
+#[test]
+fn an_entry_keeps_its_period_if_slow_clocks_undo_an_outage_and_end_in_a_restart() {
+    let mut cluster = Cluster::start();
+    cluster.resume(40, 0);
+    cluster.run_for(30);
+    let (height, time) = (cluster.fixture.ledger.height(), cluster.true_time);
+    cluster.resume(0, -40);
+    cluster.run_for(3);
+    cluster.resume(15, 0);
+    let falls = cluster.fixture.ledger.time_falls();
+    assert_eq!(falls.correct_time(height, time), time);
+}
+
 #[test]
 fn a_reservation_expires_on_time_while_the_clocks_are_slow() {
     let mut cluster = Cluster::start();
@@ -112,7 +149,9 @@ fn a_reservation_of_fast_clocks_gains_nothing_from_an_outage() {
             cluster.run_for(10);
             cluster.resume(100, errors_s[0]);
             cluster.resume(0, errors_s[1]);
-            cluster.assert_expires_after(1, 190);
+            // An outage that undoes the correction looks like the end of slow clocks.
+            let is_undone = errors_s[0] == 0 && error_s < 100;
+            cluster.assert_expires_after(1, if is_undone { 190 + error_s } else { 190 });
         }
     }
 }
@@ -248,8 +287,9 @@ fn slow_clocks_do_not_use_up_the_record_limit() {
 /// What a random history has done, in true time.
 #[derive(Default)]
 struct History {
-    /// The id and the true expiry of each reservation that no fast clock has passed.
-    reservations: Vec<(u128, Timestamp)>,
+    /// The id and the true expiry of each reservation that no fast clock has passed, and the latest
+    /// time at which it may end: for one of fast clocks, that is the expiry in their time.
+    reservations: Vec<(u128, Timestamp, Timestamp)>,
     /// The height and the ledger time of blocks, and whether the clocks were right.
     blocks: Vec<(Height, Timestamp, bool)>,
     /// Delayed attempts, each with true if its `not_found` is final.
@@ -268,7 +308,7 @@ impl History {
         (self.blocks).push((cluster.fixture.ledger.height(), time, is_right));
         // What expires during a forward error stays expired.
         if cluster.error_s > 0 {
-            self.reservations.retain(|(_, expiry)| *expiry > time);
+            self.reservations.retain(|(_, expiry, _)| *expiry > time);
         }
         for (attempt, is_final) in &mut self.attempts {
             let id = u128::from_be_bytes(attempt.id.0);
@@ -284,7 +324,9 @@ impl History {
         let lifetime_s = lifetime_s.unwrap_or(DEFAULT_PENDING_TIMEOUT.as_secs() as i64);
         // A correction postpones an expiry by at most the id window.
         if cluster.true_time.duration_since(time) <= ID_WINDOW {
-            (self.reservations).push((id, add_seconds(cluster.true_time, lifetime_s)));
+            let [expiry, latest] = [cluster.true_time, cluster.true_time.max(time)]
+                .map(|start| add_seconds(start, lifetime_s));
+            self.reservations.push((id, expiry, latest));
         }
         if is_right {
             let attempt = cluster.build_transfer(self.take_id(), Some(900));
@@ -296,12 +338,14 @@ impl History {
     fn check_outcomes(&mut self, cluster: &mut Cluster, seed: u64) -> usize {
         let now = cluster.true_time;
         assert_eq!(cluster.fixture.ledger.time(), now, "seed {seed}");
-        for &(id, expiry) in &self.reservations {
+        for &(id, expiry, _) in (self.reservations.iter())
+            .filter(|(_, expiry, latest)| !(*expiry..*latest).contains(&now))
+        {
             let expected = if expiry <= now { EXPIRED } else { Pending };
             let status = cluster.read_status(id);
             assert_eq!(status, Some(expected), "seed {seed}, id {id}");
         }
-        self.reservations.retain(|(_, expiry)| *expiry > now);
+        self.reservations.retain(|(_, _, latest)| *latest > now);
         let falls = cluster.fixture.ledger.time_falls();
         let mut previous_time = Timestamp(0);
         for &(height, time, is_right) in &self.blocks {
