@@ -34,18 +34,40 @@ pub struct AccountList {
 
 /// Returns true if the client's bank is suspended. A cluster file can predate a suspension, so only
 /// an ordered read is current.
-pub(crate) async fn read_suspension(client: &Client) -> Result<bool, ClientError> {
+pub(crate) async fn read_suspension(client: &Client) -> Result<Verified<bool>, ClientError> {
     let answer = client.read(Query::GetBank(client.bank()?), |outcome| match outcome {
         Outcome::Bank(Some(bank)) => Some(bank.is_suspended),
         _ => None,
     });
-    Ok(answer.await?.value)
+    answer.await
+}
+
+/// Returns the accounts, and whether the bank was suspended in their block.
+async fn read_accounts_and_suspension(
+    client: &Client,
+) -> Result<(Verified<Vec<AccountState>>, bool), ClientError> {
+    let mut previous_sequence = None;
+    loop {
+        let (accounts, suspension) =
+            futures::try_join!(client.get_accounts(), read_suspension(client))?;
+        if accounts.height() == suspension.height() {
+            return Ok((accounts, suspension.value));
+        }
+        // Reads in two blocks agree if no command has executed from before both until after both.
+        let sequence = client.read(Query::AdminSequence, |outcome| match outcome {
+            Outcome::AdminSequence(sequence) => Some(*sequence),
+            _ => None,
+        });
+        let sequence = sequence.await?.value;
+        if previous_sequence.replace(sequence) == Some(sequence) {
+            return Ok((accounts, suspension.value));
+        }
+    }
 }
 
 impl AccountList {
     pub async fn read(client: &Client) -> Result<Self, ClientError> {
-        let (answer, is_suspended) =
-            futures::try_join!(client.get_accounts(), read_suspension(client))?;
+        let (answer, is_suspended) = read_accounts_and_suspension(client).await?;
         let states = answer.value.iter();
         Ok(Self {
             accounts: states.map(|it| Account::new(it, is_suspended)).collect(),

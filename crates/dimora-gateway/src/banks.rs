@@ -1,14 +1,17 @@
 //! Looks up banks. One that is not in the cluster file costs an ordered read, once.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use dimora_client::{Client, ClientError, is_registered_alias};
 use dimora_types::{AccountEntry, Bank, BankId, MAX_BANK_COUNT};
+use futures::{StreamExt, stream};
 
 /// A full cache is cleared.
 const MAX_CACHED_COUNT: usize = MAX_BANK_COUNT;
+
+const MAX_CONCURRENT_LOOKUP_COUNT: usize = 256;
 
 /// A client with a cache of the banks that it has found. Clones share both.
 #[derive(Clone)]
@@ -45,6 +48,30 @@ impl BankResolver {
             insert_bounded(&self.ids, alias.to_owned(), bank.id);
         }
         Ok(bank.map(|bank| bank.id))
+    }
+
+    /// Finds the banks of `aliases` up to the first that names none, all within one timeout.
+    pub async fn find_bank_ids<'a>(
+        &self,
+        mut aliases: Vec<&'a str>,
+    ) -> Result<HashMap<&'a str, BankId>, ClientError> {
+        let mut seen_aliases = HashSet::new();
+        aliases.retain(|alias| seen_aliases.insert(*alias));
+        let lookups: Vec<_> = aliases
+            .iter()
+            .map(|alias| self.find_bank_id(alias))
+            .collect();
+        let mut results = stream::iter(lookups).buffered(MAX_CONCURRENT_LOOKUP_COUNT);
+        let collect_ids = async {
+            let mut ids = HashMap::new();
+            while let Some(id) = results.next().await.transpose()?.flatten() {
+                ids.insert(aliases[ids.len()], id);
+            }
+            Ok(ids)
+        };
+        let (timeout, failures) = (self.client.timeout(), Default::default());
+        let result = tokio::time::timeout(timeout, collect_ids).await;
+        result.unwrap_or(Err(ClientError::Timeout { timeout, failures }))
     }
 
     /// `id` must come from the ledger. Only the bank's aliases are certain to be current.

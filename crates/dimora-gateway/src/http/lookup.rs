@@ -57,6 +57,10 @@ pub async fn get_transfer(
         .get_transfer(TransferKey { payer, id })
         .await?;
     let (status_code, status, height) = match answer.value {
+        // The record of a submission that was not executed only retains its id.
+        Some(record) if record.status.as_outcome().is_none() => {
+            (StatusCode::NOT_FOUND, record.status, 0)
+        }
         Some(record) => (StatusCode::OK, record.status, record.height),
         None => (
             StatusCode::NOT_FOUND,
@@ -64,7 +68,7 @@ pub async fn get_transfer(
             0,
         ),
     };
-    let details = answer.value.map(|record| record.details);
+    let details = (answer.value.filter(|_| status_code == StatusCode::OK)).map(|it| it.details);
     let payee = match details {
         // A transfer that was rejected as `unknown_payee` has no bank to name.
         Some(details) => gateway.client().get_bank(details.payee).await?,

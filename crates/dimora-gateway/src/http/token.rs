@@ -1,8 +1,7 @@
 //! The bearer token that authorizes a caller to spend the bank's money.
 
-use std::fs::OpenOptions;
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use subtle::ConstantTimeEq;
@@ -17,7 +16,9 @@ pub enum TokenError {
     Io { path: PathBuf, cause: io::Error },
     #[error("token file {0} is accessible to other users; run `chmod 600` on it")]
     Exposed(PathBuf),
-    #[error("token file {0} must hold {MIN_TOKEN_LENGTH} or more printable ASCII characters")]
+    #[error(
+        "token file {0} must hold {MIN_TOKEN_LENGTH} or more printable ASCII characters; without the file, the gateway creates one"
+    )]
     Weak(PathBuf),
 }
 
@@ -29,14 +30,7 @@ impl Token {
             cause,
         };
         if !path.exists() {
-            let file = OpenOptions::new()
-                .write(true)
-                .create_new(true)
-                .mode(0o600)
-                .open(path);
-            let token = hex::encode(rand::random::<[u8; 32]>());
-            file.and_then(|mut file| writeln!(file, "{token}"))
-                .map_err(convert_error)?;
+            create_token_file(path).map_err(convert_error)?;
         }
         let token = std::fs::read_to_string(path)
             .map_err(convert_error)?
@@ -58,5 +52,18 @@ impl Token {
             .is_some_and(|(scheme, token)| {
                 scheme.eq_ignore_ascii_case(b"Bearer ") && token.ct_eq(self.0.as_bytes()).into()
             })
+    }
+}
+
+/// The file appears complete or not at all. If another gateway creates it first, that one counts.
+fn create_token_file(path: &Path) -> io::Result<()> {
+    let directory = path.parent().unwrap_or(Path::new(""));
+    // A temporary file is accessible to its owner only.
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    writeln!(file, "{}", hex::encode(rand::random::<[u8; 32]>()))?;
+    file.as_file().sync_all()?;
+    match file.persist_noclobber(path) {
+        Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => Err(failure.error),
+        _ => Ok(()),
     }
 }

@@ -1,13 +1,14 @@
 //! A transfer as JSON, and its conversion to what the bank signs.
 
+use std::collections::HashMap;
+
 use dimora_client::read_wall_clock;
-use dimora_types::{Amount, Currency, Transfer, TransferId};
+use dimora_types::{Amount, BankId, Currency, Transfer, TransferId};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
 use super::error::ApiError;
 use super::extract::parse_optional_time;
-use super::state::Gateway;
 use crate::import::{choose_creation_time, derive_text_id, normalize_reference, parse_text_id};
 
 #[derive(Deserialize, ToSchema)]
@@ -19,7 +20,7 @@ pub struct TransferBody {
     id: String,
     /// The payee's name, BIC or clearing member id.
     #[schema(min_length = 1, example = "bank-2")]
-    payee: String,
+    pub payee: String,
     /// Major units, as a string, with no more decimals than the currency has.
     #[schema(pattern = r"^[0-9]+(\.[0-9]+)?$", example = "12.50")]
     amount: String,
@@ -28,7 +29,7 @@ pub struct TransferBody {
     /// Up to 140 characters, normalised as in a payment file.
     #[serde(default)]
     #[schema(max_length = 140, required = false, example = "Invoice 1001")]
-    reference: String,
+    pub reference: String,
     /// When the payment was first attempted (RFC 3339). With it, or with a version 7 UUID as the
     /// id, a retry after the id window is `unknown` instead of a second payment.
     created_at: Option<String>,
@@ -43,10 +44,11 @@ pub struct TransferBody {
 }
 
 impl TransferBody {
-    /// `is_last` says that no transfer follows this one in its request.
-    pub async fn build_transfer(
+    /// `payees` has the bank of `self.payee`, if there is one. `is_last` says that no transfer
+    /// follows this one in its request.
+    pub fn build_transfer(
         &self,
-        gateway: &Gateway,
+        payees: &HashMap<&str, BankId>,
         is_last: bool,
     ) -> Result<Transfer, ApiError> {
         if self.is_linked && is_last {
@@ -68,7 +70,8 @@ impl TransferBody {
             reference: reference.map_err(|cause| ApiError::from_field("reference", cause))?,
             is_two_phase: self.is_two_phase,
             is_linked: self.is_linked,
-            payee: gateway.resolve_bank("payee", &self.payee).await?,
+            payee: *(payees.get(self.payee.as_str()))
+                .ok_or_else(|| ApiError::from_unknown_bank("payee", &self.payee))?,
         })
     }
 }

@@ -5,7 +5,11 @@ use std::time::Instant;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, ReceiptFile, count_fitting_transfers};
+use dimora_client::{Client, Verified};
+use dimora_types::{
+    MAX_REQUEST_TRANSFER_COUNT, ReceiptFile, Reference, Transfer, TransferResult,
+    count_fitting_transfers,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -51,8 +55,10 @@ pub async fn send_transfer(
     JsonBody(body): JsonBody<TransferBody>,
 ) -> Result<Response, ApiError> {
     let permit = gateway.pending_transfers.acquire_permits(1)?;
-    let transfer = body.build_transfer(&gateway, true).await?;
-    let (report, receipt, ledger_time) = if option.receipt {
+    let payees = gateway.banks.find_bank_ids(vec![&body.payee]).await?;
+    let transfer = body.build_transfer(&payees, true)?;
+    let original = restore_reference(&transfer, &body);
+    let (mut report, mut receipt, ledger_time) = if option.receipt {
         // A receipt discloses its whole request, so this transfer is not batched with others.
         let start = Instant::now();
         let (mut reports, answer) = send_and_report(gateway.client(), vec![transfer]).await;
@@ -65,6 +71,10 @@ pub async fn send_transfer(
         let (report, ledger_time) = gateway.batcher.send_transfer(transfer, permit).await;
         (report, None, ledger_time)
     };
+    if let Some(original) = original.filter(|_| report.status == Status::Conflict) {
+        let (mut reports, answer) = send_and_report(gateway.client(), vec![original]).await;
+        (report, receipt) = (reports.remove(0), option.select_receipt(answer.as_ref()));
+    }
     Ok(build_timed_response(
         get_status_code(&report),
         &TransferResponse { report, receipt },
@@ -93,8 +103,10 @@ pub async fn send_bulk_transfers(
     }
     let _permit = gateway.pending_transfers.acquire_permits(count)?;
     let mut transfers = Vec::with_capacity(count);
-    for (index, item) in body.transfers.into_iter().enumerate() {
-        let transfer = item.build_transfer(&gateway, index + 1 == count).await;
+    let aliases = body.transfers.iter().map(|item| item.payee.as_str());
+    let payees = gateway.banks.find_bank_ids(aliases.collect()).await?;
+    for (index, item) in body.transfers.iter().enumerate() {
+        let transfer = item.build_transfer(&payees, index + 1 == count);
         transfers
             .push(transfer.map_err(|error| error.prefix_path(format_args!("transfers[{index}]")))?);
     }
@@ -108,7 +120,7 @@ pub async fn send_bulk_transfers(
         ));
     }
     let start = Instant::now();
-    let (transfers, answer) = send_and_report(gateway.client(), transfers).await;
+    let (transfers, answer) = send_bulk(gateway.client(), transfers, &body.transfers).await;
     let ledger_time = start.elapsed();
     let mut counts = StatusCounts::default();
     transfers
@@ -125,6 +137,43 @@ pub async fn send_bulk_transfers(
         },
         ledger_time,
     ))
+}
+
+/// Returns `transfer` with the reference as written, if that differs. A gateway of commit 96ac404
+/// sent that, so a conflict may be a true repeat. Its id has an outcome, so this form pays nothing.
+fn restore_reference(transfer: &Transfer, body: &TransferBody) -> Option<Transfer> {
+    let reference = Reference::new(&body.reference).ok()?;
+    (reference != transfer.reference).then(|| Transfer {
+        reference,
+        ..transfer.clone()
+    })
+}
+
+/// If a conflict may come from a normalized reference, it sends all of `transfers` once more, so
+/// that one receipt has every status.
+async fn send_bulk(
+    client: &Client,
+    mut transfers: Vec<Transfer>,
+    bodies: &[TransferBody],
+) -> (Vec<TransferReport>, Option<Verified<Vec<TransferResult>>>) {
+    let (first_reports, first_answer) = send_and_report(client, transfers.clone()).await;
+    let mut is_changed = false;
+    for ((transfer, body), report) in transfers.iter_mut().zip(bodies).zip(&first_reports) {
+        if report.status == Status::Conflict
+            && let Some(original) = restore_reference(transfer, body)
+        {
+            (*transfer, is_changed) = (original, true);
+        }
+    }
+    if !is_changed || count_fitting_transfers(&transfers) < transfers.len() {
+        return (first_reports, first_answer);
+    }
+    let (mut reports, answer) = send_and_report(client, transfers).await;
+    for (report, first_report) in reports.iter_mut().zip(first_reports) {
+        // What the first request decided is no duplicate of this call.
+        report.is_duplicate &= first_report.is_duplicate || first_report.status == Status::Unknown;
+    }
+    (reports, answer)
 }
 
 fn get_status_code(report: &TransferReport) -> StatusCode {

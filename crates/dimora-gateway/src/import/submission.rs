@@ -176,7 +176,7 @@ impl Submission {
                 // Past the record limit, a time in the future would block the bank until then.
                 let now = read_wall_clock();
                 if transfers.iter().any(|it| it.created_at > now)
-                    && read_suspension(&client).await?
+                    && read_suspension(&client).await?.value
                 {
                     return Ok(None);
                 }

@@ -1,0 +1,46 @@
+//! `receipt renew` leaves no receipt that a revocation invalidates.
+
+use serde_json::Value;
+
+use crate::admin::{CLUSTER, execute_command};
+use crate::fixture::{Fixture, wait_until};
+use crate::node_replacement::replace_key;
+
+#[test]
+fn numbered_receipt_with_revoked_and_retiring_signatures_is_renewed() {
+    const PATH: &str = "receipts/receipt.json.1";
+    let cluster = Fixture::start_cluster(4);
+    std::fs::create_dir(cluster.get_path("receipts")).unwrap();
+    let send = format!("transfer send --to bank-2 --amount 1 --timeout 60s --receipt {PATH}");
+    cluster.run_as_bank(1, &send).expect_code(0);
+    let read_receipt = || serde_json::from_str::<Value>(&cluster.read_file(PATH)).unwrap();
+    let original = read_receipt()["certificate"]["replies"].take();
+    let renew = |path| {
+        cluster.run(&format!(
+            "receipt renew {path} --json --timeout 60s {CLUSTER}"
+        ))
+    };
+    let revoked_node = original[0]["node"].as_u64().unwrap();
+    replace_key(&cluster, revoked_node);
+    wait_until("the receipt is renewed", || renew(PATH).code == 0);
+
+    // One signature is under a revoked key, one under a key that retires, and one lasts.
+    let mut receipt = read_receipt();
+    let replies = receipt["certificate"]["replies"].as_array_mut().unwrap();
+    replies.retain(|reply| reply["node"] != revoked_node);
+    replies.truncate(2);
+    let retiring_node = replies[0]["node"].clone();
+    replies.push(original[0].clone());
+    replies.sort_by_key(|reply| reply["node"].as_u64());
+    cluster.write_file(PATH, &receipt.to_string());
+    cluster
+        .run(&format!("verify receipt {PATH} {CLUSTER}"))
+        .expect_code(0);
+    cluster
+        .run(&format!("status --wait 60s {CLUSTER}"))
+        .expect_code(0);
+    cluster.run("keygen --output next.key").expect_code(0);
+    let action = format!("set-node-key --node {retiring_node} --public-key next.key.pub");
+    execute_command(&cluster, &action).expect_code(0);
+    assert_eq!(renew("receipts").expect_json(0)["renewed_count"], 1);
+}
