@@ -53,6 +53,15 @@ impl<T> Verified<T> {
         self.receipt.height()
     }
 
+    pub(crate) fn map_value<U>(self, convert: impl FnOnce(T) -> U) -> Verified<U> {
+        Verified {
+            value: convert(self.value),
+            request: self.request,
+            receipt: self.receipt,
+            cluster_id: self.cluster_id,
+        }
+    }
+
     /// Returns the form to archive. It serializes to JSON, and verifies offline.
     pub fn to_receipt_file(&self) -> ReceiptFile {
         ReceiptFile::new(self.cluster_id, self.request.clone(), &self.receipt)

@@ -17,8 +17,8 @@ impl Client {
         transfer: Transfer,
     ) -> Result<Verified<TransferResult>, ClientError> {
         let request = self.sign(&Operation::Transfers(vec![transfer]))?;
-        self.submit_and_extract(request, |outcome| Some(extract_results(outcome, 1)?[0]))
-            .await
+        let answer = self.submit_for_results(request).await?;
+        Ok(answer.map_value(|results| results[0]))
     }
 
     /// Pays 1 to 8,192 transfers under one signature, and returns their results in order.
@@ -26,10 +26,8 @@ impl Client {
         &self,
         transfers: Vec<Transfer>,
     ) -> Result<Verified<Vec<TransferResult>>, ClientError> {
-        let count = transfers.len();
         let request = self.sign(&Operation::Transfers(transfers))?;
-        self.submit_and_extract(request, |outcome| extract_results(outcome, count))
-            .await
+        self.submit_for_results(request).await
     }
 
     /// Accepts or rejects a pending two-phase transfer whose payee is this bank.
@@ -44,8 +42,8 @@ impl Client {
             created_at: read_wall_clock(),
         };
         let request = self.sign(&Operation::Resolve(vec![resolution]))?;
-        self.submit_and_extract(request, |outcome| Some(extract_results(outcome, 1)?[0]))
-            .await
+        let answer = self.submit_for_results(request).await?;
+        Ok(answer.map_value(|results| results[0]))
     }
 
     /// Reads every account of this bank.
@@ -121,11 +119,4 @@ pub fn is_registered_alias(bank: &Bank, alias: &str) -> bool {
             || (is_bic(registered) && registered.strip_suffix("XXX") == Some(&alias))
     };
     bank.aliases().any(is_match)
-}
-
-fn extract_results(outcome: &Outcome, count: usize) -> Option<Vec<TransferResult>> {
-    match outcome {
-        Outcome::Transfers(results) if results.len() == count => Some(results.clone()),
-        _ => None,
-    }
 }

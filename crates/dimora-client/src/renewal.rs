@@ -1,7 +1,8 @@
 //! Has the nodes sign an old block's header again, with their current keys.
 
 use dimora_types::{
-    Answer, BlockCertificate, BlockHeader, Height, NodeId, NodeQuery, Refusal, ReplySignature,
+    Answer, BlockCertificate, BlockHeader, Committee, Height, NodeId, NodeQuery, Refusal,
+    ReplySignature,
 };
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -17,8 +18,8 @@ impl Client {
         self.collect_replies(height, Vec::new()).await
     }
 
-    /// Returns `certificate` with new signatures in place of those under revoked keys. It fails if
-    /// the header is forged, or if too few nodes still have the block.
+    /// Returns `certificate` with f+1 signatures under current keys, so that it needs no retiring
+    /// key. It fails if the header is forged, or if too few nodes still have the block.
     pub async fn renew_certificate(
         &self,
         certificate: &BlockCertificate,
@@ -36,7 +37,7 @@ impl Client {
         Ok(renewed)
     }
 
-    /// Adds to the unverified `replies` until f+1 match. It then waits for the other nodes up to the
+    /// Adds to the unverified `replies` until f+1 match under current keys. It then waits for the other nodes up to the
     /// resend delay, since a certificate with more signatures outlasts further revocations.
     async fn collect_replies(
         &self,
@@ -107,7 +108,18 @@ impl Client {
             .collect();
         replies.sort_by_key(|reply| reply.node);
         replies.dedup_by_key(|reply| reply.node);
-        let is_complete = replies.len() >= cluster.committee().weak_quorum();
-        is_complete.then_some(BlockCertificate { header, replies })
+        let certificate = BlockCertificate { header, replies };
+        (!needs_renewal(&certificate, cluster.committee())).then_some(certificate)
     }
+}
+
+/// Returns true if fewer than f+1 nodes have signed `certificate` under their current keys.
+pub fn needs_renewal(certificate: &BlockCertificate, committee: &Committee) -> bool {
+    let message = (certificate.header).compute_signing_digest(committee.cluster_id());
+    let has_signed = |node: &NodeId| {
+        let key = (committee.get_key(*node)).filter(|key| !committee.is_revoked(key));
+        let mut replies = certificate.replies.iter().filter(|it| it.node == *node);
+        key.is_some_and(|key| replies.any(|reply| key.verify(&message, &reply.signature)))
+    };
+    committee.nodes().filter(has_signed).count() < committee.weak_quorum()
 }

@@ -80,6 +80,12 @@ pub enum NodeQuery {
     ),
     /// Open to any key: the digest of the stored evidence of `view`, signed with the node's current key.
     Attestation { view: View },
+    /// Open like [`Self::History`]: whether block `height` holds the bank's request with this digest.
+    HasRequest {
+        bank: BankId,
+        height: Height,
+        request_digest: Digest,
+    },
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
@@ -139,6 +145,7 @@ pub enum Answer {
     /// The sequence number of the node's last proven update.
     UpdateSequence(u64),
     Attestation(Arc<Signed<Attestation>>),
+    HasRequest(bool),
 }
 
 /// Why one node does not serve a submission or a query. It is never an outcome of the ledger.

@@ -34,6 +34,8 @@ pub enum Lie {
     RevokedSigner,
     /// No lie, but every connection is closed.
     Unreachable,
+    /// No lie, but the connection breaks after a request has executed, and all nodes forget the receipt.
+    LostReceipt,
     /// `NotReady` for every history query.
     LaggingHistory,
     /// No answer to a history query for more entries than this.
@@ -48,6 +50,7 @@ struct State {
     store: MemoryStore,
     last_block: Option<Block>,
     receipts: Vec<Receipt>,
+    executions: Vec<(Height, Digest)>,
     lies: [Option<Lie>; 4],
     updates: Vec<ClusterUpdate>,
     ignored_query_count: usize,
@@ -77,6 +80,7 @@ impl MockCluster {
             store: MemoryStore::default(),
             last_block: None,
             receipts: Vec::new(),
+            executions: Vec::new(),
             lies: [None; 4],
             updates: Vec::new(),
             ignored_query_count: 0,
@@ -213,7 +217,25 @@ impl MockCluster {
         let mut connection = incoming.admit(MAX_CLIENT_MESSAGE_BYTES).await?;
         loop {
             let response = match connection.reader.read_message().await? {
+                ClientMessage::Submit { request, .. } if self.lose_receipt(node, &request) => {
+                    return Ok(());
+                }
                 ClientMessage::Submit { request, .. } => self.answer_request(node, request),
+                ClientMessage::Query {
+                    id,
+                    query:
+                        NodeQuery::HasRequest {
+                            height,
+                            request_digest,
+                            ..
+                        },
+                } => {
+                    let executions = &self.state.lock().unwrap().executions;
+                    let result = Ok(Answer::HasRequest(
+                        executions.contains(&(height, request_digest)),
+                    ));
+                    NodeMessage::Answer { id, result }
+                }
                 ClientMessage::Query {
                     id,
                     query: NodeQuery::Status,
@@ -241,6 +263,13 @@ impl MockCluster {
                     id,
                     result: self.read_history(node, range),
                 },
+                ClientMessage::Query {
+                    id,
+                    query: NodeQuery::Reply { height },
+                } => NodeMessage::Answer {
+                    id,
+                    result: self.sign_reply(node, height),
+                },
                 ClientMessage::FollowUpdates { after_sequence } => {
                     match self.list_updates(node, after_sequence) {
                         updates if updates.is_empty() => continue,
@@ -251,6 +280,17 @@ impl MockCluster {
             };
             connection.writer.write_message(&response).await?;
         }
+    }
+
+    fn lose_receipt(&self, node: NodeId, request: &Arc<SignedRequest>) -> bool {
+        let state = &mut *self.state.lock().unwrap();
+        let is_lost = state.lies[node.index()] == Some(Lie::LostReceipt);
+        if is_lost {
+            state.lies = [None; 4];
+            self.execute_request(state, node, request.clone());
+            state.receipts.clear();
+        }
+        is_lost
     }
 
     fn answer_request(&self, node: NodeId, request: Arc<SignedRequest>) -> NodeMessage {
@@ -328,6 +368,7 @@ impl MockCluster {
         };
         let certificate = self.certify(block.height(), &proof, [NodeId(2), NodeId(3)]);
         let receipt = Receipt { certificate, proof };
+        state.executions.push((block.height(), request_digest));
         state.last_block = Some(block);
         state.receipts.push(receipt.clone());
         receipt
@@ -358,6 +399,18 @@ impl MockCluster {
             header,
             replies: replies.into(),
         })
+    }
+
+    fn sign_reply(&self, node: NodeId, height: Height) -> Result<Answer, Refusal> {
+        let state = self.state.lock().unwrap();
+        if state.lies[node.index()] == Some(Lie::LaggingHistory) {
+            return Err(Refusal::NotReady);
+        }
+        let receipt = state.receipts.iter().find(|it| it.height() == height);
+        let header = receipt.ok_or(Refusal::Pruned)?.certificate.header;
+        let key = derive_test_key(Submitter::Node(node));
+        let reply = Signed::sign(header, node, &key, self.cluster.file.cluster_id());
+        Ok(Answer::Reply(reply.into()))
     }
 
     fn read_entry_time(

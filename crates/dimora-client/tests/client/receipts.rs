@@ -197,3 +197,26 @@ async fn old_receipt_does_not_answer_a_repeated_transfer() {
         (TransferStatus::Settled, true)
     );
 }
+
+#[tokio::test]
+async fn second_execution_of_a_call_is_no_duplicate() {
+    let mock = MockCluster::start().await;
+    let config = dimora_client::ClientConfig {
+        timeout: std::time::Duration::from_secs(120),
+        probe_interval: None,
+        ..Default::default()
+    };
+    let client = mock.create_client_with(1, config);
+    client
+        .send_transfer(create_transfer(1, 2, 1))
+        .await
+        .unwrap();
+    let send_with_lost_receipt = async || {
+        (0..4).for_each(|index| mock.set_lie(index, Lie::LostReceipt));
+        let transfers = [1, 2, 2, 3].map(|id| create_transfer(id, 2, 1));
+        let results = client.send_transfers(transfers.into()).await.unwrap().value;
+        results.iter().map(|it| it.is_duplicate).collect::<Vec<_>>()
+    };
+    assert_eq!(send_with_lost_receipt().await, [true, false, true, false]);
+    assert_eq!(send_with_lost_receipt().await, [true; 4]);
+}

@@ -145,3 +145,21 @@ async fn first_request_for_updates_is_repeated_if_too_few_nodes_answer() {
     tokio::time::sleep(Duration::from_secs(2)).await;
     assert_eq!(send().await.unwrap().value.status, TransferStatus::Settled);
 }
+
+#[tokio::test]
+async fn renewal_counts_no_signature_under_a_retiring_key() {
+    let mock = MockCluster::start().await;
+    // Nodes 2 and 3 sign every block.
+    let answer = mock.create_client(1).get_accounts().await.unwrap();
+    let (node, public_key) = (NodeId(3), SecretKey::from_seed([8; 32]).public_key());
+    mock.add_update(AdminAction::SetNodeKey { node, public_key });
+    (0..2).for_each(|index| mock.set_lie(index, Lie::LaggingHistory));
+    let client = mock.create_client(1);
+    client.get_accounts().await.unwrap();
+    assert_eq!(client.cluster().chain().last_sequence(), 1);
+    let renew = async || client.renew_certificate(&answer.receipt.certificate).await;
+    assert!(renew().await.is_err(), "the retiring key has counted");
+    mock.clear_lie(0);
+    let certificate = renew().await.unwrap();
+    assert!(certificate.replies.iter().any(|it| it.node == NodeId(0)));
+}

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_storage::{HistoryPage, Reader, StorageError};
-use dimora_types::{AccountEntry, BankId, Currency, Height, HistoryRange, Refusal, Timestamp};
+use dimora_types::{
+    AccountEntry, BankId, Currency, Digest, Height, HistoryRange, Refusal, Timestamp,
+};
 use tokio::sync::Semaphore;
 
 use super::member::Member;
@@ -135,4 +137,20 @@ pub fn read_entry_time(
         }
     }
     Ok(result)
+}
+
+/// Returns true if block `height` holds a request of `bank` with `request_digest`.
+pub fn has_request(
+    reader: &Reader,
+    bank: BankId,
+    height: Height,
+    request_digest: Digest,
+) -> DiskResult<bool> {
+    Ok(match reader.read_block(height)? {
+        Some(block) => Ok(block.requests().any(|request| {
+            request.digest() == request_digest && request.submitter().as_bank() == Some(bank)
+        })),
+        None if height < reader.get_first_height() => Err(Refusal::Pruned),
+        None => Err(Refusal::NotReady),
+    })
 }

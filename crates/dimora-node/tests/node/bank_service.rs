@@ -387,3 +387,36 @@ async fn node_judges_no_key_of_a_client_that_has_a_later_update() {
     let request = sign_with_key(&cluster, &key);
     assert_eq!(bank.submit(request).await, Err(Refusal::NotReady));
 }
+
+#[tokio::test]
+async fn node_tells_only_a_bank_whether_a_block_holds_its_request() {
+    let cluster = Cluster::start().await;
+    let request = cluster.sign_transfer(1, 2);
+    let mut payer = cluster.connect(0, get_bank_key(1)).await;
+    let mut payee = cluster.connect(0, get_bank_key(2)).await;
+    let height = payer.submit(request.clone()).await.unwrap().height();
+    let later_height = payer
+        .submit(cluster.sign_transfer(1, 2))
+        .await
+        .unwrap()
+        .height();
+    let ask = async |client: &mut crate::fixture::RawClient, bank, height| loop {
+        let query = NodeQuery::HasRequest {
+            bank: BankId(bank),
+            height,
+            request_digest: request.digest(),
+        };
+        match client.query(query).await {
+            Ok(Answer::HasRequest(has_request)) => return Ok(has_request),
+            Err(refusal) if refusal.is_transient() => {}
+            result => return Err(result.unwrap_err()),
+        }
+    };
+    assert_eq!(ask(&mut payer, 1, height).await, Ok(true));
+    assert_eq!(ask(&mut payer, 1, later_height).await, Ok(false));
+    assert_eq!(ask(&mut payee, 2, height).await, Ok(false));
+    assert_eq!(
+        ask(&mut payee, 1, height).await,
+        Err(Refusal::NotAuthorized)
+    );
+}

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
-use dimora_client::{Client, ClientConfig};
+use dimora_client::{Client, ClientConfig, needs_renewal};
 use dimora_types::{BlockCertificate, Digest, ReceiptFile, Signable as _};
 use futures::{StreamExt as _, stream};
 use serde_json::json;
@@ -36,7 +36,7 @@ pub enum Command {
 
 #[derive(Args)]
 pub struct RenewOptions {
-    /// Receipt files, or directories whose .json files are receipts; they are changed in place
+    /// Receipt files, or directories whose .json and .json.N files are receipts; they are changed in place
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
     #[command(flatten)]
@@ -76,7 +76,10 @@ impl Command {
                 Err(error) => {
                     print_diagnostic(format_args!("error: {}: {error:#}", path.display()));
                     failures.push(json!({ "file": path.display().to_string(), "error": format!("{error:#}") }));
-                    status = ExitStatus::from_error(&error);
+                    // No later failure hides a receipt that is invalid.
+                    if status != ExitStatus::Rejected {
+                        status = ExitStatus::from_error(&error);
+                    }
                 }
             }
         }
@@ -103,7 +106,7 @@ impl RenewOptions {
     }
 }
 
-/// Adds `path`, or the .json files in it and in its subdirectories.
+/// Adds `path`, or the receipt files in it and in its subdirectories.
 fn list_files(path: &Path, files: &mut Vec<PathBuf>) -> std::io::Result<()> {
     if !path.is_dir() {
         files.push(path.to_owned());
@@ -111,12 +114,20 @@ fn list_files(path: &Path, files: &mut Vec<PathBuf>) -> std::io::Result<()> {
     }
     for entry in fs::read_dir(path)? {
         let entry = entry?;
-        let is_json = entry.path().extension().is_some_and(|it| it == "json");
-        if is_json || entry.file_type()?.is_dir() {
+        if has_receipt_name(&entry.path()) || entry.file_type()?.is_dir() {
             list_files(&entry.path(), files)?;
         }
     }
     Ok(())
+}
+
+/// Accepts `NAME.json`, and `NAME.json.1` and so on, as which `--receipt` keeps earlier receipts.
+fn has_receipt_name(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let unnumbered = name
+        .trim_end_matches(|it: char| it.is_ascii_digit())
+        .strip_suffix('.');
+    unnumbered.unwrap_or(&name).ends_with(".json")
 }
 
 /// Returns false if the receipt needs no key that is revoked or retiring.
@@ -124,13 +135,8 @@ async fn renew_file(path: &Path, client: &Client, cache: &CertificateCache) -> R
     let text = read_text_file(path, "receipt")?;
     let mut file: ReceiptFile = serde_json::from_str(&text).context("it is not a receipt")?;
     let cluster = client.cluster();
-    let committee = cluster.committee();
-    let signers = file.certificate.replies.iter().map(|reply| reply.node);
-    let lasting_count = signers
-        .filter(|node| !committee.has_retiring_key(*node))
-        .count();
     match file.verify(&cluster) {
-        Ok(_) if lasting_count >= committee.weak_quorum() => return Ok(false),
+        Ok(_) if !needs_renewal(&file.certificate, cluster.committee()) => return Ok(false),
         Err(error) if !error.is_revoked_key() => return Err(ExitStatus::Rejected.into_error(error)),
         _ => {}
     }
