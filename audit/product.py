@@ -107,6 +107,9 @@ class Gateway:
         method = "GET" if body is None else "POST"
         payload = b"" if body is None else json.dumps(body).encode()
         writer = None
+        # The gateway closes a connection that has been idle for 75 s.
+        while self.idle_connections and self.idle_connections[-1][0].at_eof():
+            self.idle_connections.pop()[1].close()
         try:
             reader, writer = (
                 self.idle_connections.pop()

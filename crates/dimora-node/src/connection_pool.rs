@@ -1,55 +1,45 @@
-//! A bounded set of connections in which a new one evicts the oldest.
+//! A bounded set of connections in which a new one evicts the oldest of the source with the most.
 //!
-//! Refusing the new connection instead would let idle or half-open ones lock out their owner.
+//! Refusing the new connection instead would let idle or half-open ones lock out their owner, and
+//! evicting the oldest of all would let one source's flood close everybody else's.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::net::{IpAddr, Ipv6Addr};
 
-use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::banks::quota::{Lease, Quota};
 use crate::monitor::limit::Limit;
 
-#[derive(Clone)]
-pub struct ConnectionPool(Arc<Mutex<Slots>>);
+/// One host can use any address of its /64 network.
+const IPV6_SOURCE_MASK: Ipv6Addr = Ipv6Addr::from_bits(u128::MAX << 64);
 
-struct Slots {
-    limit: Limit,
-    next_id: u64,
-    eviction_signals: BTreeMap<u64, CancellationToken>,
-}
+#[derive(Clone)]
+pub struct ConnectionPool(Quota<Option<IpAddr>>);
 
 /// One connection's membership, which ends when it is dropped.
 pub struct Slot {
-    pool: ConnectionPool,
-    id: u64,
+    _lease: Lease<Option<IpAddr>>,
     eviction_signal: CancellationToken,
 }
 
 impl ConnectionPool {
     pub fn new(limit: Limit) -> Self {
-        Self(Arc::new(Mutex::new(Slots {
-            limit,
-            next_id: 0,
-            eviction_signals: BTreeMap::new(),
-        })))
+        Self(Quota::new(limit))
     }
 
+    /// Adds a connection to a pool in which all have one source.
     pub fn insert(&self) -> Slot {
-        let mut slots = self.0.lock();
-        if slots.eviction_signals.len() >= slots.limit.capacity()
-            && let Some((_, oldest)) = slots.eviction_signals.pop_first()
-        {
-            oldest.cancel();
-            slots.limit.record_hit();
-        }
-        let (id, eviction_signal) = (slots.next_id, CancellationToken::new());
-        slots.next_id += 1;
-        slots.eviction_signals.insert(id, eviction_signal.clone());
-        slots.limit.set_usage(slots.eviction_signals.len());
+        self.insert_from(None)
+    }
+
+    pub fn insert_from(&self, address: Option<IpAddr>) -> Slot {
+        let source = address.map(|address| match address.to_canonical() {
+            IpAddr::V6(address) => IpAddr::V6(address & IPV6_SOURCE_MASK),
+            address => address,
+        });
+        let eviction_signal = CancellationToken::new();
         Slot {
-            pool: self.clone(),
-            id,
+            _lease: self.0.acquire(source, 1, &eviction_signal),
             eviction_signal,
         }
     }
@@ -60,14 +50,6 @@ impl Slot {
     pub async fn run_until_evicted<T>(&self, task: impl Future<Output = T>) -> Option<T> {
         let result = self.eviction_signal.run_until_cancelled(task).await;
         result.filter(|_| !self.eviction_signal.is_cancelled())
-    }
-}
-
-impl Drop for Slot {
-    fn drop(&mut self) {
-        let mut slots = self.pool.0.lock();
-        slots.eviction_signals.remove(&self.id);
-        slots.limit.set_usage(slots.eviction_signals.len());
     }
 }
 

@@ -41,7 +41,8 @@ impl Listener {
         let permits = Arc::new(Semaphore::new(budget.accepted_count));
         loop {
             let accepted = socket.accept_connection(&permits).await;
-            let (listener, slot) = (listener.clone(), handshakes.insert());
+            let slot = handshakes.insert_from(Some(accepted.address.ip()));
+            let listener = listener.clone();
             tokio::spawn(async move {
                 let handshake = timeout(HANDSHAKE_TIMEOUT, listener.route(accepted));
                 if !matches!(slot.run_until_evicted(handshake).await, Some(Ok(true))) {
@@ -66,7 +67,7 @@ impl Listener {
         let error = match self.acceptor.accept(stream, client_turn).await {
             Err(error) => error,
             Ok(incoming) if incoming.channel == Channel::Client => {
-                let serve = self.banks.clone().serve_connection(incoming);
+                let serve = self.banks.clone().serve_connection(incoming, address.ip());
                 self.bank_runtime.spawn(hold_permit(serve, permit));
                 return true;
             }

@@ -10,13 +10,14 @@ mod member;
 mod outbox;
 mod pending;
 mod queries;
-mod quota;
+pub mod quota;
 mod receipts;
 mod recent_receipts;
 mod session;
 mod share;
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -111,12 +112,12 @@ impl BankService {
         )
     }
 
-    pub async fn serve_connection(self: Arc<Self>, incoming: Incoming) {
+    pub async fn serve_connection(self: Arc<Self>, incoming: Incoming, address: IpAddr) {
         let key = incoming.key;
         let owner = self.context.directory.read().identify(&key);
         let (holder, close_signal) = (owner.map(|_| key), CancellationToken::new());
         let member = self.get_member(&key);
-        let slot = member.connections.insert();
+        let slot = (member.connections).insert_from(owner.is_none().then_some(address));
         let _lease = self.connections.acquire(holder, 1, &close_signal);
         let buffers = BufferAccount::new(self.buffers.clone(), holder, close_signal.clone());
         let session =

@@ -14,14 +14,16 @@ use crate::monitor::limit::Limit;
 pub type Holder = Option<PublicKey>;
 
 #[derive(Clone)]
-pub struct Quota(Arc<Mutex<Table>>);
+pub struct Quota<H = Holder>(Arc<Mutex<Table<H>>>);
 
-struct Table {
+struct Table<H> {
+    /// Several quotas can share its gauge, so `total_amount` is kept apart.
     limit: Limit,
+    total_amount: usize,
     next_id: u64,
-    holdings: BTreeMap<Holder, Holding>,
+    holdings: BTreeMap<H, Holding>,
     /// Each holder's amount and oldest lease, so that the last one is the next to be evicted.
-    ranking: BTreeSet<(usize, std::cmp::Reverse<u64>, Holder)>,
+    ranking: BTreeSet<(usize, std::cmp::Reverse<u64>, H)>,
 }
 
 #[derive(Default)]
@@ -32,17 +34,18 @@ struct Holding {
 }
 
 /// Dropping it returns the amount.
-pub struct Lease {
-    quota: Quota,
-    holder: Holder,
+pub struct Lease<H: Copy + Ord = Holder> {
+    quota: Quota<H>,
+    holder: H,
     id: u64,
     pub amount: usize,
 }
 
-impl Quota {
+impl<H: Copy + Ord> Quota<H> {
     pub fn new(limit: Limit) -> Self {
         Self(Arc::new(Mutex::new(Table {
             limit,
+            total_amount: 0,
             next_id: 0,
             holdings: BTreeMap::new(),
             ranking: BTreeSet::new(),
@@ -53,10 +56,10 @@ impl Quota {
     /// owner must then release what it holds.
     pub fn acquire(
         &self,
-        holder: Holder,
+        holder: H,
         amount: usize,
         eviction_signal: &CancellationToken,
-    ) -> Lease {
+    ) -> Lease<H> {
         let mut table = self.0.lock();
         let id = table.next_id;
         table.next_id += 1;
@@ -64,7 +67,7 @@ impl Quota {
             holding.amount += amount;
             holding.leases.insert(id, (amount, eviction_signal.clone()));
         });
-        while table.limit.usage() > table.limit.capacity()
+        while table.total_amount > table.limit.capacity()
             && let Some(&(_, oldest_id, largest)) = table.ranking.last()
         {
             table.limit.record_hit();
@@ -81,8 +84,8 @@ impl Quota {
     }
 }
 
-impl Table {
-    fn remove_lease(&mut self, holder: Holder, id: u64) -> Option<CancellationToken> {
+impl<H: Copy + Ord> Table<H> {
+    fn remove_lease(&mut self, holder: H, id: u64) -> Option<CancellationToken> {
         self.update_holding(holder, |holding| {
             let (amount, eviction_signal) = holding.leases.remove(&id)?;
             holding.amount -= amount;
@@ -90,7 +93,7 @@ impl Table {
         })
     }
 
-    fn update_holding<T>(&mut self, holder: Holder, update: impl FnOnce(&mut Holding) -> T) -> T {
+    fn update_holding<T>(&mut self, holder: H, update: impl FnOnce(&mut Holding) -> T) -> T {
         let get_rank = |holding: &Holding| {
             let (oldest_id, _) = holding.leases.first_key_value()?;
             Some((holding.amount, std::cmp::Reverse(*oldest_id), holder))
@@ -99,9 +102,10 @@ impl Table {
         if let Some(rank) = get_rank(&holding) {
             self.ranking.remove(&rank);
         }
-        let other_usage = self.limit.usage() - holding.amount;
+        let other_usage = self.total_amount - holding.amount;
         let result = update(&mut holding);
-        self.limit.set_usage(other_usage + holding.amount);
+        self.total_amount = other_usage + holding.amount;
+        self.limit.set_usage(self.total_amount);
         if let Some(rank) = get_rank(&holding) {
             self.ranking.insert(rank);
             self.holdings.insert(holder, holding);
@@ -110,7 +114,7 @@ impl Table {
     }
 }
 
-impl Drop for Lease {
+impl<H: Copy + Ord> Drop for Lease<H> {
     fn drop(&mut self) {
         self.quota.0.lock().remove_lease(self.holder, self.id);
     }

@@ -30,7 +30,7 @@ const TARGET_WRITE_BYTES: usize = 64 << 10;
 /// A message is charged as at least this size, so that the byte rate also bounds their number.
 const MIN_CHARGED_BYTES: usize = 512;
 
-/// An immediate answer is charged for its bytes beyond this, which a status does not reach.
+/// An answer is charged for its bytes beyond this, which a status does not reach.
 const MAX_FREE_ANSWER_BYTES: usize = 8 << 10;
 
 /// The charged bytes after which the thread's other sessions get a turn.
@@ -140,7 +140,7 @@ pub async fn run(
             Ok(()) = session.updates.changed(), if session.update_sequence.is_some() => {
                 session.send_updates().await?;
             }
-            Some(response) = responses.recv() => session.queue_response(response),
+            Some(response) = responses.recv() => session.queue_paced_response(response).await,
             first_message = read_message(&mut reader, resume_at) => {
                 let byte_count = session.handle_messages(first_message, &mut reader).await?;
                 resume_at = session.charge_bytes(byte_count);
@@ -150,7 +150,7 @@ pub async fn run(
         while session.writer.queued_bytes() < TARGET_WRITE_BYTES
             && let Ok(response) = responses.try_recv()
         {
-            session.queue_response(response);
+            session.queue_paced_response(response).await;
         }
         session.flush().await?;
         if responses.is_empty() {
@@ -226,6 +226,17 @@ impl Session<'_> {
         {
             let _lease = self.buffers.charge(self.writer.queued_bytes());
             sleep_until(resume_at.into()).await;
+        }
+    }
+
+    /// Receipts are paid for by their requests, whereas an answer can be far larger than its query.
+    async fn queue_paced_response(&mut self, response: NodeMessage) {
+        let is_answer = matches!(response, NodeMessage::Answer { .. });
+        let queued_bytes = self.writer.queued_bytes();
+        self.queue_response(response);
+        if is_answer {
+            self.pace_answer(self.writer.queued_bytes() - queued_bytes)
+                .await;
         }
     }
 

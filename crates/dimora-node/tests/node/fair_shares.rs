@@ -291,3 +291,73 @@ async fn reconnecting_does_not_grow_the_debt_that_unregistered_keys_share() {
     let usage = read_limit(&cluster, "usage", "anonymous_bytes_per_s").await;
     assert!(usage <= f64::from((4 << 20) + (64 << 10)), "{usage}");
 }
+
+#[tokio::test]
+async fn answer_from_the_disk_is_charged_to_the_byte_rate() {
+    let cluster = Cluster::start().await;
+    let transfers = Operation::Transfers((0..1000).map(|_| create_transfer(2, 1)).collect());
+    let request = (cluster.spec).sign_request(Submitter::Bank(BankId(1)), &transfers);
+    let mut payer = cluster.connect(0, get_bank_key(1)).await;
+    payer.submit(request).await.unwrap();
+    let mut payee = cluster.connect(0, get_bank_key(2)).await;
+    for (entry_count, is_charged) in [(1, false), (1000, true)] {
+        let query = NodeQuery::History(HistoryRange {
+            bank: BankId(2),
+            currency: Currency::EUR,
+            first_sequence: 1,
+            entry_count,
+        });
+        wait_until("the node answers", async || {
+            payee.query(query.clone()).await.is_ok()
+        })
+        .await;
+        let usage = read_limit(&cluster, "usage", "bank_bytes_per_s").await;
+        assert_eq!(
+            usage > 16_000.0,
+            is_charged,
+            "{entry_count} entries: {usage}"
+        );
+    }
+}
+
+/// Connects to a node from 127.0.0.2.
+struct SecondSourceConnector(std::net::SocketAddr);
+
+impl Connector for SecondSourceConnector {
+    fn connect<'a>(&'a self, _: &'a Endpoint, _: Channel) -> ConnectFuture<'a> {
+        Box::pin(async {
+            let socket = tokio::net::TcpSocket::new_v4()?;
+            socket.bind(([127, 0, 0, 2], 0).into())?;
+            socket.set_nodelay(true)?;
+            Ok(Box::new(socket.connect(self.0).await?) as _)
+        })
+    }
+}
+
+#[tokio::test]
+async fn flood_of_unregistered_keys_evicts_no_observer_at_another_address() {
+    dimora_node::raise_open_file_limit();
+    let mut cluster = Cluster::create();
+    cluster.start_node(0);
+    let mut observer = cluster.connect(0, SecretKey::generate()).await;
+    observer.query(NodeQuery::Status).await.unwrap();
+    let connector = SecondSourceConnector(cluster.get_node(0).listen_address());
+    let cluster_id = *cluster.spec.file.cluster_id();
+    let dialer = Dialer::new(
+        cluster_id,
+        Arc::new(SecretKey::generate()),
+        Arc::new(connector),
+    );
+    let endpoint = Endpoint {
+        node: NodeId(0),
+        address: String::new(),
+        key: get_node_key(0).public_key(),
+    };
+    let mut connections = Vec::new();
+    for _ in 0..260 {
+        let connection = dialer.connect(&endpoint, Channel::Client, MAX_CLIENT_MESSAGE_BYTES);
+        connections.push(connection.await.unwrap());
+    }
+    assert!(read_limit(&cluster, "hits_total", "anonymous_connections").await > 0.0);
+    observer.query(NodeQuery::Status).await.unwrap();
+}

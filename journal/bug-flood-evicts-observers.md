@@ -1,0 +1,12 @@
+# A flood of connections evicted `status` callers
+
+**Found by** a model that read the code, in an earlier round.
+
+**Symptom.** 256 connections under unregistered keys closed every other observer's connection. A flood did the same to handshakes.
+
+**Cause.** Both pools evicted the oldest connection of all.
+
+**Fix.** They evict the oldest of the source address that has the most; an IPv6 source is its /64 network. A flood from the
+observer's own address, or from more addresses than the pool has connections, still evicts it.
+
+**Test.** `flood_of_unregistered_keys_evicts_no_observer_at_another_address`.
