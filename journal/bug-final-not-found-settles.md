@@ -15,7 +15,8 @@ of the error. A record under the transfer's own key would be overwritten by a su
 
 The id index at first refused such a key as damage when it was rebuilt, which the simulator's restore test showed.
 
-**Cost.** One lookup and one record per such read, kept until confirmed time passes it. A suspended bank must not fill the id index, so its
-reads share one time: if it reads during a forward error, its transfers that expire before that time are rejected until `set-bank-key`.
+**Cost.** One lookup and one record per such read, kept until confirmed time passes it. A suspended bank must not fill the id index, so after
+16,384 its reads share one time: if it then reads during a forward error, its transfers that expire before that time are rejected until `set-bank-key`.
+At first all reads of a suspended bank shared it. Seed 204906 showed that one read under clocks 28 days ahead then stopped its expiring payments.
 
 **Test.** `an_attempt_never_settles_after_a_final_not_found` and the random histories in `true_time.rs`.

@@ -14,7 +14,7 @@ use crate::execution::Execution;
 use crate::hashed::Hashed;
 use crate::history::AccountHistory;
 use crate::id_log::IdLog;
-use crate::registry::{FailedCommands, Registry, ReplayGuards};
+use crate::registry::{FailedCommands, Registry, ReplayGuards, SuspendedReads};
 use crate::store::LedgerStore;
 use crate::tally::Tally;
 use crate::timeline::Timeline;
@@ -36,8 +36,7 @@ pub struct Ledger {
     pub(crate) version: RuleVersion,
     pub(crate) clock: Clock,
     pub(crate) timeline: Hashed<Timeline>,
-    /// For each bank, the latest time at which it read `not_found` while it was suspended.
-    pub(crate) suspended_read_times: Hashed<BTreeMap<BankId, Timestamp>>,
+    pub(crate) suspended_reads: Hashed<BTreeMap<BankId, SuspendedReads>>,
     pub(crate) registry: Hashed<Registry>,
     pub(crate) guards: Hashed<ReplayGuards>,
     pub(crate) failed_commands: Hashed<FailedCommands>,
@@ -109,7 +108,7 @@ impl Ledger {
             version: RuleVersion::V1,
             clock: Clock::from_confirmed_time(time),
             timeline: Hashed::default(),
-            suspended_read_times: Hashed::default(),
+            suspended_reads: Hashed::default(),
             registry: Hashed::new(registry),
             guards: Hashed::default(),
             failed_commands: Hashed::default(),
@@ -322,11 +321,7 @@ impl Ledger {
                         .failed_commands
                         .compute_digest("dimora/failed-commands/1"),
                 )
-                .add(
-                    &self
-                        .suspended_read_times
-                        .compute_digest("dimora/read-times/1"),
-                );
+                .add(&self.suspended_reads.compute_digest("dimora/read-times/1"));
         }
         self.state_hash = hasher.finish();
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{
-    AdminError, Currency, Digest, Directory, Height, NodeId, PublicKey, Submitter, View,
+    AdminError, Currency, Digest, Directory, Height, NodeId, PublicKey, Submitter, Timestamp, View,
 };
 
 use crate::limits::MAX_FAILED_COMMAND_COUNT;
@@ -69,4 +69,13 @@ impl FailedCommands {
         digests.push_front(request_digest);
         digests.truncate(MAX_FAILED_COMMAND_COUNT);
     }
+}
+
+/// What a bank has read as `not_found` while it was suspended.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SuspendedReads {
+    /// The records that these reads have written in the current suspension.
+    pub record_count: u32,
+    /// The latest time of a read that was past the limit on records. It applies to all ids.
+    pub unrecorded_time: Timestamp,
 }

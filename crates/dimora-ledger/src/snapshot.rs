@@ -8,7 +8,7 @@
 //! - Version 2 goes on with the next page to compact, the clock, the replay guards, the tallies of
 //!   evidence, each bank's accounts with their histories and its quota, and the pending transfers.
 //! - Version 3 is version 2 with the segment of each pending transfer after it, and goes on with the
-//!   timeline, the read times of suspended banks, the failed commands and the last view.
+//!   timeline, the reads of suspended banks, the failed commands and the last view.
 //!
 //! Equal states give equal bytes. The state hash is not stored but recomputed, so comparing it with
 //! a certified block header authenticates a snapshot from an untrusted peer.
@@ -161,7 +161,7 @@ impl Ledger {
         self.write_version_2(bytes)?;
         (
             &self.timeline,
-            &self.suspended_read_times,
+            &self.suspended_reads,
             &self.failed_commands,
             self.last_view,
         )
@@ -172,7 +172,7 @@ impl Ledger {
         self.read_version_2(reader)?;
         (
             self.timeline,
-            self.suspended_read_times,
+            self.suspended_reads,
             self.failed_commands,
             self.last_view,
         ) = BorshDeserialize::deserialize(reader)?;

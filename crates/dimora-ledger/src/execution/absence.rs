@@ -4,26 +4,22 @@
 //! ledger records the time of that read, and an attempt that had expired by then stays expired.
 
 use dimora_types::{
-    Amount, Currency, Fingerprint, PaymentDetails, Timestamp, Transfer, TransferId, TransferKey,
-    TransferRecord, TransferStatus, UnknownReason, hash_value,
+    Amount, BankId, Currency, Fingerprint, PaymentDetails, Timestamp, Transfer, TransferId,
+    TransferKey, TransferRecord, TransferStatus, UnknownReason, hash_value,
 };
 
 use super::Execution;
+use crate::limits::MAX_RESTRICTED_RECORD_COUNT;
 use crate::store::{LedgerStore, NO_BANK};
 
 impl<S: LedgerStore> Execution<'_, S> {
     /// Records that the payer has read `not_found` for `key` at the current time.
     pub(super) fn record_absence(&mut self, key: &TransferKey) -> Result<(), S::Error> {
-        if !self.ledger.has_version_3_rules() {
-            return Ok(());
-        }
         let time = self.ledger.time();
-        // A suspended bank must not fill the id index, so all its reads share one time.
-        if (self.ledger.directory().get_bank(key.payer)).is_some_and(|bank| bank.is_suspended) {
-            let read_times = self.ledger.suspended_read_times.get_mut();
-            let read_time = read_times.entry(key.payer).or_default();
-            *read_time = time.max(*read_time);
-        } else if self.get_absence_time(key)? < time {
+        if self.ledger.has_version_3_rules()
+            && self.get_absence_time(key)? < time
+            && self.charge_read(key.payer)
+        {
             // Ledger time never falls below the id horizon, which drops the record after `time`.
             let record = TransferRecord {
                 status: TransferStatus::Unknown(UnknownReason::NotFound),
@@ -41,6 +37,27 @@ impl<S: LedgerStore> Execution<'_, S> {
         Ok(())
     }
 
+    /// Returns true if the read may write a record. A suspended bank must not fill the id index, so
+    /// past a limit its reads share one time.
+    fn charge_read(&mut self, payer: BankId) -> bool {
+        if !(self.ledger.directory().get_bank(payer)).is_some_and(|bank| bank.is_suspended) {
+            return true;
+        }
+        let time = self.ledger.time();
+        let reads = self
+            .ledger
+            .suspended_reads
+            .get_mut()
+            .entry(payer)
+            .or_default();
+        if reads.record_count >= MAX_RESTRICTED_RECORD_COUNT {
+            reads.unrecorded_time = time.max(reads.unrecorded_time);
+            return false;
+        }
+        reads.record_count += 1;
+        true
+    }
+
     /// Returns true if `transfer` has expired now, or had when its payer read `not_found` for it.
     #[inline]
     pub(super) fn has_expired(
@@ -53,7 +70,8 @@ impl<S: LedgerStore> Execution<'_, S> {
         };
         Ok(expires_at <= self.ledger.time()
             || (expires_at <= self.ledger.timeline.peak_time()
-                && (Some(&expires_at) <= self.ledger.suspended_read_times.get(&key.payer)
+                && ((self.ledger.suspended_reads.get(&key.payer))
+                    .is_some_and(|reads| expires_at <= reads.unrecorded_time)
                     || expires_at <= self.get_absence_time(key)?)))
     }
 

@@ -68,8 +68,11 @@ impl<S: LedgerStore> Execution<'_, S> {
                         quota.unrecorded_times = None;
                     }
                 }
+                let suspended_reads = self.ledger.suspended_reads.get_mut();
                 if is_new_key {
-                    self.ledger.suspended_read_times.get_mut().remove(bank);
+                    suspended_reads.remove(bank);
+                } else if let Some(reads) = suspended_reads.get_mut(bank) {
+                    reads.record_count = 0;
                 }
                 Ok(())
             }

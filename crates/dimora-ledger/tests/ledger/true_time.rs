@@ -246,12 +246,25 @@ fn ledger_time_follows_the_correction_of_a_gradual_error() {
 #[test]
 fn an_attempt_never_settles_after_a_final_not_found() {
     let bank = BankId(1);
-    for is_suspended in [false, true] {
+    for (is_suspended, is_past_limit) in [(false, false), (true, false), (true, true)] {
         let mut cluster = Cluster::start();
         let [attempt, unread] = [1, 2].map(|id| cluster.build_transfer(id, Some(300)));
         let fixture = &mut cluster.fixture;
         if is_suspended {
             (fixture.execute_action(AdminAction::SuspendBank { bank })).unwrap();
+        }
+        if is_past_limit {
+            let requests = (0..MAX_RESTRICTED_RECORD_COUNT).map(|index| {
+                let query = Query::Transfer(build_key(1, u128::from(index) + 3));
+                let operation = Operation::Query {
+                    nonce: [0; 16],
+                    query,
+                };
+                fixture
+                    .cluster
+                    .sign_request(Submitter::Bank(bank), &operation)
+            });
+            fixture.execute_block(requests.collect());
         }
         // The second read is earlier in ledger time, and must not replace the first.
         for error_s in [3600, 0] {
@@ -264,7 +277,7 @@ fn an_attempt_never_settles_after_a_final_not_found() {
         }
         fixture.restart();
         assert_eq!(fixture.send_transfer(1, &attempt).status, EXPIRED);
-        let expected = if is_suspended { EXPIRED } else { Settled };
+        let expected = if is_past_limit { EXPIRED } else { Settled };
         assert_eq!(fixture.send_transfer(1, &unread).status, expected);
     }
 }
