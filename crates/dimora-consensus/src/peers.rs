@@ -142,15 +142,16 @@ impl Peers {
             .filter_map(move |(node, peer)| Some((node, peer.get_progress(uptime)?)))
     }
 
-    /// Returns true if a peer that has the budget asks for empty batches in `lane`, and charges each
-    /// such peer for the next `duration`.
+    /// Charges the past `duration` to each peer that asks for empty batches in `lane` and has the budget.
+    /// Returns true if one of them has budget left.
     pub fn grant_heartbeats(&mut self, lane: NodeId, duration: Duration, uptime: Duration) -> bool {
         let [cost, burst] = [duration, HEARTBEAT_BURST].map(|it| it * HEARTBEAT_DIVISOR);
         let mut is_granted = false;
         for peer in &mut self.peers {
             is_granted |= (peer.get_progress(uptime))
                 .is_some_and(|progress| progress.heartbeat_lanes.contains(&lane))
-                && peer.heartbeat_budget.try_charge_cost(cost, burst, uptime);
+                && peer.heartbeat_budget.try_charge_cost(cost, burst, uptime)
+                && peer.heartbeat_budget.has_room(burst, uptime);
         }
         is_granted
     }

@@ -29,6 +29,8 @@ pub struct Announcements {
     statement_repeated_at: Duration,
     has_quorum: bool,
     pub are_heartbeats_requested: bool,
+    /// The sequence number of this node's last statement at the last tick.
+    tick_sequence: u64,
     /// The time of the last executed block.
     pub ledger_time: Timestamp,
     pub first_block_height: Height,
@@ -125,9 +127,13 @@ impl Replica {
                 voting_node_count,
             });
         }
-        // Without a quorum no empty batch is ordered, so a request for them costs the peer nothing.
-        self.announcements.are_heartbeats_requested = has_quorum
-            && (self.peers).grant_heartbeats(self.node, self.config.tick_interval, uptime);
+        // A recovery needs a number of group commits, so a tick without one costs the peer nothing.
+        let sequence = self.commits.sequence;
+        let has_signed =
+            std::mem::replace(&mut self.announcements.tick_sequence, sequence) != sequence;
+        let duration = self.config.tick_interval * u32::from(has_signed);
+        self.announcements.are_heartbeats_requested =
+            has_quorum && self.peers.grant_heartbeats(self.node, duration, uptime);
     }
 
     pub(super) fn send_progress(&mut self) {

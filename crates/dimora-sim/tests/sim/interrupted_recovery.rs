@@ -233,6 +233,19 @@ fn long_stall_does_not_use_up_the_empty_batches_of_a_recovery() -> TestResult {
     simulation.await_role(NODE, Role::Voting, from_s(10))
 }
 
+/// The lanes' floors lie 1,024 batches ahead, and each empty batch takes one group commit.
+#[test]
+fn slow_disks_do_not_use_up_the_empty_batches_of_a_recovery() -> TestResult {
+    let mut simulation = Simulation::new(dimora_sim::SimulationConfig::new(9, 4));
+    simulation.run_for(from_s(2))?;
+    let delay = from_ms(200);
+    for node in simulation.committee().nodes() {
+        simulation.start_fault(Fault::SlowDisk { node, delay });
+    }
+    wipe_node(&mut simulation, NODE);
+    simulation.await_role(NODE, Role::Voting, 1024 * delay + from_s(30))
+}
+
 /// Known issue: nothing resumes the ledger, although two disks hold all of it.
 #[test]
 #[should_panic(expected = "the ledger stays stalled after the loss of f+1 journals")]
