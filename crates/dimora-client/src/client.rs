@@ -18,6 +18,9 @@ use crate::session::Session;
 use crate::signer::{Identity, Signer};
 use crate::statistics::ClientStatistics;
 
+/// A longer timeout would overflow the clock when it is added.
+const MAX_TIMEOUT: Duration = Duration::from_hours(365 * 24);
+
 /// One party's connection to a cluster. Clones share it.
 ///
 /// It connects on first use and closes idle connections. When the last clone is dropped, pending
@@ -111,8 +114,9 @@ impl Client {
         context: Arc<ClusterContext>,
         signer: Arc<dyn Signer>,
         submitter: Option<Submitter>,
-        config: ClientConfig,
+        mut config: ClientConfig,
     ) -> Self {
+        config.timeout = config.timeout.min(MAX_TIMEOUT);
         let (cluster_id, public_key) = (*context.cluster().cluster_id(), signer.public_key());
         let identity = Identity {
             cluster_id,

@@ -199,6 +199,12 @@ impl StatementReader {
         // The search has assumed that each pruned entry is earlier, and the last one decides that.
         if is_last_pruned {
             self.client.check_entry_before(currency, low, time).await?;
+            // That check uses the time of the oldest block, which is too early after a fall.
+            if let Some((height, _)) = falls.as_slice().iter().find(|fall| fall.1 >= time) {
+                self.client
+                    .fetch_certificate(height.saturating_sub(1).max(1))
+                    .await?;
+            }
         }
         Ok(low)
     }

@@ -109,3 +109,42 @@ async fn answer_under_a_key_that_was_replaced_since_does_not_count() {
     let entries = page.await.unwrap().unwrap().entries;
     assert_eq!(entries[0].reference, Reference::EMPTY);
 }
+
+#[tokio::test]
+async fn period_with_pruned_entries_is_refused_although_the_oldest_block_had_slow_clocks() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let mock = MockCluster::start().await;
+    let client = mock.create_client(1);
+    for (id, lead_hours) in (1..).zip([8, 8, 0, 0, 8, 8]) {
+        mock.set_clock_lead(HOUR * lead_hours);
+        client
+            .send_transfer(create_transfer(id, 2, 1))
+            .await
+            .unwrap();
+    }
+    let statement = client.open_statement(Currency::EUR).await.unwrap();
+    let time = dimora_client::read_wall_clock().saturating_add(7 * HOUR);
+    assert_eq!(statement.count_entries_before(time).await.unwrap(), 0);
+    (0..4).for_each(|index| mock.set_lie(index, Lie::PrunedHistory(2)));
+    let result = statement.count_entries_before(time).await;
+    assert!(
+        result.as_ref().is_err_and(ClientError::is_pruned),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
+async fn unlimited_timeout_is_accepted() {
+    let mock = MockCluster::start().await;
+    let config = ClientConfig {
+        timeout: Duration::MAX,
+        ..ClientConfig::default()
+    };
+    let client = mock.create_client_with(1, config);
+    client
+        .send_transfer(create_transfer(1, 2, 1))
+        .await
+        .unwrap();
+    let mut statement = client.open_statement(Currency::EUR).await.unwrap();
+    assert_eq!(statement.read_page(1).await.unwrap().entries.len(), 1);
+}

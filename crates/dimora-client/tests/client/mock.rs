@@ -34,8 +34,6 @@ pub enum Lie {
     RevokedSigner,
     /// No lie, but every connection is closed.
     Unreachable,
-    /// No lie, but the connection breaks after a request has executed, and all nodes forget the receipt.
-    LostReceipt,
     /// `NotReady` for every history query.
     LaggingHistory,
     /// No answer to a history query for more entries than this.
@@ -51,6 +49,7 @@ struct State {
     last_block: Option<Block>,
     receipts: Vec<Receipt>,
     executions: Vec<(Height, Digest)>,
+    is_next_receipt_lost: bool,
     lies: [Option<Lie>; 4],
     updates: Vec<ClusterUpdate>,
     ignored_query_count: usize,
@@ -81,6 +80,7 @@ impl MockCluster {
             last_block: None,
             receipts: Vec::new(),
             executions: Vec::new(),
+            is_next_receipt_lost: false,
             lies: [None; 4],
             updates: Vec::new(),
             ignored_query_count: 0,
@@ -116,6 +116,11 @@ impl MockCluster {
 
     pub fn count_ignored_queries(&self) -> usize {
         self.state.lock().unwrap().ignored_query_count
+    }
+
+    /// The connection breaks after the next transfers have executed, and all nodes forget the receipt.
+    pub fn lose_next_receipt(&self) {
+        self.state.lock().unwrap().is_next_receipt_lost = true;
     }
 
     pub fn refuse_entry_time_queries(&self, count: usize) {
@@ -178,6 +183,7 @@ impl MockCluster {
         let mut state = self.state.lock().unwrap();
         let is_ignored = match (state.lies[node.index()], query) {
             (Some(Lie::SlowHistory(count)), NodeQuery::History(range)) => range.entry_count > count,
+            (_, NodeQuery::Status) => false,
             (lie, _) => lie == Some(Lie::IgnoredHistory),
         };
         state.ignored_query_count += usize::from(is_ignored);
@@ -221,6 +227,7 @@ impl MockCluster {
                     return Ok(());
                 }
                 ClientMessage::Submit { request, .. } => self.answer_request(node, request),
+                ClientMessage::Query { query, .. } if self.ignore_query(node, &query) => continue,
                 ClientMessage::Query {
                     id,
                     query:
@@ -243,7 +250,6 @@ impl MockCluster {
                     id,
                     result: Ok(Answer::Status(Box::new(build_status(node)))),
                 },
-                ClientMessage::Query { query, .. } if self.ignore_query(node, &query) => continue,
                 ClientMessage::Query {
                     id,
                     query:
@@ -284,9 +290,9 @@ impl MockCluster {
 
     fn lose_receipt(&self, node: NodeId, request: &Arc<SignedRequest>) -> bool {
         let state = &mut *self.state.lock().unwrap();
-        let is_lost = state.lies[node.index()] == Some(Lie::LostReceipt);
+        let is_lost =
+            request.transfer_count() > 0 && std::mem::take(&mut state.is_next_receipt_lost);
         if is_lost {
-            state.lies = [None; 4];
             self.execute_request(state, node, request.clone());
             state.receipts.clear();
         }
@@ -403,8 +409,11 @@ impl MockCluster {
 
     fn sign_reply(&self, node: NodeId, height: Height) -> Result<Answer, Refusal> {
         let state = self.state.lock().unwrap();
-        if state.lies[node.index()] == Some(Lie::LaggingHistory) {
-            return Err(Refusal::NotReady);
+        match state.lies[node.index()] {
+            Some(Lie::LaggingHistory) => return Err(Refusal::NotReady),
+            // Each entry has its own block in those tests.
+            Some(Lie::PrunedHistory(last)) if height <= last => return Err(Refusal::Pruned),
+            _ => {}
         }
         let receipt = state.receipts.iter().find(|it| it.height() == height);
         let header = receipt.ok_or(Refusal::Pruned)?.certificate.header;

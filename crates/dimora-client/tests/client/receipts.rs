@@ -212,11 +212,29 @@ async fn second_execution_of_a_call_is_no_duplicate() {
         .await
         .unwrap();
     let send_with_lost_receipt = async || {
-        (0..4).for_each(|index| mock.set_lie(index, Lie::LostReceipt));
+        mock.lose_next_receipt();
         let transfers = [1, 2, 2, 3].map(|id| create_transfer(id, 2, 1));
         let results = client.send_transfers(transfers.into()).await.unwrap().value;
         results.iter().map(|it| it.is_duplicate).collect::<Vec<_>>()
     };
     assert_eq!(send_with_lost_receipt().await, [true, false, true, false]);
     assert_eq!(send_with_lost_receipt().await, [true; 4]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the call's own resend is reported as a duplicate")]
+async fn second_execution_is_no_duplicate_while_the_nodes_answer_no_query() {
+    let mock = MockCluster::start().await;
+    let client = mock.create_client(1);
+    client.get_accounts().await.unwrap();
+    (0..4).for_each(|index| mock.set_lie(index, Lie::IgnoredHistory));
+    mock.lose_next_receipt();
+    let result = client
+        .send_transfer(create_transfer(1, 2, 1))
+        .await
+        .unwrap();
+    assert!(
+        !result.value.is_duplicate,
+        "the call's own resend is reported as a duplicate"
+    );
 }
