@@ -9,4 +9,7 @@
 **Fix.** They evict the oldest of the source address that has the most; an IPv6 source is its /64 network. A flood from the
 observer's own address, or from more addresses than the pool has connections, still evicts it.
 
+**Related.** A fault run had also reported 197 connections as dropped by gateways. The audit reused connections that the gateway had closed
+after 75 idle seconds: 19 of 20 such calls failed in an experiment, and none once it checked for their end. That run was not repeated.
+
 **Test.** `flood_of_unregistered_keys_evicts_no_observer_at_another_address`.

@@ -13,8 +13,13 @@ use dimora_types::{BlockCertificate, Digest, Height, NodeMessage, Outcome};
 
 use crate::monitor::limit::Limit;
 
-/// A client resends until its timeout, which is 10 s by default.
-const RETENTION: Duration = Duration::from_secs(30);
+/// A client first resends within 500 ms, and goes on until its timeout, which is 10 s by default.
+const MIN_RETENTION: Duration = Duration::from_secs(2);
+const MAX_RETENTION: Duration = Duration::from_secs(30);
+
+/// Blocks outlast [`MIN_RETENTION`] only within this number of outcomes, which is below that of the
+/// peak load.
+const MAX_EXTENDED_OUTCOME_COUNT: usize = 1 << 16;
 
 /// The results of a bulk request that take about the memory of one outcome.
 const OUTCOME_RESULT_COUNT: usize = 16;
@@ -61,9 +66,13 @@ impl RecentReceipts {
             certified_at: now,
         });
         while let Some(oldest) = self.blocks.front() {
+            let retention = match self.outcomes.usage() > MAX_EXTENDED_OUTCOME_COUNT {
+                true => MIN_RETENTION,
+                false => MAX_RETENTION,
+            };
             if self.outcomes.usage() > self.outcomes.capacity() {
                 self.outcomes.record_hit();
-            } else if now - oldest.certified_at < RETENTION {
+            } else if now - oldest.certified_at < retention {
                 break;
             }
             self.drop_oldest_block();
