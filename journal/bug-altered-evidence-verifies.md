@@ -20,4 +20,5 @@ what it likes. A receipt of an ordered read needs a member's key, and an auditor
 version 1, a file without any endorsement still verifies, and says that it does not prove why the view ended.
 
 **Tests.** `no_selection_of_signed_messages_passes_for_the_ledgers_record`,
-`a_replacement_leaves_evidence_of_which_no_field_can_be_altered` and `a_revoked_key_alone_proves_no_evidence`.
+`a_replacement_leaves_evidence_of_which_no_field_can_be_altered`, `a_revoked_key_alone_proves_no_evidence`,
+`unconfirmed_evidence_verifies` and `hostile_node_and_lagging_node_cannot_hide_evidence`.

@@ -65,6 +65,7 @@ fn measure_cost(stopped_instance: Option<InstanceId>, duration: Duration) -> (f6
                 height,
                 TRANSFERS_PER_BATCH as u64,
                 batch.iter().copied(),
+                std::iter::empty(),
             );
         }
         watchdog.record_certified(&get_heights(15), now);

@@ -30,7 +30,7 @@ pub struct Lane {
     earliest_clock_start: Duration,
     transfer_counts: BTreeMap<Height, u64>,
     max_batch_count: usize,
-    banks: BTreeMap<Height, Box<[BankId]>>,
+    banks: BTreeMap<Height, BatchBanks>,
     bank_reference_count: usize,
     max_bank_reference_count: usize,
 }
@@ -54,17 +54,14 @@ impl Lane {
         }
     }
 
-    /// `banks` must be sorted and free of duplicates.
-    pub fn record_batch(&mut self, height: Height, transfer_count: u64, banks: &[BankId]) {
+    pub fn record_batch(&mut self, height: Height, transfer_count: u64, banks: BatchBanks) {
         self.transfer_counts.insert(height, transfer_count);
         if self.transfer_counts.len() > self.max_batch_count {
             self.transfer_counts.pop_first();
         }
-        let replaced_count = self
-            .banks
-            .insert(height, banks.into())
-            .map_or(0, |old| old.len());
-        self.bank_reference_count = self.bank_reference_count + banks.len() - replaced_count;
+        self.bank_reference_count += banks.ids.len();
+        let replaced = self.banks.insert(height, banks);
+        self.bank_reference_count -= replaced.map_or(0, |old| old.ids.len());
         while self.bank_reference_count > self.max_bank_reference_count
             || self.banks.len() > self.max_batch_count
         {
@@ -156,8 +153,8 @@ impl Lane {
         self.get_time_since(self.ordered_by_backup.get_time(height), time)
     }
 
-    pub fn get_banks(&self, height: Height) -> Option<&[BankId]> {
-        self.banks.get(&height).map(AsRef::as_ref)
+    pub fn get_banks(&self, height: Height) -> Option<&BatchBanks> {
+        self.banks.get(&height)
     }
 
     /// Returns the known batches above height `after` and up to height `through`.
@@ -169,7 +166,7 @@ impl Lane {
         let batches = self
             .banks
             .range((Excluded(after), Included(through.max(after))));
-        batches.map(|(height, banks)| (*height, banks.as_ref()))
+        batches.map(|(height, banks)| (*height, &*banks.ids))
     }
 
     /// Counts the transfers above height `after` and up to height `through`. A batch whose payload
@@ -199,6 +196,35 @@ impl Lane {
     }
 
     fn evict_oldest_banks(&mut self) {
-        self.bank_reference_count -= self.banks.pop_first().map_or(0, |(_, banks)| banks.len());
+        self.bank_reference_count -= self
+            .banks
+            .pop_first()
+            .map_or(0, |(_, banks)| banks.ids.len());
+    }
+}
+
+/// The distinct banks of a batch.
+pub struct BatchBanks {
+    /// The submitters, who wait for the batch, and then those that are only payees.
+    pub ids: Box<[BankId]>,
+    pub submitter_count: usize,
+}
+
+impl BatchBanks {
+    pub fn new(
+        submitters: impl Iterator<Item = BankId>,
+        payees: impl Iterator<Item = BankId>,
+    ) -> Self {
+        let [submitters, mut payees] =
+            [submitters.collect(), payees.collect()].map(|mut banks: Vec<_>| {
+                banks.sort_unstable();
+                banks.dedup();
+                banks
+            });
+        payees.retain(|bank| submitters.binary_search(bank).is_err());
+        Self {
+            submitter_count: submitters.len(),
+            ids: [submitters, payees].concat().into(),
+        }
     }
 }

@@ -12,6 +12,7 @@ use dimora_types::{
 };
 
 use crate::banks::BankTable;
+use crate::lane::BatchBanks;
 
 /// A batch that was late but never overtaken is forgotten after this long.
 const RETENTION: Duration = Duration::from_secs(10);
@@ -27,14 +28,16 @@ pub struct Hold<'a> {
     pub delay: Duration,
     pub is_overtaken: bool,
     /// `None` until the payload arrives.
-    pub banks: Option<&'a [BankId]>,
+    pub banks: Option<&'a BatchBanks>,
 }
 
 struct Suspect {
     batch: HeldBatch,
     is_overtaken: bool,
     observed_at: Duration,
+    /// It starts with `submitter_count` submitters.
     banks: Vec<BankId>,
+    submitter_count: usize,
 }
 
 #[derive(Default)]
@@ -62,12 +65,14 @@ impl Suspects {
             is_overtaken: false,
             observed_at: time,
             banks: Vec::new(),
+            submitter_count: 0,
         });
         suspect.batch.delay_ms = suspect.batch.delay_ms.max(convert_to_ms(hold.delay));
         suspect.is_overtaken |= hold.is_overtaken;
         suspect.observed_at = time;
         if let (true, Some(banks)) = (suspect.banks.is_empty(), hold.banks) {
-            suspect.banks = banks[..banks.len().min(MAX_BATCH_BANK_COUNT)].to_vec();
+            suspect.banks = banks.ids[..banks.ids.len().min(MAX_BATCH_BANK_COUNT)].to_vec();
+            suspect.submitter_count = banks.submitter_count;
         }
         self.batches
             .retain(|other| other.is_overtaken || time < other.observed_at + RETENTION);
@@ -88,15 +93,21 @@ impl Suspects {
                 || suspect.is_overtaken
                 || Some(suspect.observed_at) == newest_time
         });
-        let mut hold_counts: BTreeMap<BankId, i32> = BTreeMap::new();
-        for bank in suspects.clone().flat_map(|suspect| &suspect.banks) {
-            *hold_counts.entry(*bank).or_default() += 1;
+        let mut holds: BTreeMap<BankId, (i32, bool)> = BTreeMap::new();
+        for suspect in suspects.clone() {
+            for (index, bank) in suspect.banks.iter().enumerate() {
+                let (count, has_waited) = holds.entry(*bank).or_default();
+                *count += 1;
+                *has_waited |= index < suspect.submitter_count;
+            }
         }
-        let mut scores: Vec<_> = hold_counts
+        let mut scores: Vec<_> = holds
             .into_iter()
-            .map(|(bank, count)| {
+            .map(|(bank, (count, has_waited))| {
+                // One batch has many rare payees by chance, and none of them has waited for it.
+                let rank = (count, count == 1 && has_waited);
                 (
-                    count,
+                    rank,
                     compute_tie_break(table.get_frequency(bank), count),
                     bank,
                 )

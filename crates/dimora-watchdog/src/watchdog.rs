@@ -14,6 +14,7 @@ use crate::banks::BankTable;
 use crate::clock::ObservationClock;
 use crate::config::WatchdogConfig;
 use crate::findings::{Findings, Violation};
+use crate::lane::BatchBanks;
 use crate::lane::Lane;
 use crate::latency::LatencyEstimate;
 use crate::limits::{
@@ -93,19 +94,18 @@ impl Watchdog {
         }
     }
 
-    /// Records a batch's payload, which may arrive late or never. `banks` may repeat.
+    /// Records a batch's payload, which may arrive late or never. A bank may repeat.
     pub fn record_batch(
         &mut self,
         lane: NodeId,
         height: Height,
         transfer_count: u64,
-        banks: impl Iterator<Item = BankId>,
+        submitters: impl Iterator<Item = BankId>,
+        payees: impl Iterator<Item = BankId>,
     ) {
-        let mut banks: Vec<_> = banks.collect();
-        banks.sort_unstable();
-        banks.dedup();
+        let banks = BatchBanks::new(submitters, payees);
         if let Some(lane) = self.lanes.get_mut(lane.index()) {
-            lane.record_batch(height, transfer_count, &banks);
+            lane.record_batch(height, transfer_count, banks);
         }
     }
 
@@ -337,7 +337,7 @@ impl Watchdog {
             };
             let banks = lane.get_banks(height);
             self.banks
-                .record_held(banks.unwrap_or_default(), delay, time);
+                .record_held(banks.map_or(&[], |it| &it.ids), delay, time);
             let hold = Hold {
                 lane: NodeId(index),
                 height,

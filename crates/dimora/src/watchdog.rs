@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
 use dimora_client::Client;
-use dimora_types::{ClusterFile, Evidence, View};
+use dimora_types::{ClusterFile, Committee, Evidence, View};
 use dimora_watchdog::{EvidenceFile, Verdict, explain_verdict};
 use futures::StreamExt as _;
 use futures::stream::FuturesUnordered;
@@ -213,8 +213,7 @@ async fn attest_evidence(client: &Client, file: &mut EvidenceFile) -> Result<()>
     )))
 }
 
-/// Returns the first evidence on which f+1 nodes agree. That there is none needs 2f+1 nodes, since a
-/// correct node may lack an item that the ledger has.
+/// Returns the first confirmed answer, which may be that there is no evidence.
 pub async fn fetch_evidence(client: &Client, view: View) -> Result<Option<EvidenceFile>> {
     let cluster = client.cluster();
     let committee = cluster.committee();
@@ -229,11 +228,7 @@ pub async fn fetch_evidence(client: &Client, view: View) -> Result<Option<Eviden
             .into_iter()
             .next()
             .filter(|evidence| evidence.view == view);
-        let required_count = match answer {
-            Some(_) => committee.weak_quorum(),
-            None => committee.quorum(),
-        };
-        if answers.iter().filter(|other| **other == answer).count() + 1 >= required_count {
+        if is_answer_confirmed(&answer, &answers, committee) {
             let file = answer
                 .map(|evidence| EvidenceFile::new(evidence, committee))
                 .transpose();
@@ -247,4 +242,37 @@ pub async fn fetch_evidence(client: &Client, view: View) -> Result<Option<Eviden
     Err(ExitStatus::Unknown.into_error(format!(
         "{count} nodes answered for view {view}, and {required} must agree on evidence, or {quorum} on none"
     )))
+}
+
+/// Evidence needs f+1 nodes. That there is none needs 2f+1, since a correct node may lack an item
+/// that the ledger has.
+fn is_answer_confirmed(
+    answer: &Option<Evidence>,
+    earlier_answers: &[Option<Evidence>],
+    committee: &Committee,
+) -> bool {
+    let required_count = match answer {
+        Some(_) => committee.weak_quorum(),
+        None => committee.quorum(),
+    };
+    earlier_answers.iter().filter(|it| *it == answer).count() + 1 >= required_count
+}
+
+#[cfg(test)]
+mod tests {
+    use dimora_types::{Digest, Proof, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn hostile_node_and_lagging_node_cannot_hide_evidence() {
+        let keys = [0, 1, 2, 3].map(|seed| (SecretKey::from_seed([seed; 32]).public_key(), ""));
+        let committee = Committee::new(Digest::default(), &keys).unwrap();
+        let (view, proof) = (View(0), Proof::Complaints(Vec::new()));
+        let evidence = Some(Evidence { view, proof });
+        assert!(!is_answer_confirmed(&None, &[None], &committee));
+        assert!(is_answer_confirmed(&None, &[None, None], &committee));
+        let earlier_answers = [None, None, evidence.clone()];
+        assert!(is_answer_confirmed(&evidence, &earlier_answers, &committee));
+    }
 }

@@ -36,9 +36,15 @@ impl Replica {
     pub(super) fn store_batch(&mut self, stored: StoredBatch) {
         let batch = &stored.batch;
         let transfer_count = batch.transfer_count() as u64;
-        let banks = batch.requests().iter().flat_map(|request| request.banks());
-        self.watchdog
-            .record_batch(batch.lane(), batch.height(), transfer_count, banks);
+        let submitters = (batch.requests().iter()).filter_map(|it| it.submitter().as_bank());
+        let payees = batch.requests().iter().flat_map(|it| it.banks());
+        self.watchdog.record_batch(
+            batch.lane(),
+            batch.height(),
+            transfer_count,
+            submitters,
+            payees,
+        );
         self.lanes[batch.lane().index()].insert(stored, &self.config);
     }
 

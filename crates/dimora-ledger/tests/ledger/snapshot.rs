@@ -93,6 +93,13 @@ fn the_snapshot_format_and_the_state_hash_are_stable() {
         [ledger.state_hash().to_string(), snapshot_digest.to_string()]
     };
     assert_eq!(
+        hash_fixture(build_version_3_fixture()),
+        [
+            "740d8737928c128d1eb7372c08955e3073595f62a337b2a6c6e9904ea6865159",
+            "a7b136befae64c3bc1f284f3186602f5085c6a05e8575b6bf7d3efa81b1f5c65"
+        ]
+    );
+    assert_eq!(
         hash_fixture(build_version_2_fixture()),
         [
             "cc20cc48c8658970d01d8927e92e7bdb63b3cb44a6cb1582d2dfd2d862a4e702",

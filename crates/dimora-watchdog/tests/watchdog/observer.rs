@@ -37,6 +37,8 @@ pub struct Observer {
     pub is_master_committing: bool,
     /// A further bank in the batches of lane 0 whose height is a multiple of the second value.
     pub periodic_bank: Option<(BankId, u64)>,
+    /// The quiet banks that each batch pays.
+    pub payee_count: u64,
 }
 
 impl Observer {
@@ -58,6 +60,7 @@ impl Observer {
             backup_latency_steps: 4,
             is_master_committing: true,
             periodic_bank: None,
+            payee_count: 0,
         };
         assert_eq!(observer.run(10_000, propose_all), None);
         observer
@@ -97,9 +100,11 @@ impl Observer {
             let extra =
                 periodic_bank.filter(|bank| lane == 0 && self.height.is_multiple_of(bank.1));
             let banks = [BUSY_BANK, get_quiet_bank(lane, self.height)];
+            let payees =
+                (0..self.payee_count).map(|index| get_quiet_bank(lane, self.height + 1 + index));
             let banks = banks.into_iter().chain(extra.map(|bank| bank.0));
             self.watchdog
-                .record_batch(NodeId(lane as u8), self.height, 10, banks);
+                .record_batch(NodeId(lane as u8), self.height, 10, banks, payees);
         }
         self.watchdog
             .record_certified(&[self.height; LANE_COUNT], self.now);

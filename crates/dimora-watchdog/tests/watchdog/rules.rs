@@ -121,6 +121,23 @@ fn overtake_names_the_held_bank_even_in_cooldown() {
 }
 
 #[test]
+fn a_busy_payer_that_is_held_once_ranks_above_the_payees_of_its_batch() {
+    let mut observer = create_observer_in_cooldown();
+    observer.payee_count = 9;
+    let limit = observer.height;
+    let hold_lane = |_, heights: &mut [u64]| {
+        heights[3] = limit;
+        true
+    };
+    let (_, finding) = observer.run(1200, hold_lane).unwrap();
+    assert_eq!(finding.banks.len(), 11);
+    assert_eq!(
+        finding.banks[..2],
+        [get_quiet_bank(3, limit + 1), BUSY_BANK]
+    );
+}
+
+#[test]
 fn a_primary_that_resumes_one_lane_before_another_is_not_overtaking() {
     let mut observer = create_observer_in_cooldown();
     let limit = observer.height;

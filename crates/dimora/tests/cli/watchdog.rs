@@ -1,3 +1,5 @@
+use dimora_types::*;
+use dimora_watchdog::EvidenceFile;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -74,4 +76,49 @@ fn a_replacement_leaves_evidence_of_which_no_field_can_be_altered() {
         fixture.write_file("altered.json", &altered.to_string());
         run("verify evidence altered.json").expect_error(1, "invalid file of evidence");
     }
+}
+
+/// Such a record has findings, and no node that endorses a cause.
+#[test]
+fn unconfirmed_evidence_verifies() {
+    let fixture = Fixture::start_cluster(4);
+    let cluster = ClusterFile::from_toml(&fixture.read_file("cluster.toml")).unwrap();
+    let keys = [0, 1].map(|index| {
+        let text = fixture.read_file(&format!("node-{index}/node.key"));
+        (NodeId(index), SecretKey::from_text(&text).unwrap())
+    });
+    let (view, committee) = (View(0), cluster.committee());
+    let finding = Finding {
+        rule: Rule::Lag,
+        measured_ms: 60_000,
+        transfers_per_s: Vec::new(),
+        held_batches: Vec::new(),
+        banks: Vec::new(),
+    };
+    let endorsement = Endorsement {
+        view,
+        cause: None,
+        finding: Some(finding),
+        needs_attestations: true,
+    };
+    let endorsements = keys.iter().map(|(node, key)| {
+        Signed::sign(endorsement.clone(), *node, key, cluster.cluster_id()).into()
+    });
+    let proof = Proof::Endorsed {
+        proof: Box::new(Proof::Complaints(Vec::new())),
+        endorsements: endorsements.collect(),
+    };
+    let mut file = EvidenceFile::new(Evidence { view, proof }, committee).unwrap();
+    for (node, key) in &keys {
+        let attestation = Signed::sign(
+            file.evidence.build_attestation(),
+            *node,
+            key,
+            cluster.cluster_id(),
+        );
+        file.add_attestation(attestation.into(), committee);
+    }
+    fixture.write_file("evidence.json", &serde_json::to_string(&file).unwrap());
+    let run = fixture.run("verify evidence evidence.json --cluster cluster.toml --json");
+    assert_eq!(run.expect_json(0)["verdict"]["rule"], "unconfirmed");
 }
