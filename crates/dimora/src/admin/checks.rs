@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use dimora_client::{Client, Verified};
 use dimora_types::{AdminAction, Bank, Directory, Height, NodeId, OperatorSet, SignedCommand};
 
-use crate::status::fetch_status;
+use crate::status::{count_connected_voters, fetch_status};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -80,10 +80,9 @@ async fn check_remaining_quorum(node: NodeId, height: Height, client: &Client) -
     loop {
         let status = fetch_status(client).await;
         let others = status.nodes.iter().filter(|other| other.node != node);
-        let count = others
-            .filter(|other| other.is_voting && other.recovering_lanes.is_empty())
-            .filter(|other| other.block_height >= Some(height))
-            .count();
+        let count = count_connected_voters(others.filter(|other| {
+            other.recovering_lanes.is_empty() && other.block_height >= Some(height)
+        }));
         let quorum = status.quorum;
         if count >= quorum {
             return Ok(());

@@ -14,7 +14,7 @@ use dimora_client::{Client, ClientConfig, ClusterContext};
 use futures::future::join_all;
 
 use self::claims::LedgerState;
-pub use self::report::StatusReport;
+pub use self::report::{StatusReport, count_connected_voters};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::{ClusterOptions, parse_duration};
 use crate::output::Output;

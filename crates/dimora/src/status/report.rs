@@ -67,6 +67,8 @@ pub struct NodeReport {
     pub is_seen_voting: bool,
     /// True if the node answers that it hears a quorum, is seen voting and is not behind.
     pub is_voting: bool,
+    /// The nodes that this one does not see vote, although f+1 nodes do.
+    pub unheard_nodes: Vec<NodeId>,
     pub view: Option<View>,
     pub block_height: Option<Height>,
     /// In ledger time. `None` if the node does not know the time of its last block.
@@ -119,11 +121,7 @@ impl StatusReport {
             .map(|(node, answer)| build_node_report(cluster, &claims, node, answer))
             .collect();
         // A node that is behind can complete a quorum, but it is no margin.
-        let max_count = nodes
-            .iter()
-            .filter(|node| node.is_voting)
-            .count()
-            .max(quorum);
+        let max_count = count_connected_voters(nodes.iter()).max(quorum);
         let voting_node_count = claims.count_voting_nodes().min(max_count);
         let worst_banks =
             (claims.find_worst_banks().into_iter()).map(|(bank, delay_ms)| BankReport {
@@ -153,6 +151,21 @@ impl StatusReport {
             problems: list_problems(answers),
         }
     }
+}
+
+/// Returns the greatest n such that n of `voters` each hear n of them. Any that stop then leave as
+/// many fewer, so it is a safe basis for the margin even if links between them are broken.
+pub fn count_connected_voters<'a>(voters: impl Iterator<Item = &'a NodeReport>) -> usize {
+    let voters: Vec<_> = voters.filter(|node| node.is_voting).collect();
+    let count_heard = |node: &&NodeReport| {
+        (voters
+            .iter()
+            .filter(|other| !node.unheard_nodes.contains(&other.node)))
+        .count()
+    };
+    let heard_counts: Vec<_> = voters.iter().map(count_heard).collect();
+    let is_reached = |n: &usize| heard_counts.iter().filter(|count| *count >= n).count() >= *n;
+    (1..=voters.len()).rfind(is_reached).unwrap_or(0)
 }
 
 fn build_instance_report(
@@ -199,9 +212,13 @@ fn build_node_report(
     let behind_blocks =
         (ledger_height.zip(status)).map(|(height, it)| height.saturating_sub(it.block_height));
     let is_behind = behind_blocks > Some(0) && behind.is_none_or(|it| it >= BEHIND_THRESHOLD);
-    let is_seen_voting = claims.is_vouched(|status| {
-        (status.nodes.get(node.index())).is_some_and(|it| it.role == Some(Role::Voting))
-    });
+    let sees_voting = |status: &ReplicaStatus, other: NodeId| {
+        (status.nodes.get(other.index())).is_some_and(|it| it.role == Some(Role::Voting))
+    };
+    let is_seen = |other| claims.is_vouched(|status| sees_voting(status, other));
+    let is_unheard =
+        |other: &NodeId| status.is_some_and(|it| !sees_voting(it, *other)) && is_seen(*other);
+    let is_seen_voting = is_seen(node);
     let service = status.and_then(ReplicaStatus::get_own_service);
     NodeReport {
         node,
@@ -211,6 +228,7 @@ fn build_node_report(
         error: answer.as_ref().err().map(ToString::to_string),
         is_seen_voting,
         is_voting: is_seen_voting && !is_behind && service.is_some_and(ServiceStatus::is_voting),
+        unheard_nodes: claims.committee.nodes().filter(is_unheard).collect(),
         view: status.map(|status| status.view),
         block_height: status.map(|status| status.block_height),
         behind_ms: behind.map(|behind| behind.as_millis()),

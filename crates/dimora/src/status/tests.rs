@@ -8,7 +8,7 @@ use dimora_types::{
 };
 
 use super::claims::LedgerState;
-use super::report::StatusReport;
+use super::report::{StatusReport, count_connected_voters};
 
 fn create_status(view: u64, time_ms: u64, delayed_bank: u32) -> ReplicaStatus {
     let delay = BankDelay {
@@ -75,7 +75,7 @@ fn get_service(status: &mut ReplicaStatus) -> &mut ServiceStatus {
 }
 
 #[test]
-fn f_hostile_nodes_change_no_figure() {
+fn f_hostile_nodes_invent_no_figure() {
     // Node 12 is behind, so it is no margin. Nor is a node that claims to be.
     for (lie, margin) in [(0, 0), (u64::MAX, 3)] {
         let report = build_report(13, |index, status| match index {
@@ -228,4 +228,27 @@ fn state_names_the_way_out_only_if_more_than_f_nodes_are_recovering() {
         let state = report.describe_state();
         assert!(state.contains(expected), "{state}");
     }
+}
+
+#[test]
+fn broken_link_between_two_voters_costs_margin() {
+    let report = build_report(10, |index, status| {
+        status.nodes[10..].iter_mut().for_each(|it| it.role = None);
+        status.voting_node_count = 10;
+        if index < 2 {
+            (status.nodes[1 - index].role, status.voting_node_count) = (None, 9);
+        }
+    });
+    assert_eq!(
+        (report.state, report.quorum_margin),
+        (LedgerState::Flowing, 0)
+    );
+    assert!(
+        report.to_string().contains("does not hear node 1"),
+        "{report}"
+    );
+    // Without node 0 the others are a quorum, and without node 9 they are not.
+    let count_without =
+        |node| count_connected_voters(report.nodes.iter().filter(|it| it.node.0 != node));
+    assert_eq!([0, 9].map(count_without), [9, 8]);
 }

@@ -219,6 +219,10 @@ impl NodeReport {
         if self.role == Some(Role::Voting) && !self.is_voting {
             text += ", not in a quorum";
         }
+        if self.is_voting && !self.unheard_nodes.is_empty() {
+            let nodes: Vec<_> = self.unheard_nodes.iter().map(ToString::to_string).collect();
+            text += &format!(", does not hear node {}", nodes.join(", "));
+        }
         if !self.recovering_lanes.is_empty() {
             text += &format!(", {} lanes recovering", self.recovering_lanes.len());
         }
