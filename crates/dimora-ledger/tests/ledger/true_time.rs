@@ -115,18 +115,41 @@ fn a_reservation_keeps_its_expiry_however_slow_clocks_are_corrected() {
     }
 }
 
-/// The stamps are also those of fast clocks for 30 s, right ones for 3 s, and an outage.
-#[test]
-fn an_entry_keeps_its_period_if_slow_clocks_undo_an_outage_and_end_in_a_restart() {
+/// Returns the true and the corrected time of an entry between an outage and slow clocks of the same
+/// size, which end in a restart.
+fn date_entry_before_slow_clocks(right_s: i64, slow_s: i64) -> (Timestamp, Timestamp) {
     let mut cluster = Cluster::start();
     cluster.resume(40, 0);
-    cluster.run_for(30);
+    cluster.run_for(right_s);
     let (height, time) = (cluster.fixture.ledger.height(), cluster.true_time);
     cluster.resume(0, -40);
-    cluster.run_for(3);
+    cluster.run_for(slow_s);
     cluster.resume(15, 0);
-    let falls = cluster.fixture.ledger.time_falls();
-    assert_eq!(falls.correct_time(height, time), time);
+    (
+        time,
+        cluster
+            .fixture
+            .ledger
+            .time_falls()
+            .correct_time(height, time),
+    )
+}
+
+#[test]
+fn an_entry_keeps_its_period_if_slow_clocks_undo_an_outage_and_end_in_a_restart() {
+    let (time, corrected_time) = date_entry_before_slow_clocks(30, 3);
+    assert_eq!(corrected_time, time);
+}
+
+/// The same stamps come from fast clocks for 3 s, right ones for 30 s, and an outage.
+#[test]
+#[should_panic(expected = "a right period is taken for the error")]
+fn an_entry_keeps_its_period_if_the_error_outlasts_it() {
+    let (time, corrected_time) = date_entry_before_slow_clocks(3, 30);
+    assert_eq!(
+        corrected_time, time,
+        "a right period is taken for the error"
+    );
 }
 
 #[test]
