@@ -16,6 +16,7 @@ use crate::ids::PAGE_FILE_NAMES;
 use crate::index::RUN_NAMES;
 use crate::journal::{JOURNAL_NAME, PREVIOUS_NAME, SPARE_NAME};
 use crate::log::{ARCHIVE_LIST_NAME, SEGMENT_NAMES, TABLE_NAMES};
+use crate::maintenance::PRUNED_MARKER_NAME;
 use crate::recovery::{DAMAGE_MARKER_NAME, LOG_DAMAGE_MARKER_NAME};
 use crate::staging::COMMIT_NAME;
 use crate::state::{CHECKPOINT_NAME, EVIDENCE_NAMES, HISTORY_NAME, HISTORY_RUN_NAMES};
@@ -57,6 +58,7 @@ pub(crate) fn is_store_file(name: &str) -> bool {
         MANIFEST_NAME,
         ARCHIVE_LIST_NAME,
         UNCONFIRMED_NAME,
+        PRUNED_MARKER_NAME,
         DAMAGE_MARKER_NAME,
         LOG_DAMAGE_MARKER_NAME,
     ];

@@ -94,12 +94,28 @@ impl Reader {
         self.state.lock().damage_count
     }
 
-    /// Returns true if the node has deleted the blocks before [`Self::get_first_height`], or would
-    /// have. Otherwise it lacks them only until a peer or its archive has supplied them.
+    /// Takes the oldest block that any peer claims to hold, or `None` if too few have said.
+    pub fn set_oldest_peer_height(&self, height: Option<Height>) {
+        self.state.lock().oldest_peer_height = height;
+    }
+
+    /// Returns true if this node or all of its peers have pruned the blocks before
+    /// [`Self::get_first_height`]. Otherwise it lacks them only until a peer or its archive supplies them.
     pub fn has_pruned(&self) -> bool {
-        let (first_height, state) = (self.get_first_height(), self.state.lock());
-        // Pruning, and nothing else, loses the history exactly up to the first block.
-        first_height > 1 && (state.is_pruning || state.history.lost_height + 1 == first_height)
+        let first_height = self.get_first_height();
+        let is_archived = !self.log.list_unchecked_segments(0..first_height).is_empty();
+        let state = self.state.lock();
+        let is_gone = |height: Height| height > 1 && height.saturating_add(1) >= first_height;
+        first_height > 1
+            && (state.has_pruned || !is_archived && state.oldest_peer_height.is_some_and(is_gone))
+    }
+
+    /// Returns true if the unavailable page that starts at `sequence` needs pruned blocks: its own, or
+    /// those from which its lost entries could be rebuilt.
+    pub fn is_page_pruned(&self, bank: BankId, currency: Currency, sequence: u64) -> Result<bool> {
+        // Pruning takes the oldest entries first.
+        Ok(self.is_entry_pruned(bank, currency, sequence)?
+            || self.has_pruned() && self.is_history_incomplete())
     }
 
     /// Returns true if the account's entry `sequence`, which exists, is known to belong to a pruned

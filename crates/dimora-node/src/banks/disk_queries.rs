@@ -105,9 +105,9 @@ fn read_entries(reader: &Reader, range: &HistoryRange) -> DiskResult<Vec<Account
     Ok(match reader.read_history(range)? {
         HistoryPage::Entries(entries) => Ok(entries),
         HistoryPage::NotReady => Err(Refusal::NotReady),
-        // Pruning takes the oldest entries first. Any other loss heals, so the bank may ask again.
+        // Any other loss heals, so the bank may ask again.
         HistoryPage::Unavailable => {
-            match reader.is_entry_pruned(range.bank, range.currency, range.first_sequence)? {
+            match reader.is_page_pruned(range.bank, range.currency, range.first_sequence)? {
                 true => Err(Refusal::Pruned),
                 false => Err(Refusal::NotReady),
             }
@@ -129,7 +129,7 @@ pub fn read_entry_time(
         entry_count: 1,
     };
     let result = read_entries(reader, &range)?.map(|entries| (entries[0].height, entries[0].time));
-    if result == Err(Refusal::Pruned) {
+    if result == Err(Refusal::Pruned) && reader.is_entry_pruned(bank, currency, sequence)? {
         for height in (reader.get_first_height()..).take(MAX_CERTIFICATE_SEARCH_COUNT) {
             if let Some(certificate) = reader.read_certificate(height)? {
                 return Ok(Ok((height, certificate.header.time)));
@@ -150,7 +150,7 @@ pub fn has_request(
         Some(block) => Ok(block.requests().any(|request| {
             request.digest() == request_digest && request.submitter().as_bank() == Some(bank)
         })),
-        None if height < reader.get_first_height() => Err(Refusal::Pruned),
+        None if height < reader.get_first_height() && reader.has_pruned() => Err(Refusal::Pruned),
         None => Err(Refusal::NotReady),
     })
 }

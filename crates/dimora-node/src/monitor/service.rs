@@ -125,6 +125,16 @@ impl ServiceMonitor {
         self.0.lock().is_behind
     }
 
+    /// Returns the oldest block in any peer's last report, once `peer_count` peers have sent one. A peer
+    /// that is down still counts, since it will return with its blocks.
+    pub(super) fn find_oldest_peer_height(&self, peer_count: usize) -> Option<Height> {
+        let reports = &self.0.lock().peer_reports;
+        let heights = reports
+            .values()
+            .map(|(_, report)| report.oldest_block_height);
+        heights.min().filter(|_| reports.len() >= peer_count)
+    }
+
     pub(super) fn record_outdated_disk(&self) {
         self.0.lock().outdated_disk_found_at = Some(Instant::now());
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use dimora_types::Height;
 
 use super::SEGMENT_NAMES;
-use crate::directory::DataDirectory;
+use crate::directory::{COPY_SUFFIX, DataDirectory};
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::record::RecordFile;
 
@@ -67,6 +67,12 @@ impl ArchiveList {
     /// Returns the first block that the node of `directory` has archived.
     pub fn read_first_height(directory: &DataDirectory) -> Result<Option<Height>> {
         Ok(read_list(directory)?.into_keys().next())
+    }
+
+    /// For a node that no longer has an archive.
+    pub fn remove_list(directory: &DataDirectory) -> Result<()> {
+        directory.remove_file(&format!("{ARCHIVE_LIST_NAME}{COPY_SUFFIX}"))?;
+        directory.remove_file(ARCHIVE_LIST_NAME)
     }
 
     /// Like [`Self::read`], and repairs a damaged copy of the list.

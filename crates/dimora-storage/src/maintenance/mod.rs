@@ -23,13 +23,17 @@ use crate::directory::DataDirectory;
 use crate::disk::DiskSpace;
 use crate::error::{IoContext, Result, StorageError, tolerate_damage};
 use crate::log::{
-    LogAppender, LogReader, SEGMENT_NAMES, Segment, SegmentScan, TABLE_NAMES, UncheckedSegments,
+    ArchiveList, LogAppender, LogReader, SEGMENT_NAMES, Segment, SegmentScan, TABLE_NAMES,
+    UncheckedSegments,
 };
 use crate::reader::{BACKUP_TIME_NAMES, Reader};
 
 /// A segment with fewer blocks has filled within seconds. At that rate the log would displace the
 /// id index from the page cache, so its pages are released for reuse.
 const MIN_CACHED_SEGMENT_BLOCK_COUNT: u64 = 1024;
+
+/// Exists from the first pruning until the log starts at block 1 again.
+pub(crate) const PRUNED_MARKER_NAME: &str = "pruned";
 
 /// What happens to sealed segments, oldest first, once more than `local_segment_count` are in
 /// the data directory.
@@ -64,7 +68,10 @@ impl Maintenance {
         if matches!(retention, Retention::Archive { .. }) && reader.log.archive.is_none() {
             return Err(StorageError::MissingArchive);
         }
-        reader.state.lock().is_pruning = matches!(retention, Retention::Prune { .. });
+        if matches!(retention, Retention::Prune { .. }) && reader.get_first_height() > 1 {
+            // A restored snapshot, or a directory of format 2, has no marker yet.
+            set_pruned_marker(&reader, true)?;
+        }
         let processed_below = reader.log.list_segments().pop().unwrap_or(0);
         Ok(Self {
             unchecked_segments: reader.log.archive.clone().map(UncheckedSegments::new),
@@ -188,6 +195,10 @@ impl Maintenance {
     }
 
     fn prune_segment(&self, heights: &Range<Height>) -> Result<bool> {
+        set_pruned_marker(&self.reader, true)?;
+        if self.reader.log.archive.is_none() {
+            ArchiveList::remove_list(&self.reader.log.directory)?;
+        }
         self.reader.log.forget_segment(heights.start);
         self.clear_damage(&(0..heights.end));
         self.reader.state.lock().pruned_below = self.reader.log.get_first_height();
@@ -195,6 +206,23 @@ impl Maintenance {
         remove_segment(&self.reader.log.directory, heights.start)?;
         Ok(true)
     }
+}
+
+fn set_pruned_marker(reader: &Reader, has_pruned: bool) -> Result<()> {
+    if reader.state.lock().has_pruned != has_pruned {
+        let directory = &reader.log.directory;
+        match has_pruned {
+            // It is empty, so a full disk can still prune.
+            true => {
+                _ = (directory.disk.create_file(PRUNED_MARKER_NAME))
+                    .add_context("create", PRUNED_MARKER_NAME)?
+            }
+            false => directory.remove_file(PRUNED_MARKER_NAME)?,
+        }
+        reader.state.lock().has_pruned = has_pruned;
+        directory.sync()?;
+    }
+    Ok(())
 }
 
 /// Replaces a sealed segment with the one that `appender` has written.

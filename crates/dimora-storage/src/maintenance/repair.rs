@@ -12,7 +12,7 @@ use dimora_types::{
     Tip, admit_block, admit_certificate, admit_proposal,
 };
 
-use super::{Maintenance, install_segment};
+use super::{Maintenance, install_segment, set_pruned_marker};
 use crate::directory::DataDirectory;
 use crate::error::StorageError;
 use crate::log::{LogAppender, SEGMENT_NAMES};
@@ -138,6 +138,9 @@ impl Maintenance {
         (self.reader.headers)
             .add_unconfirmed(&unconfirmed, || install_segment(log, directory, appender))?;
         self.clear_damage(&heights);
+        if heights.start == 1 {
+            set_pruned_marker(&self.reader, false)?;
+        }
         // The pass continues here, so it checks the new segment and returns to the rest of a gap.
         self.scrubbed_from = heights.end;
         Ok(())

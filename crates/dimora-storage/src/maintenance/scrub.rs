@@ -173,6 +173,11 @@ impl Maintenance {
         let mut start = gap
             .start
             .max(gap.end.saturating_sub(MAX_FETCHED_BLOCK_COUNT));
+        // A segment starts with the proposal before it, which a peer must hold too.
+        let oldest_peer_height = self.reader.state.lock().oldest_peer_height;
+        if let Some(height) = oldest_peer_height.filter(|it| (2..gap.end - 1).contains(it)) {
+            start = start.max(height + 1);
+        }
         // The peers may have pruned the blocks that the archive holds.
         let candidates = (self.reader.log).list_unchecked_segments(min_first_height..gap.end);
         if let Some(segments) = &mut self.unchecked_segments {

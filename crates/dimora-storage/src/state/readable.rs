@@ -13,6 +13,7 @@ use crate::directory::DataDirectory;
 use crate::error::{Result, tolerate_damage};
 use crate::ids::PageFile;
 use crate::index::Run;
+use crate::maintenance::PRUNED_MARKER_NAME;
 use crate::options::StoreOptions;
 
 /// Marks a loss until the log is open and its end can take this place.
@@ -27,8 +28,10 @@ pub(crate) struct ReadableState {
     pub checkpoint_height: Height,
     /// The blocks below this height are pruned, so history that points at them can go too.
     pub pruned_below: Height,
-    /// Whether the maintenance deletes old blocks.
-    pub is_pruning: bool,
+    /// Whether the marker of pruning exists.
+    pub has_pruned: bool,
+    /// The oldest block that any peer claims to hold.
+    pub oldest_peer_height: Option<Height>,
     /// The id log of the durable checkpoint.
     pub page_files: Vec<PageFile>,
     /// The first page of each file of the id log in which the scrub has found damage.
@@ -52,7 +55,8 @@ impl ReadableState {
             evidence: EvidenceSet::default(),
             checkpoint_height: 0,
             pruned_below: 0,
-            is_pruning: false,
+            has_pruned: false,
+            oldest_peer_height: None,
             page_files: Vec::new(),
             damaged_page_numbers: BTreeSet::new(),
             damage_count: 0,
@@ -115,6 +119,7 @@ impl ReadableState {
         Ok(Self {
             evidence,
             damage_count,
+            has_pruned: directory.contains_file(PRUNED_MARKER_NAME)?,
             ..Self::new(directory, history)
         })
     }

@@ -7,7 +7,7 @@ use dimora_storage::*;
 use dimora_types::{BankId, Currency};
 
 use crate::damage::prune_store;
-use crate::script::{Script, create_options, flip_bit, forge_value, list_files};
+use crate::script::{Script, ScriptSource, create_options, flip_bit, forge_value, list_files};
 
 fn list_history_runs(disk: &SimulatedDisk) -> Vec<String> {
     let mut names = list_files(disk, ".run");
@@ -126,4 +126,42 @@ fn a_gap_in_the_log_is_reported_until_it_is_filled() {
     assert!(reader.read_block(height).unwrap().is_none());
     script.repair_store(&reader);
     assert_eq!(reader.get_damaged_height(), None);
+}
+
+#[test]
+fn a_node_remembers_that_it_has_pruned_until_it_has_block_1() {
+    let script = Script::generate(30, 40, 3600);
+    let disk = script.write_disk();
+    let open_reader = || script.open_store(&disk).unwrap().reader;
+    // No checkpoint follows.
+    prune_store(&open_reader(), 0);
+    let reader = open_reader();
+    assert!(count_pruned_entries(&script, &reader) > 0);
+    let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    let (committee, mut source) = (script.cluster.file.committee(), ScriptSource(&script));
+    (maintenance.repair_blocks(10..reader.get_first_height(), committee, &mut source)).unwrap();
+    assert!(reader.has_pruned());
+    script.repair_store(&reader);
+    drop((reader, maintenance));
+    disk.remove_file("segment-000000000001.log").unwrap();
+    assert!(!open_reader().has_pruned());
+}
+
+#[test]
+fn a_restored_node_fetches_what_its_peers_hold_and_then_counts_the_rest_as_pruned() {
+    let (script, disk) = (Script::new(30), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 30);
+    let snapshot = crate::backup::copy_disk(&script, &disk, BackupScope::Snapshot);
+    let reader = script.open_store(&snapshot).unwrap().reader;
+    let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    reader.set_oldest_peer_height(Some(10));
+    assert!(!reader.has_pruned());
+    let mut steps = std::iter::repeat_with(|| maintenance.scrub_next_segment().unwrap());
+    let step = steps.find(|step| !matches!(step, ScrubStep::Intact { .. }));
+    // A segment starts with the proposal before it, which a peer must hold too.
+    let heights = 11..reader.get_first_height();
+    assert_eq!(step, Some(ScrubStep::Damaged(heights.clone())));
+    let (committee, mut source) = (script.cluster.file.committee(), ScriptSource(&script));
+    (maintenance.repair_blocks(heights, committee, &mut source)).unwrap();
+    assert!(reader.has_pruned());
 }
