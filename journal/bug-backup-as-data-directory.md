@@ -11,7 +11,7 @@ refused it from then on.
 
 **Not chosen.** Refusing every directory with a manifest, which would end the documented restore in place.
 
-**Cost.** The manifest has version 3, which earlier releases refuse. A backup of an earlier release is protected after its next
-update, and one on a file system without birth times is not.
+**Cost.** The manifest has version 3, which earlier releases refuse. A copy of a backup with an older manifest is refused too, and
+needs `backup restore`. A backup on a file system without birth times is not protected.
 
 **Test.** `backup::a_start_refuses_a_backup_and_restores_a_copy_of_it`.

@@ -15,6 +15,8 @@ intact earlier segment that reaches the next one, or else the source's. Every ju
 last block. A file of the id log or the history stays only if it passes its check in the backup. If the source's checkpoint and
 history would restore less than the earlier ones, those stay.
 
+A tester then found that such a kept history lost a run that was damaged only in the backup. It is now copied from the node again.
+
 **Cost.** Each run reads the whole earlier backup. A backup of a pruning node that does not start at block 1 keeps its first
 checkpoint, so its restore executes every later block.
 

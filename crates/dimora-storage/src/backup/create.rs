@@ -15,7 +15,7 @@ use super::manifest::{Manifest, check_completeness};
 use super::segments::{check_same_chain, ensure_certificate};
 use super::source::{Source, copy_evidence};
 use super::space::check_space;
-use super::state_files::StateFiles;
+use super::state_files::{Directories, StateFiles};
 use crate::directory::DataDirectory;
 use crate::disk::Disk;
 use crate::error::{IoContext, Result, StorageError, tolerate_damage};
@@ -101,7 +101,10 @@ pub fn create_backup(
     let state = StateFiles::select(
         source.state,
         source_first_height,
-        &target,
+        &Directories {
+            source: &directory,
+            target: &target,
+        },
         first_height,
         cluster,
         options,

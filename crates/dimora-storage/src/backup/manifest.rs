@@ -23,18 +23,22 @@ pub(crate) struct Manifest {
     pub(super) files: Vec<(String, u64)>,
     /// Of the manifest's own file, so a copy of the backup has another. Version 1 lacks it.
     creation_id: Option<u128>,
-    /// In version 1 the last segment may end in an unfinished commit.
     #[borsh(skip)]
-    pub is_log_sealed: bool,
+    version: u32,
 }
 
 impl Manifest {
+    /// In version 1, and without a manifest, the last segment may end in an unfinished commit.
+    pub fn is_log_sealed(&self) -> bool {
+        self.version > 1
+    }
+
     pub(super) fn read(directory: &DataDirectory) -> Result<Self> {
         let file = directory.open_file(MANIFEST_NAME)?;
         if file.version > 1 {
             let manifest = file.read_value(FILE_HEADER_BYTES, RecordKind::Value)?;
             return Ok(Self {
-                is_log_sealed: true,
+                version: file.version,
                 ..manifest
             });
         }
@@ -43,7 +47,8 @@ impl Manifest {
             scope,
             last_height,
             files,
-            ..Self::default()
+            creation_id: None,
+            version: file.version,
         })
     }
 
@@ -60,22 +65,23 @@ impl Manifest {
             last_height,
             files,
             creation_id,
-            is_log_sealed: true,
+            version: file.version,
         };
         directory.publish_value(&file, &manifest)
     }
 }
 
-/// Returns true if `directory` is known to be the one that `backup create` wrote, and not a copy of it.
+/// Returns true if `directory` is the one that `backup create` wrote, and not a copy of it. Version 1
+/// cannot tell, and counts as the original.
 pub(crate) fn is_original_backup(directory: &DataDirectory) -> Result<bool> {
     if !directory.contains_file(MANIFEST_NAME)? {
         return Ok(false);
     }
-    let stored_id = tolerate_damage(Manifest::read(directory))?.and_then(|it| it.creation_id);
-    Ok(
-        stored_id.is_some()
-            && stored_id == directory.open_file(MANIFEST_NAME)?.get_creation_id()?,
-    )
+    let Some(manifest) = tolerate_damage(Manifest::read(directory))? else {
+        return Ok(false);
+    };
+    let creation_id = directory.open_file(MANIFEST_NAME)?.get_creation_id()?;
+    Ok(manifest.version == 1 || creation_id.is_some() && creation_id == manifest.creation_id)
 }
 
 /// Whether a directory holds all that was meant to be copied into it.

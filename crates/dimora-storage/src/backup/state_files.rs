@@ -23,6 +23,8 @@ use crate::state::{
 pub(super) struct StateFiles {
     pub state: Option<StoredState>,
     history: Option<StoredHistory>,
+    /// The last block of the history that the check has found unreadable, or 0.
+    damaged_height: Height,
     /// Of the files whose copy in the earlier backup is intact.
     pub kept_names: Vec<String>,
     new_files: Vec<StateFile>,
@@ -52,17 +54,25 @@ impl StateFile {
         }
     }
 
-    fn verify_copy(&self, backup: &DataDirectory) -> Result<()> {
+    /// Returns the same content from `directory`, once it has been read from the device and checked.
+    fn open_copy(&self, directory: &DataDirectory) -> Result<Self> {
         let copy = match self {
-            Self::Pages(pages) => Self::Pages(pages.open_copy(backup)?),
+            Self::Pages(pages) => Self::Pages(pages.open_copy(directory)?),
             Self::Run(run) => {
-                let directory = backup.with_run_names(HISTORY_RUN_NAMES);
+                let directory = directory.with_run_names(HISTORY_RUN_NAMES);
                 Self::Run(Run::open(&directory, run.descriptor)?)
             }
         };
         copy.get_file().1.release_cache();
-        copy.verify_content()
+        copy.verify_content().map(|()| copy)
     }
+}
+
+/// Where the files of a backup come from.
+pub(super) struct Directories<'a> {
+    pub source: &'a DataDirectory,
+    /// Holds the earlier backup.
+    pub target: &'a DataDirectory,
 }
 
 /// The state and the history of a directory, before any check of their content.
@@ -83,12 +93,12 @@ impl StateCandidate {
     /// starts at block 1.
     fn check_files(
         self,
-        target: &DataDirectory,
+        directories: &Directories<'_>,
         first_height: Height,
         options: &BackupOptions,
     ) -> Result<StateFiles> {
         let mut files = StateFiles::default();
-        match (self.state).and_then(|state| files.add_state(state, target, options)) {
+        match (self.state).and_then(|state| files.add_state(state, directories, options)) {
             Err(error) if error.is_damage() && first_height == 1 => files = StateFiles::default(),
             result => result?,
         }
@@ -98,18 +108,23 @@ impl StateCandidate {
             ));
         }
         let Some(mut history) = self.history else {
+            files.damaged_height = files.get_checkpoint_height();
             return Ok(files);
         };
         let mut runs = Vec::new();
         for run in history.runs.iter() {
-            match tolerate_damage(files.add_file(StateFile::Run(run.clone()), target, options))? {
+            match tolerate_damage(files.add_file(
+                StateFile::Run(run.clone()),
+                directories,
+                options,
+            ))? {
                 Some(()) => runs.push(run.clone()),
                 None => {
-                    let lost_height = &mut history.checkpoint.lost_height;
-                    *lost_height = run.descriptor.retain_until.max(*lost_height);
+                    files.damaged_height = run.descriptor.retain_until.max(files.damaged_height)
                 }
             }
         }
+        history.checkpoint.lost_height = history.checkpoint.lost_height.max(files.damaged_height);
         history.checkpoint.runs = runs.iter().map(|run| run.descriptor).collect();
         history.runs = Arc::new(runs);
         files.history = Some(history);
@@ -118,17 +133,17 @@ impl StateCandidate {
 }
 
 impl StateFiles {
-    /// Returns the files for a backup in `target` that starts at `first_height`. The log of the
+    /// Returns the files for a backup that starts at `first_height`. The log of the
     /// `source` starts at `source_first_height`.
     pub fn select(
         source: StateCandidate,
         source_first_height: Height,
-        target: &DataDirectory,
+        directories: &Directories<'_>,
         first_height: Height,
         cluster: &ClusterFile,
         options: &BackupOptions,
     ) -> Result<Self> {
-        let files = source.check_files(target, first_height, options);
+        let files = source.check_files(directories, first_height, options);
         let is_sufficient = files.as_ref().map_or_else(
             |error| !error.is_damage(),
             |files| source_first_height <= first_height && files.has_history_from(first_height),
@@ -136,18 +151,25 @@ impl StateFiles {
         if is_sufficient || first_height == 1 {
             return files;
         }
-        let earlier = StateCandidate::read(target, cluster)?;
+        let earlier = StateCandidate::read(directories.target, cluster)?;
         if options.scope == BackupScope::Snapshot {
             let is_complete = |it: &StoredHistory| it.checkpoint.lost_height < first_height;
-            return match earlier.history.as_ref().is_some_and(is_complete) {
-                true => files.and(Err(StorageError::DamagedHistory)),
-                false => files,
-            };
+            let files = files?;
+            if files.damaged_height >= first_height
+                && earlier.history.as_ref().is_some_and(is_complete)
+            {
+                return Err(StorageError::DamagedHistory);
+            }
+            return Ok(files);
         }
-        match tolerate_damage(earlier.check_files(target, first_height, options))? {
-            Some(earlier) => Ok(earlier),
-            None => files,
-        }
+        let Some(earlier) =
+            tolerate_damage(earlier.check_files(directories, first_height, options))?
+        else {
+            return files;
+        };
+        let height = earlier.damaged_height;
+        let is_better = |it: &Self| source_first_height <= height && it.has_history_from(height);
+        Ok(files.ok().filter(is_better).unwrap_or(earlier))
     }
 
     pub fn get_checkpoint_height(&self) -> Height {
@@ -163,11 +185,11 @@ impl StateFiles {
     fn add_state(
         &mut self,
         state: Option<StoredState>,
-        target: &DataDirectory,
+        directories: &Directories<'_>,
         options: &BackupOptions,
     ) -> Result<()> {
         for pages in state.iter().flat_map(|state| &state.page_files) {
-            self.add_file(StateFile::Pages(pages.clone()), target, options)?;
+            self.add_file(StateFile::Pages(pages.clone()), directories, options)?;
         }
         self.state = state;
         Ok(())
@@ -176,14 +198,16 @@ impl StateFiles {
     fn add_file(
         &mut self,
         file: StateFile,
-        target: &DataDirectory,
+        directories: &Directories<'_>,
         options: &BackupOptions,
     ) -> Result<()> {
         check_cancellation(&options.is_cancelled)?;
-        if tolerate_damage(file.verify_copy(target))?.is_some() {
+        if tolerate_damage(file.open_copy(directories.target))?.is_some() {
             self.kept_names.push(file.get_file().0);
+        } else if let Err(error) = file.verify_content() {
+            // The node may still have a file of the earlier backup.
+            (self.new_files).push(file.open_copy(directories.source).map_err(|_| error)?);
         } else {
-            file.verify_content()?;
             self.new_files.push(file);
         }
         Ok(())
@@ -203,7 +227,7 @@ impl StateFiles {
             check_cancellation(&options.is_cancelled)?;
             let (name, source) = file.get_file();
             staged.copy_file_as(source, &name)?;
-            file.verify_copy(staged)?;
+            file.open_copy(staged)?;
         }
         if let Some(history) = &self.history {
             staged.write_value(HISTORY_NAME, &history.checkpoint)?;

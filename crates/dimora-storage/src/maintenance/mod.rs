@@ -195,7 +195,9 @@ impl Maintenance {
     }
 
     fn prune_segment(&self, heights: &Range<Height>) -> Result<bool> {
-        set_pruned_marker(&self.reader, true)?;
+        if let Err(error) = set_pruned_marker(&self.reader, true) {
+            tracing::warn!(%error, "the node prunes although it cannot record that yet");
+        }
         if self.reader.log.archive.is_none() {
             ArchiveList::remove_list(&self.reader.log.directory)?;
         }
@@ -212,11 +214,7 @@ fn set_pruned_marker(reader: &Reader, has_pruned: bool) -> Result<()> {
     if reader.state.lock().has_pruned != has_pruned {
         let directory = &reader.log.directory;
         match has_pruned {
-            // It is empty, so a full disk can still prune.
-            true => {
-                _ = (directory.disk.create_file(PRUNED_MARKER_NAME))
-                    .add_context("create", PRUNED_MARKER_NAME)?
-            }
+            true => directory.write_value(PRUNED_MARKER_NAME, &())?,
             false => directory.remove_file(PRUNED_MARKER_NAME)?,
         }
         reader.state.lock().has_pruned = has_pruned;

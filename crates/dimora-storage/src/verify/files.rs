@@ -113,7 +113,7 @@ pub(crate) fn open_log(
     scan.check_damage()?;
     if scan.sequences.log < durable_sequence
         || scan.last_height() < manifest.last_height
-        || (manifest.is_log_sealed && torn_tail_bytes > 0)
+        || (manifest.is_log_sealed() && torn_tail_bytes > 0)
     {
         return Err(scan.segment.file.report_damage(scan.valid_bytes).into());
     }

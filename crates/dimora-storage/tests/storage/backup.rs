@@ -10,7 +10,9 @@ use dimora_types::Timestamp;
 use crate::damage::prune_store;
 use crate::faulty_disk::FaultyDisk;
 use crate::restore::{count_served_entries, restore_disk};
-use crate::script::{Script, create_options, flip_bit, list_files, read_file, read_files};
+use crate::script::{
+    Script, create_options, flip_bit, forge_value, list_files, read_file, read_files,
+};
 
 pub fn write_backup(
     script: &Script,
@@ -491,4 +493,67 @@ fn a_backup_opens_the_evidence_one_file_at_a_time() {
     .unwrap();
     assert_eq!(list_files(&*backup, ".dat").len(), 300);
     assert!(source.get_max_open_file_count() < 30);
+}
+
+/// The backup keeps its first checkpoint and history, which the node has pruned in part.
+#[test]
+fn a_kept_file_that_is_damaged_is_copied_again_while_the_node_has_it() {
+    let (script, disk) = (Script::generate(34, 40, 3600), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 30);
+    prune_store(&script.open_store(&disk).unwrap().reader, 4);
+    let backup = copy_disk(&script, &disk, BackupScope::Full);
+    prune_store(&script.open_store(&disk).unwrap().reader, 1);
+    script.write_certified_blocks(&disk, 31);
+    let update_backup = || {
+        let report = write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
+        let (restored, _) = restore_disk(&script, &backup, true).unwrap();
+        let reader = script.open_store(&restored).unwrap().reader;
+        (
+            report.checkpoint_height,
+            count_served_entries(&script, &reader),
+        )
+    };
+    let expected = update_backup();
+    let mut names = [list_files(&backup, ".run"), list_files(&backup, ".pages")].concat();
+    names.retain(|name| disk.open_file(name).is_ok());
+    assert!(names.len() > 1);
+    for name in names {
+        flip_bit(&backup, &name, 70);
+        assert_eq!(update_backup(), expected, "{name}");
+    }
+}
+
+#[test]
+fn a_node_that_is_restored_from_its_snapshot_can_repeat_it() {
+    let (script, disk) = (Script::new(20), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 20);
+    let snapshot = copy_disk(&script, &disk, BackupScope::Snapshot);
+    let (restored, _) = restore_disk(&script, &snapshot, true).unwrap();
+    write_backup(&script, &restored, &snapshot, BackupScope::Snapshot).unwrap();
+}
+
+#[test]
+fn a_start_refuses_a_backup_whose_manifest_has_no_creation_id() {
+    let script = Script::new(8);
+    let backup = copy_disk(&script, &script.write_disk(), BackupScope::Full);
+    // Version 1 ends before the last byte, which says that there is no id.
+    let mut bytes = read_file(&backup, "manifest");
+    bytes.pop();
+    let length = bytes.len() as u32 - 65;
+    bytes[8] = 1;
+    bytes[60..64].copy_from_slice(&length.to_le_bytes());
+    let checksum = crc32fast::hash(&bytes[..52]);
+    bytes[52..56].copy_from_slice(&checksum.to_le_bytes());
+    backup.remove_file("manifest").unwrap();
+    backup
+        .create_file("manifest")
+        .unwrap()
+        .write_at(0, &bytes)
+        .unwrap();
+    forge_value(&backup, "manifest", |_| {});
+    assert!(matches!(
+        script.open_store(&backup),
+        Err(StorageError::BackupAsDataDirectory)
+    ));
+    restore_disk(&script, &backup, true).unwrap();
 }
