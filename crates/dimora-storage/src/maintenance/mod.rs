@@ -71,6 +71,9 @@ impl Maintenance {
         if matches!(retention, Retention::Prune { .. }) && reader.get_first_height() > 1 {
             // A restored snapshot, or a directory of format 2, has no marker yet.
             set_pruned_marker(&reader, true)?;
+            if reader.log.archive.is_none() {
+                ArchiveList::remove_list(&reader.log.directory)?;
+            }
         }
         let processed_below = reader.log.list_segments().pop().unwrap_or(0);
         Ok(Self {
@@ -197,9 +200,6 @@ impl Maintenance {
     fn prune_segment(&self, heights: &Range<Height>) -> Result<bool> {
         if let Err(error) = set_pruned_marker(&self.reader, true) {
             tracing::warn!(%error, "the node prunes although it cannot record that yet");
-        }
-        if self.reader.log.archive.is_none() {
-            ArchiveList::remove_list(&self.reader.log.directory)?;
         }
         self.reader.log.forget_segment(heights.start);
         self.clear_damage(&(0..heights.end));

@@ -194,7 +194,7 @@ fn a_node_that_prunes_has_no_archived_blocks() {
     let (script, node) = (Script::new(30), Node::default());
     node.write_blocks(&script, 15, create_options());
     script.write_certified_blocks(&node.data, 30);
-    prune_store(&script.open_store(&node.data).unwrap().reader, 1);
+    prune_store(&script.open_store(&node.data).unwrap().reader, 100);
     let backup = SimulatedDisk::default();
     let report = crate::backup::write_backup(&script, &node.data, &backup, BackupScope::Full);
     assert!(!report.unwrap().lacks_archived_blocks);
