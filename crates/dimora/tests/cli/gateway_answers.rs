@@ -1,6 +1,7 @@
 //! The gateway's answers say only what the ledger has decided, and come in time.
 
-use std::process::Command;
+use std::io::{BufRead as _, BufReader};
+use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -178,4 +179,29 @@ async fn balances_and_suspension_are_of_one_block() {
     let list = AccountList::read(&client).await.unwrap();
     assert!(list.is_suspended);
     assert!(list.answer.height() >= receiver.recv().unwrap());
+}
+
+#[test]
+fn feeds_report_the_cursor_after_a_debit() {
+    let fixture = Fixture::start_cluster(4);
+    let gateway = Gateway::start(&fixture, 1);
+    gateway.post_json("/v1/transfers", &build_transfer("A", "bank-2"), 200);
+    let mut events = gateway.watch_credits("", &[]);
+    let (_, cursor, _) = events.find(|event| event.0 == "cursor").unwrap();
+    assert_eq!(cursor, "EUR:1");
+
+    let access = "--cluster cluster.toml --key banks/bank-1.key";
+    let mut command =
+        fixture.build_command(&format!("account watch --all-cursors --count 1 {access}"));
+    let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(process.stdout.take().unwrap())
+        .lines()
+        .map(Result::unwrap);
+    let cursors: Vec<_> = lines.by_ref().take(2).collect();
+    fixture
+        .run_as_bank(2, "transfer send --to bank-1 --amount 1 --timeout 60s")
+        .expect_code(0);
+    assert!(process.wait().unwrap().success());
+    assert_eq!(cursors, ["cursor start", "cursor EUR:1"]);
+    assert!(lines.next().unwrap().ends_with("cursor EUR:2"));
 }
