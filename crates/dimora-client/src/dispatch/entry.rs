@@ -17,12 +17,11 @@ use std::time::Duration;
 use dimora_types::{Digest, NodeId, Receipt};
 
 use super::probe::Probe;
+use super::uploads::LARGE_REQUEST_BYTES;
 use super::{Dispatcher, Holder, PendingRequest};
 use crate::statistics::SlowNodeReport;
 
 const SAMPLE_COUNT: usize = 9;
-/// The latency of a larger request is not comparable with that of a probe.
-const MAX_SAMPLED_REQUEST_BYTES: usize = 16 << 10;
 const MAX_LATE_FAILURE_COUNT: u32 = 3;
 const MAX_REPORT_COUNT: usize = 16;
 
@@ -67,7 +66,8 @@ impl Dispatcher {
         receipt: &Receipt,
         now: Duration,
     ) {
-        if pending.request.encoded_len() <= MAX_SAMPLED_REQUEST_BYTES {
+        // The latency of a large request is not comparable with that of a probe.
+        if pending.request.encoded_len() <= LARGE_REQUEST_BYTES {
             if self.monitor.latencies.len() == SAMPLE_COUNT {
                 self.monitor.latencies.pop_front();
             }

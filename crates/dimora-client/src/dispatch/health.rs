@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use dimora_types::Refusal;
 
+use super::uploads::Pings;
 use crate::error::NodeFailure;
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
@@ -38,6 +39,7 @@ pub(crate) struct NodeHealth {
     /// was last without work.
     pub silent_since: Duration,
     pub is_ping_outstanding: bool,
+    pub(super) pings: Pings,
     /// A node that was found slow is not a probe candidate before this time.
     pub demoted_until: Duration,
     /// A node that answered a query late is asked last before this time.
@@ -60,6 +62,7 @@ impl NodeHealth {
             last_used_at: Duration::ZERO,
             silent_since: Duration::ZERO,
             is_ping_outstanding: false,
+            pings: Pings::default(),
             demoted_until: Duration::ZERO,
             slow_query_until: Duration::ZERO,
             window: usize::MAX,

@@ -97,6 +97,10 @@ impl Dispatcher {
 
     pub fn handle_pong(&mut self, node: NodeId, refusal: Option<Refusal>, now: Duration) {
         self.router.health_mut(node).record_message(now);
+        // That pong follows any refusal of the request, whose back-off it must not end.
+        if let Some(upload) = self.router.health_mut(node).pings.record_pong(now) {
+            return self.restart_timers(node, upload, now);
+        }
         match refusal {
             None => self.router.health_mut(node).clear_failure(),
             Some(refusal) => {

@@ -15,6 +15,7 @@ mod router;
 mod scheduling_delay;
 #[cfg(test)]
 mod tests;
+mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use self::moves::OrderCheck;
 pub(crate) use self::queries::MAX_QUERY_COUNT;
 use self::queries::PendingQuery;
 use self::router::{NodeSet, Router};
+use self::uploads::{LARGE_REQUEST_BYTES, Upload};
 use crate::config::ClientConfig;
 use crate::error::{ClientError, NodeFailure};
 use crate::statistics::ClientStatistics;
@@ -225,9 +227,18 @@ impl Dispatcher {
         }
         pending.holders.push(Holder { node, sent_at: now });
         self.statistics.resend_count += u64::from(is_resend);
-        let request = pending.request.clone();
+        let (request, byte_count) = (pending.request.clone(), pending.request.encoded_len());
+        let is_copy = pending.holders.len() > 1;
         self.router
             .send(node, ClientMessage::Submit { request, is_resend }, now);
+        if byte_count > LARGE_REQUEST_BYTES {
+            let upload = Upload {
+                sequence,
+                byte_count,
+                is_copy,
+            };
+            self.router.send_ping(node, Some(upload), now);
+        }
         true
     }
 

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use super::uploads::LARGE_REQUEST_BYTES;
 use super::{Dispatcher, PendingRequest};
 use crate::error::{ClientError, NodeFailure};
 
@@ -19,6 +20,7 @@ impl Dispatcher {
     pub fn handle_tick(&mut self, lateness: Duration, now: Duration) {
         self.last_tick_at = now;
         self.router.scheduling_delay.record_tick(lateness);
+        self.restart_upload_timers(now);
         for (node, cause) in self.router.check_connections(&self.config, now) {
             self.handle_disconnected(node, NodeFailure::Unreachable(cause), now);
         }
@@ -158,7 +160,11 @@ impl Dispatcher {
         now: Duration,
         needs_holder: impl Fn(&PendingRequest) -> bool,
     ) {
-        while needs_holder(&self.pending[&sequence]) && self.add_holder(sequence, now) {
+        let is_large = self.pending[&sequence].request.encoded_len() > LARGE_REQUEST_BYTES;
+        while needs_holder(&self.pending[&sequence])
+            && !(is_large && self.is_uploading_copy(now))
+            && self.add_holder(sequence, now)
+        {
             self.parked.remove(&sequence);
         }
     }

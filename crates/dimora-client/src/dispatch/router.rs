@@ -16,6 +16,7 @@ use rand::{RngExt, SeedableRng};
 use super::Effect;
 use super::health::{ConnectionState, NodeHealth};
 use super::scheduling_delay::SchedulingDelay;
+use super::uploads::{Pings, Upload};
 use crate::config::ClientConfig;
 use crate::error::{NodeFailure, NodeFailures};
 
@@ -181,6 +182,11 @@ impl Router {
         self.effects.push(Effect::Send(node, message));
     }
 
+    pub fn send_ping(&mut self, node: NodeId, upload: Option<Upload>, now: Duration) {
+        self.health_mut(node).pings.record_ping(upload, now);
+        self.effects.push(Effect::Send(node, ClientMessage::Ping));
+    }
+
     pub fn release(&mut self, node: NodeId) {
         self.health_mut(node).outstanding_count -= 1;
     }
@@ -189,6 +195,7 @@ impl Router {
         let health = self.health_mut(node);
         health.connection = ConnectionState::Closed;
         health.is_ping_outstanding = false;
+        health.pings = Pings::default();
         self.effects.push(Effect::Close(node));
     }
 
@@ -314,7 +321,7 @@ impl Router {
                 // The node gets its full time to answer even if this process was paused.
                 health.silent_since = now - PING_DELAY;
                 health.is_ping_outstanding = true;
-                self.effects.push(Effect::Send(node, ClientMessage::Ping));
+                self.send_ping(node, None, now);
             }
         }
         timeouts

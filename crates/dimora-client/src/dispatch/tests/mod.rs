@@ -3,6 +3,7 @@
 mod collusion;
 mod model;
 mod outages;
+mod uploads;
 
 use std::time::Duration;
 

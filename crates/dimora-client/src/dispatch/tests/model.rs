@@ -1,13 +1,14 @@
 //! A model of 13 nodes in virtual time, for one dispatcher.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use dimora_ledger::testing::TestCluster;
 use dimora_types::{
-    BankId, BlockCertificate, BlockHeader, ClientMessage, Digest, MerklePath, NodeId, Operation,
-    Outcome, OutcomeProof, Query, Receipt, Refusal, SignedRequest, Submitter, Timestamp,
+    Amount, BankId, BlockCertificate, BlockHeader, ClientMessage, Currency, Digest, MerklePath,
+    NodeId, Operation, Outcome, OutcomeProof, Query, Receipt, Refusal, SignedRequest, Submitter,
+    Timestamp, Transfer, TransferId,
 };
 
 use crate::config::ClientConfig;
@@ -54,6 +55,8 @@ pub struct Model {
     pub is_stalled: bool,
     /// How long each of the client's tasks waits for the CPU.
     pub scheduling_delay: Duration,
+    /// All connections share the uplink equally.
+    pub uplink_bytes_per_s: Option<usize>,
     pub submit_count: usize,
     pub connect_count: usize,
     /// The wait and the result of each completed request.
@@ -63,6 +66,8 @@ pub struct Model {
     request_count: u128,
     /// Per node: `None` if there is no connection, else the unanswered messages.
     inboxes: Vec<Option<Vec<(Duration, Message)>>>,
+    /// Per node: the messages on the uplink, each with its remaining bytes.
+    uploads: Vec<VecDeque<(usize, Message)>>,
     /// When each request executes, and on which lane.
     executions: BTreeMap<Digest, (Duration, NodeId)>,
     completions: mpsc::Receiver<(Duration, Result<Receipt, ClientError>)>,
@@ -80,6 +85,7 @@ impl Model {
             modes: vec![Mode::Correct; 13],
             is_stalled: false,
             scheduling_delay: Duration::ZERO,
+            uplink_bytes_per_s: None,
             submit_count: 0,
             connect_count: 0,
             results: Vec::new(),
@@ -87,6 +93,7 @@ impl Model {
             now: Duration::ZERO,
             request_count: 0,
             inboxes: (0..13).map(|_| None).collect(),
+            uploads: (0..13).map(|_| VecDeque::new()).collect(),
             executions: BTreeMap::new(),
             completions,
             completion_sender,
@@ -123,6 +130,18 @@ impl Model {
             .sign_request(Submitter::Bank(BankId(1)), &operation)
     }
 
+    /// Returns a request of about 160 bytes per transfer.
+    pub fn create_bulk_request(&mut self, transfer_count: usize) -> Arc<SignedRequest> {
+        self.request_count += 1;
+        let id = TransferId(self.request_count.to_le_bytes());
+        let transfer = Transfer {
+            reference: "x".repeat(120).parse().unwrap(),
+            ..Transfer::new(id, BankId(2), Amount(1), Currency::EUR, Timestamp(0))
+        };
+        let operation = Operation::Transfers(vec![transfer; transfer_count]);
+        (self.cluster).sign_request(Submitter::Bank(BankId(1)), &operation)
+    }
+
     pub fn submit(&mut self, request: Arc<SignedRequest>) {
         let (sender, now) = (self.completion_sender.clone(), self.now);
         let callback = Box::new(move |result| sender.send((now, result)).unwrap());
@@ -140,6 +159,7 @@ impl Model {
                 self.submit(request);
             }
             self.now += STEP;
+            self.step_uplink();
             (0..13).for_each(|index| self.step_node(NodeId(index)));
             if self
                 .dispatcher
@@ -148,6 +168,19 @@ impl Model {
             {
                 self.dispatcher.handle_tick(self.scheduling_delay, self.now);
                 self.apply_effects();
+            }
+        }
+    }
+
+    fn step_uplink(&mut self) {
+        let step_bytes = self.uplink_bytes_per_s.unwrap_or(0) * STEP.as_millis() as usize / 1000;
+        let busy_count = self.uploads.iter().filter(|it| !it.is_empty()).count();
+        for (uploads, inbox) in self.uploads.iter_mut().zip(&mut self.inboxes) {
+            if let Some((byte_count, _)) = uploads.front_mut() {
+                *byte_count = byte_count.saturating_sub(step_bytes / busy_count);
+            }
+            while let Some((_, message)) = uploads.pop_front_if(|it| it.0 == 0) {
+                inbox.as_mut().unwrap().push((self.now, message));
             }
         }
     }
@@ -236,13 +269,22 @@ impl Model {
                     self.connect_count += 1;
                     self.inboxes[node.index()] = Some(vec![(received_at, Message::Handshake)]);
                 }
-                Effect::Close(node) => self.inboxes[node.index()] = None,
+                Effect::Close(node) => {
+                    self.inboxes[node.index()] = None;
+                    self.uploads[node.index()].clear();
+                }
                 Effect::Send(node, message) => {
-                    let message = match message {
-                        ClientMessage::Submit { request, .. } => Message::Submit(request.digest()),
-                        _ => Message::Ping,
+                    let (byte_count, message) = match message {
+                        ClientMessage::Submit { request, .. } => {
+                            (request.encoded_len(), Message::Submit(request.digest()))
+                        }
+                        _ => (0, Message::Ping),
                     };
                     self.submit_count += usize::from(matches!(message, Message::Submit(_)));
+                    if self.uplink_bytes_per_s.is_some() {
+                        self.uploads[node.index()].push_back((byte_count, message));
+                        continue;
+                    }
                     self.inboxes[node.index()]
                         .as_mut()
                         .unwrap()

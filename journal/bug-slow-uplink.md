@@ -1,0 +1,14 @@
+# On a slow uplink a client's own copies starved its large requests
+
+**Found by** models that tested the clients and the payment files (`clients`, `files`).
+
+**How it showed.** At 2 to 4 Mbit/s, a bulk request of 1.3 MB and an import of 40,000 rows timed out in every attempt.
+
+**Cause.** The resend delay and the silence timeout ran from the submission, whatever the size. Copies to f+1 nodes shared the link with the original, and the connections were then closed as silent.
+
+**Fix.** A ping follows each request of over 16 KiB, and its pong starts the timers. Without a pong they start once the request would have crossed 1 Mbit/s, or after half the timeout. Copies are uploaded one at a time.
+The end of the write was rejected as the signal, since buffers and proxies accept megabytes at once.
+
+**Cost.** An entry node that is paused or withholds the pong holds a large request up to 1 s per 125 kB longer, and at most 5 s.
+
+**Tests.** `dispatch::tests::uploads` in `dimora-client`.
