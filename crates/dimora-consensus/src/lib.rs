@@ -17,6 +17,7 @@ mod instance;
 mod journal;
 mod lane;
 mod lane_rate;
+mod link_queues;
 mod outbox;
 mod peers;
 mod processes;

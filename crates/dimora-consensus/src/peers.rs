@@ -11,6 +11,7 @@ use crate::api::Now;
 use crate::budget::Budget;
 use crate::clocks::Clocks;
 use crate::flow_control::FlowControl;
+use crate::link_queues::{LinkQueues, LongMinimum, ShortMinimum};
 use crate::processes::PeerProcesses;
 
 /// A peer is responsive for this long after it has announced its progress.
@@ -38,6 +39,11 @@ pub struct Peer {
     pub invalid_message_count: u64,
     pub flow_control: FlowControl,
     pub processes: PeerProcesses,
+    /// The age of the echo in each announcement.
+    pub round_trip: ShortMinimum,
+    pub long_term_round_trip: LongMinimum,
+    /// The duration of the node's group commits.
+    pub sync: ShortMinimum,
     fetch_budget: Budget,
     end_of_answer_budget: Budget,
     heartbeat_budget: Budget,
@@ -47,6 +53,7 @@ impl Peer {
     pub fn record_progress(&mut self, progress: Arc<Progress>, uptime: Duration) {
         self.processes
             .record_announcement(progress.process_id, uptime);
+        (self.sync).record_sample(Duration::from_millis(progress.sync_ms), uptime);
         self.progress = Some((progress, uptime));
     }
 
@@ -109,16 +116,20 @@ impl Peer {
     }
 }
 
-/// One entry per node. This node's own entry holds only its statement.
+/// One entry per node. This node's own entry holds only its statement and its syncs.
 #[derive(Debug)]
 pub struct Peers {
     peers: Vec<Peer>,
+    pub queues: LinkQueues,
 }
 
 impl Peers {
     pub fn new(committee: &Committee) -> Self {
         let peers = committee.nodes().map(|_| Peer::default()).collect();
-        Self { peers }
+        Self {
+            peers,
+            queues: LinkQueues::default(),
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Peer)> + Clone {

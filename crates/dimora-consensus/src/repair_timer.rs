@@ -86,7 +86,9 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
         peers: &Peers,
         uptime: Duration,
     ) -> Option<NodeId> {
-        self.update_pending_fetch(own_position, uptime);
+        let allowance = peers.queues.get_allowance()
+            + peers.queues.get_batch_delay() * 2 * u32::from(self.is_bulk);
+        self.update_pending_fetch(own_position, allowance, uptime);
         let mut selected = None;
         for Source { node, claim } in &mut self.sources {
             let peer = &peers[*node];
@@ -101,7 +103,7 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
                 first_seen_at: uptime,
                 skipped_at: None,
             });
-            if self.pending.is_none() && uptime >= claim.first_seen_at + self.delay {
+            if self.pending.is_none() && uptime >= claim.first_seen_at + self.delay + allowance {
                 let since = claim.skipped_at.take().unwrap_or(uptime);
                 if self.is_bulk && !peer.flow_control.permits_chain_fetch(since, uptime) {
                     claim.skipped_at = Some(since);
@@ -126,11 +128,24 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
         }
     }
 
+    /// Forgets the pending fetch and the claims, and so reserves no peer.
+    pub fn reset(&mut self) {
+        self.cancel_fetch();
+        self.sources
+            .iter_mut()
+            .for_each(|source| source.claim = None);
+    }
+
     pub fn cancel_fetch(&mut self) {
         self.pending = None;
     }
 
-    fn update_pending_fetch(&mut self, own_position: Position, uptime: Duration) {
+    fn update_pending_fetch(
+        &mut self,
+        own_position: Position,
+        allowance: Duration,
+        uptime: Duration,
+    ) {
         let Some(mut fetch) = self.pending.take() else {
             return;
         };
@@ -141,7 +156,7 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
         let mut is_late = uptime >= fetch.sent_at + RETRY_INTERVAL;
         if own_position >= fetch.target {
             is_late = self.has_overdue_claim(own_position, uptime);
-        } else if uptime < deadline {
+        } else if uptime < deadline + allowance {
             self.pending = Some(fetch);
         }
         if is_late {

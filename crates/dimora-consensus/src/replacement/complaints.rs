@@ -36,12 +36,13 @@ impl Replica {
     /// `needs_commit` holds the complaint back until the pending cooldown is durable.
     pub(super) fn send_complaint(&mut self, finding: Finding, needs_commit: bool) {
         let (view, uptime) = (self.master().view().master, self.now.uptime);
+        let interval = (REPEAT_INTERVAL + self.peers.queues.get_allowance()).min(LIFETIME / 2);
         match self
             .replacement
             .own_complaint
             .filter(|(rule, _)| *rule == finding.rule)
         {
-            Some((_, sent_at)) if uptime < sent_at + REPEAT_INTERVAL => return,
+            Some((_, sent_at)) if uptime < sent_at + interval => return,
             Some(_) => {}
             None => self.outbox.report(Event::Complained {
                 view,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use dimora_types::{CutCertificate, InstanceId, NodeId, Role, SignedBatch, admit_batch};
 
+use super::repair::STREAM_TIMEOUT;
 use super::{MessageResult, Replica};
 use crate::api::Effect;
 
@@ -29,7 +30,11 @@ impl Replica {
             self.charge_discarded_batch(from, &stored);
             return Ok(());
         }
+        let (owner, height) = (batch.lane(), lane.tip().height);
         self.store_batch(stored);
+        if from == owner && self.lanes[owner.index()].tip().height > height {
+            self.repair.streaming_until[owner.index()] = self.now.uptime + STREAM_TIMEOUT;
+        }
         Ok(())
     }
 
@@ -69,6 +74,8 @@ impl Replica {
     pub(super) fn report_certified_heights(&mut self) {
         let own_height = self.lanes[self.node.index()].certified().height;
         self.congestion
+            .record_certified(own_height, self.now.uptime);
+        self.send_window
             .record_certified(own_height, self.now.uptime);
         self.watchdog
             .record_certified(&self.get_certified_heights(), self.now.uptime);

@@ -18,6 +18,8 @@ pub struct CongestionMeter {
     uncertified: VecDeque<(Height, Duration)>,
     /// The shortest recent time to a certificate, and when it was updated.
     baseline: Option<(Duration, Duration)>,
+    /// What the round trips and syncs of a quorum take. It replaces `baseline` above `MAX_BASELINE`.
+    pub expected_time: Duration,
 }
 
 impl CongestionMeter {
@@ -41,6 +43,9 @@ impl CongestionMeter {
 
     /// Returns how long a batch takes to be certified without a queue.
     pub fn get_baseline(&self) -> Duration {
+        if self.expected_time > MAX_BASELINE {
+            return self.expected_time;
+        }
         self.baseline.map_or(MAX_BASELINE, |(baseline, _)| baseline)
     }
 

@@ -31,6 +31,7 @@ pub struct Forwarding {
     /// The certified heights at the last checks, newest first.
     samples: VecDeque<Vec<Height>>,
     sampled_at: Duration,
+    forwarded_at: Duration,
     /// The fraction of a certificate that this node's share of the rate has covered.
     credit: f64,
 }
@@ -40,6 +41,7 @@ impl Forwarding {
         Self {
             samples: VecDeque::new(),
             sampled_at: Duration::ZERO,
+            forwarded_at: Duration::ZERO,
             credit: node.index() as f64 / committee.node_count() as f64,
         }
     }
@@ -97,12 +99,18 @@ impl Replica {
         if certificate.lanes.is_empty() {
             return;
         }
+        // Further certificates would only lengthen a queue on the way to the primary.
+        let primary = self.master().primary();
+        let queue_delay = self.measure_queue_delay(primary);
+        if uptime < self.forwarding.forwarded_at + queue_delay * 4 {
+            return;
+        }
         if !self.forwarding.take_turn(certificate.statements.len()) {
             certificate =
                 build_certificate(find_urgent_delay(&delays, self.committee.weak_quorum()));
         }
         if !certificate.lanes.is_empty() {
-            let primary = self.master().primary();
+            self.forwarding.forwarded_at = uptime;
             self.serve_messages(primary, [PeerMessage::CutCertificate(certificate)]);
         }
     }

@@ -88,7 +88,8 @@ impl Replica {
             return Some(Duration::ZERO);
         }
         let may_sign = self.may_sign_statements();
-        let completed_at = self.commits.completed_at.unwrap_or_default();
+        let completed_at =
+            self.commits.completed_at.unwrap_or_default() + self.peers.queues.get_pacing_delay();
         let master_earliest = completed_at + self.config.master_commit_interval;
         if self.commits.has_master_votes && may_sign {
             return Some(master_earliest);

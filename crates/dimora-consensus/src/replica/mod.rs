@@ -18,6 +18,7 @@ mod forwarding;
 mod group_commit;
 mod inspection;
 mod key_lease;
+mod latency;
 mod log_check;
 mod messages;
 mod probe;
@@ -27,6 +28,7 @@ mod recovery;
 mod repair;
 mod resends;
 mod restore;
+mod send_window;
 mod serve;
 mod statements;
 mod time;
@@ -95,6 +97,7 @@ pub struct Replica {
     replies: ReplyCollector,
     admission: admission::AdmissionQueue,
     congestion: congestion::CongestionMeter,
+    send_window: send_window::SendWindow,
     resends: resends::Resends,
     verification: verification::VerificationDuty,
     execution_share: ExecutionShare,
@@ -165,6 +168,7 @@ impl Replica {
         self.next_tick_at = self.now.uptime + self.config.tick_interval;
         self.advance_recovery();
         self.update_role();
+        self.update_congestion();
         self.advance_epochs();
         self.announce_progress();
         self.assign_verification();

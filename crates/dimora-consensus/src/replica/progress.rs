@@ -12,7 +12,6 @@ use super::{MessageResult, Replica};
 use crate::api::{Event, Now, Recipient};
 use crate::flow_control::FlowControl;
 use crate::instance::Instance;
-use crate::tally::find_nth_highest;
 
 /// The last statement is sent again after this long, in case it was lost.
 const STATEMENT_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
@@ -58,6 +57,7 @@ impl Replica {
         self.refute_master_progress(from, &progress.instances[InstanceId::MASTER.index()]);
         self.note_key_claims(from, &progress);
         self.peers[from].record_progress(progress, self.now.uptime);
+        self.record_round_trip(from);
         Ok(())
     }
 
@@ -78,33 +78,6 @@ impl Replica {
     pub(super) fn is_disk_stalled(&self) -> bool {
         let allowance = self.commits.last_duration.min(DISK_TIMEOUT) * MAX_SYNC_COUNT;
         self.commits.get_wait(self.now.uptime) > DISK_TIMEOUT + allowance
-    }
-
-    fn get_sync_duration(&self) -> Duration {
-        (self.commits.last_duration).max(self.commits.get_wait(self.now.uptime))
-    }
-
-    /// Returns for each node the time of a round trip with it and of two of its syncs, since a vote waits
-    /// for the current group commit and for its own. It is `None` for an unresponsive node.
-    pub(crate) fn measure_latencies(&self) -> impl Iterator<Item = Option<Duration>> {
-        let uptime = self.now.uptime;
-        self.peers.iter().map(move |(node, peer)| {
-            if node == self.node {
-                return Some(self.get_sync_duration() * 2);
-            }
-            // An echo waits for an announcement of each side.
-            let round_trip = (peer.measure_echo_age(self.node, uptime)?)
-                .saturating_sub(self.config.progress_interval * 2);
-            let syncs_ms = peer.get_progress(uptime)?.sync_ms.saturating_mul(2);
-            Some(round_trip + Duration::from_millis(syncs_ms))
-        })
-    }
-
-    /// Returns the latency that 2f+1 nodes meet. No primary has a part in it, and f nodes can move it
-    /// only within the range of the correct nodes' latencies.
-    pub(crate) fn measure_quorum_latency(&self) -> Duration {
-        let latencies = (self.measure_latencies()).map(|latency| latency.unwrap_or(Duration::MAX));
-        find_nth_highest(latencies, self.committee.weak_quorum()).unwrap_or_default()
     }
 
     pub(super) fn update_role(&mut self) {
@@ -215,7 +188,7 @@ impl Replica {
             quorum: self.committee.quorum() as u32,
             recovering_lanes: self.list_recovering_lanes(),
             certification_baseline_ms: convert_to_ms(self.congestion.get_baseline()),
-            certification_delay_ms: convert_to_ms(self.congestion.get_queueing_delay(now.uptime)),
+            certification_delay_ms: convert_to_ms(self.get_certification_delay(now.uptime)),
             instances: instances.collect(),
             nodes,
             watchdog: self.watchdog.get_status(now.uptime),

@@ -27,6 +27,9 @@ const WATCHDOG_ALLOWANCE: Duration = Duration::from_millis(200);
 /// correct peers with uncertified batches that this node discards every time (L3).
 const DISCARDED_BYTES_PER_S: f64 = 128e3;
 
+/// An owner is sending its lane for this long after one of its batches has extended the chain.
+pub(super) const STREAM_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The three ways in which a peer can be ahead in an instance.
 const INSTANCE_POSITIONS: [fn(&InstanceProgress) -> InstancePosition; 3] = [
     |progress| (progress.view, progress.proposed_height),
@@ -39,6 +42,7 @@ type InstancePosition = (InstanceView, Option<Height>);
 #[derive(Debug)]
 pub struct Repair {
     batches: Vec<RepairTimer<Height>>,
+    pub(super) streaming_until: Vec<Duration>,
     /// The lane that has fetched least recently has the first choice among the idle peers.
     lane_order: Vec<NodeId>,
     /// For each lane, whether its last fetch was for a batch that was not known to be certified.
@@ -67,6 +71,7 @@ impl Repair {
                 RepairTimer::new(committee, node, TRANSIT_ALLOWANCE).with_flow_control();
                 count
             ],
+            streaming_until: vec![Duration::ZERO; count],
             lane_order: committee.nodes().collect(),
             is_fetch_speculative: vec![false; count],
             discard_budgets: BTreeMap::new(),
@@ -123,6 +128,14 @@ impl Replica {
         for lane in self.repair.lane_order.clone() {
             let committed_tips = self.delivery.list_committed_tips(lane);
             let (above_height, missing) = self.lanes[lane.index()].find_gap(committed_tips);
+            // Behind a queue the missing batches are on their way, and copies would lengthen it. An owner
+            // can feign its own queue, so that holds back no certified batch.
+            let is_queued = self.peers.queues.is_congested()
+                || (missing.is_none() && !self.measure_queue_delay(lane).is_zero());
+            if is_queued && self.now.uptime < self.repair.streaming_until[lane.index()] {
+                self.repair.batches[lane.index()].reset();
+                continue;
+            }
             let get_ack = |peer: &Peer| -> Option<Tip> {
                 let statement = peer.statement.as_ref()?;
                 let budget = self.repair.discard_budgets.get(&(lane, statement.signer()));

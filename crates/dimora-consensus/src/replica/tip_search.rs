@@ -60,7 +60,10 @@ impl Replica {
     /// Returns the nodes to ask now, each with the last proposal that it should be able to prove.
     fn poll_tip_sources(&mut self, index: usize) -> BTreeMap<NodeId, Height> {
         let (instance, uptime) = (&self.instances[index], self.now.uptime);
-        let accepted_height = instance.accepted_height();
+        let (accepted_height, allowance) = (
+            instance.accepted_height(),
+            self.peers.queues.get_allowance(),
+        );
         let is_unproven = |last_height| {
             let mut tips = instance.list_unproven_tips(accepted_height, last_height, &self.lanes);
             tips.next().is_some()
@@ -75,7 +78,7 @@ impl Replica {
         };
         let fetch = state.get_or_insert(TipFetch {
             last_height,
-            next_fetch_at: uptime + self.config.tick_interval,
+            next_fetch_at: uptime + self.config.tick_interval + allowance,
             has_asked_primary: false,
         });
         if uptime < fetch.next_fetch_at {
@@ -92,7 +95,8 @@ impl Replica {
             sources.extend(claims);
         }
         sources.insert(instance.primary(), last_height);
-        (fetch.next_fetch_at, fetch.has_asked_primary) = (uptime + RETRY_INTERVAL, true);
+        (fetch.next_fetch_at, fetch.has_asked_primary) =
+            (uptime + RETRY_INTERVAL + allowance, true);
         sources
     }
 }

@@ -19,7 +19,7 @@ use crate::lane::build_cut_certificate;
 use crate::tally::find_nth_highest;
 
 /// The interval at which a view change is repeated until the new-view message arrives.
-pub(super) const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
+const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub struct ViewChangeState {
@@ -45,6 +45,10 @@ impl ViewChangeState {
 }
 
 impl Replica {
+    pub(super) fn get_repeat_interval(&self) -> Duration {
+        REPEAT_INTERVAL + self.peers.queues.get_allowance() * 2
+    }
+
     pub(super) fn is_awaiting_new_view(&self, id: InstanceId) -> bool {
         self.instances[id.index()].is_awaiting_new_view()
     }
@@ -197,7 +201,7 @@ impl Replica {
         {
             return;
         }
-        self.view_changes.send_at[id.index()] = self.now.uptime + REPEAT_INTERVAL;
+        self.view_changes.send_at[id.index()] = self.now.uptime + self.get_repeat_interval();
         let proven_heights = self
             .lanes
             .iter()

@@ -7,7 +7,6 @@
 use dimora_types::PeerMessage;
 
 use super::Replica;
-use super::view_change::REPEAT_INTERVAL;
 use crate::api::Recipient;
 
 impl Replica {
@@ -24,7 +23,7 @@ impl Replica {
             .view_changes
             .quorum_relay
             .is_none_or(|(relayed_view, relayed_at)| {
-                relayed_view != view || uptime >= relayed_at + REPEAT_INTERVAL
+                relayed_view != view || uptime >= relayed_at + self.get_repeat_interval()
             });
         if !master.is_awaiting_new_view() || primary == self.node || !is_due {
             return;

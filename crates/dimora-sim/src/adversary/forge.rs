@@ -57,7 +57,12 @@ impl Forge {
             .recent_blocks
             .iter()
             .find(|(block, _)| block.height() == height);
-        let Some((template, header)) = known.or(self.recent_blocks.back()) else {
+        // Only a block with a header can get a forged certificate.
+        let newest = self
+            .recent_blocks
+            .iter()
+            .rfind(|(_, header)| header.is_some());
+        let Some((template, header)) = known.or(newest).or(self.recent_blocks.back()) else {
             return;
         };
         let identity = context.identity.clone();

@@ -182,10 +182,14 @@ fn hidden_votes_and_a_voter_over_five_seconds_late_replace_at_most_one_primary()
 
 #[test]
 fn fast_clocks_that_come_and_go_end_no_view() -> TestResult {
-    for step_ms in [4500, 5000] {
+    for offset_ms in [4500, 5000] {
         let mut simulation = start_steady_load(7)?;
-        for node in [1, 3, 5].map(NodeId) {
-            simulation.start_fault(Fault::ClockStep { node, step_ms });
+        // One step of 5 s would outdate the proposals that are on their way.
+        for _ in 0..offset_ms / 250 {
+            for node in [1, 3, 5].map(NodeId) {
+                simulation.start_fault(Fault::ClockStep { node, step_ms: 250 });
+            }
+            simulation.run_for(from_ms(200))?;
         }
         for _ in 0..4 {
             simulation.run_for(from_s(6))?;
@@ -194,7 +198,68 @@ fn fast_clocks_that_come_and_go_end_no_view() -> TestResult {
             simulation.stop_fault(pause);
         }
         simulation.check_progress(from_s(10))?;
-        assert_eq!(list_rules(&simulation), [], "step_ms {step_ms}");
+        assert_eq!(list_rules(&simulation), [], "offset_ms {offset_ms}");
+    }
+    Ok(())
+}
+
+/// A link of 3 Mbit/s carries the requests of one transfer but not the votes at their usual rate, and
+/// about two thirds of those with 30 transfers.
+#[test]
+fn full_links_replace_at_most_one_primary_and_stay_useful() -> TestResult {
+    const DURATION_S: u64 = 30;
+    for (size, min_requests_per_s) in [(1, 270), (30, 150)] {
+        let mut simulation = Simulation::new(SimulationConfig::new(1, 7));
+        simulation.check_progress(from_s(5))?;
+        for node in list_nodes(&simulation) {
+            let bytes_per_s = 3e6 / 8.0;
+            simulation.start_fault(Fault::SlowDownlink { node, bytes_per_s });
+        }
+        simulation.start_load(Load {
+            size: size..=size,
+            ..Load::new(300.0)
+        });
+        simulation.run_for(from_s(DURATION_S))?;
+        let requests_per_s = simulation.record().completions.len() as u64 / DURATION_S;
+        assert!(
+            requests_per_s >= min_requests_per_s,
+            "size {size}: {requests_per_s} requests/s"
+        );
+        simulation.heal_benign_faults();
+        simulation.check_progress(from_s(10))?;
+        let rules = list_rules(&simulation);
+        assert!(rules.len() <= 1, "size {size}: {rules:?}");
+    }
+    Ok(())
+}
+
+/// A node shrinks its banks' shares while `certification_delay_ms` is above 100.
+#[test]
+fn slow_node_that_the_quorum_needs_is_no_overload() -> TestResult {
+    let (slow_node, delay) = (NodeId(2), from_ms(400));
+    let nodes = [0, 1, 2, 3].map(NodeId);
+    for fault in [
+        build_link_delay(&[slow_node], &nodes, 400),
+        Fault::SlowDisk {
+            node: slow_node,
+            delay,
+        },
+    ] {
+        let mut simulation = start_steady_load(4)?;
+        simulation.crash_node(NodeId(3), CrashKind::Kill);
+        simulation.start_fault(fault.clone());
+        simulation.run_for(from_s(22))?;
+        let mut overloaded_count = 0;
+        for _ in 0..100 {
+            simulation.submit_probe(NodeId(1));
+            simulation.run_for(from_ms(100))?;
+            let status = simulation.get_status(NodeId(1)).expect("the node runs");
+            overloaded_count += usize::from(status.certification_delay_ms > 100);
+        }
+        assert!(
+            overloaded_count <= 25,
+            "{fault:?}: {overloaded_count} of 100 samples"
+        );
     }
     Ok(())
 }

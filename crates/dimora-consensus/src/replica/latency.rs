@@ -1,0 +1,97 @@
+//! What the echoes and sync times in the announcements show of the links and disks.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use dimora_types::NodeId;
+use dimora_watchdog::limits::MAX_EXCESS_LATENCY;
+
+use super::Replica;
+use crate::tally::find_nth_highest;
+
+impl Replica {
+    pub(super) fn get_sync_duration(&self) -> Duration {
+        (self.commits.last_duration).max(self.commits.get_wait(self.now.uptime))
+    }
+
+    /// Returns for each node the time of a round trip with it and of two of its syncs, since a vote waits
+    /// for the current group commit and for its own. It is `None` for an unresponsive node.
+    pub(crate) fn measure_latencies(&self) -> impl Iterator<Item = Option<Duration>> {
+        let uptime = self.now.uptime;
+        self.peers.iter().map(move |(node, peer)| {
+            if node == self.node {
+                return Some(self.get_sync_duration() * 2);
+            }
+            // An echo waits for an announcement of each side.
+            let round_trip = (peer.measure_echo_age(self.node, uptime)?)
+                .saturating_sub(self.config.progress_interval * 2);
+            let syncs_ms = peer.get_progress(uptime)?.sync_ms.saturating_mul(2);
+            Some(round_trip + Duration::from_millis(syncs_ms))
+        })
+    }
+
+    /// Returns the latency that 2f+1 nodes meet. No primary has a part in it, and f nodes can move it
+    /// only within the range of the correct nodes' latencies.
+    pub(crate) fn measure_quorum_latency(&self) -> Duration {
+        let latencies = (self.measure_latencies()).map(|latency| latency.unwrap_or(Duration::MAX));
+        let latency = find_nth_highest(latencies, self.committee.weak_quorum()).unwrap_or_default();
+        // A primary can count the acks of a batch only once it has the batch.
+        latency.saturating_add(self.peers.queues.get_batch_delay())
+    }
+
+    pub(super) fn record_round_trip(&mut self, node: NodeId) {
+        let (peer, uptime) = (&mut self.peers[node], self.now.uptime);
+        if let Some(age) = peer.measure_echo_age(self.node, uptime) {
+            peer.round_trip.record_sample(age, uptime);
+            peer.long_term_round_trip.record_sample(age, uptime);
+        }
+    }
+
+    /// Returns by how much the round trip to `node` exceeds its baseline, or zero if it is unresponsive.
+    pub(super) fn measure_queue_delay(&self, node: NodeId) -> Duration {
+        let peer = &self.peers[node];
+        // An echo waits for the peer's next announcement.
+        let delay =
+            (peer.long_term_round_trip.get_excess()).saturating_sub(self.config.progress_interval);
+        (peer.get_progress(self.now.uptime)).map_or(Duration::ZERO, |_| delay)
+    }
+
+    /// Returns the time to a certificate without any queue, on the links and disks of the nodes that
+    /// ack this node's lane. A distant or slow node that the quorum needs is thus no overload.
+    fn estimate_certification_time(&self) -> Duration {
+        let delivered_height = self.lanes[self.node.index()].store.delivered().height;
+        let times = self.peers.iter().filter_map(|(_, peer)| {
+            peer.get_progress(self.now.uptime)?;
+            let ack = peer.statement.as_ref()?.acks[self.node.index()];
+            let syncs = peer.sync.get_baseline().saturating_mul(2);
+            (ack.stored.height >= delivered_height)
+                .then(|| Reverse(syncs.saturating_add(peer.round_trip.get_baseline())))
+        });
+        let peer_time = find_nth_highest(times, self.committee.quorum() - 1);
+        let own_time = self.peers[self.node].sync.get_baseline() * 2;
+        peer_time.map_or(Duration::ZERO, |Reverse(time)| {
+            time.saturating_add(own_time).min(MAX_EXCESS_LATENCY)
+        })
+    }
+
+    pub(super) fn update_congestion(&mut self) {
+        let (uptime, sync_duration) = (self.now.uptime, self.get_sync_duration());
+        self.peers[self.node]
+            .sync
+            .record_sample(sync_duration, uptime);
+        let delays = (self.committee.nodes()).map(|node| self.measure_queue_delay(node));
+        let delay = find_nth_highest(delays, self.committee.weak_quorum()).unwrap_or_default();
+        (self.peers.queues).record_sample(delay, self.config.tick_interval);
+        // The window's own queue must not become its baseline. A longer route takes it to its minimum.
+        let expected_time = self.estimate_certification_time();
+        if expected_time < self.congestion.expected_time || !self.send_window.is_in_control() {
+            self.congestion.expected_time = expected_time;
+        }
+        let (is_congested, baseline) = (
+            self.peers.queues.is_congested(),
+            self.congestion.get_baseline(),
+        );
+        self.send_window
+            .update_limit(is_congested, baseline, self.admission.queued_bytes, uptime);
+    }
+}
