@@ -28,6 +28,8 @@ const SECONDARY_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 const PING_DELAY: Duration = Duration::from_secs(1);
 /// The silence after which the connection counts as lost.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(3500);
+/// The silence after which a node confirms another node's report of no quorum.
+const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(1500);
 /// In a confirmed outage, the time after which an unreachable node is dialled again.
 const REDIAL_INTERVAL: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(40);
 const DEMOTION_DURATION: Duration = Duration::from_secs(600);
@@ -341,16 +343,23 @@ impl Router {
     ///
     /// The cluster may reach a node that this client cannot, so such a node counts only if no
     /// working node holds a request, and the client was not late itself. The holder may be hostile, so
-    /// one report of no quorum overrules both exceptions.
+    /// one report of no quorum overrules both exceptions. It also makes a silent node count before its
+    /// timeout, or nodes that fall silent in turn would each postpone the answer.
     pub fn is_quorum_lost(&self, last_receipt_at: Duration, now: Duration) -> bool {
-        let holders = self.nodes.iter().filter(|it| it.has_admitted_requests());
-        let failed_nodes = (self.nodes.iter())
-            .filter(|it| it.is_unavailable(now) && it.failed_at() >= Some(last_receipt_at));
+        let has_report = (self.nodes.iter())
+            .any(|it| it.reports_no_quorum(now) && it.failed_at() >= Some(last_receipt_at));
+        let is_silent = |it: &NodeHealth| {
+            let is_awaited = it.is_ping_outstanding || it.connection == ConnectionState::Connecting;
+            has_report && is_awaited && now >= it.silent_since + SUSPICIOUS_SILENCE
+        };
+        let holders = (self.nodes.iter()).filter(|it| it.has_admitted_requests() && !is_silent(it));
+        let failed_nodes = (self.nodes.iter()).filter(|it| {
+            is_silent(it) || (it.is_unavailable(now) && it.failed_at() >= Some(last_receipt_at))
+        });
         let has_working_holder = holders.clone().any(|it| it.get_failure(now).is_none());
-        let is_reported = failed_nodes.clone().any(|it| it.reports_no_quorum(now));
         let is_inconclusive =
             |it: &NodeHealth| it.is_unreachable() && (has_working_holder || it.was_client_late);
-        let failed_nodes = failed_nodes.filter(|it| is_reported || !is_inconclusive(it));
+        let failed_nodes = failed_nodes.filter(|it| has_report || !is_inconclusive(it));
         failed_nodes.count() >= self.weak_quorum && holders.count() < self.weak_quorum
     }
 }

@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use dimora_types::{NodeId, Refusal};
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 
 use super::model::{LATENCY, Mode, Model};
 use super::{NO_QUORUM, create_default_model, create_persistent_model};
@@ -367,5 +370,26 @@ fn total_outage_is_reported_once_the_client_has_cpu_again() {
                 "delay_ms {delay_ms}, start_ms {start_ms}: {wait:?}"
             );
         }
+    }
+}
+
+#[test]
+fn lost_quorum_is_reported_within_5_s_although_further_nodes_fall_silent() {
+    for seed in 0..500 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut model = create_default_model();
+        model.run(5000, random.random_range(0..10));
+        model.run(500, 0);
+        model.results.clear();
+        for request_count in [1, 0, 0] {
+            model.modes.fill(Mode::Refusing(NO_QUORUM));
+            model.modes[..random.random_range(5..=12)].fill(Mode::Paused);
+            model.modes.shuffle(&mut random);
+            model.run(random.random_range(500..3000), request_count);
+        }
+        model.run(10_000, 0);
+        assert_one_no_quorum_error(&model);
+        let wait = model.get_longest_wait();
+        assert!(wait <= Duration::from_secs(5), "seed {seed}: {wait:?}");
     }
 }
