@@ -54,7 +54,8 @@ impl<const PERIOD_S: u64> RecentMinimum<PERIOD_S> {
     }
 }
 
-/// The queue on the round trips to f+1 peers. One of them is correct, so f nodes cannot invent it.
+/// The queue that the 2f+1 nodes with the shortest ones meet. The correct nodes are as many, so f nodes
+/// cannot invent it.
 #[derive(Debug, Default)]
 pub struct LinkQueues {
     samples: [Duration; SAMPLE_COUNT],

@@ -139,3 +139,7 @@ pub fn find_nth_highest<T: Ord + Copy>(values: impl Iterator<Item = T>, count: u
     let index = values.len().checked_sub(count)?;
     Some(*values.select_nth_unstable(index).1)
 }
+
+pub fn find_nth_lowest<T: Ord + Copy>(values: impl Iterator<Item = T>, count: usize) -> Option<T> {
+    find_nth_highest(values.map(std::cmp::Reverse), count).map(|value| value.0)
+}

@@ -101,7 +101,7 @@ impl Replica {
         }
         // Further certificates would only lengthen a queue on the way to the primary.
         let primary = self.master().primary();
-        let queue_delay = self.measure_queue_delay(primary);
+        let queue_delay = self.measure_queue_delay(primary).unwrap_or_default();
         if uptime < self.forwarding.forwarded_at + queue_delay * 4 {
             return;
         }

@@ -1,13 +1,12 @@
 //! What the echoes and sync times in the announcements show of the links and disks.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use dimora_types::NodeId;
 use dimora_watchdog::limits::MAX_EXCESS_LATENCY;
 
 use super::Replica;
-use crate::tally::find_nth_highest;
+use crate::tally::{find_nth_highest, find_nth_lowest};
 
 impl Replica {
     pub(super) fn get_sync_duration(&self) -> Duration {
@@ -47,13 +46,16 @@ impl Replica {
         }
     }
 
-    /// Returns by how much the round trip to `node` exceeds its baseline, or zero if it is unresponsive.
-    pub(super) fn measure_queue_delay(&self, node: NodeId) -> Duration {
+    /// Returns by how much the round trip to `node` exceeds its baseline, if it is responsive.
+    pub(super) fn measure_queue_delay(&self, node: NodeId) -> Option<Duration> {
+        if node == self.node {
+            return Some(Duration::ZERO);
+        }
         let peer = &self.peers[node];
         // An echo waits for the peer's next announcement.
         let delay =
             (peer.long_term_round_trip.get_excess()).saturating_sub(self.config.progress_interval);
-        (peer.get_progress(self.now.uptime)).map_or(Duration::ZERO, |_| delay)
+        peer.get_progress(self.now.uptime).map(|_| delay)
     }
 
     /// Returns the time to a certificate without any queue, on the links and disks of the nodes that
@@ -65,11 +67,11 @@ impl Replica {
             let ack = peer.statement.as_ref()?.acks[self.node.index()];
             let syncs = peer.sync.get_baseline().saturating_mul(2);
             (ack.stored.height >= delivered_height)
-                .then(|| Reverse(syncs.saturating_add(peer.round_trip.get_baseline())))
+                .then(|| syncs.saturating_add(peer.round_trip.get_baseline()))
         });
-        let peer_time = find_nth_highest(times, self.committee.quorum() - 1);
+        let peer_time = find_nth_lowest(times, self.committee.quorum() - 1);
         let own_time = self.peers[self.node].sync.get_baseline() * 2;
-        peer_time.map_or(Duration::ZERO, |Reverse(time)| {
+        peer_time.map_or(Duration::ZERO, |time| {
             time.saturating_add(own_time).min(MAX_EXCESS_LATENCY)
         })
     }
@@ -79,8 +81,8 @@ impl Replica {
         self.peers[self.node]
             .sync
             .record_sample(sync_duration, uptime);
-        let delays = (self.committee.nodes()).map(|node| self.measure_queue_delay(node));
-        let delay = find_nth_highest(delays, self.committee.weak_quorum()).unwrap_or_default();
+        let delays = (self.committee.nodes()).filter_map(|node| self.measure_queue_delay(node));
+        let delay = find_nth_lowest(delays, self.committee.quorum()).unwrap_or_default();
         (self.peers.queues).record_sample(delay, self.config.tick_interval);
         // The window's own queue must not become its baseline. A longer route takes it to its minimum.
         let expected_time = self.estimate_certification_time();

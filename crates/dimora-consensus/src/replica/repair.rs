@@ -131,7 +131,7 @@ impl Replica {
             // Behind a queue the missing batches are on their way, and copies would lengthen it. An owner
             // can feign its own queue, so that holds back no certified batch.
             let is_queued = self.peers.queues.is_congested()
-                || (missing.is_none() && !self.measure_queue_delay(lane).is_zero());
+                || (missing.is_none() && self.measure_queue_delay(lane) > Some(Duration::ZERO));
             if is_queued && self.now.uptime < self.repair.streaming_until[lane.index()] {
                 self.repair.batches[lane.index()].reset();
                 continue;

@@ -69,6 +69,7 @@ fn tip_that_one_node_accepts_is_committed_without_the_hostile_votes() {
     assert!(blocks.any(
         |block| block.proposal.cut.0[0].is_epoch_origin() && block.proposal.cut.0[0].height > 0
     ));
+    assert!(run.get_longest_wait() < from_ms(1500));
 }
 
 #[test]

@@ -25,6 +25,7 @@ mod lane_isolation;
 mod late_proposals;
 mod ledger_time;
 mod log_damage;
+mod long_waits;
 mod lost_certificates;
 mod procedures;
 mod regressions;

@@ -263,3 +263,24 @@ fn slow_node_that_the_quorum_needs_is_no_overload() -> TestResult {
     }
     Ok(())
 }
+
+/// The link carries about two thirds of the load.
+#[test]
+fn narrow_link_of_a_node_that_the_quorum_needs_stays_useful() -> TestResult {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
+    simulation.check_progress(from_s(5))?;
+    simulation.crash_node(NodeId(3), CrashKind::Kill);
+    simulation.start_fault(Fault::SlowDownlink {
+        node: NodeId(2),
+        bytes_per_s: 2e6 / 8.0,
+    });
+    simulation.start_load(Load {
+        size: 30..=30,
+        ..Load::new(300.0)
+    });
+    simulation.run_for(from_s(20))?;
+    let requests_per_s = simulation.record().completions.len() / 20;
+    assert!(requests_per_s >= 100, "{requests_per_s} requests/s");
+    assert_eq!(list_rules(&simulation), []);
+    Ok(())
+}
