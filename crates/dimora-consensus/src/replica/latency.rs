@@ -52,9 +52,9 @@ impl Replica {
             return Some(Duration::ZERO);
         }
         let peer = &self.peers[node];
-        // An echo waits for the peer's next announcement.
-        let delay =
-            (peer.long_term_round_trip.get_excess()).saturating_sub(self.config.progress_interval);
+        // An echo waits for the peer's next announcement, which leaves at a tick.
+        let max_wait = self.config.progress_interval + self.config.tick_interval;
+        let delay = (peer.long_term_round_trip.get_excess()).saturating_sub(max_wait);
         peer.get_progress(self.now.uptime).map(|_| delay)
     }
 
