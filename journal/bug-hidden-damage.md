@@ -14,5 +14,6 @@ node keeps replying. Any damage that a start or the scrub finds raises `DimoraDi
 **Cost.** Each scrub pass also reads the id log. A `dimora status` of an earlier release cannot decode a status with a new
 problem.
 
-**Test.** `history::the_scrub_finds_a_damaged_history_run_and_a_damaged_id_log`,
+**Test.** `archive::a_start_with_a_new_archive_warns_of_nothing`,
+`history::the_scrub_finds_a_damaged_history_run_and_a_damaged_id_log`,
 `a_gap_in_the_log_is_reported_until_it_is_filled`, and `a_gap_in_the_log_is_a_problem_*` in the node.

@@ -131,15 +131,28 @@ impl Cluster {
         &self.nodes[&index]
     }
 
-    /// Waits until every running node votes and sees all the others vote.
+    /// Waits until every running node votes and sees all the others vote. A node without its journal
+    /// needs about 1,050 blocks, at the disk's speed, so the limit is in blocks while they advance.
     pub async fn wait_until_ready(&self) {
-        wait_until("every running node votes", async || {
-            self.nodes.values().map(Node::get_status).all(|status| {
-                status.get_own_service().is_some_and(|it| it.is_voting())
-                    && status.voting_node_count as usize == self.nodes.len()
+        const STEP_BLOCK_COUNT: u64 = 128;
+        const MAX_STEP_COUNT: u64 = 24;
+        let list_statuses = || self.nodes.values().map(Node::get_status);
+        let get_height = || list_statuses().map(|it| it.block_height).min().unwrap_or(0);
+        for _ in 0..MAX_STEP_COUNT {
+            let (step_height, mut is_ready) = (get_height() + STEP_BLOCK_COUNT, false);
+            wait_until("every running node votes", async || {
+                is_ready = list_statuses().all(|status| {
+                    status.get_own_service().is_some_and(|it| it.is_voting())
+                        && status.voting_node_count as usize == self.nodes.len()
+                });
+                is_ready || get_height() >= step_height
             })
-        })
-        .await;
+            .await;
+            if is_ready {
+                return;
+            }
+        }
+        panic!("a node does not vote after {MAX_STEP_COUNT} times {STEP_BLOCK_COUNT} blocks");
     }
 
     pub fn create_client(&self, bank: u32) -> Client {

@@ -1,10 +1,12 @@
 //! An archive that was moved, or that has segments from before a restore.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
 use dimora_types::Height;
+use tracing::span;
 
 use crate::damage::prune_store;
 use crate::script::{Script, ScriptSource, create_options, flip_bit, list_files};
@@ -198,4 +200,35 @@ fn a_node_that_prunes_has_no_archived_blocks() {
     let backup = SimulatedDisk::default();
     let report = crate::backup::write_backup(&script, &node.data, &backup, BackupScope::Full);
     assert!(!report.unwrap().lacks_archived_blocks);
+}
+
+/// Counts the warnings of the current thread.
+struct WarningCounter(Arc<AtomicUsize>);
+
+impl tracing::Subscriber for WarningCounter {
+    fn enabled(&self, metadata: &tracing::Metadata<'_>) -> bool {
+        *metadata.level() <= tracing::Level::WARN
+    }
+    fn event(&self, _: &tracing::Event<'_>) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+    }
+    fn new_span(&self, _: &span::Attributes<'_>) -> span::Id {
+        span::Id::from_u64(1)
+    }
+    fn record(&self, _: &span::Id, _: &span::Record<'_>) {}
+    fn record_follows_from(&self, _: &span::Id, _: &span::Id) {}
+    fn enter(&self, _: &span::Id) {}
+    fn exit(&self, _: &span::Id) {}
+}
+
+#[test]
+fn a_start_with_a_new_archive_warns_of_nothing() {
+    let (script, warning_count) = (Script::new(4), Arc::new(AtomicUsize::new(0)));
+    let node = Node {
+        data: script.write_disk(),
+        ..Node::default()
+    };
+    let open = || drop(node.open_store(&script, create_options()));
+    tracing::subscriber::with_default(WarningCounter(warning_count.clone()), open);
+    assert_eq!(warning_count.load(Ordering::Relaxed), 0);
 }
