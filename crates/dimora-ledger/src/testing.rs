@@ -6,8 +6,10 @@ use std::sync::Arc;
 use dimora_types::{
     AdminAction, Amount, BankId, BankSpec, Batch, Block, ClusterFile, ClusterSpec, Currency, Cut,
     InstanceId, Money, NodeId, NodeSpec, Operation, OperatorSet, Proposal, RuleVersion, SecretKey,
-    Signed, SignedCommand, SignedRequest, Submitter, Timestamp, Tip, View, hash_value,
+    Signed, SignedCommand, SignedRequest, Submitter, Timestamp, Tip, TransferKey, View, hash_value,
 };
+
+use crate::ledger::Ledger;
 
 /// Each bank's opening balance: 1000000.00 EUR.
 pub const TEST_BALANCE: Money = Money {
@@ -134,4 +136,14 @@ impl TestCluster {
             batches: vec![Arc::new(batch)],
         }
     }
+}
+
+/// Returns the corrected reservation time and expiry of the pending transfer under `key`.
+pub fn get_reservation_times(ledger: &Ledger, key: &TransferKey) -> Option<(Timestamp, Timestamp)> {
+    let set = &ledger.books.pending;
+    let pending = set.get(key)?;
+    Some((
+        set.compute_reservation_time(pending),
+        set.compute_expiry(pending),
+    ))
 }

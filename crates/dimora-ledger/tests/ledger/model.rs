@@ -27,12 +27,15 @@ struct Executed {
 
 #[derive(Clone, Default)]
 pub struct Model {
+    /// True for version 3 too.
     pub is_version_2: bool,
+    pub is_version_3: bool,
     height: Height,
     time: u64,
     /// The size, the running time since, and the height of each open step.
     steps: Vec<(u64, u64, Height)>,
     id_horizon: u64,
+    has_fallen: bool,
     balances: BTreeMap<(BankId, Currency), i64>,
     credit_limits: BTreeMap<(BankId, Currency), i64>,
     currencies: BTreeSet<Currency>,
@@ -84,6 +87,31 @@ impl Model {
             .retain(|key, _| self.window_starts[key] + WINDOW_MS >= self.id_horizon);
     }
 
+    /// Version 3 estimates corrections, which `true_time.rs` checks against true time. The model takes
+    /// them as given for the block that starts at `time`, within the bounds that the rules promise.
+    pub fn correct_reservations(
+        &mut self,
+        time: Timestamp,
+        get_times: impl Fn(&TransferKey) -> Option<(Timestamp, Timestamp)>,
+    ) {
+        for (key, each) in &mut self.executed {
+            if let Some((reserved_at, expiry)) = get_times(key).filter(|_| each.status == Pending) {
+                assert!(expiry.0 + self.time.saturating_sub(time.0) >= each.expiry);
+                assert!(
+                    each.transfer
+                        .expires_at
+                        .is_none_or(|signed| expiry <= signed)
+                );
+                assert!(self.has_fallen || time.0 < self.time || expiry.0 == each.expiry);
+                (each.time, each.expiry) = (reserved_at.0, expiry.0);
+            } else if each.status == Pending {
+                // The ledger releases it, which a fall of time is no reason for.
+                assert!(each.expiry <= time.0, "{key:?} is released early");
+            }
+        }
+        self.has_fallen |= time.0 < self.time;
+    }
+
     fn apply_stamp(&mut self, stamp: u64) {
         if stamp > self.time + 10_000 {
             self.steps.push((stamp - self.time, 0, self.height));
@@ -92,11 +120,9 @@ impl Model {
             for (size, _, height) in self.steps.iter_mut().rev() {
                 let fall = (*size).min(self.time - stamp);
                 (*size, self.time) = (*size - fall, self.time - fall);
-                for each in self
-                    .executed
-                    .values_mut()
-                    .filter(|each| each.status == Pending && each.height >= *height)
-                {
+                for each in self.executed.values_mut().filter(|each| {
+                    each.status == Pending && each.height >= *height && !self.is_version_3
+                }) {
                     (each.time, each.expiry) = (each.time - fall, each.expiry - fall);
                 }
             }

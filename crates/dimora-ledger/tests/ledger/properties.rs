@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dimora_ledger::testing::get_reservation_times;
 use dimora_types::*;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
@@ -24,7 +25,7 @@ enum Step {
     /// Like `AdvanceTime`, but with blocks meanwhile. Version 1 makes no difference.
     Run(Duration),
     SetClocksBack(Duration),
-    Upgrade,
+    Upgrade(RuleVersion),
     /// Restores the ledger from its snapshot and drops the expired records.
     Restart,
 }
@@ -96,14 +97,14 @@ fn generate_step() -> impl Strategy<Value = Step> {
         3 => select(&[1, 5, 30, 60, 61]).prop_map(|minutes| Step::AdvanceTime(Duration::from_secs(minutes * 60))),
         1 => select(&[1, 30, 61]).prop_map(|minutes| Step::Run(Duration::from_secs(minutes * 60))),
         1 => select(&[10, 11, 1800, 3660]).prop_map(|seconds| Step::SetClocksBack(Duration::from_secs(seconds))),
-        1 => Just(Step::Upgrade),
+        1 => select(&[RuleVersion::V2, RuleVersion::V3]).prop_map(Step::Upgrade),
         1 => Just(Step::Restart),
     ]
 }
 
 struct Run {
     fixture: Fixture,
-    /// The rule version after `Step::Upgrade`.
+    /// No `Step::Upgrade` goes beyond it.
     final_version: RuleVersion,
     model: Model,
     requests: Vec<Arc<SignedRequest>>,
@@ -126,14 +127,15 @@ impl Run {
             Step::Replay(_) if self.requests.is_empty() => {}
             Step::Replay(index) => return self.execute_request(index.get(&self.requests).clone()),
             Step::Administer(action) => {
-                self.model.start_block(fixture.time);
+                start_model_block(&mut self.model, fixture);
                 assert_eq!(
                     self.model.apply_action(&action),
                     fixture.execute_action(action).is_ok()
                 );
             }
             Step::Run(duration) if self.model.is_version_2 => {
-                let times = (0..=duration.as_secs())
+                start_model_block(&mut self.model, fixture);
+                let times = (10..=duration.as_secs())
                     .step_by(10)
                     .map(Duration::from_secs);
                 times
@@ -142,8 +144,11 @@ impl Run {
             }
             Step::AdvanceTime(duration) | Step::Run(duration) => fixture.advance_time(duration),
             Step::SetClocksBack(duration) => fixture.time = fixture.time.saturating_sub(duration),
-            Step::Upgrade => {
-                (fixture.cluster.rule_version, self.model.is_version_2) = (self.final_version, true)
+            Step::Upgrade(version) => {
+                let version = (version.min(self.final_version)).max(fixture.cluster.rule_version);
+                fixture.cluster.rule_version = version;
+                (self.model.is_version_2, self.model.is_version_3) =
+                    (true, version >= RuleVersion::V3);
             }
             Step::Restart => fixture.restart(),
         }
@@ -152,7 +157,7 @@ impl Run {
 
     fn execute_request(&mut self, request: Arc<SignedRequest>) -> Vec<TransferResult> {
         let bank = request.submitter().as_bank().unwrap();
-        self.model.start_block(self.fixture.time);
+        start_model_block(&mut self.model, &self.fixture);
         let expected = match request.decode_operation() {
             Operation::Transfers(transfers) => self.model.send_transfers(bank, &transfers),
             Operation::Resolve(list) => list
@@ -218,6 +223,17 @@ impl Run {
     }
 }
 
+fn start_model_block(model: &mut Model, fixture: &Fixture) {
+    if model.is_version_3 {
+        let (mut ledger, mut store) = (fixture.ledger.clone(), fixture.store.clone());
+        let block =
+            (fixture.cluster).build_block(fixture.last_block.as_ref(), fixture.time, Vec::new());
+        ledger.execute_block(&mut store, &block).unwrap();
+        model.correct_reservations(ledger.time(), |key| get_reservation_times(&ledger, key));
+    }
+    model.start_block(fixture.time);
+}
+
 fn shift_times(operation: &mut Operation, now: Timestamp) {
     let shift = |time: Timestamp| Timestamp(time.0 + now.0 - START_TIME.0);
     match operation {
@@ -239,36 +255,23 @@ fn shift_times(operation: &mut Operation, now: Timestamp) {
 
 #[test]
 fn version_2_matches_the_model_and_no_replay_moves_money() {
-    check_random_histories(RuleVersion::V2, |_| {});
+    check_random_histories(RuleVersion::V2);
 }
 
-/// The model moves reservations as version 2 does, so no history here has both a fall of time and a
-/// reservation. `true_time.rs` covers those.
 #[test]
 fn the_ledger_matches_the_model_and_no_replay_moves_money() {
-    check_random_histories(RuleVersion::CURRENT, |steps| {
-        if steps.len() % 2 == 0 {
-            return steps.retain(|step| !matches!(step, Step::SetClocksBack(_)));
-        }
-        for step in steps {
-            if let Step::Submit(_, Operation::Transfers(transfers)) = step {
-                transfers.iter_mut().for_each(|it| it.is_two_phase = false);
-            }
-        }
-    });
+    check_random_histories(RuleVersion::CURRENT);
 }
 
-fn check_random_histories(final_version: RuleVersion, restrict_steps: fn(&mut Vec<Step>)) {
+fn check_random_histories(final_version: RuleVersion) {
     let config = Config {
         rng_seed: RngSeed::Fixed(1),
         failure_persistence: None,
         ..Config::default()
     };
     let reasons = std::cell::RefCell::new(BTreeSet::new());
-    let result = TestRunner::new(config).run(
-        &prop::collection::vec(generate_step(), 1..200),
-        |mut steps| {
-            restrict_steps(&mut steps);
+    let result =
+        TestRunner::new(config).run(&prop::collection::vec(generate_step(), 1..200), |steps| {
             let (fixture, model) = (Fixture::with_version_1(), Model::new());
             let mut run = Run {
                 fixture,
@@ -285,8 +288,7 @@ fn check_random_histories(final_version: RuleVersion, restrict_steps: fn(&mut Ve
                 run.check_accounts();
             }
             Ok(())
-        },
-    );
+        });
     result.unwrap_or_else(|error| panic!("{error}"));
 
     // The table tests cover the limits that these small amounts cannot reach.
