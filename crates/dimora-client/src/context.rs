@@ -3,7 +3,6 @@
 //! The cluster file only grows, by updates whose receipts verify.
 
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Instant;
 
 use dimora_types::{
     BlockCertificate, ClusterFile, ClusterFileError, ClusterUpdate, Height, NodeId, OutcomeProof,
@@ -23,8 +22,10 @@ pub struct ClusterContext {
     on_update: Box<dyn Fn(&ClusterFile) + Send + Sync>,
     /// Set once a client has asked all nodes for updates while the cluster was running.
     pub(crate) first_update: OnceCell<()>,
-    /// When the last attempt at that began. It is locked during an attempt.
-    pub(crate) update_attempted_at: tokio::sync::Mutex<Option<Instant>>,
+    /// Set once the first attempt at that has ended.
+    pub(crate) first_attempt: OnceCell<()>,
+    /// Locked during a later attempt.
+    pub(crate) retry_lock: Arc<tokio::sync::Mutex<()>>,
     /// Indexed by height modulo the length.
     certificates: Box<[Mutex<Option<CachedCertificate>>]>,
 }
@@ -58,7 +59,8 @@ impl ClusterContext {
             cluster: watch::Sender::new(Arc::new(cluster)),
             on_update: Box::new(on_update),
             first_update: OnceCell::new(),
-            update_attempted_at: Default::default(),
+            first_attempt: OnceCell::new(),
+            retry_lock: Arc::default(),
             certificates: (0..CACHED_BLOCK_COUNT).map(|_| Mutex::default()).collect(),
         })
     }

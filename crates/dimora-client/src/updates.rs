@@ -5,7 +5,7 @@
 //! from its entry node, so the first outcome waits until all nodes have been asked (T2).
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use dimora_transport::{
     Channel, Connection, Endpoint, TransportError, UpdateSource, race_attempts,
@@ -83,17 +83,20 @@ impl Client {
         receipt: Receipt,
         callback: impl FnOnce(Result<Receipt, ClientError>) + Send + 'static,
     ) {
-        let received_at = Some(Instant::now());
         self.session().runtime.clone().spawn(async move {
             let context = &self.session().context;
-            let mut attempted_at = context.update_attempted_at.lock().await;
-            // An attempt serves every receipt that arrived before it.
-            if !context.first_update.initialized() && *attempted_at < received_at {
-                *attempted_at = Some(Instant::now());
-                // Hostile nodes cannot make it fail, but a bank's network may reach few nodes.
-                self.update_cluster().await.unwrap_or_default();
+            // Hostile nodes cannot make it fail, but a bank's network may reach few nodes.
+            let ask_nodes = async || self.update_cluster().await.unwrap_or_default();
+            if !context.first_attempt.initialized() {
+                context.first_attempt.get_or_init(ask_nodes).await;
+            } else if let Ok(guard) = context.retry_lock.clone().try_lock_owned() {
+                // Each attempt can take a timeout, so only the first one delays receipts.
+                let client = self.clone();
+                tokio::spawn(async move {
+                    client.update_cluster().await.unwrap_or_default();
+                    drop(guard);
+                });
             }
-            drop(attempted_at);
             let (certificate, proof) = (receipt.certificate.clone(), receipt.proof.clone());
             match context.verify_receipts(certificate, vec![proof]) {
                 Ok(_) => callback(Ok(receipt)),

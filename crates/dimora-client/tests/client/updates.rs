@@ -143,6 +143,15 @@ async fn first_request_for_updates_is_repeated_if_too_few_nodes_answer() {
     (1..4).for_each(|index| mock.clear_lie(index));
     // A node that has failed is not asked again within its back-off, which is under 2 s.
     tokio::time::sleep(Duration::from_secs(2)).await;
+    send().await.unwrap();
+    // Without further requests, nothing else makes the client connect to these nodes.
+    let wait_for_updates = async {
+        while client.cluster().chain().last_sequence() < 2 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(60), wait_for_updates).await;
+    result.expect("the client has not asked again");
     assert_eq!(send().await.unwrap().value.status, TransferStatus::Settled);
 }
 

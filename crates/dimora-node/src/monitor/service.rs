@@ -227,10 +227,9 @@ fn discount_idle_voters(status: &mut ReplicaStatus) {
             status.voting_node_count -= 1;
         }
     }
-    // New blocks prove that a quorum votes, although some of it may be behind.
-    if status.get_own_service().is_some_and(|it| !it.is_stalled()) {
-        status.voting_node_count = status.voting_node_count.max(status.quorum);
-    }
+    // The caller hears a quorum, which nodes that are behind can complete. If none executes blocks,
+    // that is a stall.
+    status.voting_node_count = status.voting_node_count.max(status.quorum);
 }
 
 impl Context {
