@@ -7,8 +7,9 @@ valid receipts, and their statements outdated the true directories.
 
 **Cause.** An empty directory looks like the founding. Only a peer that remembers the node shows otherwise.
 
-**Fix.** Before it executes a block, a node writes the cluster id to `node.started` beside its `node.toml`. An empty directory counts as lost data if
-that file or an update in the cluster file shows that the ledger has started. **This stays open** if 2f+1 owners also lose that file, and reinstall
+**Fix.** Before it executes a block, a node writes the cluster id to `node.started` beside its `node.toml`. An empty directory counts as lost data if that file
+exists. A node whose cluster file has an update waits until it or a peer holds a block. The first fix took an update for a loss too, and a model
+that tested it found that a late founder could then not complete a quorum. **This stays open** if 2f+1 owners also lose that file, and reinstall
 with the founding cluster file while no other node runs.
 
 **Not taken.** Commit 28f8c56 required `node init --new-ledger` and a founding deadline. That changes the documented founding and the cluster file.
@@ -17,3 +18,4 @@ with the founding cluster file while no other node runs.
 
 **Test.** `lost_directories::quorum_of_empty_directories_starts_no_second_ledger` in `dimora`. `quorum_of_reinstalled_nodes_starts_no_second_ledger`
 is expected to fail.
+`founder_with_an_updated_cluster_file_waits_for_a_block_and_then_completes_a_quorum` covers the update.

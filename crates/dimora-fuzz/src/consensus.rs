@@ -40,6 +40,7 @@ pub fn start_replica(journal_records: Vec<Vec<u8>>) -> Option<Replica> {
         node,
         key: derive_test_key(Submitter::Node(node)),
         nonce: 1,
+        has_ledger_started: false,
         cut_policy: None,
     };
     let recovered = RecoveredState {

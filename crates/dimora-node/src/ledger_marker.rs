@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
 
-use dimora_types::{ClusterFile, RecoveredState};
+use dimora_types::RecoveredState;
 
 use crate::config::NodeConfig;
 
@@ -27,6 +27,11 @@ impl LedgerMarker {
 
     fn is_set(&self) -> bool {
         fs::read_to_string(&self.path).is_ok_and(|text| text == self.text)
+    }
+
+    /// Returns true if `recovered` is empty although this node has executed a block.
+    pub fn is_directory_lost(&self, recovered: &RecoveredState) -> bool {
+        recovered.journal_records.is_empty() && recovered.last_proposal.is_none() && self.is_set()
     }
 
     /// A failure only warns, since the configuration may be on a read-only file system.
@@ -49,14 +54,4 @@ fn write_durably(path: &Path, text: &str) -> io::Result<()> {
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
     File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
-}
-
-/// Returns true if `recovered` is empty although `marker` or an update in `cluster` shows that the ledger has started.
-pub fn is_directory_lost(
-    recovered: &RecoveredState,
-    marker: Option<&LedgerMarker>,
-    cluster: &ClusterFile,
-) -> bool {
-    let is_empty = recovered.journal_records.is_empty() && recovered.last_proposal.is_none();
-    is_empty && (marker.is_some_and(LedgerMarker::is_set) || !cluster.updates().is_empty())
 }

@@ -18,7 +18,7 @@ use crate::context::{Context, merge_nodes};
 use crate::error::NodeError;
 use crate::hooks::Hooks;
 use crate::journal_writers::list_journal_writers;
-use crate::ledger_marker::{LedgerMarker, is_directory_lost};
+use crate::ledger_marker::LedgerMarker;
 use crate::lifecycle::Threads;
 use crate::listener::{BoundSocket, Listener};
 use crate::maintenance::spawn_maintenance;
@@ -88,7 +88,7 @@ impl Node {
         );
 
         let ledger_marker = LedgerMarker::new(&config);
-        if is_directory_lost(&store.recovered, ledger_marker.as_ref(), &updated) {
+        if (ledger_marker.as_ref()).is_some_and(|it| it.is_directory_lost(&store.recovered)) {
             tracing::warn!(
                 path = %config.data_directory.display(),
                 "the data directory is empty although the ledger has started, so the node must recover"
@@ -105,6 +105,7 @@ impl Node {
             node,
             key: config.key.clone(),
             nonce: rand::random(),
+            has_ledger_started: !updated.updates().is_empty(),
             cut_policy: hooks.cut_policy,
         };
         let replica = Replica::new(options, store.recovered, clock.read());

@@ -35,6 +35,7 @@ const SEQUENCE_OFFSET_PERIOD_MS: u64 = 1 << 24;
 pub struct Recovery {
     pub nonce: u128,
     is_damaged: bool,
+    has_ledger_started: bool,
     pub has_lost_data: bool,
     is_probe_complete: bool,
     /// Each peer that has answered, with its own statement if the answer bounds the floors.
@@ -59,10 +60,11 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(nonce: u128, is_damaged: bool) -> Self {
+    pub fn new(nonce: u128, is_damaged: bool, has_ledger_started: bool) -> Self {
         Self {
             nonce,
             is_damaged,
+            has_ledger_started,
             has_lost_data: is_damaged,
             ..Self::default()
         }
@@ -117,8 +119,20 @@ impl Replica {
         }
     }
 
+    /// Returns true if the ledger has started and neither this node nor a peer holds a block. Any 2f+1 nodes
+    /// with intact disks include one that does, so these would found a second ledger.
+    fn lacks_started_ledger(&self) -> bool {
+        let mut peers = self.peers.get_responsive(self.now.uptime);
+        (self.recovery.has_ledger_started && !self.recovery.has_lost_data)
+            && self.delivery.height() == 0
+            && peers.all(|(_, progress)| progress.block_height == 0)
+    }
+
     /// Any 2f+1 nodes with intact disks can restart the cluster alone, so 2f answers suffice.
     fn complete_probe(&mut self) {
+        if self.lacks_started_ledger() {
+            return;
+        }
         let attested_time = self.read_clocks(self.now).get_attested_time();
         let (recovery, uptime) = (&mut self.recovery, self.now.uptime);
         let node_count = recovery.responses.len() + 1;

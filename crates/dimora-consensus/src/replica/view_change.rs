@@ -76,10 +76,12 @@ impl Replica {
     }
 
     fn follow_view_votes(&mut self, id: InstanceId) {
+        // A stored statement's key may have been revoked since, and would invalidate the certificate.
         let find_view = |replica: &Self, count| {
             let votes = replica
                 .peers
                 .get_statements()
+                .filter(|s| s.verify(&replica.committee))
                 .map(|s| s.votes[id.index()].voted_view);
             let view = find_nth_highest(votes, count).unwrap_or_default();
             if id.is_master() {
@@ -101,7 +103,6 @@ impl Replica {
             let statements = self.peers.get_statements();
             let statements = statements
                 .filter(|s| s.votes[id.index()].voted_view >= view)
-                // A statement under a revoked key would invalidate the certificate.
                 .filter(|s| s.verify(&self.committee))
                 .cloned();
             let certificate = ViewCertificate {

@@ -242,6 +242,7 @@ impl Simulation {
             node,
             key: identity.key.clone(),
             nonce: self.random.draw_u64().into(),
+            has_ledger_started: !cluster.updates().is_empty(),
             cut_policy: Some(host.adversary.create_cut_policy()),
         };
         if let Some(loss) = &mut host.unnoticed_loss {

@@ -344,3 +344,38 @@ fn node_that_has_missed_a_key_replacement_blames_no_peer() -> TestResult {
     assert_eq!(simulation.record().invalid_message_count, 0);
     Ok(())
 }
+
+/// With node 1's vote and its own, node 3 would enter the view on a certificate that no peer accepts.
+/// The run without the revocation is the control.
+#[test]
+fn stored_vote_for_a_view_stops_counting_when_its_key_is_revoked() -> TestResult {
+    for (is_revoked, expected_view) in [(false, View(1)), (true, View(0))] {
+        let (mut simulation, _) = start_cluster(build_small_config(20, 4))?;
+        let node = NodeId(3);
+        (0..3).for_each(|index| simulation.crash_node(NodeId(index), CrashKind::Kill));
+        simulation.run_for(from_ms(200))?;
+        let votes = Votes {
+            voted_view: View(1).into(),
+            ..Votes::default()
+        };
+        let [first_vote, second_vote] = [NodeId(0), NodeId(1)].map(|from| {
+            let message = PeerMessage::Statement(simulation.get_identity(from).sign(Statement {
+                sequence: u64::MAX / 2,
+                acks: vec![Ack::default(); 4],
+                votes: vec![votes; 2],
+            }));
+            Some(Input::Message { from, message })
+        });
+        let committee = revoke_key(simulation.committee(), NodeId(0), 0);
+        for input in [
+            first_vote,
+            is_revoked.then_some(Input::KeysChanged(committee)),
+            second_vote,
+        ] {
+            add_behavior(&simulation, node, InjectInputs(Vec::from_iter(input)));
+            simulation.run_for(from_ms(100))?;
+        }
+        assert_eq!(simulation.get_status(node).unwrap().view, expected_view);
+    }
+    Ok(())
+}

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::{Child, Stdio};
 
+use crate::admin::execute_command;
 use crate::fixture::{Fixture, wait_until};
 
 /// `local start` would wait for a receipt, which a stalled ledger does not give.
@@ -15,14 +16,14 @@ impl Drop for NodeProcess {
     }
 }
 
-fn start_nodes(cluster: &Fixture, node_count: usize) -> Vec<NodeProcess> {
+fn start_nodes(cluster: &Fixture, nodes: impl IntoIterator<Item = usize>) -> Vec<NodeProcess> {
     let start_node = |node| {
         let mut command =
             cluster.build_command(&format!("node run --config node-{node}/node.toml"));
         command.stdout(Stdio::null()).stderr(Stdio::null());
         NodeProcess(command.spawn().unwrap())
     };
-    (0..node_count).map(start_node).collect()
+    nodes.into_iter().map(start_node).collect()
 }
 
 fn rename_directory(cluster: &Fixture, node: usize, source: &str, target: &str) {
@@ -72,7 +73,7 @@ fn quorum_of_reinstalled_nodes_starts_no_second_ledger() {
     for node in 0..3 {
         fs::remove_file(cluster.get_path(&format!("node-{node}/node.started"))).unwrap();
     }
-    let _processes = start_nodes(&cluster, 3);
+    let _processes = start_nodes(&cluster, 0..3);
     let roles = wait_for_roles(&cluster);
     assert_eq!(
         roles, ["recovering"; 3],
@@ -83,7 +84,7 @@ fn quorum_of_reinstalled_nodes_starts_no_second_ledger() {
 #[test]
 fn quorum_of_empty_directories_starts_no_second_ledger() {
     let cluster = lose_directories();
-    let processes = start_nodes(&cluster, 3);
+    let processes = start_nodes(&cluster, 0..3);
     assert_eq!(wait_for_roles(&cluster), ["recovering"; 3]);
 
     drop(processes);
@@ -91,11 +92,53 @@ fn quorum_of_empty_directories_starts_no_second_ledger() {
         rename_directory(&cluster, node, "data", "data.empty");
         rename_directory(&cluster, node, "data.old", "data");
     }
-    let _processes = start_nodes(&cluster, 3);
+    let _processes = start_nodes(&cluster, 0..3);
     wait_until("the ledger resumes", || {
         cluster.get_status()["state"] == "flowing"
     });
     assert_eq!(cluster.get_balance(2), "1000001.00");
+}
+
+/// An update shows that the ledger has started, but not that this node has taken part.
+#[test]
+fn founder_with_an_updated_cluster_file_waits_for_a_block_and_then_completes_a_quorum() {
+    let cluster = Fixture::start_cluster(4);
+    cluster.run("local stop --dir .").expect_code(0);
+    for node in 0..4 {
+        fs::remove_dir_all(cluster.get_path(&format!("node-{node}/data"))).unwrap();
+        let _ = fs::remove_file(cluster.get_path(&format!("node-{node}/node.started")));
+    }
+    let mut processes = start_nodes(&cluster, 0..3);
+    wait_until("the ledger starts", || {
+        cluster.get_status()["state"] == "flowing"
+    });
+    execute_command(&cluster, "suspend-bank --bank bank-3").expect_code(0);
+    let update = "cluster update --cluster cluster.toml";
+    wait_until("the cluster file has the update", || {
+        cluster.run(update).code == 0 && cluster.read_file("cluster.toml").contains("[[update]]")
+    });
+    processes.pop();
+    processes.extend(start_nodes(&cluster, 3..4));
+    wait_until("node 3 votes", || {
+        cluster.get_status()["nodes"][3]["role"] == "voting"
+    });
+    send_transfer(&cluster);
+
+    processes.clear();
+    for node in [0, 1, 3] {
+        rename_directory(&cluster, node, "data", "data.old");
+        let _ = fs::remove_file(cluster.get_path(&format!("node-{node}/node.started")));
+    }
+    let _processes = start_nodes(&cluster, [0, 1, 3]);
+    wait_until("the nodes answer", || {
+        let status = cluster.get_status();
+        [0, 1, 3]
+            .iter()
+            .all(|node| status["nodes"][node]["role"].is_string())
+    });
+    // Without the update they vote after 0.75 s.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(cluster.get_status()["voting_node_count"], 0);
 }
 
 /// Follows "Restore while the ledger is stalled" of the operator's guide on every node.
@@ -122,7 +165,7 @@ fn replaced_directories_with_the_newer_journals_end_a_stall_without_the_later_bl
         cluster.run(&command).expect_code(0);
         install_with_journal(node);
     }
-    let processes = start_nodes(&cluster, 4);
+    let processes = start_nodes(&cluster, 0..4);
     wait_until("status names the lost block", || {
         (cluster.get_status()["problems"].to_string()).contains("block_unavailable")
     });
@@ -132,7 +175,7 @@ fn replaced_directories_with_the_newer_journals_end_a_stall_without_the_later_bl
         rename_directory(&cluster, node, "data.old", "data.new");
         install_with_journal(node);
     }
-    let _processes = start_nodes(&cluster, 4);
+    let _processes = start_nodes(&cluster, 0..4);
     wait_until("the ledger resumes", || {
         cluster.get_status()["state"] == "flowing"
     });
