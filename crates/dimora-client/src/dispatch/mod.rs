@@ -70,6 +70,9 @@ struct PendingRequest {
     holders: Vec<Holder>,
     /// Every node that the request was ever sent to.
     recipients: NodeSet,
+    /// Up to f nodes that have failed the request in a row. The request avoids those that have ended
+    /// their own back-off, and so reaches a correct node within f+1 attempts.
+    failed_holders: NodeSet,
     /// The nodes that call the request invalid.
     refusers: NodeSet,
     refusals: Vec<Refusal>,
@@ -191,6 +194,7 @@ impl Dispatcher {
             parked_at: now,
             holders: Vec::new(),
             recipients: NodeSet::default(),
+            failed_holders: NodeSet::default(),
             refusers: NodeSet::default(),
             refusals: Vec::new(),
             callbacks: vec![callback],
@@ -217,7 +221,16 @@ impl Dispatcher {
             .holders
             .iter()
             .for_each(|holder| excluded.insert(holder.node));
-        let Some(node) = self.router.select_node(excluded, now) else {
+        let mut avoided = excluded;
+        for &node in self.router.ranking() {
+            if pending.failed_holders.contains(node)
+                && self.router.health(node).failed_at().is_none()
+            {
+                avoided.insert(node);
+            }
+        }
+        let preferred = self.router.select_node(avoided, now);
+        let Some(node) = preferred.or_else(|| self.router.select_node(excluded, now)) else {
             return false;
         };
         let is_resend = pending.recipients.count() > 0;
@@ -255,6 +268,10 @@ impl Dispatcher {
             return false;
         };
         pending.holders.remove(index);
+        pending.failed_holders.insert(node);
+        if pending.failed_holders.count() >= self.router.weak_quorum {
+            pending.failed_holders = NodeSet::default();
+        }
         self.router.release(node);
         if pending.holders.is_empty() {
             pending.parked_at = now;

@@ -86,3 +86,19 @@ fn entry_nodes_that_take_turns_delay_a_bank_at_most_1600_ms() {
         assert!(wait_ms <= 1600, "load for {duration_ms} ms: {wait_ms}");
     }
 }
+
+#[test]
+fn entry_nodes_cannot_end_their_own_backoff_to_keep_requests() {
+    for (hostile_count, request_count) in [(2, 1), (2, 500), (4, 500)] {
+        let mut model = create_default_model();
+        model.modes[..hostile_count].fill(Mode::RefusingWithPong);
+        model.run(1000, request_count);
+        model.run(11_000, 0);
+        let (count, wait) = (model.count_receipts() as u64, model.get_longest_wait());
+        let is_served = count == request_count && wait <= Duration::from_millis(1500);
+        assert!(
+            is_served,
+            "{hostile_count} nodes: {count} of {request_count}, {wait:?}"
+        );
+    }
+}

@@ -39,6 +39,8 @@ pub enum Mode {
     /// Holds requests until just before the resend delay, and then closes the connection.
     DisconnectingLate,
     Refusing(Refusal),
+    /// Refuses each request, and then sends a pong that no ping has asked for.
+    RefusingWithPong,
     /// Holds this many requests, and refuses the others as overloaded.
     Limited(usize),
 }
@@ -215,6 +217,11 @@ impl Model {
             inbox.retain(|(received_at, message)| match (message, &mode) {
                 _ if now < *received_at => true,
                 (_, Mode::Refusing(_)) if now < *received_at + REFUSAL_TIME => true,
+                (Message::Submit(digest), Mode::RefusingWithPong) => {
+                    dispatcher.handle_refusal(node, *digest, Refusal::Overloaded, now);
+                    dispatcher.handle_pong(node, None, now);
+                    false
+                }
                 (Message::Submit(digest), Mode::Refusing(refusal)) => {
                     dispatcher.handle_refusal(node, *digest, refusal.clone(), now);
                     false
