@@ -14,6 +14,8 @@ Rejected on paper:
 
 A first version let the estimate fall by an eighth of the elapsed time always. A node that had been cut off was then lenient for 40 s, and a primary with a dead uplink lasted 5.5 s. It now falls that slowly only while a batch is late.
 
+A model that tested the fix found resignations every 30 s at syncs of 1.8 s, and failed successors at 2.5 s. A slow disk's checkpoint, of three syncs, now carries no proposal, and the new-view timeout is limited only once a backup has committed in the view. At 1.8 s, two minutes then had one replacement and no resignation. **At 2.5 s views still end**, since a proposal's time is valid for only 5 s.
+
 **Cost.** 112 bytes per announcement at 13 nodes, and peer wire version 3. In a slow cluster a hostile primary can add twice the excess latency unnoticed. After a crashed primary's replacement, the cooldown's limits apply for 10 minutes.
 
 **Tests.** `slow_clusters::slow_disks_replace_no_primary_and_no_successor`, `censoring_primary_on_slow_disks_is_replaced_once`, `liveness::limits_grow_with_the_latency_of_the_quorum_but_not_beyond_those_of_p3`.

@@ -16,11 +16,12 @@ pub struct ObservationClock {
 }
 
 impl ObservationClock {
+    /// The clock is stopped, since a node that is starting has no quorum and is not polled.
     pub fn new(now: Duration) -> Self {
         Self {
             last_call_at: now,
             time: Duration::ZERO,
-            is_running: true,
+            is_running: false,
         }
     }
 

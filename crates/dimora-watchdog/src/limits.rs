@@ -89,7 +89,8 @@ pub const NO_PROGRESS: Duration = Duration::from_secs(5);
 pub const NO_PROGRESS_IN_COOLDOWN: Duration = DEADLINE_IN_COOLDOWN;
 /// `no_progress`: a new primary has not proposed the backlog after this long (R3).
 pub const NEW_VIEW_TIMEOUT: Duration = Duration::from_millis(500);
-/// No rule of P3 runs before a takeover, so this and the wait for view changes add up to its 20 s.
+/// No rule of P3 runs before a takeover, so the timeout ends this long after a backup's first commit in
+/// the view. With the wait for view changes that is the 20 s of P3.
 pub const MAX_NEW_VIEW_TIMEOUT: Duration = Duration::from_secs(15);
 /// The part of `NEW_VIEW_TIMEOUT` that may pass before 2f+1 view changes have arrived.
 pub const VIEW_CHANGE_EXCHANGE: Duration = Duration::from_millis(100);

@@ -151,6 +151,7 @@ impl Watchdog {
         if !instance.is_master() {
             self.measure_ordering_latency(heights, time);
             self.backups_resumed_at.get_or_insert(time);
+            self.liveness_rules.record_backup_commit(time);
         }
         let Some(committed_heights) = self.committed_heights.get_mut(instance.index()) else {
             return;

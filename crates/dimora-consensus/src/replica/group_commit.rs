@@ -19,6 +19,8 @@ use crate::lane::Lane;
 /// The longest time between two checkpoints, which also save the peers' newest statements.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 
+const SLOW_COMMIT_DURATION: Duration = Duration::from_millis(500);
+
 #[derive(Debug, Default)]
 pub struct CommitState {
     /// Set when an ack or a vote has changed since the last statement.
@@ -113,6 +115,12 @@ impl Replica {
         paced_deadline.into_iter().chain(proposal_deadline).min()
     }
 
+    fn is_checkpoint_due(&self) -> bool {
+        self.commits.journal_bytes > self.config.checkpoint_bytes
+            || (self.commits.checkpoint_at)
+                .is_none_or(|at| self.now.uptime > at + CHECKPOINT_INTERVAL)
+    }
+
     pub(super) fn start_group_commit(&mut self) {
         self.commits.started_at = self.now.uptime;
         if self
@@ -129,7 +137,10 @@ impl Replica {
         {
             self.seal_batches();
         }
-        self.propose_cuts();
+        // The time of a proposal would expire during the serial syncs of a checkpoint on a slow disk.
+        if !(self.is_checkpoint_due() && self.commits.last_duration > SLOW_COMMIT_DURATION) {
+            self.propose_cuts();
+        }
         self.advance();
         if self.is_halted {
             return;
@@ -143,11 +154,7 @@ impl Replica {
             records.push(self.sign_statement());
             records.extend(self.build_withheld_record());
         }
-        let is_checkpoint = self.commits.journal_bytes > self.config.checkpoint_bytes
-            || self
-                .commits
-                .checkpoint_at
-                .is_none_or(|at| self.now.uptime > at + CHECKPOINT_INTERVAL);
+        let is_checkpoint = self.is_checkpoint_due();
         if is_checkpoint {
             records = self.build_checkpoint();
             self.commits.checkpoint_at = Some(self.now.uptime);

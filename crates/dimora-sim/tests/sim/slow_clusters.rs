@@ -1,11 +1,12 @@
 //! P3 and P4 in clusters whose links, disks or clocks are far from the reference.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_sim::adversary::coalition::{Strategy, Tactic};
-use dimora_sim::adversary::{BehaviorSpec, Targets};
+use dimora_sim::adversary::{Behavior, BehaviorSpec, Context, Targets, Verdict};
 use dimora_sim::{CrashKind, Fault, LinkConditions, Load, Simulation, SimulationConfig, Violation};
-use dimora_types::{BankId, NodeId, Rule, View};
+use dimora_types::{BankId, NodeId, PeerMessage, Progress, Rule, View};
 
 use crate::support::*;
 
@@ -54,7 +55,7 @@ fn censor_one_bank(simulation: &mut Simulation) {
             delay_ms: None,
         },
     });
-    let filter = DropInputs(|it| matches!(it, dimora_types::PeerMessage::Complaint { .. }));
+    let filter = DropInputs(|it| matches!(it, PeerMessage::Complaint { .. }));
     add_behavior(simulation, simulation.get_master_primary(), filter);
 }
 
@@ -283,4 +284,50 @@ fn narrow_link_of_a_node_that_the_quorum_needs_stays_useful() -> TestResult {
     assert!(requests_per_s >= 100, "{requests_per_s} requests/s");
     assert_eq!(list_rules(&simulation), []);
     Ok(())
+}
+
+struct OverstateLatency;
+
+impl Behavior for OverstateLatency {
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
+        let PeerMessage::Progress(progress) = message else {
+            return Verdict::Pass;
+        };
+        let echoes = progress.echoed_uptimes_ms.iter();
+        Verdict::Replace(PeerMessage::Progress(Arc::new(Progress {
+            echoed_uptimes_ms: echoes.map(|uptime_ms| uptime_ms / 2).collect(),
+            sync_ms: u64::MAX,
+            ..Progress::clone(progress)
+        })))
+    }
+}
+
+#[test]
+fn false_latencies_of_f_nodes_neither_slow_the_cluster_nor_keep_a_primary() -> TestResult {
+    let mut simulation = start_steady_load(7)?;
+    for node in [simulation.get_master_primary(), NodeId(5)] {
+        simulation.mark_faulty(node);
+        add_behavior(&simulation, node, OverstateLatency);
+    }
+    let started_at = simulation.now();
+    simulation.run_for(from_s(10))?;
+    let wait = simulation.get_longest_wait_since(started_at);
+    assert!(wait < from_ms(500), "{wait:?}");
+    simulation.start_fault(Fault::Hostile {
+        node: simulation.get_master_primary(),
+        behavior: BehaviorSpec::Throttle { ratio: 0.0 },
+    });
+    assert!(simulation.run_until(from_ms(1800), |it| it.get_view() > View(0))?);
+    Ok(())
+}
+
+/// A proposal is sent after one sync and prepared after up to two more, and its time expires after 5 s.
+#[test]
+#[should_panic(expected = "views end on very slow disks")]
+fn disks_with_syncs_of_six_seconds_end_at_most_one_view() {
+    let mut simulation = start_steady_load(4).unwrap();
+    slow_all_disks(&mut simulation, 6000);
+    simulation.run_for(from_s(180)).unwrap();
+    let rules = list_rules(&simulation);
+    assert!(rules.len() <= 1, "views end on very slow disks: {rules:?}");
 }

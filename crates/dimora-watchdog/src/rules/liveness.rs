@@ -29,6 +29,8 @@ struct Takeover {
     started_at: Duration,
     /// When the successor was last a responsive voter, or `entered_at`.
     responsive_at: Duration,
+    /// When a backup first committed in this view, which starts the time that P3 allows.
+    backup_committed_at: Option<Duration>,
     backlog: Vec<Height>,
 }
 
@@ -67,6 +69,7 @@ impl LivenessRules {
             entered_at: time,
             started_at: time,
             responsive_at: time,
+            backup_committed_at: None,
             backlog,
         });
         self.failed_view_count += 1;
@@ -97,6 +100,12 @@ impl LivenessRules {
 
     pub fn limit_ordering_latency(&mut self, latency: Duration) {
         self.ordering_latency = self.ordering_latency.min(latency);
+    }
+
+    pub fn record_backup_commit(&mut self, time: Duration) {
+        if let Some(takeover) = &mut self.takeover {
+            takeover.backup_committed_at.get_or_insert(time);
+        }
     }
 
     pub fn record_master_commit(&mut self, time: Duration) {
@@ -161,10 +170,15 @@ impl LivenessRules {
             (self.ordering_latency * LATENCY_MULTIPLE).clamp(NEW_VIEW_TIMEOUT, NO_PROGRESS);
         let allowance = excess_latency * COMMIT_ROUND_COUNT;
         let (since, timeout) = match &self.takeover {
-            Some(takeover) => (
-                takeover.started_at,
-                MAX_NEW_VIEW_TIMEOUT.min(new_view_timeout * backoff + allowance),
-            ),
+            Some(takeover) => {
+                let limit = takeover.backup_committed_at.map_or(Duration::MAX, |time| {
+                    time.saturating_sub(takeover.started_at) + MAX_NEW_VIEW_TIMEOUT
+                });
+                (
+                    takeover.started_at,
+                    limit.min(new_view_timeout * backoff + allowance),
+                )
+            }
             None => (self.progress_at, no_progress * backoff + allowance),
         };
         let measured = time - since;

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use dimora_types::{InstanceId, Rule, View};
+use dimora_watchdog::Watchdog;
 use dimora_watchdog::limits::COOLDOWN;
 
 use crate::observer::*;
@@ -208,7 +209,7 @@ fn limits_grow_with_the_latency_of_the_quorum_but_not_beyond_those_of_p3() {
         [
             (1325, Rule::Lag, 500),
             (2325, Rule::Lag, 2500),
-            (5125, Rule::RequestAge, 15_000)
+            (5125, Rule::RequestAge, 15_000 + STEP_MS)
         ]
     );
 }
@@ -219,5 +220,31 @@ fn new_view_timeout_stays_within_p3_after_any_number_of_failures() {
     for view in 1..=40 {
         observer.watchdog.record_view(View(view), observer.now);
     }
-    assert_eq!(observer.run(60_000, propose_nothing).unwrap().0, 15_000);
+    let (timeout_ms, _) = observer.run(60_000, propose_nothing).unwrap();
+    assert_eq!(timeout_ms, 15_000 + STEP_MS);
+}
+
+#[test]
+fn successor_outlasts_a_view_change_that_takes_the_backups_as_long() {
+    let mut observer = create_observer_with_latency(5000);
+    observer.backup_count = 0;
+    observer.watchdog.record_view(View(1), observer.now);
+    assert_eq!(observer.run(18_000, propose_nothing), None);
+}
+
+/// A node that is starting records certificates, and is not polled.
+#[test]
+fn time_before_the_first_poll_is_not_charged_to_the_primary() {
+    let (mut observer, heights) = (Observer::new(), [0; LANE_COUNT]);
+    observer.watchdog = Watchdog::new(
+        Default::default(),
+        &create_committee(),
+        &heights,
+        observer.now,
+    );
+    for _ in 0..20_000 / STEP_MS {
+        observer.now += Duration::from_millis(STEP_MS);
+        (observer.watchdog).record_certified(&[observer.height; LANE_COUNT], observer.now);
+    }
+    assert_eq!(observer.run(500, propose_nothing), None);
 }
