@@ -4,7 +4,7 @@
 //! got no certificate, they order the request again, and the ledger marks its results as duplicates.
 //! Each call has its own nonce, so the digest shows whether this call decided them.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dimora_types::{
@@ -33,42 +33,58 @@ impl Client {
             _ => None,
         });
         let mut answer = answer.await?;
-        // An earlier copy has decided every result that nothing before it had.
-        let duplicates = answer.value.iter().filter(|result| result.is_duplicate);
-        if let Some(height) = duplicates.map(|result| result.height).max()
-            && height < answer.height()
-            && self.get_statistics().resend_count != resend_count
-            && self.has_request(height, &answer.request).await == Some(true)
-        {
-            clear_duplicate_flags(&mut answer, height);
+        if self.get_statistics().resend_count == resend_count {
+            return Ok(answer);
+        }
+        let deadline = Instant::now() + self.timeout() / LOOKUP_TIMEOUT_DIVISOR;
+        for height in list_candidate_heights(&answer) {
+            let flags = self.fetch_first_operations(height, &answer.request, deadline);
+            for (is_first, result) in flags.await.into_iter().flatten().zip(&mut answer.value) {
+                let is_conflict = matches!(result.status, TransferStatus::Conflict(_));
+                if is_first && !is_conflict && result.height == height {
+                    result.is_duplicate = false;
+                }
+            }
         }
         Ok(answer)
     }
 
-    async fn has_request(&self, height: Height, request: &SignedRequest) -> Option<bool> {
-        let query = NodeQuery::HasRequest {
+    async fn fetch_first_operations(
+        &self,
+        height: Height,
+        request: &SignedRequest,
+        deadline: Instant,
+    ) -> Option<Vec<bool>> {
+        let query = NodeQuery::FirstOperations {
             bank: self.bank().ok()?,
             height,
             request_digest: request.digest(),
         };
         let extract = |answer| match answer {
-            Answer::HasRequest(has_request) => Some(has_request),
+            Answer::FirstOperations(flags) => Some(flags),
             _ => None,
         };
-        let deadline = Instant::now() + self.timeout() / LOOKUP_TIMEOUT_DIVISOR;
         let answer = self.fetch_agreed_answer(query, extract, PruningQuorum::Weak, deadline);
         answer.await.ok()
     }
 }
 
-/// An id that occurs twice in the request is a duplicate the second time.
-fn clear_duplicate_flags(answer: &mut Verified<Vec<TransferResult>>, height: Height) {
-    let (mut ids, mut seen_ids) = (answer.request.transfer_ids(), HashSet::new());
-    for result in &mut answer.value {
-        let is_first = ids.next().is_none_or(|id| seen_ids.insert(id));
-        let is_conflict = matches!(result.status, TransferStatus::Conflict(_));
-        if is_first && !is_conflict && result.height == height {
-            result.is_duplicate = false;
+/// Returns the blocks in which an earlier copy of the request can have decided a result.
+///
+/// That copy has decided whatever nothing before it had, so its block is the highest among the
+/// duplicates, except for two-phase transfers that have ended since.
+fn list_candidate_heights(answer: &Verified<Vec<TransferResult>>) -> BTreeSet<Height> {
+    let mut transfers = answer.request.transfers();
+    let (mut ended_height, mut other_height) = (None, None);
+    for result in &answer.value {
+        let is_two_phase = transfers.next().is_some_and(|it| it.is_two_phase);
+        if result.is_duplicate && result.height < answer.height() {
+            let height = match is_two_phase && result.status != TransferStatus::Pending {
+                true => &mut ended_height,
+                false => &mut other_height,
+            };
+            *height = Some(result.height).max(*height);
         }
     }
+    ended_height.into_iter().chain(other_height).collect()
 }

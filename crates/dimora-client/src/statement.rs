@@ -122,16 +122,7 @@ impl StatementReader {
     /// [`ClientError::PeriodPruned`] only if an entry at or after `time` may be pruned.
     pub async fn count_entries_before(&self, time: Timestamp) -> Result<u64, ClientError> {
         let falls = self.read_time_falls().await?;
-        // A node that is down may hold an entry that others have pruned, so waiting for a conclusive
-        // answer fails. The search needs none for an entry that is before `time`.
-        let result = self.search_entries(&falls, time, PruningQuorum::Weak).await;
-        let result = match result {
-            Err(error) if error.is_pruned() => {
-                (self.search_entries(&falls, time, PruningQuorum::Conclusive)).await
-            }
-            result => result,
-        };
-        match result {
+        match self.search_entries(&falls, time).await {
             Err(error) => Err(self.complete_pruning_error(&falls, error).await),
             count => count,
         }
@@ -169,12 +160,7 @@ impl StatementReader {
         Ok(falls.await?.value)
     }
 
-    async fn search_entries(
-        &self,
-        falls: &TimeFalls,
-        time: Timestamp,
-        pruning_quorum: PruningQuorum,
-    ) -> Result<u64, ClientError> {
+    async fn search_entries(&self, falls: &TimeFalls, time: Timestamp) -> Result<u64, ClientError> {
         let (currency, entry_count) = (self.account.currency, self.account.entry_count);
         let (mut low, mut high) = (0, entry_count);
         let mut is_last_pruned = false;
@@ -184,8 +170,7 @@ impl StatementReader {
                 true => high - 1,
                 false => low + (high - low) / 2,
             };
-            let entries = (self.client).fetch_entries(currency, middle..middle + 1, pruning_quorum);
-            let entry_time = match entries.await {
+            let entry_time = match self.probe_entry(middle, time).await {
                 Ok(entries) => Some(falls.correct_time(entries[0].height, entries[0].time)),
                 Err(ClientError::Refused(Refusal::Pruned)) => None,
                 Err(error) => return Err(error),
@@ -209,6 +194,27 @@ impl StatementReader {
         Ok(low)
     }
 
+    /// Fetches the entry at `index`, unless f+1 nodes have pruned it and it is before `time`. A node
+    /// that is down may hold such an entry, so a conclusive answer about it may never come.
+    async fn probe_entry(
+        &self,
+        index: u64,
+        time: Timestamp,
+    ) -> Result<Vec<AccountEntry>, ClientError> {
+        let (client, currency) = (&self.client, self.account.currency);
+        let result = client
+            .fetch_entries(currency, index..index + 1, PruningQuorum::Weak)
+            .await;
+        if !result.as_ref().is_err_and(ClientError::is_pruned) {
+            return result;
+        }
+        match client.check_entry_before(currency, index + 1, time).await {
+            Ok(()) => result,
+            Err(error) if error.is_pruned() => self.fetch_entries(index..index + 1).await,
+            Err(error) => Err(error),
+        }
+    }
+
     /// Makes a [`ClientError::PeriodPruned`] name the last pruned entry instead of any. Some entries,
     /// such as an acceptance, outlast their block, so a readable entry can precede pruned ones.
     async fn complete_pruning_error(&self, falls: &TimeFalls, error: ClientError) -> ClientError {
@@ -220,7 +226,7 @@ impl StatementReader {
             return error;
         };
         let find_last_sequence = async {
-            let end = self.search_entries(falls, oldest_time, PruningQuorum::Conclusive);
+            let end = self.search_entries(falls, oldest_time);
             let end = end.await?;
             let start = last_sequence.max(end.saturating_sub(MAX_PAGE_ENTRY_COUNT as u64));
             self.find_readable_start(start..end).await

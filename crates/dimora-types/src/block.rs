@@ -1,5 +1,6 @@
 //! Blocks: committed master proposals, their results, and the replies that attest the results.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,6 +16,7 @@ use crate::proposal::SignedProposal;
 use crate::request::SignedRequest;
 use crate::rule_version::RuleVersion;
 use crate::signed::{Signable, Signed, has_distinct_signers};
+use crate::{BankId, Operation, TransferKey};
 
 /// A committed master proposal with the batches that its cut adds, in execution order.
 #[derive(Clone, Debug)]
@@ -55,6 +57,31 @@ impl Block {
 
     pub fn requests(&self) -> impl Iterator<Item = &Arc<SignedRequest>> {
         self.batches.iter().flat_map(|batch| batch.requests())
+    }
+
+    /// Returns for each transfer or resolution of the request `request_digest` of `bank` whether it
+    /// is that bank's first for its key in this block. It is empty if the block lacks the request.
+    pub fn list_first_operations(&self, bank: BankId, request_digest: Digest) -> Vec<bool> {
+        let mut seen_keys = HashSet::new();
+        for request in self
+            .requests()
+            .filter(|it| it.submitter().as_bank() == Some(bank))
+        {
+            let keys: Vec<_> = match request.transfer_count() {
+                0 => match request.decode_operation() {
+                    Operation::Resolve(items) => items.iter().map(|item| item.key).collect(),
+                    _ => Vec::new(),
+                },
+                _ => (request.transfer_ids())
+                    .map(|id| TransferKey { payer: bank, id })
+                    .collect(),
+            };
+            let flags = keys.into_iter().map(|key| seen_keys.insert(key)).collect();
+            if request.digest() == request_digest {
+                return flags;
+            }
+        }
+        Vec::new()
     }
 
     /// Like [`Self::requests`], but loads each batch's bodies first, so that the cache misses overlap.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::MAX_REQUEST_TRANSFER_COUNT;
 use crate::account::AccountEntry;
 use crate::block::{BlockCertificate, Reply};
 use crate::cluster_update::ClusterUpdate;
@@ -80,8 +81,8 @@ pub enum NodeQuery {
     ),
     /// Open to any key: the digest of the stored evidence of `view`, signed with the node's current key.
     Attestation { view: View },
-    /// Open like [`Self::History`]: whether block `height` holds the bank's request with this digest.
-    HasRequest {
+    /// Open like [`Self::History`]: [`crate::Block::list_first_operations`] of block `height`.
+    FirstOperations {
         bank: BankId,
         height: Height,
         request_digest: Digest,
@@ -145,7 +146,9 @@ pub enum Answer {
     /// The sequence number of the node's last proven update.
     UpdateSequence(u64),
     Attestation(Arc<Signed<Attestation>>),
-    HasRequest(bool),
+    FirstOperations(
+        #[borsh(deserialize_with = "decode_list::<MAX_REQUEST_TRANSFER_COUNT, _>")] Vec<bool>,
+    ),
 }
 
 /// Why one node does not serve a submission or a query. It is never an outcome of the ledger.

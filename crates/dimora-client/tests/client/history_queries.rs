@@ -148,3 +148,11 @@ async fn unlimited_timeout_is_accepted() {
     let mut statement = client.open_statement(Currency::EUR).await.unwrap();
     assert_eq!(statement.read_page(1).await.unwrap().entries.len(), 1);
 }
+
+#[tokio::test]
+async fn search_needs_no_old_entry_while_only_a_weak_quorum_holds_the_period() {
+    let (mock, statement, times) = start_with_entries().await;
+    (0..2).for_each(|index| mock.set_lie(index, Lie::PrunedHistory(35)));
+    mock.set_lie(3, Lie::DamagedHistory(20));
+    assert_eq!(statement.count_entries_before(times[25]).await.unwrap(), 25);
+}

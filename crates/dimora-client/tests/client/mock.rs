@@ -36,6 +36,8 @@ pub enum Lie {
     Unreachable,
     /// `NotReady` for every history query.
     LaggingHistory,
+    /// `NotReady` for the entries up to this one.
+    DamagedHistory(u64),
     /// No answer to a history query for more entries than this.
     SlowHistory(u32),
     /// No lie, but the blocks up to this entry are pruned. Every third entry outlasts its block,
@@ -46,10 +48,10 @@ pub enum Lie {
 struct State {
     ledger: Ledger,
     store: MemoryStore,
-    last_block: Option<Block>,
     receipts: Vec<Receipt>,
-    executions: Vec<(Height, Digest)>,
-    is_next_receipt_lost: bool,
+    blocks: Vec<Block>,
+    /// The requests of the same block before the one whose receipt is lost, and of later blocks.
+    lost_receipt_neighbours: Option<[Vec<Arc<SignedRequest>>; 2]>,
     lies: [Option<Lie>; 4],
     updates: Vec<ClusterUpdate>,
     ignored_query_count: usize,
@@ -77,10 +79,9 @@ impl MockCluster {
         let state = Mutex::new(State {
             ledger: Ledger::new(&cluster.file),
             store: MemoryStore::default(),
-            last_block: None,
             receipts: Vec::new(),
-            executions: Vec::new(),
-            is_next_receipt_lost: false,
+            blocks: Vec::new(),
+            lost_receipt_neighbours: None,
             lies: [None; 4],
             updates: Vec::new(),
             ignored_query_count: 0,
@@ -120,7 +121,16 @@ impl MockCluster {
 
     /// The connection breaks after the next transfers have executed, and all nodes forget the receipt.
     pub fn lose_next_receipt(&self) {
-        self.state.lock().unwrap().is_next_receipt_lost = true;
+        self.lose_next_receipt_between(Vec::new(), Vec::new());
+    }
+
+    /// `earlier` execute before those transfers in the same block, and `later` before any resend.
+    pub fn lose_next_receipt_between(
+        &self,
+        earlier: Vec<Arc<SignedRequest>>,
+        later: Vec<Arc<SignedRequest>>,
+    ) {
+        self.state.lock().unwrap().lost_receipt_neighbours = Some([earlier, later]);
     }
 
     pub fn refuse_entry_time_queries(&self, count: usize) {
@@ -231,15 +241,15 @@ impl MockCluster {
                 ClientMessage::Query {
                     id,
                     query:
-                        NodeQuery::HasRequest {
+                        NodeQuery::FirstOperations {
+                            bank,
                             height,
                             request_digest,
-                            ..
                         },
                 } => {
-                    let executions = &self.state.lock().unwrap().executions;
-                    let result = Ok(Answer::HasRequest(
-                        executions.contains(&(height, request_digest)),
+                    let block = &self.state.lock().unwrap().blocks[height as usize - 1];
+                    let result = Ok(Answer::FirstOperations(
+                        block.list_first_operations(bank, request_digest),
                     ));
                     NodeMessage::Answer { id, result }
                 }
@@ -290,13 +300,29 @@ impl MockCluster {
 
     fn lose_receipt(&self, node: NodeId, request: &Arc<SignedRequest>) -> bool {
         let state = &mut *self.state.lock().unwrap();
-        let is_lost =
-            request.transfer_count() > 0 && std::mem::take(&mut state.is_next_receipt_lost);
-        if is_lost {
-            self.execute_request(state, node, request.clone());
-            state.receipts.clear();
+        let neighbours = state
+            .lost_receipt_neighbours
+            .take_if(|_| request.transfer_count() > 0);
+        let Some([mut requests, later]) = neighbours else {
+            return false;
+        };
+        requests.push(request.clone());
+        self.execute_block(state, requests);
+        for request in later {
+            self.execute_request(state, node, request);
         }
-        is_lost
+        state.receipts.clear();
+        true
+    }
+
+    fn execute_block(&self, state: &mut State, requests: Vec<Arc<SignedRequest>>) -> Vec<Outcome> {
+        let time = read_wall_clock().saturating_add(state.clock_lead);
+        let block = self
+            .cluster
+            .build_block(state.blocks.last(), time, requests);
+        let outcomes = state.ledger.execute_block(&mut state.store, &block);
+        state.blocks.push(block);
+        outcomes.unwrap()
     }
 
     fn answer_request(&self, node: NodeId, request: Arc<SignedRequest>) -> NodeMessage {
@@ -352,16 +378,7 @@ impl MockCluster {
         request: Arc<SignedRequest>,
     ) -> Receipt {
         let request_digest = request.digest();
-        let block = self.cluster.build_block(
-            state.last_block.as_ref(),
-            read_wall_clock().saturating_add(state.clock_lead),
-            vec![request],
-        );
-        let outcome = state
-            .ledger
-            .execute_block(&mut state.store, &block)
-            .unwrap()
-            .remove(0);
+        let outcome = self.execute_block(state, vec![request]).remove(0);
         let path = MerklePath {
             index: 0,
             siblings: Vec::new(),
@@ -372,10 +389,9 @@ impl MockCluster {
             outcome,
             path,
         };
-        let certificate = self.certify(block.height(), &proof, [NodeId(2), NodeId(3)]);
+        let certificate =
+            self.certify(state.blocks.len() as Height, &proof, [NodeId(2), NodeId(3)]);
         let receipt = Receipt { certificate, proof };
-        state.executions.push((block.height(), request_digest));
-        state.last_block = Some(block);
         state.receipts.push(receipt.clone());
         receipt
     }
@@ -457,6 +473,9 @@ impl MockCluster {
             Some(Lie::AlteredHistory) => entries[0].reference = "forged".parse().unwrap(),
             Some(Lie::ConcealedHistory) => return Err(Refusal::NotAuthorized),
             Some(Lie::LaggingHistory) => return Err(Refusal::NotReady),
+            Some(Lie::DamagedHistory(last)) if range.first_sequence <= last => {
+                return Err(Refusal::NotReady);
+            }
             Some(Lie::PrunedHistory(last_sequence))
                 if entries
                     .iter()

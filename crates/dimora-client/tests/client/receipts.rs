@@ -238,3 +238,41 @@ async fn second_execution_is_no_duplicate_while_the_nodes_answer_no_query() {
         "the call's own resend is reported as a duplicate"
     );
 }
+
+#[tokio::test]
+async fn only_the_transfers_that_a_call_has_decided_are_no_duplicates() {
+    let mock = MockCluster::start().await;
+    let config = dimora_client::ClientConfig {
+        timeout: std::time::Duration::from_secs(120),
+        ..Default::default()
+    };
+    let client = mock.create_client_with(1, config);
+    let mut transfers = [1, 2, 3].map(|id| create_transfer(id, 2, 1));
+    transfers[2].is_two_phase = true;
+    let other_call = Operation::Transfers(vec![transfers[0].clone()]);
+    let acceptance = Operation::Resolve(vec![Resolution {
+        key: TransferKey {
+            payer: BankId(1),
+            id: 3.into(),
+        },
+        decision: Decision::Accept,
+        created_at: dimora_client::read_wall_clock(),
+    }]);
+    let sign = |bank, operation| {
+        vec![
+            mock.cluster
+                .sign_request(Submitter::Bank(BankId(bank)), operation),
+        ]
+    };
+    mock.lose_next_receipt_between(sign(1, &other_call), sign(2, &acceptance));
+    let results = client.send_transfers(transfers.into()).await.unwrap().value;
+    assert!(
+        results
+            .iter()
+            .all(|it| it.status == TransferStatus::Settled)
+    );
+    assert_eq!(
+        [results[0].is_duplicate, results[1].is_duplicate],
+        [true, false]
+    );
+}

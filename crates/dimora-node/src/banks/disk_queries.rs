@@ -139,17 +139,14 @@ pub fn read_entry_time(
     Ok(result)
 }
 
-/// Returns true if block `height` holds a request of `bank` with `request_digest`.
-pub fn has_request(
+pub fn read_first_operations(
     reader: &Reader,
     bank: BankId,
     height: Height,
     request_digest: Digest,
-) -> DiskResult<bool> {
+) -> DiskResult<Vec<bool>> {
     Ok(match reader.read_block(height)? {
-        Some(block) => Ok(block.requests().any(|request| {
-            request.digest() == request_digest && request.submitter().as_bank() == Some(bank)
-        })),
+        Some(block) => Ok(block.list_first_operations(bank, request_digest)),
         None if height < reader.get_first_height() && reader.has_pruned() => Err(Refusal::Pruned),
         None => Err(Refusal::NotReady),
     })

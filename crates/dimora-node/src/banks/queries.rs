@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::buffers::BufferAccount;
-use super::disk_queries::{DiskReader, DiskResult, has_request, read_entry_time};
+use super::disk_queries::{DiskReader, DiskResult, read_entry_time, read_first_operations};
 use super::member::Member;
 use super::outbox::Outbox;
 use super::quota::Quota;
@@ -215,20 +215,22 @@ impl QuerySession {
                     Ok(Answer::EntryTime(time))
                 })
             }
-            NodeQuery::HasRequest {
+            NodeQuery::FirstOperations {
                 bank,
                 height,
                 request_digest,
             } => {
                 authorize(Submitter::Bank(bank))?;
                 context.check_agreement(height)?;
-                let read = move |reader: &Reader| has_request(reader, bank, height, request_digest);
+                let read = move |reader: &Reader| {
+                    read_first_operations(reader, bank, height, request_digest)
+                };
                 self.spawn_query(id, quota, async move {
                     service
                         .disk
                         .read(&member, read)
                         .await
-                        .map(Answer::HasRequest)
+                        .map(Answer::FirstOperations)
                 })
             }
             NodeQuery::Reply { height } => self.spawn_query(id, quota, async move {

@@ -401,13 +401,13 @@ async fn node_tells_only_a_bank_whether_a_block_holds_its_request() {
         .unwrap()
         .height();
     let ask = async |client: &mut crate::fixture::RawClient, bank, height| loop {
-        let query = NodeQuery::HasRequest {
+        let query = NodeQuery::FirstOperations {
             bank: BankId(bank),
             height,
             request_digest: request.digest(),
         };
         match client.query(query).await {
-            Ok(Answer::HasRequest(has_request)) => return Ok(has_request),
+            Ok(Answer::FirstOperations(flags)) => return Ok(flags == [true]),
             Err(refusal) if refusal.is_transient() => {}
             result => return Err(result.unwrap_err()),
         }
