@@ -25,9 +25,10 @@ and no longer depends on the 256 open steps.
 | no upper bound on a slow error | in 36 histories a default expiry gained an outage |
 
 **Second find**, by a model that tested this fix on real processes. If the slow clocks were corrected by a restart, or in two steps,
-the rise counted as an outage and a reservation was still released early. Now a rise after a fall counts against a reservation only if
-the fall reversed an earlier step and time is still below where it fell from. So a reservation of fast clocks that meets a longer outage
-after their correction ends at its signed expiry, and the random histories allow that.
+the rise counted as an outage and a reservation was still released early. Counting such a rise only if the fall had reversed an earlier step
+was not enough: another model showed that the right period between two slow errors looks like that. Now, under any explanation, an expiry moves back
+by no more than time is still below its peak. So a reservation of fast clocks gains from an outage after their correction, up to its signed
+expiry, and the random histories allow that.
 
 **What remains.** A reservation of fast clocks keeps its remaining lifetime
 and not its signed expiry, as the documents promise; the two differ if the payer's clock was right.
@@ -40,5 +41,5 @@ time only stands still. `ledger_time_follows_the_correction_of_a_gradual_error` 
 **Cost.** 41 bytes of state per jump, for the last 512, and 8 per reservation in a snapshot.
 
 **Tests.** `dimora-ledger/tests/ledger/true_time.rs`: `a_reservation_keeps_its_expiry_through_slow_clocks`,
-`a_reservation_of_fast_clocks_gains_nothing_from_an_outage` and the random histories, which fail under version 2, and
+`a_reservation_of_fast_clocks_gains_nothing_from_an_outage_during_the_error` and the random histories, which fail under version 2, and
 `a_reservation_keeps_its_expiry_however_slow_clocks_are_corrected`.

@@ -161,8 +161,9 @@ impl Timeline {
         let offsets: Vec<_> = (self.segments.iter().map(Segment::compute_offset_ms)).collect();
         let trusted_indexes = select_trusted_segments(&self.segments, &offsets);
         let mut true_offsets = offsets.clone();
+        let current_offset = offsets.last().copied().unwrap_or_default();
+        let mut peak_offset = current_offset;
         for index in (0..offsets.len().saturating_sub(1)).rev() {
-            let mut refund_ms = 0;
             if let Err(position) = trusted_indexes.binary_search(&index) {
                 // At most the rise up to a later segment of the same error was spent in outages.
                 let end = trusted_indexes[position];
@@ -181,17 +182,19 @@ impl Timeline {
                     estimate = estimate.clamp(offsets[earlier], upper_bound);
                 }
                 true_offsets[index] = estimate.min(next_offset);
-                let start = trusted_indexes[..position].last().map_or(0, |it| it + 1);
-                refund_ms = compute_refund_ms(&offsets, start, end);
             }
             let correction_ms = true_offsets[index] - offsets[index];
-            let refunded_ms = correction_ms.max((correction_ms + refund_ms).min(0));
+            // A rise after a fall may be the end of slow clocks, and a release is final. So under any
+            // explanation an expiry moves back by no more than time is still below its peak.
+            peak_offset = peak_offset.max(offsets[index]);
+            let deficit_ms = Some(peak_offset - current_offset).filter(|it| *it > TOLERANCE_MS);
+            let bounded_ms = correction_ms.max(-deficit_ms.unwrap_or(0));
             let segment = &mut self.segments[index];
             let lower_bound = segment
                 .expiry_correction_ms
                 .saturating_sub_unsigned(fall_ms);
             segment.correction_ms = saturate_to_i64(correction_ms);
-            segment.expiry_correction_ms = saturate_to_i64(refunded_ms).max(lower_bound);
+            segment.expiry_correction_ms = saturate_to_i64(bounded_ms).max(lower_bound);
         }
     }
 }
@@ -205,22 +208,6 @@ fn is_reversed(offsets: &[i128], start: usize, end: usize) -> bool {
     (1..end).contains(&start) && {
         let [entry_ms, exit_ms] = [start, end].map(|index| offsets[index] - offsets[index - 1]);
         (entry_ms + exit_ms).abs() <= TOLERANCE_MS.max(entry_ms.abs() / 8)
-    }
-}
-
-/// Returns how much of their correction the reservations of the error before segment `end` get back.
-///
-/// A rise since then may be an outage, or the end of slow clocks that began at `end`. A release before
-/// the signed expiry is final, so the rise counts as an outage only if the error began with a jump that
-/// its end reversed, and time is still below where it fell from.
-fn compute_refund_ms(offsets: &[i128], start: usize, end: usize) -> i128 {
-    let current_offset = offsets[offsets.len() - 1];
-    if end + 1 < offsets.len() && current_offset >= offsets[end - 1] - TOLERANCE_MS {
-        i64::MAX.into()
-    } else if is_reversed(offsets, start, end) {
-        0
-    } else {
-        current_offset - offsets[end]
     }
 }
 

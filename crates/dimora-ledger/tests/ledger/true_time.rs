@@ -100,8 +100,10 @@ fn a_reservation_keeps_its_expiry_however_slow_clocks_are_corrected() {
         &[(0, -7200, 4), (0, -3600, 4), (0, 0, 0)],
         &[(0, -600, 200), (15, -300, 100), (90, 0, 0)],
     ] {
-        for outage_s in [0, 100, 600] {
+        for (outage_s, earlier_error_s) in [(0, 0), (100, 0), (600, 0), (0, -7200), (0, -7000)] {
             let mut cluster = Cluster::start();
+            cluster.resume(0, earlier_error_s);
+            cluster.run_for(4);
             cluster.resume(outage_s, 0);
             cluster.reserve_amount(1, Some(3000));
             let mut remaining_s = 3000;
@@ -161,7 +163,7 @@ fn a_reservation_expires_on_time_while_the_clocks_are_slow() {
 }
 
 #[test]
-fn a_reservation_of_fast_clocks_gains_nothing_from_an_outage() {
+fn a_reservation_of_fast_clocks_gains_nothing_from_an_outage_during_the_error() {
     for error_s in [30, 3600] {
         for errors_s in [[error_s, 0], [0, 0]] {
             let mut cluster = Cluster::start();
@@ -172,9 +174,13 @@ fn a_reservation_of_fast_clocks_gains_nothing_from_an_outage() {
             cluster.run_for(10);
             cluster.resume(100, errors_s[0]);
             cluster.resume(0, errors_s[1]);
-            // An outage that undoes the correction looks like the end of slow clocks.
-            let is_undone = errors_s[0] == 0 && error_s < 100;
-            cluster.assert_expires_after(1, if is_undone { 190 + error_s } else { 190 });
+            // An outage after the correction looks like the end of slow clocks.
+            let gain_s = if errors_s[0] == 0 {
+                error_s.min(100)
+            } else {
+                0
+            };
+            cluster.assert_expires_after(1, 190 + gain_s);
         }
     }
 }
