@@ -85,6 +85,18 @@ fn truncated_file_is_refused_or_pays_the_same() {
 }
 
 #[test]
+fn last_amount_that_may_be_cut_needs_a_line_end() {
+    for input in [
+        "id,payee,amount\nA,b,125\nB,b,12500",
+        "id,payee,amount\nA,b,125.0\nB,b,12.5",
+    ] {
+        let error = import_in_euros(input).unwrap_err();
+        assert!(error.contains("line end"), "{input}: {error}");
+        assert_eq!(import_in_euros(&format!("{input}\n")).unwrap().len(), 2);
+    }
+}
+
+#[test]
 fn complete_last_row_needs_no_line_end() {
     for input in [
         "id,payee,amount\nA,b,125.00",

@@ -65,9 +65,15 @@ fn harmless_elements_change_nothing() {
         ("RmtInf/Strd/RfrdDocInf/Nb", "7"),
     ];
     let elements = elements.map(|(path, text)| nest(path, text)).concat();
+    // The creditor's account is part of the customer digest, which has its own test.
+    let import_without_digest = |input| {
+        let mut instructions = import_file(input);
+        (instructions.iter_mut()).for_each(|instruction| instruction.customer_digest = None);
+        instructions
+    };
     assert_eq!(
-        list_payments(&import_file(build_message(&header, &elements))),
-        list_payments(&import_file(build_message("", "")))
+        import_without_digest(build_message(&header, &elements)),
+        import_without_digest(build_message("", ""))
     );
 }
 
@@ -176,6 +182,10 @@ fn envelope_that_states_another_use_of_its_message_is_refused() {
     assert_refused(input, "BizSvc");
     let start = "<Item status='approved' isTest='false'><Header/><SubFormat>Input</SubFormat>";
     assert_eq!(import_file(wrap(start, "</Item>")).len(), 1);
+    assert_refused(
+        wrap(&start.replace("Header", "Rejected"), "</Item>"),
+        "Rejected",
+    );
 }
 
 #[test]
