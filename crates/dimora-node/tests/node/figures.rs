@@ -78,6 +78,8 @@ async fn quorum_that_executes_nothing_is_shown_as_stalled_with_the_wait_of_its_b
         0.0
     );
     wait_until("the wait is reported", async || {
+        // The first request is refused if this process has paused for a second.
+        bank.send_request(cluster.sign_transfer(1, 2)).await;
         read_metric(&cluster, 0, "dimora_max_wait_seconds").await > 2.0
     })
     .await;

@@ -210,7 +210,8 @@ impl Cluster {
     }
 
     pub async fn connect(&self, index: u8, key: SecretKey) -> RawClient {
-        RawClient(self.dial(index, key, Channel::Client).await.unwrap())
+        let connection = self.dial(index, key, Channel::Client).await.unwrap();
+        RawClient(connection, self.addresses.clone())
     }
 
     pub fn sign_transfer(&self, payer: u32, payee: u32) -> Arc<SignedRequest> {
@@ -245,7 +246,7 @@ pub async fn wait_until(description: &str, mut is_satisfied: impl AsyncFnMut() -
 }
 
 /// Speaks the client protocol to one node, without the library's checks and retries.
-pub struct RawClient(pub Connection);
+pub struct RawClient(pub Connection, Arc<AddressBook>);
 
 impl RawClient {
     pub async fn receive(&mut self) -> Result<NodeMessage, TransportError> {
@@ -280,9 +281,19 @@ impl RawClient {
         }
     }
 
+    /// After a pause of this process a node rightly refuses, until it has heard its running peers
+    /// again. Only that refusal is repeated.
     pub async fn submit(&mut self, request: Arc<SignedRequest>) -> Result<Receipt, Refusal> {
-        self.send_request(request).await;
-        self.receive_receipt().await
+        let mut answer = None;
+        wait_until("the node hears its running peers", async || {
+            self.send_request(request.clone()).await;
+            let running_count = self.1.0.lock().unwrap().len() as u32;
+            !matches!(answer.insert(self.receive_receipt().await),
+                Err(Refusal::NoQuorum { voting_node_count, .. })
+                    if running_count > 1 && *voting_node_count < running_count)
+        })
+        .await;
+        answer.unwrap()
     }
 
     pub async fn query(&mut self, query: NodeQuery) -> Result<Answer, Refusal> {

@@ -68,15 +68,17 @@ async fn metrics_count_transfers_and_refusals() {
         ("dimora_executed_transfers_total", 1.0),
         ("dimora_receipt_seconds_count", 1.0),
         ("dimora_refusals_total{cause=\"not_authorized\"}", 1.0),
-        (
-            "dimora_limit_usage{limit=\"client_connections\",peer=\"\"}",
-            1.0,
-        ),
         ("dimora_limit_usage{limit=\"pending_bytes\",peer=\"\"}", 0.0),
         ("dimora_quorum_nodes", 3.0),
     ] {
         assert_eq!(read_metric(&cluster, 0, series).await, expected, "{series}");
     }
+    // A peer's exchange of updates is a client's connection too.
+    let series = "dimora_limit_usage{limit=\"client_connections\",peer=\"\"}";
+    wait_until("only the bank is connected", async || {
+        read_metric(&cluster, 0, series).await == 1.0
+    })
+    .await;
 }
 
 #[tokio::test]
