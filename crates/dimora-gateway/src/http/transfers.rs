@@ -40,7 +40,7 @@ pub struct BulkResponse {
 /// Pay one transfer
 ///
 /// Waits for the verified outcome. After `unknown`, a timeout or a lost connection, send the same
-/// body again: the transfer executes at most once.
+/// body again: the transfer executes at most once within the id window.
 #[utoipa::path(post, path = "/v1/transfers", params(ReceiptOption), request_body = TransferBody, responses(
     (status = 200, description = "`settled`", body = TransferResponse),
     (status = 202, description = "`pending`: reserved until the payee decides", body = TransferResponse),
