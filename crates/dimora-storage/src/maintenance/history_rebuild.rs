@@ -57,8 +57,12 @@ impl Maintenance {
         let last_height = reader.get_last_height();
         let step_height = last_height.min(height + STEP_BLOCK_COUNT);
         let has_advanced = rebuild.executor.execute_log(step_height)?;
-        if has_advanced && step_height == last_height && rebuild.replace_history(reader)? {
+        let is_at_end = has_advanced && step_height == last_height;
+        if is_at_end {
+            // It writes a checkpoint, which must not flush the history that is replaced below.
             rebuild.repair_id_log(reader)?;
+        }
+        if is_at_end && rebuild.replace_history(reader)? {
             self.has_id_log_repair_failed = reader.is_id_log_damaged();
             rebuild.remove_files()?;
             tracing::info!("the account history and the evidence are rebuilt");
