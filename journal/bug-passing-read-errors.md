@@ -8,12 +8,16 @@ its last blocks.
 
 **Cause.** The second read followed the first at once, and a copy ignored the result.
 
-**Fix.** A read is repeated for 5 s, and its error counts as damage only if the device then reads the file `identity`. Otherwise
+**Fix.** A read is repeated for 5 s, and its error counts as damage only if the device then reads back a new file of 64 KiB. Otherwise
 it stops the node, as before. A journal that cannot be read refuses the start. A copy fails on an unreadable page, and the
 archiver reads its copy back before it deletes the original.
 
+A second tester broke the first version twice. It probed `identity`, which btrfs keeps in its cached metadata, so an outage of 20 s
+still passed for damage. And the tools had no such rule, so a short error on a backup's `history` made the next run drop its runs.
+Any read error in a backup now fails the command (`a_read_error_in_a_backup_*`).
+
 **Cost.** A bad sector delays one read per file by 5 s, and one in the journal needs a manual step. Errors that last longer and
-spare `identity` still count as damage in any other file.
+spare a new file still count as damage in any other file.
 
 **Test.** `device_errors::a_start_waits_for_a_passing_read_error`, `an_outage_of_the_device_is_no_damage` and
 `an_unreadable_segment_is_neither_archived_nor_backed_up`.

@@ -9,6 +9,7 @@
 
 use crate::backup::MANIFEST_NAME;
 use crate::directory::{COPY_SUFFIX, DAMAGED_SUFFIX, DataDirectory, NamePattern, TEMPORARY_SUFFIX};
+use crate::disk::PROBE_NAME;
 use crate::error::Result;
 use crate::headers::HEADER_NAMES;
 use crate::identity::IDENTITY_NAME;
@@ -77,7 +78,7 @@ pub(crate) fn is_managed_file(name: &str) -> bool {
     if name.starts_with(JOURNAL_NAME) {
         return [JOURNAL_NAME, SPARE_NAME, PREVIOUS_NAME].contains(&name);
     }
-    is_store_file(name) || [IDENTITY_NAME, COMMIT_NAME].contains(&name)
+    is_store_file(name) || [IDENTITY_NAME, COMMIT_NAME, PROBE_NAME].contains(&name)
 }
 
 /// Returns the highest version among the journal, the checkpoint and the newest segment, or 0. It

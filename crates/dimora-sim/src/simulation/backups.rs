@@ -6,7 +6,9 @@ use dimora_storage::{
     BackupOptions, BackupScope, RestoreOptions, StorageError, Store, StoreOptions, VerifyError,
     create_backup, restore_backup,
 };
-use dimora_types::{Block, BlockCertificate, GroupCommit, NodeId, Proposal, ReplySignature, View};
+use dimora_types::{
+    Block, BlockCertificate, GroupCommit, Height, NodeId, Proposal, ReplySignature, View,
+};
 
 use super::{Simulation, Step};
 use crate::disk::SimulatedDisk;
@@ -31,10 +33,9 @@ impl Simulation {
         match result {
             Ok(()) => self.record.restore_count += 1,
             // A snapshot of a node that has executed a block before any other has no certificate yet.
-            Err(
-                VerifyError::UncertifiedCheckpoint(_)
-                | VerifyError::Storage(StorageError::UncertifiedBackup(_)),
-            ) => {}
+            Err(VerifyError::UncertifiedCheckpoint(_)) => {}
+            Err(VerifyError::Storage(StorageError::UncertifiedBackup(height)))
+                if !self.has_certificate(height) => {}
             Err(error) if is_intact && restore.forgery.is_none() => {
                 let detail = format!("the honest {restore:?} is refused: {error}");
                 self.queue
@@ -42,6 +43,13 @@ impl Simulation {
             }
             Err(_) => self.record.refused_backup_count += 1,
         }
+    }
+
+    /// Returns true if the first running node with a certificate of block `height` has one that counts.
+    fn has_certificate(&self, height: Height) -> bool {
+        let mut processes = self.hosts.iter().filter_map(|host| host.process.as_ref());
+        let found = processes.find_map(|it| it.reader.read_certificate(height).ok()?);
+        found.is_some_and(|it| it.verify(self.history.cluster().committee()).is_ok())
     }
 
     pub(super) fn draw_store_options(&mut self) -> StoreOptions {

@@ -17,7 +17,7 @@ use super::source::{Source, copy_evidence};
 use super::space::check_space;
 use super::state_files::{Directories, StateFiles};
 use crate::directory::DataDirectory;
-use crate::disk::Disk;
+use crate::disk::{Disk, RetryingDisk};
 use crate::error::{IoContext, Result, StorageError, tolerate_damage};
 use crate::identity::IDENTITY_NAME;
 use crate::log::ArchiveList;
@@ -87,7 +87,11 @@ pub fn create_backup(
 ) -> Result<BackupReport> {
     let device_id = source.get_device_id().add_context("open", "the source")?;
     let shares_disk = device_id.is_some() && target.get_device_id().ok() == Some(device_id);
-    let target = DataDirectory::new(target, *cluster.cluster_id(), options.seed);
+    let target = DataDirectory::new(
+        RetryingDisk::wrap_backup(target),
+        *cluster.cluster_id(),
+        options.seed,
+    );
     let directory = open_committed(&target.with_disk(source))?;
     check_completeness(&directory)?;
     let manifest = read_earlier_manifest(&open_committed(&target)?, options.scope)?;

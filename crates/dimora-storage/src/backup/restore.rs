@@ -17,7 +17,7 @@ use super::manifest::{Completeness, MANIFEST_NAME, check_completeness};
 use super::space::check_space;
 use crate::commit::Sequences;
 use crate::directory::DataDirectory;
-use crate::disk::Disk;
+use crate::disk::{Disk, RetryingDisk};
 use crate::error::{StorageError, tolerate_damage};
 use crate::executor::Executor;
 use crate::format::is_store_file;
@@ -87,7 +87,7 @@ pub fn restore_backup(
     if let Some(name) = names.pop() {
         return Err(StorageError::NonEmptyTarget(name).into());
     }
-    let source = open_committed(&target.with_disk(source))?;
+    let source = open_committed(&target.with_disk(RetryingDisk::wrap_backup(source)))?;
     let staging = Staging::begin(&target)?;
     let report = build_directory(&source, &staging.files, cluster, options)?;
     staging.commit(&RetiredFiles::default())?;

@@ -1,7 +1,7 @@
 //! Tells a bad sector from an outage of the device, which report the same errors.
 //!
 //! The store discards and rebuilds what is damaged, and an outage on several nodes must not cause that.
-//! So a read error passes on as such only if it lasts, and while the device reads another file.
+//! So a read error passes on as such only if it lasts, and while the device reads back a new file.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -11,9 +11,12 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::{Disk, DiskFile, DiskSpace};
-use crate::directory::COPY_SUFFIX;
+use crate::directory::TEMPORARY_SUFFIX;
 use crate::error::is_media_error;
-use crate::identity::IDENTITY_NAME;
+
+pub(crate) const PROBE_NAME: &str = "probe";
+/// A file system may keep a smaller file, or one that compresses, in its cached metadata.
+const PROBE_BYTES: usize = 64 << 10;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -21,7 +24,9 @@ pub(crate) struct RetryingDisk(Arc<RetryState>);
 
 struct RetryState {
     disk: Arc<dyn Disk>,
-    timeout: Duration,
+    /// `None` if no read error counts as damage.
+    timeout: Option<Duration>,
+    probe_lock: Mutex<()>,
     /// The files with a lasting error, whose reads wait no more.
     damaged_names: Mutex<BTreeSet<String>>,
 }
@@ -35,9 +40,19 @@ struct RetryingFile {
 impl RetryingDisk {
     /// A read is repeated for up to `timeout`.
     pub fn wrap_disk(disk: Arc<dyn Disk>, timeout: Duration) -> Arc<dyn Disk> {
+        Self::create_disk(disk, Some(timeout))
+    }
+
+    /// No read error counts as damage, since a backup may hold the only copy and its command can be repeated.
+    pub fn wrap_backup(disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
+        Self::create_disk(disk, None)
+    }
+
+    fn create_disk(disk: Arc<dyn Disk>, timeout: Option<Duration>) -> Arc<dyn Disk> {
         Arc::new(Self(Arc::new(RetryState {
             disk,
             timeout,
+            probe_lock: Mutex::default(),
             damaged_names: Mutex::default(),
         })))
     }
@@ -49,19 +64,22 @@ impl RetryingDisk {
 }
 
 impl RetryState {
-    /// Returns true if the directory has an identity, and the device reads neither copy of it.
-    fn is_device_failing(&self) -> bool {
-        let names = [
-            IDENTITY_NAME.to_owned(),
-            format!("{IDENTITY_NAME}{COPY_SUFFIX}"),
-        ];
-        let results = names.map(|name| {
-            let file = self.disk.open_file(&name)?;
-            file.release_cache();
-            file.read_at(0, &mut [0])
-        });
-        let has_media_error = |result: &io::Result<()>| result.as_ref().is_err_and(is_media_error);
-        results.iter().all(Result::is_err) && results.iter().any(has_media_error)
+    /// Writes a file, and reads it back from the device.
+    fn probe_device(&self) -> io::Result<()> {
+        let (_probe_guard, name) = (
+            self.probe_lock.lock(),
+            format!("{PROBE_NAME}{TEMPORARY_SUFFIX}"),
+        );
+        // A crash may have left it.
+        drop(self.disk.remove_file(&name));
+        let file = self.disk.create_file(&name)?;
+        self.disk.remove_file(&name)?;
+        let mut bytes = vec![0; PROBE_BYTES];
+        rand::fill(&mut bytes[..]);
+        file.write_at(0, &bytes)?;
+        file.sync()?;
+        file.release_cache();
+        file.read_at(0, &mut bytes)
     }
 }
 
@@ -71,18 +89,20 @@ impl RetryingFile {
         let is_known = self.state.damaged_names.lock().contains(&self.name);
         let start = Instant::now();
         loop {
-            let is_last_attempt = is_known || start.elapsed() >= self.state.timeout;
+            let is_last_attempt =
+                is_known || self.state.timeout.is_none_or(|it| start.elapsed() >= it);
             // The read follows the probe, so an outage that ends between them is no damage.
-            let is_outage = is_last_attempt && self.state.is_device_failing();
+            let is_device_healthy = is_last_attempt
+                && self.state.timeout.is_some()
+                && self.state.probe_device().is_ok();
             match self.file.read_at(offset, buffer) {
-                Err(error) if is_media_error(&error) && is_outage => {
-                    return Err(io::Error::other(format!(
-                        "the device reads no file: {error}"
-                    )));
-                }
-                Err(error) if is_media_error(&error) && is_last_attempt => {
+                Err(error) if is_media_error(&error) && is_device_healthy => {
                     self.state.damaged_names.lock().insert(self.name.clone());
                     return Err(error);
+                }
+                // The new error has the same text, and no longer has the code of a media error.
+                Err(error) if is_media_error(&error) && is_last_attempt => {
+                    return Err(io::Error::other(error));
                 }
                 Err(error) if is_media_error(&error) => std::thread::sleep(RETRY_INTERVAL),
                 result => return result,

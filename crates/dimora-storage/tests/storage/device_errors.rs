@@ -141,10 +141,7 @@ fn an_outage_of_the_device_is_no_damage() {
     let disk = FaultyDisk::default();
     let mut store = open_store(&script, &disk).unwrap();
     script.advance_store(&mut store, 20);
-    let names = list_files(&disk, "");
-    names
-        .iter()
-        .for_each(|name| disk.fail_reads(name, usize::MAX));
+    disk.start_outage();
     let result = (21..=30).try_for_each(|height| {
         store.writer.commit(&script.build_group(height))?;
         script.execute_block(&mut store, height)
@@ -185,4 +182,29 @@ fn an_unreadable_segment_is_neither_archived_nor_backed_up() {
     assert!(!maintenance.process_sealed_segments().unwrap());
     assert!(list_files(&disk, ".log") == names && list_files(&*archive, ".log").is_empty());
     assert!(store.reader.get_damaged_height().is_some());
+}
+
+/// The backup may hold the only copy of that history.
+#[test]
+fn a_read_error_in_a_backup_fails_the_command_and_changes_nothing() {
+    let (script, disk) = (Script::generate(31, 40, 3600), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 30);
+    let prune =
+        |count| crate::damage::prune_store(&script.open_store(&disk).unwrap().reader, count);
+    prune(4);
+    let backup = FaultyDisk::new(crate::backup::copy_disk(&script, &disk, BackupScope::Full));
+    prune(1);
+    script.write_certified_blocks(&disk, 31);
+    let (files, cluster) = (read_files(&backup), &script.cluster.file);
+    backup.fail_reads("history", usize::MAX);
+    let shared_backup = Arc::new(backup.clone());
+    let result = create_backup(
+        Arc::new(disk),
+        shared_backup.clone(),
+        cluster,
+        &Default::default(),
+    );
+    assert!(result.is_err() && read_files(&backup.inner) == files);
+    let target = Arc::new(SimulatedDisk::default());
+    assert!(restore_backup(shared_backup, target, cluster, &Default::default()).is_err());
 }

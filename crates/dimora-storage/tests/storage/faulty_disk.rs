@@ -23,6 +23,7 @@ pub struct FaultyDisk {
 struct DiskState {
     files: BTreeMap<String, Arc<Mutex<FileState>>>,
     fails_syncs: bool,
+    fails_large_reads: bool,
     listing_count: usize,
     max_open_file_count: usize,
     /// Each open file holds a clone.
@@ -55,6 +56,11 @@ impl FaultyDisk {
 
     pub fn set_sync_failure(&self, fails_syncs: bool) {
         self.state.lock().fails_syncs = fails_syncs;
+    }
+
+    /// Only files under 2 KiB stay readable, which btrfs holds in its cached metadata.
+    pub fn start_outage(&self) {
+        self.state.lock().fails_large_reads = true;
     }
 
     /// Drops the page cache, as a reboot does.
@@ -159,6 +165,9 @@ fn list_sectors(offset: u64, length: usize) -> std::ops::Range<u64> {
 impl DiskFile for FaultyFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let (mut state, sectors) = (self.state.lock(), list_sectors(offset, buffer.len()));
+        if self.disk.lock().fails_large_reads && self.get_size()? >= 2048 {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         let is_failing = state.failing_read_count > 0;
         state.failing_read_count -= usize::from(is_failing);
         if is_failing || state.unreadable_sectors.range(sectors).next().is_some() {
