@@ -16,6 +16,8 @@ A second tester broke the first version twice. It probed `identity`, which btrfs
 still passed for damage. And the tools had no such rule, so a short error on a backup's `history` made the next run drop its runs.
 Any read error in a backup now fails the command (`a_read_error_in_a_backup_*`).
 
+One unreadable segment also stopped all archiving, and is now skipped until it is repaired.
+
 **Cost.** A bad sector delays one read per file by 5 s, and one in the journal needs a manual step. Errors that last longer and
 spare a new file still count as damage in any other file.
 

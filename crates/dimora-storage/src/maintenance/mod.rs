@@ -9,6 +9,7 @@ mod repair;
 mod scrub;
 mod state_scrub;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use dimora_types::{Height, Timestamp};
@@ -60,6 +61,8 @@ pub struct Maintenance {
     /// A rebuild has left the id log damaged, as after the loss of a whole file, so another is of no use.
     has_id_log_repair_failed: bool,
     unchecked_segments: Option<UncheckedSegments>,
+    /// The segments that could not be read for the archive. They wait for the scrub, and the others go on.
+    unreadable_heights: BTreeSet<Height>,
 }
 
 impl Maintenance {
@@ -84,6 +87,7 @@ impl Maintenance {
             state_cursor: StateCursor::default(),
             processed_below,
             history_rebuild: None,
+            unreadable_heights: BTreeSet::new(),
             has_id_log_repair_failed: false,
         })
     }
@@ -135,20 +139,25 @@ impl Maintenance {
         let is_local =
             |heights: &&Range<Height>| local_heights.binary_search(&heights.start).is_ok();
         let local_ranges: Vec<_> = ranges.iter().filter(is_local).collect();
-        let Some(&oldest) = local_ranges
-            .first()
-            .filter(|_| local_ranges.len() > local_segment_count)
-        else {
-            return Ok(false);
-        };
-        // A start replays the blocks after the checkpoint, and the archive may not be usable then.
-        if oldest.end > self.reader.state.lock().checkpoint_height {
-            return Ok(false);
+        let excess_count = local_ranges.len().saturating_sub(local_segment_count);
+        for &heights in &local_ranges[..excess_count] {
+            // A start replays the blocks after the checkpoint, and the archive may not be usable then.
+            if heights.end > self.reader.state.lock().checkpoint_height {
+                break;
+            }
+            let (Retention::Archive { .. }, Some(archive)) = (self.retention, &log.archive) else {
+                return self.prune_segment(heights);
+            };
+            let is_damaged = (self.reader.state.lock().damaged_ranges).contains_key(&heights.end);
+            if is_damaged && self.unreadable_heights.contains(&heights.start) {
+                continue;
+            }
+            if self.archive_segment(heights, archive)? {
+                return Ok(true);
+            }
+            self.unreadable_heights.insert(heights.start);
         }
-        match (self.retention, &log.archive) {
-            (Retention::Archive { .. }, Some(archive)) => self.archive_segment(oldest, archive),
-            _ => self.prune_segment(oldest),
-        }
+        Ok(false)
     }
 
     fn optimize_segment(&self, heights: &Range<Height>) -> Result<()> {

@@ -179,8 +179,9 @@ fn an_unreadable_segment_is_neither_archived_nor_backed_up() {
         local_segment_count: 0,
     };
     let mut maintenance = Maintenance::new(store.reader.clone(), retention).unwrap();
-    assert!(!maintenance.process_sealed_segments().unwrap());
-    assert!(list_files(&disk, ".log") == names && list_files(&*archive, ".log").is_empty());
+    while maintenance.process_sealed_segments().unwrap() {}
+    assert_eq!(list_files(&disk, ".log")[0], names[0]);
+    assert_eq!(list_files(&*archive, ".log")[0], names[1]);
     assert!(store.reader.get_damaged_height().is_some());
 }
 
