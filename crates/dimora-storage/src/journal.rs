@@ -128,15 +128,7 @@ impl Journal {
         log: Sequences,
         ends_at_newest_commit: bool,
     ) -> Result<JournalContent> {
-        // A replacement that was interrupted has never been acknowledged.
-        let is_interrupted =
-            !directory.contains_file(JOURNAL_NAME)? && directory.contains_file(PREVIOUS_NAME)?;
-        let name = if is_interrupted {
-            PREVIOUS_NAME
-        } else {
-            JOURNAL_NAME
-        };
-        let file = directory.open_file(name)?;
+        let file = directory.open_file(find_journal_name(directory)?)?;
         let mut scanner = CommitScanner::new(&file)?;
         let (mut records, mut sequences) = (Vec::new(), Sequences::default());
         let mut before_orphan = None;
@@ -175,6 +167,17 @@ impl Journal {
     }
 }
 
+/// A replacement that was interrupted has never been acknowledged, so the previous journal counts.
+fn find_journal_name(directory: &DataDirectory) -> Result<&'static str> {
+    let is_interrupted =
+        !directory.contains_file(JOURNAL_NAME)? && directory.contains_file(PREVIOUS_NAME)?;
+    Ok(if is_interrupted {
+        PREVIOUS_NAME
+    } else {
+        JOURNAL_NAME
+    })
+}
+
 fn decompress_records(file: &RecordFile, record: &Record<'_>) -> Result<Vec<Vec<u8>>> {
     let bytes = lz4_flex::block::uncompressed_size(record.payload)
         .ok()
@@ -189,13 +192,14 @@ fn decompress_records(file: &RecordFile, record: &Record<'_>) -> Result<Vec<Vec<
 /// Nothing can rebuild votes, and the loss of more than f journals stops the ledger for good. So only
 /// the owner may give up a journal that the device might read later.
 pub(crate) fn check_journal_is_readable(directory: &DataDirectory) -> Result<()> {
+    let name = find_journal_name(directory)?;
     let read_journal = || {
-        let file = directory.disk.open_file(JOURNAL_NAME)?;
+        let file = directory.disk.open_file(name)?;
         file.read_at(0, &mut vec![0; file.get_size()? as usize])
     };
     match read_journal() {
         Err(error) if is_media_error(&error) => Err(StorageError::UnreadableJournal(error)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result.add_context("read", JOURNAL_NAME),
+        result => result.add_context("read", name),
     }
 }

@@ -209,3 +209,13 @@ fn a_read_error_in_a_backup_fails_the_command_and_changes_nothing() {
     let target = Arc::new(SimulatedDisk::default());
     assert!(restore_backup(shared_backup, target, cluster, &Default::default()).is_err());
 }
+
+#[test]
+fn an_unreadable_journal_is_kept_during_its_replacement_too() {
+    let script = Script::new(4);
+    let disk = FaultyDisk::new(script.write_disk());
+    disk.rename_file("journal", "journal.previous").unwrap();
+    disk.mark_unreadable("journal.previous", 0);
+    let result = open_store(&script, &disk);
+    assert!(matches!(result, Err(StorageError::UnreadableJournal(_))));
+}
