@@ -197,21 +197,24 @@ fn check_header_is_derived(script: &Script, disk: &SimulatedDisk) {
     assert!(list_unknown_heights(script, &open_reader()).contains(&1));
 }
 
-#[test]
-fn a_header_from_a_repair_counts_only_once_the_node_has_derived_it() {
-    let script = Script::new(12);
+fn repair_with_false_headers(script: &Script) -> SimulatedDisk {
     let disk = script.write_disk();
     disk.remove_file("segment-000000000001.log").unwrap();
     let reader = script.open_store(&disk).unwrap().reader;
     let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
-    let mut source = SourceWithFalseHeaders(ScriptSource(&script));
+    let mut source = SourceWithFalseHeaders(ScriptSource(script));
     let (heights, committee) = (
         1..reader.get_first_height(),
         script.cluster.file.committee(),
     );
     (maintenance.repair_blocks(heights, committee, &mut source)).unwrap();
-    drop((maintenance, reader));
-    check_header_is_derived(&script, &disk);
+    disk
+}
+
+#[test]
+fn a_header_from_a_repair_counts_only_once_the_node_has_derived_it() {
+    let script = Script::new(12);
+    check_header_is_derived(&script, &repair_with_false_headers(&script));
 }
 
 #[test]
@@ -232,4 +235,26 @@ fn a_header_from_before_a_restored_checkpoint_counts_only_once_the_node_has_deri
     drop(store);
     script.write_certified_blocks(&copy, 12);
     check_header_is_derived(&script, &restore_disk(&script, &copy, false).unwrap().0);
+}
+
+/// A known issue: format 2 has no list of the unconfirmed heights.
+#[test]
+#[should_panic(expected = "the node would sign a false header")]
+fn a_header_from_a_repair_in_format_2_does_not_count() {
+    let script = Script::new(12);
+    let disk = repair_with_false_headers(&script);
+    for name in ["unconfirmed-heights", "unconfirmed-heights.copy"] {
+        disk.remove_file(name).unwrap();
+    }
+    let header = script
+        .open_store(&disk)
+        .unwrap()
+        .reader
+        .read_header(1)
+        .unwrap();
+    let expected = script.get_step(1).certificate.header;
+    assert!(
+        header.is_none_or(|it| it == expected),
+        "the node would sign a false header"
+    );
 }

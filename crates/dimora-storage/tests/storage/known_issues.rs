@@ -116,3 +116,13 @@ fn a_start_with_a_key_that_is_replaced_after_the_checkpoint_changes_nothing() {
         "the refused start has recovered the directory"
     );
 }
+
+/// The simulated disk has no birth times.
+#[test]
+#[should_panic(expected = "the backup has become a data directory")]
+fn a_start_refuses_a_backup_on_a_file_system_without_birth_times() {
+    let script = Script::new(4);
+    let backup = crate::backup::copy_disk(&script, &script.write_disk(), BackupScope::Full);
+    let result = open_as(&script, create_owner(1), &backup, None);
+    assert!(result.is_err(), "the backup has become a data directory");
+}
