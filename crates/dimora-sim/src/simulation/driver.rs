@@ -185,6 +185,7 @@ impl Simulation {
                     || self.hosts[host].has_forged_block
                     || self.get_process(host).trusts_stolen_key;
                 require!(NoHalt, is_expected, "node {node} halted: {reason}");
+                self.print_trace(format_args!("node {node} halts: {reason}"));
                 self.record.halts.push((node, reason));
                 self.crash_and_restart(host);
             }

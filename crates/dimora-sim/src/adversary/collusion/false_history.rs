@@ -38,12 +38,9 @@ impl FalseHistory {
         }
     }
 
-    /// The fork has the true cut and time, and a view whose primary's key the behaviour holds.
-    fn build_fork(
-        &self,
-        height: Height,
-        context: &Context,
-    ) -> Option<(Block, Arc<BlockCertificate>)> {
+    /// The fork has the true cut and time, and a view whose primary's key the behaviour holds. The state covers
+    /// the view, so the true result would expose the fork at once. The replies are therefore for a child.
+    fn build_fork(&self, height: Height, context: &Context) -> Option<Vec<PeerMessage>> {
         self.headers.get(&height.checked_add(MIN_LAG)?)?;
         let (block, committee) = (self.blocks.get(&height)?, &context.identity.committee);
         let original = &block.proposal;
@@ -57,9 +54,14 @@ impl FalseHistory {
             view: view.into(),
             ..original.content().clone()
         });
+        let child = primary.sign(Proposal {
+            view: view.into(),
+            parent: proposal.tip(),
+            ..self.blocks.get(&(height + 1))?.proposal.content().clone()
+        });
         let header = BlockHeader {
-            chain_hash: proposal.digest(),
-            ..*self.headers.get(&height)?
+            chain_hash: child.digest(),
+            ..*self.headers.get(&child.height())?
         };
         let replies = self.signers.sign_with_each(&header).into_iter();
         let replies = replies.map(|reply| ReplySignature {
@@ -67,19 +69,21 @@ impl FalseHistory {
             signature: *reply.signature(),
         });
         let (replies, batches) = (replies.collect(), block.batches.clone());
-        Some((
-            Block { proposal, batches },
-            Arc::new(BlockCertificate { header, replies }),
-        ))
+        let certified = PeerMessage::Block {
+            proposal: child,
+            certificate: Some(Arc::new(BlockCertificate { header, replies })),
+        };
+        let (block, filter) = (Block { proposal, batches }, BatchFilter::default());
+        let messages = build_block_messages(&block, None, &filter);
+        Some([certified].into_iter().chain(messages).collect())
     }
 
     fn send_fork(&self, peer: NodeId, height: Height, context: &mut Context) {
         if peer == self.target
             && self.is_key_revoked
-            && let Some((block, certificate)) = self.build_fork(height, context)
+            && let Some(messages) = self.build_fork(height, context)
         {
-            for message in build_block_messages(&block, Some(certificate), &BatchFilter::default())
-            {
+            for message in messages {
                 context.send_message(Recipient::Node(peer), message);
             }
         }
