@@ -243,6 +243,15 @@ impl Watchdog {
         self.latency.get_excess()
     }
 
+    /// Returns the time since the certificate of the oldest batch that the master has not proposed.
+    pub fn measure_unproposed_age(&self, now: Duration) -> Duration {
+        let time = self.clock.get_time(now);
+        let ages = (self.lanes.iter()).map(|lane| {
+            lane.get_age_since_certificate(lane.proposed_height.saturating_add(1), time)
+        });
+        ages.max().unwrap_or_default()
+    }
+
     pub fn get_cooldown_remaining(&self, now: Duration) -> Duration {
         self.findings.get_cooldown_remaining(now)
     }

@@ -24,7 +24,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub struct Replacement {
     is_master_stalled: bool,
-    /// Set in the cooldown while a responsive node's votes may take longer than `STALL_TIMEOUT`.
+    /// Set in the cooldown while a responsive node's votes may take longer than `STALL_TIMEOUT`,
+    /// unless the master's proposals are as late. The rules of P3 need the backups then.
     has_slow_voter: bool,
     /// A master proposal that this node has voted for and that is not committed, and since when.
     uncommitted: Option<(Height, Duration)>,
@@ -147,6 +148,7 @@ impl Replica {
                 .watchdog
                 .get_cooldown_remaining(self.now.uptime)
                 .is_zero()
+            && self.watchdog.measure_unproposed_age(self.now.uptime) < STALL_TIMEOUT
             && self.measure_latencies().flatten().max() > Some(STALL_TIMEOUT);
         let (master, uptime) = (self.master(), self.now.uptime);
         let (voted_height, committed_height) =

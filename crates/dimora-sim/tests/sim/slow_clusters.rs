@@ -331,3 +331,38 @@ fn disks_with_syncs_of_six_seconds_end_at_most_one_view() {
     let rules = list_rules(&simulation);
     assert!(rules.len() <= 1, "views end on very slow disks: {rules:?}");
 }
+
+/// The distant follower has no fast rule in effect, and the primary does not complain.
+#[test]
+fn slow_primary_is_replaced_in_the_cooldown_beside_a_distant_follower() -> TestResult {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
+    simulation.start_load(Load::new(200.0));
+    simulation.run_for(from_s(2))?;
+    let node = simulation.get_master_primary();
+    let pause = simulation.start_fault(Fault::Pause { node });
+    simulation.run_for(from_s(2))?;
+    simulation.stop_fault(pause);
+    let (distant, nodes) = ([NodeId(3)], list_nodes(&simulation));
+    simulation.start_fault(build_link_delay(&distant, &nodes, 1500));
+    simulation.start_fault(build_link_delay(&nodes, &distant, 1500));
+    simulation.run_for(from_s(10))?;
+    assert_eq!(list_rules(&simulation), [Some(Rule::Lag)]);
+    simulation.start_fault(Fault::Hostile {
+        node: simulation.get_master_primary(),
+        behavior: BehaviorSpec::Throttle { ratio: 0.78 },
+    });
+    let started_at = simulation.now();
+    let get_backup_height = |simulation: &Simulation| {
+        let status = simulation.get_status(NodeId(0)).expect("the node runs");
+        status.instances[1].committed_height
+    };
+    simulation.run_for(from_s(5))?;
+    let height = get_backup_height(&simulation);
+    simulation.run_for(from_s(2))?;
+    let commit_count = get_backup_height(&simulation) - height;
+    assert!(commit_count >= 50, "the backup made {commit_count} commits");
+    simulation.run_until(from_s(60), |it| it.get_view() > View(1))?;
+    let duration = simulation.now() - started_at;
+    assert!(duration <= from_s(10) + P3_TIMEOUT, "{duration:?}");
+    Ok(())
+}
