@@ -6,7 +6,7 @@
 
 **Cause.** A count of bytes by message type showed three things. Votes and proposals, which are sent by the clock, took 60% of the link. Once they queued, fetches, forwarded certificates and repeated view changes took up to four times the link. And nothing bounded the bytes of a lane below 400 kB of pending requests.
 
-**Fix.** The excess of the round trips over their baseline paces group commits, fetches and repeats. On congested links a lane has a send window that follows its certified rate, the excess is refused, and a lane that is still arriving is not fetched.
+**Fix.** The excess of the round trips over their baseline paces group commits, fetches and repeats. On congested links an uncertified batch of a lane that is still arriving is not fetched.
 
 | added, real processes, one run each | 10 Mbit/s | 4 Mbit/s, which carries about 2,100/s |
 |---|---|---|
@@ -18,7 +18,9 @@
 
 A rise of the estimate that was only limited in rate took a resumed node's stale announcements for a queue, so a queue must now last 250 ms.
 
-**What remains.** Owners follow the fastest 2f+1 nodes. Under a load beyond the links, a node that sends little receives more than its link carries and falls behind. If it is the primary it is replaced, which happened once in two of three runs at 4 Mbit/s.
+**The send window and its refusals were removed again.** A model that tested them found waits of 41 to 53 s where the old code had 4.5 s: with a longer route and slow syncs, or with jitter, an unloaded certificate takes longer than the estimate, and the window shrank to its minimum. A window must first check that shrinking shortens the delay.
+
+**What remains.** A load that exceeds the links even with few votes is shed only by the banks' shares (`load_beyond_the_links_is_shed`, expected to fail).
 
 **Cost.** A route that becomes longer is paced like a queue for 5 to 10 minutes: with 400 ms more, the median wait was 1.2 s instead of 1.0.
 

@@ -9,6 +9,8 @@
 **Fix.** A ping follows each request of over 16 KiB, and its pong starts the timers. Without a pong they start once the request would have crossed 1 Mbit/s, or after half the timeout. Copies are uploaded one at a time.
 The end of the write was rejected as the signal, since buffers and proxies accept megabytes at once.
 
-**Cost.** An entry node that is paused or withholds the pong holds a large request up to 1 s per 125 kB longer, and at most 5 s.
+A model that tested the fix found that paused nodes got that time too, one after another. A node now gets it only after it has answered a ping that precedes the request.
+
+**Cost.** A paused entry node costs 200 ms more. One that answers the first ping and withholds the second holds a large request up to 1 s per 125 kB longer, and at most 5 s.
 
 **Tests.** `dispatch::tests::uploads` in `dimora-client`.

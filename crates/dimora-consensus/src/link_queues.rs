@@ -19,9 +19,9 @@ const SAMPLE_COUNT: usize = 10;
 const CONGESTION_DELAY: Duration = Duration::from_millis(100);
 const CONGESTION_DURATION: Duration = Duration::from_secs(10);
 
-/// The queue that a lane's owner keeps on congested links. It is on the connections for batches, where
-/// announcements do not see it.
-pub const BATCH_QUEUE_DELAY: Duration = Duration::from_millis(400);
+/// The further delay that is granted to a batch on congested links. Announcements do not see the queues
+/// of its connections.
+const BATCH_QUEUE_DELAY: Duration = Duration::from_millis(400);
 
 /// The intervals of group commits grow by this fraction of the delay, up to a limit.
 const PACING_DIVISOR: u32 = 4;
@@ -54,8 +54,7 @@ impl<const PERIOD_S: u64> RecentMinimum<PERIOD_S> {
     }
 }
 
-/// The queue that the 2f+1 nodes with the shortest ones meet. The correct nodes are as many, so f nodes
-/// cannot invent it.
+/// The queue on the round trips to f+1 peers. One of them is correct, so f nodes cannot invent it.
 #[derive(Debug, Default)]
 pub struct LinkQueues {
     samples: [Duration; SAMPLE_COUNT],

@@ -30,7 +30,7 @@ use self::moves::OrderCheck;
 pub(crate) use self::queries::MAX_QUERY_COUNT;
 use self::queries::PendingQuery;
 use self::router::{NodeSet, Router};
-use self::uploads::{LARGE_REQUEST_BYTES, Upload};
+use self::uploads::{LARGE_REQUEST_BYTES, LEADING_PING_BYTES, Upload};
 use crate::config::ClientConfig;
 use crate::error::{ClientError, NodeFailure};
 use crate::statistics::ClientStatistics;
@@ -242,9 +242,19 @@ impl Dispatcher {
         self.statistics.resend_count += u64::from(is_resend);
         let (request, byte_count) = (pending.request.clone(), pending.request.encoded_len());
         let is_copy = pending.holders.len() > 1;
+        let is_large = byte_count > LARGE_REQUEST_BYTES;
+        if is_large && self.router.health(node).pings.is_empty() {
+            let upload = Upload {
+                sequence,
+                byte_count: LEADING_PING_BYTES,
+                is_copy,
+            };
+            self.router.connect(node, now);
+            self.router.send_ping(node, Some(upload), now);
+        }
         self.router
             .send(node, ClientMessage::Submit { request, is_resend }, now);
-        if byte_count > LARGE_REQUEST_BYTES {
+        if is_large {
             let upload = Upload {
                 sequence,
                 byte_count,

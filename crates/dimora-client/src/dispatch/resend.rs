@@ -160,7 +160,9 @@ impl Dispatcher {
         now: Duration,
         needs_holder: impl Fn(&PendingRequest) -> bool,
     ) {
-        let is_large = self.pending[&sequence].request.encoded_len() > LARGE_REQUEST_BYTES;
+        // Near its timeout a request waits for no other copy, or slow readers could take turns.
+        let is_large = self.pending[&sequence].request.encoded_len() > LARGE_REQUEST_BYTES
+            && sequence >= self.first_timely_sequence;
         while needs_holder(&self.pending[&sequence])
             && !(is_large && self.is_uploading_copy(now))
             && self.add_holder(sequence, now)

@@ -13,6 +13,8 @@ use super::Dispatcher;
 
 /// A smaller request takes at most an eighth of a second at `MIN_BYTES_PER_S`.
 pub(super) const LARGE_REQUEST_BYTES: usize = 16 << 10;
+/// A ping also precedes an upload, and counts as this size, or 200 ms. A silent node gets no more time.
+pub(super) const LEADING_PING_BYTES: usize = 25_000;
 /// 1 Mbit/s. It bounds the time that a node gains by withholding a pong.
 const MIN_BYTES_PER_S: f64 = 125_000.0;
 
@@ -32,6 +34,10 @@ pub(super) struct Pings {
 }
 
 impl Pings {
+    pub fn is_empty(&self) -> bool {
+        self.uploads.is_empty()
+    }
+
     pub fn record_ping(&mut self, upload: Option<Upload>, now: Duration) {
         if self.uploads.is_empty() {
             self.started_at = now;

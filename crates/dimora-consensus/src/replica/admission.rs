@@ -4,7 +4,6 @@
 //! the process lives, whatever happens to the instances (R4).
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,9 +30,7 @@ const DELAY_ALLOWANCE: Duration = Duration::from_millis(100);
 #[derive(Debug, Default)]
 pub struct AdmissionQueue {
     requests: VecDeque<Arc<SignedRequest>>,
-    pub queued_bytes: usize,
-    /// Holds only the members that have a queued request.
-    member_bytes: foldhash::HashMap<Submitter, usize>,
+    queued_bytes: usize,
     sealed_at: Duration,
     /// The uptime at which the last block was delivered.
     pub delivered_at: Duration,
@@ -46,7 +43,6 @@ impl AdmissionQueue {
             || self.queued_bytes < budget_bytes + MAX_EVIDENCE_BYTES
         {
             self.queued_bytes += request.encoded_len();
-            *self.member_bytes.entry(request.submitter()).or_default() += request.encoded_len();
             self.requests.push_back(request);
         }
     }
@@ -59,12 +55,6 @@ impl AdmissionQueue {
             }
             count += 1;
             bytes += request.encoded_len();
-            if let Entry::Occupied(mut entry) = self.member_bytes.entry(request.submitter()) {
-                *entry.get_mut() -= request.encoded_len();
-                if *entry.get() == 0 {
-                    entry.remove();
-                }
-            }
         }
         self.queued_bytes -= bytes;
         self.requests.drain(..count).collect()
@@ -102,17 +92,7 @@ impl Replica {
             + self.admission.queued_bytes
             + self.resends.held_bytes()
             + request.encoded_len();
-        let member_bytes = self
-            .admission
-            .member_bytes
-            .get(&request.submitter())
-            .copied()
-            .unwrap_or(0);
-        if total_bytes > self.config.lane_budget_bytes
-            || self
-                .send_window
-                .is_overloaded(self.admission.queued_bytes, member_bytes)
-        {
+        if total_bytes > self.config.lane_budget_bytes {
             return Admission::Overloaded;
         }
         match stage {
@@ -163,12 +143,6 @@ impl Replica {
             .update_accounts(&mut accounts, self.node.index(), delay, uptime);
     }
 
-    /// Returns by how much longer than its baseline a request that is admitted now waits for a certificate.
-    pub(super) fn get_certification_delay(&self, uptime: Duration) -> Duration {
-        self.congestion.get_queueing_delay(uptime)
-            + self.send_window.estimate_wait(self.admission.queued_bytes)
-    }
-
     pub(super) fn release_held_resends(&mut self) {
         for request in self
             .resends
@@ -200,8 +174,7 @@ impl Replica {
         }
         let sealed_at = self.admission.sealed_at;
         if !self.admission.requests.is_empty() {
-            let has_room = self.send_window.count_free_bytes() > 0;
-            return has_room.then_some(sealed_at + self.config.batch_interval);
+            return Some(sealed_at + self.config.batch_interval);
         }
         // An empty batch takes the same path as any other, so it exposes a dead primary (I5) and
         // keeps ledger time current. The voting nodes' turns are staggered, so that one usually suffices.
@@ -226,18 +199,16 @@ impl Replica {
         self.admission.sealed_at = self.now.uptime;
         while let Some(parent) = self.lanes[self.node.index()].get_batch_parent(&self.config) {
             let free_bytes = self.lanes[self.node.index()].count_free_bytes(&self.config);
-            let free_bytes = free_bytes.min(self.send_window.count_free_bytes());
             let requests = self.admission.take_batch_requests(free_bytes);
             let batch = self.sign(Batch::new(self.node, parent, self.now.wall, requests));
             let mut stored = StoredBatch::new(batch.clone(), false, Verification::Valid);
             stored.persist(&mut self.outbox.writes.batches);
-            (self.send_window).record_batch(batch.height(), stored.size_bytes());
             self.store_batch(stored);
             self.congestion
                 .record_batch(batch.height(), self.now.uptime);
             self.outbox
                 .send_after_commit(Recipient::All, PeerMessage::Batch(batch));
-            if self.admission.requests.is_empty() || self.send_window.count_free_bytes() == 0 {
+            if self.admission.requests.is_empty() {
                 break;
             }
         }

@@ -75,8 +75,6 @@ impl Replica {
         let own_height = self.lanes[self.node.index()].certified().height;
         self.congestion
             .record_certified(own_height, self.now.uptime);
-        self.send_window
-            .record_certified(own_height, self.now.uptime);
         self.watchdog
             .record_certified(&self.get_certified_heights(), self.now.uptime);
     }

@@ -82,18 +82,8 @@ impl Replica {
             .sync
             .record_sample(sync_duration, uptime);
         let delays = (self.committee.nodes()).filter_map(|node| self.measure_queue_delay(node));
-        let delay = find_nth_lowest(delays, self.committee.quorum()).unwrap_or_default();
+        let delay = find_nth_highest(delays, self.committee.weak_quorum()).unwrap_or_default();
         (self.peers.queues).record_sample(delay, self.config.tick_interval);
-        // The window's own queue must not become its baseline. A longer route takes it to its minimum.
-        let expected_time = self.estimate_certification_time();
-        if expected_time < self.congestion.expected_time || !self.send_window.is_in_control() {
-            self.congestion.expected_time = expected_time;
-        }
-        let (is_congested, baseline) = (
-            self.peers.queues.is_congested(),
-            self.congestion.get_baseline(),
-        );
-        self.send_window
-            .update_limit(is_congested, baseline, self.admission.queued_bytes, uptime);
+        self.congestion.expected_time = self.estimate_certification_time();
     }
 }

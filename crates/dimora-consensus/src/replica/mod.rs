@@ -28,7 +28,6 @@ mod recovery;
 mod repair;
 mod resends;
 mod restore;
-mod send_window;
 mod serve;
 mod statements;
 mod time;
@@ -99,7 +98,6 @@ pub struct Replica {
     replies: ReplyCollector,
     admission: admission::AdmissionQueue,
     congestion: congestion::CongestionMeter,
-    send_window: send_window::SendWindow,
     resends: resends::Resends,
     verification: verification::VerificationDuty,
     execution_share: ExecutionShare,

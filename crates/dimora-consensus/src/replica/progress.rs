@@ -188,7 +188,7 @@ impl Replica {
             quorum: self.committee.quorum() as u32,
             recovering_lanes: self.list_recovering_lanes(),
             certification_baseline_ms: convert_to_ms(self.congestion.get_baseline()),
-            certification_delay_ms: convert_to_ms(self.get_certification_delay(now.uptime)),
+            certification_delay_ms: convert_to_ms(self.congestion.get_queueing_delay(now.uptime)),
             instances: instances.collect(),
             nodes,
             watchdog: self.watchdog.get_status(now.uptime),

@@ -129,10 +129,13 @@ impl Replica {
             let committed_tips = self.delivery.list_committed_tips(lane);
             let (above_height, missing) = self.lanes[lane.index()].find_gap(committed_tips);
             // Behind a queue the missing batches are on their way, and copies would lengthen it. An owner
-            // can feign its own queue, so that holds back no certified batch.
+            // can send slowly on purpose, so that holds back no certified batch.
             let is_queued = self.peers.queues.is_congested()
-                || (missing.is_none() && self.measure_queue_delay(lane) > Some(Duration::ZERO));
-            if is_queued && self.now.uptime < self.repair.streaming_until[lane.index()] {
+                || self.measure_queue_delay(lane) > Some(Duration::ZERO);
+            if missing.is_none()
+                && is_queued
+                && self.now.uptime < self.repair.streaming_until[lane.index()]
+            {
                 self.repair.batches[lane.index()].reset();
                 continue;
             }

@@ -88,7 +88,6 @@ impl Replica {
             replies: ReplyCollector::new(tip.height),
             admission: admission::AdmissionQueue::default(),
             congestion: Default::default(),
-            send_window: Default::default(),
             resends: resends::Resends::new(node_count),
             verification: verification::VerificationDuty::new(node_count),
             execution_share: ExecutionShare::new(config.lane_budget_bytes),

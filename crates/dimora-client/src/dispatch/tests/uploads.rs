@@ -43,8 +43,8 @@ fn copies_leave_room_on_a_slow_uplink_while_the_cluster_stalls() {
 fn faulty_entry_nodes_hold_large_requests_for_a_bounded_time() {
     for (mode, faulty_count, transfer_count, max_wait_ms) in [
         (Mode::Censoring, 4, 8192, 2000),
-        (Mode::Paused, 1, 8192, 6000),
-        (Mode::Paused, 4, 1000, 7000),
+        (Mode::Paused, 1, 8192, 1500),
+        (Mode::Paused, 4, 8192, 2500),
     ] {
         let mut model = create_default_model();
         model.modes[..faulty_count].fill(mode.clone());
