@@ -23,3 +23,7 @@ spare a new file still count as damage in any other file.
 
 **Test.** `device_errors::a_start_waits_for_a_passing_read_error`, `an_outage_of_the_device_is_no_damage` and
 `an_unreadable_segment_is_neither_archived_nor_backed_up`.
+
+A third model emulated a write-back cache, behind which the new file stayed readable through an outage, and pruning nodes stalled again. The probe now needs both the
+identity and the new file (`an_outage_behind_a_write_cache_is_no_damage`). By reading, btrfs behind such a cache passes both. Refusing the start of a pruning
+node on any read error would close that, and was not tried.

@@ -1,7 +1,8 @@
 //! Tells a bad sector from an outage of the device, which report the same errors.
 //!
 //! The store discards and rebuilds what is damaged, and an outage on several nodes must not cause that.
-//! So a read error passes on as such only if it lasts, and while the device reads back a new file.
+//! So a read error passes on as such only if it lasts, and while the device reads an old file and a new one.
+//! Each alone can come from a cache: the first from the file system's, the second from the device's.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -11,8 +12,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::{Disk, DiskFile, DiskSpace};
-use crate::directory::TEMPORARY_SUFFIX;
+use crate::directory::{COPY_SUFFIX, TEMPORARY_SUFFIX};
 use crate::error::is_media_error;
+use crate::identity::IDENTITY_NAME;
 
 pub(crate) const PROBE_NAME: &str = "probe";
 /// A file system may keep a smaller file, or one that compresses, in its cached metadata.
@@ -64,6 +66,17 @@ impl RetryingDisk {
 }
 
 impl RetryState {
+    /// Returns true if the directory has an identity, and the device reads neither copy of it.
+    fn is_identity_unreadable(&self) -> bool {
+        let results = ["", COPY_SUFFIX].map(|suffix| {
+            let file = self.disk.open_file(&format!("{IDENTITY_NAME}{suffix}"))?;
+            file.release_cache();
+            file.read_at(0, &mut [0])
+        });
+        let has_media_error = |result: &io::Result<()>| result.as_ref().is_err_and(is_media_error);
+        results.iter().all(Result::is_err) && results.iter().any(has_media_error)
+    }
+
     /// Writes a file, and reads it back from the device.
     fn probe_device(&self) -> io::Result<()> {
         let (_probe_guard, name) = (
@@ -94,6 +107,7 @@ impl RetryingFile {
             // The read follows the probe, so an outage that ends between them is no damage.
             let is_device_healthy = is_last_attempt
                 && self.state.timeout.is_some()
+                && !self.state.is_identity_unreadable()
                 && self.state.probe_device().is_ok();
             match self.file.read_at(offset, buffer) {
                 Err(error) if is_media_error(&error) && is_device_healthy => {

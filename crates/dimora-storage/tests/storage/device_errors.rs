@@ -137,11 +137,23 @@ fn a_start_waits_for_a_passing_read_error() {
 
 #[test]
 fn an_outage_of_the_device_is_no_damage() {
+    assert_outage_is_no_damage(FaultyDisk::start_outage);
+}
+
+/// A cache below the kernel still returns what is written during the outage.
+#[test]
+fn an_outage_behind_a_write_cache_is_no_damage() {
+    assert_outage_is_no_damage(|disk| {
+        (list_files(disk, "").iter()).for_each(|name| disk.fail_reads(name, usize::MAX));
+    });
+}
+
+fn assert_outage_is_no_damage(start_outage: fn(&FaultyDisk)) {
     let script = Script::generate(30, 40, 3600);
     let disk = FaultyDisk::default();
     let mut store = open_store(&script, &disk).unwrap();
     script.advance_store(&mut store, 20);
-    disk.start_outage();
+    start_outage(&disk);
     let result = (21..=30).try_for_each(|height| {
         store.writer.commit(&script.build_group(height))?;
         script.execute_block(&mut store, height)
@@ -218,4 +230,71 @@ fn an_unreadable_journal_is_kept_during_its_replacement_too() {
     disk.mark_unreadable("journal.previous", 0);
     let result = open_store(&script, &disk);
     assert!(matches!(result, Err(StorageError::UnreadableJournal(_))));
+}
+
+/// Archives every sealed segment that can be read, and returns the store's options.
+fn archive_segments(script: &Script, disk: &FaultyDisk, archive: &FaultyDisk) -> StoreOptions {
+    let options = StoreOptions {
+        archive: Some(Arc::new(archive.clone())),
+        read_error_timeout: Duration::ZERO,
+        ..create_options()
+    };
+    let store = Store::open(
+        Arc::new(disk.clone()),
+        &script.cluster.file,
+        options.clone(),
+    );
+    let retention = Retention::Archive {
+        local_segment_count: 0,
+    };
+    let mut maintenance = Maintenance::new(store.unwrap().reader, retention).unwrap();
+    while maintenance.process_sealed_segments().unwrap() {}
+    options
+}
+
+/// A known issue: the probe must write, so it takes a full disk for an outage.
+#[test]
+#[should_panic(expected = "the start is refused")]
+fn a_bad_sector_in_an_archive_that_takes_no_write_refuses_no_start() {
+    let script = Script::new(30);
+    let (disk, archive) = (FaultyDisk::new(script.write_disk()), FaultyDisk::default());
+    let options = archive_segments(&script, &disk, &archive);
+    archive.mark_unreadable(&list_files(&archive, ".log")[0], 0);
+    let open = || {
+        Store::open(
+            Arc::new(disk.clone()),
+            &script.cluster.file,
+            options.clone(),
+        )
+    };
+    drop(open().expect("the control starts"));
+    archive.set_sync_failure(true);
+    assert!(open().is_ok(), "the start is refused");
+}
+
+/// A known issue: the scrub reports the whole range behind the local segment as damaged.
+#[test]
+#[should_panic(expected = "the moved archive is not adopted")]
+fn a_moved_archive_is_adopted_behind_an_unreadable_local_segment() {
+    let script = Script::new(30);
+    let (disk, archive) = (FaultyDisk::new(script.write_disk()), FaultyDisk::default());
+    disk.mark_unreadable(&list_files(&disk, ".log")[0], 0);
+    let options = archive_segments(&script, &disk, &archive);
+    assert!(list_files(&archive, ".log").len() > 1);
+    for name in ["archive-list", "archive-list.copy"] {
+        disk.remove_file(name).unwrap();
+    }
+    let reader = Store::open(Arc::new(disk), &script.cluster.file, options)
+        .unwrap()
+        .reader;
+    let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    while !matches!(
+        maintenance.scrub_next_segment().unwrap(),
+        ScrubStep::PassComplete
+    ) {}
+    let is_readable = |height| matches!(reader.read_block(height), Ok(Some(_)));
+    assert!(
+        (15..=30).all(is_readable),
+        "the moved archive is not adopted"
+    );
 }

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
@@ -146,7 +146,9 @@ pub fn allocate_ports(count: u16) -> u16 {
     let mut bases = (10_240..16_384).step_by(BLOCK_PORT_COUNT.into());
     let reserve_block = |base: u16| {
         let reservation = bind_port(base + BLOCK_PORT_COUNT - 1)?;
-        let is_free = (base..base + count).all(|port| bind_port(port).is_some());
+        // A listener that only probed would stay open in any child that another test is spawning.
+        let is_closed = |port| TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_err();
+        let is_free = (base..base + count).all(is_closed);
         is_free.then_some((base, reservation))
     };
     let (base, reservation) = bases.find_map(reserve_block).expect("no free ports");
