@@ -6,17 +6,18 @@ use dimora_sim::{Checks, Trial};
 #[test]
 #[should_panic(expected = "a dropped request and a stall add up")]
 fn dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound() {
-    let text = include_str!("../../trials/drop-then-stall.json");
-    let trial: Trial = serde_json::from_str(text).unwrap();
-    let trial = Trial {
-        duration_s: 7,
-        ..trial
-    };
-    let run = trial.run(Checks::Invariants);
-    assert!(run.result.is_ok(), "{:?}", run.result);
-    let wait = run.get_longest_wait();
-    assert!(
-        wait <= trial.get_max_wait(),
-        "a dropped request and a stall add up to {wait:?}"
-    );
+    for text in [
+        include_str!("../../trials/drop-fill-stall.json"),
+        include_str!("../../trials/drop-then-stall.json"),
+        include_str!("../../trials/drop-fill-four-stalls.json"),
+    ] {
+        let trial: Trial = serde_json::from_str(text).unwrap();
+        let run = trial.run(Checks::Invariants);
+        assert!(run.result.is_ok(), "{:?}", run.result);
+        let wait = run.get_longest_wait();
+        assert!(
+            wait <= trial.get_max_wait(),
+            "a dropped request and a stall add up to {wait:?}"
+        );
+    }
 }
