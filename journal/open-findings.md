@@ -25,6 +25,7 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | A wrong start changes a directory | By reasoning only: a journal of format 1 names no writer | `a_start_on_another_nodes_directory_of_format_1_can_be_undone`, `a_start_with_a_key_that_is_replaced_after_the_checkpoint_changes_nothing` |
 | The ledger checks no margin | A block shows no votes | `a_node_key_change_without_a_margin_is_refused` |
 | A stale cluster file | `bug-stale-file-forks.md` | `former_keys_cannot_continue_a_file_from_their_time`, `a_file_continues_from_a_list_that_skips_a_pair_around_a_registration` |
+| **New with these fixes:** waits of up to 13 s in `keep-framing-bad-link` | Cause not found (`bug-waits-beside-a-bad-link.md`) | **none** |
 | Syncs of over 2 s | Fixed up to 1.8 s; a proposal's time is valid for 5 s | `disks_with_syncs_of_six_seconds_end_at_most_one_view` |
 | Load beyond the links | A send window shed it, but throttled clusters with slow syncs and long links, and was removed (`bug-full-links.md`) | `load_beyond_the_links_is_shed` |
 | Waits in the cooldown | No new attempt: it is the sum of the cooldown's limit and the client's | `dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound` |
@@ -53,5 +54,6 @@ The checks that commits 9446c16, 9cb9883, 381db16 and 59ed609 loosened, and the 
 
 ## Seeds, planted bugs and scenarios
 
-Seeds 200000 to 223999 pass on aa07081, and 224000 to 230999 on the code of 69eb82f. The rest up to 299999 have not run. Ten of the 42 planted bugs ran, and each is caught.
-The scenario files have not run as a set on a quiet host. At 5% of their load on 7 busy cores, seven of twelve `replace-*` files missed a limit, mostly without a control.
+Seeds 200000 to 223999 pass on aa07081, and 224000 to 230999 on the code of 69eb82f, both before the last changes to flow control. The rest up to 299999 have not run. Ten of the 42 planted bugs ran, and each is caught.
+The scenario files have not run as a set on a quiet host. At 5% of their load on 7 busy cores, seven of twelve `replace-*` files missed a limit, mostly without a control. Two of those
+then ran at full load on a quiet host, and passed three times each. The coalition search and an 11-minute mixed run, with one replacement, predate the removal of the send window.
