@@ -69,7 +69,8 @@ class Gateway:
                 if is_final_answer(http_status, answer):
                     # An error says nothing about an earlier attempt, which may have settled.
                     default_status = "unknown" if attempt_index else "invalid"
-                    return answer.get("status") or default_status, answer["message"] or ""
+                    status = answer.get("status") or default_status
+                    return status, answer["message"] or ""
                 cause = f"HTTP {http_status}: {answer}"
             # A proxy's error page need not be JSON, and then raises ValueError.
             except (OSError, ValueError, http.client.HTTPException) as error:
@@ -111,9 +112,11 @@ def main() -> int:
         print(f"{arguments.id}: {status}", message, flush=True)
         if status == "settled":
             for account in gateway.send_request("/v1/accounts")[1]["accounts"]:
-                print(f"balance: {account['balance']} {account['currency']}", flush=True)
+                print(
+                    f"balance: {account['balance']} {account['currency']}", flush=True
+                )
     # No local failure changes what has happened to the transfer, so none changes the exit code.
-    except BaseException:
+    except BaseException:  # noqa: BLE001
         with contextlib.suppress(OSError):
             traceback.print_exc()
     return EXIT_CODES[status]
