@@ -221,5 +221,7 @@ mod tests {
             cause: std::io::Error::other("failed to lookup address information"),
         }));
         assert!(unit.contains("\nStartLimitIntervalSec=0\n"));
+        // `on-failure` alone counts an end by SIGHUP as clean.
+        assert!(unit.contains("\nRestartForceExitStatus=SIGHUP\n"));
     }
 }

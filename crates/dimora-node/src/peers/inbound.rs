@@ -84,6 +84,12 @@ impl Delivery {
     }
 }
 
+/// Returns one link's budget in microseconds, so that `max_faulty` links together get `cpu_share`.
+fn create_cpu_budget(cpu_share: f64, max_faulty: usize, now: Instant) -> TokenBucket {
+    let cpu_us_per_s = 1e6 * cpu_share / max_faulty as f64;
+    TokenBucket::new(cpu_us_per_s, CPU_BURST_US as f64, now)
+}
+
 impl InboundLinks {
     pub fn new(context: &Arc<Context>, outbound: &OutboundLinks) -> Self {
         let (committee, limits) = (context.cluster.committee(), &context.metrics.limits);
@@ -93,8 +99,8 @@ impl InboundLinks {
                 Channel::Bulk => ("bulk_connections", "bulk_cpu_us", BULK_CPU_SHARE),
                 _ => ("control_connections", "control_cpu_us", CONTROL_CPU_SHARE),
             };
-            let cpu_us_per_s = 1e6 * cpu_share / committee.max_faulty() as f64;
-            let cpu_budget_us = TokenBucket::new(cpu_us_per_s, CPU_BURST_US as f64, Instant::now());
+            let cpu_budget_us =
+                create_cpu_budget(cpu_share, committee.max_faulty(), Instant::now());
             Some(Arc::new(InboundLink {
                 context: context.clone(),
                 peer,
@@ -245,5 +251,21 @@ async fn write_keep_alives(mut writer: FrameWriter) -> Result<Infallible, LinkEr
         sleep(KEEP_ALIVE_INTERVAL).await;
         writer.queue_frame(&[]);
         writer.flush().await?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn f_flooding_links_get_their_share_in_a_cluster_of_any_size() {
+        for max_faulty in 1..=10 {
+            let now = Instant::now();
+            let mut budget = create_cpu_budget(CONTROL_CPU_SHARE, max_faulty, now);
+            assert!(budget.charge(250_000.0, now).is_zero());
+            let debt = budget.charge(320_000.0, now);
+            assert!((debt.as_secs_f64() - max_faulty as f64).abs() < 1e-6);
+        }
     }
 }

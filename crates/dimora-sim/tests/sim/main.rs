@@ -1,5 +1,6 @@
 //! Scripted scenarios and fixed seeds, on the simulator.
 
+mod availability;
 mod backups;
 mod bounded_state;
 mod carried_journal;
