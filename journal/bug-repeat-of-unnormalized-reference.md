@@ -4,8 +4,8 @@
 
 **Symptom.** The same JSON body was a `conflict` if its reference had leading spaces or decomposed letters. The ledger matches only trailing spaces.
 
-**Cause.** The earlier gateway sent the reference as written, and this one normalizes it.
+**Cause.** The earlier gateway and `transfer send` sent the reference as written, and these normalize it. Its file import normalized it alike.
 
-**Fix.** After a conflict the gateway sends the reference as written, if that differs. The id has an outcome, so this pays nothing.
+**Fix.** After a conflict both send the reference as written, if that differs. At first only the gateway did. The id has an outcome, so this pays nothing.
 
 **Test.** `repeat_of_a_reference_that_was_sent_as_written_is_no_conflict`.

@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use dimora_client::{Client, ClientError, ClientErrorKind, Verified};
 use dimora_types::{
-    FirstStatus, RejectReason, Transfer, TransferId, TransferResult, TransferStatus, UnknownReason,
+    FirstStatus, RejectReason, TransferId, TransferResult, TransferStatus, UnknownReason,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::redating::send_transfers_with_redating;
+use crate::redating::{AmendableTransfer, send_transfers_with_redating};
 
 /// `settled` and `rejected` are final. `pending` is a two-phase transfer that awaits its payee.
 /// `unknown` is not an outcome: send the same transfer again, with the same id. `conflict` means
@@ -121,6 +121,16 @@ impl TransferReport {
             ..Self::from_failure(id, error.reason(), message.into())
         }
     }
+
+    pub(crate) fn from_call_result(
+        id: TransferId,
+        result: &Result<TransferResult, Arc<ClientError>>,
+    ) -> Self {
+        match result {
+            Ok(result) => Self::from_result(id, result),
+            Err(error) => Self::from_error(id, error),
+        }
+    }
 }
 
 /// Returns the ISO 20022 reason code and the explanation of `status`. Each explanation fits the 105
@@ -175,25 +185,14 @@ impl StatusCounts {
     }
 }
 
-/// Sends `transfers` as one request. Returns one report each, and the receipt if there is one.
+/// Sends `items` as one request. Returns one report each, and the receipt if there is one.
 pub(crate) async fn send_and_report(
     client: &Client,
-    transfers: Vec<Transfer>,
+    items: Vec<AmendableTransfer>,
 ) -> (Vec<TransferReport>, Option<Verified<Vec<TransferResult>>>) {
-    let ids: Vec<_> = transfers.iter().map(|transfer| transfer.id).collect();
-    match send_transfers_with_redating(client, transfers, |_| false).await {
-        Ok(answer) => {
-            let results = ids.into_iter().zip(&answer.value);
-            let reports = results.map(|(id, result)| TransferReport::from_result(id, result));
-            (reports.collect(), Some(answer))
-        }
-        Err(error) => {
-            let report = TransferReport::from_error(TransferId::default(), &error);
-            let report = |id| TransferReport {
-                id,
-                ..report.clone()
-            };
-            (ids.into_iter().map(report).collect(), None)
-        }
-    }
+    let ids: Vec<_> = items.iter().map(|item| item.transfer.id).collect();
+    let call = send_transfers_with_redating(client, items).await;
+    let results = ids.into_iter().zip(&call.results);
+    let reports = results.map(|(id, result)| TransferReport::from_call_result(id, result));
+    (reports.collect(), call.answer)
 }

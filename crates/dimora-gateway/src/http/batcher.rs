@@ -78,9 +78,9 @@ async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<QueuedTr
 }
 
 async fn send_batch(client: Client, batch: Vec<QueuedTransfer>) {
-    let transfers = batch.iter().map(|queued| queued.transfer.clone()).collect();
+    let transfers = batch.iter().map(|queued| queued.transfer.clone().into());
     let start = Instant::now();
-    let (reports, _) = send_and_report(&client, transfers).await;
+    let (reports, _) = send_and_report(&client, transfers.collect()).await;
     let ledger_time = start.elapsed();
     for (queued, report) in batch.into_iter().zip(reports) {
         // The caller may have disconnected.

@@ -5,11 +5,7 @@ use std::time::Instant;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use dimora_client::{Client, Verified};
-use dimora_types::{
-    MAX_REQUEST_TRANSFER_COUNT, ReceiptFile, Reference, Transfer, TransferResult,
-    count_fitting_transfers,
-};
+use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, ReceiptFile, Transfer, count_fitting_transfers};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -18,6 +14,7 @@ use super::extract::{JsonBody, Query};
 use super::response::{ReceiptOption, TransferResponse, build_timed_response, get_failure_status};
 use super::state::SharedGateway;
 use super::transfer_body::TransferBody;
+use crate::redating::AmendableTransfer;
 use crate::report::{Status, StatusCounts, TransferReport, send_and_report};
 
 #[derive(Deserialize, ToSchema)]
@@ -57,23 +54,29 @@ pub async fn send_transfer(
     let permit = gateway.pending_transfers.acquire_permits(1)?;
     let payees = gateway.banks.find_bank_ids(vec![&body.payee]).await?;
     let transfer = body.build_transfer(&payees, true)?;
-    let original = restore_reference(&transfer, &body);
-    let (mut report, mut receipt, ledger_time) = if option.receipt {
+    let item = AmendableTransfer::with_written_reference(transfer, &body.reference);
+    let original = item.restore_reference();
+    let (mut report, receipt, ledger_time) = if option.receipt {
         // A receipt discloses its whole request, so this transfer is not batched with others.
         let start = Instant::now();
-        let (mut reports, answer) = send_and_report(gateway.client(), vec![transfer]).await;
+        let (mut reports, answer) = send_and_report(gateway.client(), vec![item]).await;
         (
             reports.remove(0),
             option.select_receipt(answer.as_ref()),
             start.elapsed(),
         )
     } else {
-        let (report, ledger_time) = gateway.batcher.send_transfer(transfer, permit).await;
+        let (report, ledger_time) = gateway.batcher.send_transfer(item.transfer, permit).await;
         (report, None, ledger_time)
     };
-    if let Some(original) = original.filter(|_| report.status == Status::Conflict) {
-        let (mut reports, answer) = send_and_report(gateway.client(), vec![original]).await;
-        (report, receipt) = (reports.remove(0), option.select_receipt(answer.as_ref()));
+    // The other transfers of a batch do not wait for this second request.
+    if let Some(original) =
+        original.filter(|_| report.status == Status::Conflict && !option.receipt)
+    {
+        report = (send_and_report(gateway.client(), vec![original.into()])
+            .await
+            .0)
+            .remove(0);
     }
     Ok(build_timed_response(
         get_status_code(&report),
@@ -120,13 +123,15 @@ pub async fn send_bulk_transfers(
         ));
     }
     let start = Instant::now();
-    let (transfers, answer) = send_bulk(gateway.client(), transfers, &body.transfers).await;
+    let items = add_written_references(transfers, &body.transfers);
+    let (transfers, answer) = send_and_report(gateway.client(), items).await;
     let ledger_time = start.elapsed();
     let mut counts = StatusCounts::default();
     transfers
         .iter()
         .for_each(|report| counts.add_report(report));
-    let status = (transfers[0].failure).map_or(StatusCode::OK, get_failure_status);
+    let failure = transfers[0].failure.filter(|_| answer.is_none());
+    let status = failure.map_or(StatusCode::OK, get_failure_status);
     let receipt = option.select_receipt(answer.as_ref());
     Ok(build_timed_response(
         status,
@@ -139,41 +144,23 @@ pub async fn send_bulk_transfers(
     ))
 }
 
-/// Returns `transfer` with the reference as written, if that differs. A gateway of commit 96ac404
-/// sent that, so a conflict may be a true repeat. Its id has an outcome, so this form pays nothing.
-fn restore_reference(transfer: &Transfer, body: &TransferBody) -> Option<Transfer> {
-    let reference = Reference::new(&body.reference).ok()?;
-    (reference != transfer.reference).then(|| Transfer {
-        reference,
-        ..transfer.clone()
-    })
-}
-
-/// If a conflict may come from a normalized reference, it sends all of `transfers` once more, so
-/// that one receipt has every status.
-async fn send_bulk(
-    client: &Client,
-    mut transfers: Vec<Transfer>,
+/// Leaves out the references as written if they would not fit in one request.
+fn add_written_references(
+    transfers: Vec<Transfer>,
     bodies: &[TransferBody],
-) -> (Vec<TransferReport>, Option<Verified<Vec<TransferResult>>>) {
-    let (first_reports, first_answer) = send_and_report(client, transfers.clone()).await;
-    let mut is_changed = false;
-    for ((transfer, body), report) in transfers.iter_mut().zip(bodies).zip(&first_reports) {
-        if report.status == Status::Conflict
-            && let Some(original) = restore_reference(transfer, body)
-        {
-            (*transfer, is_changed) = (original, true);
-        }
+) -> Vec<AmendableTransfer> {
+    let mut items: Vec<_> = (transfers.into_iter().zip(bodies))
+        .map(|(transfer, body)| {
+            AmendableTransfer::with_written_reference(transfer, &body.reference)
+        })
+        .collect();
+    let originals: Vec<_> = (items.iter())
+        .map(|item| (item.restore_reference()).unwrap_or_else(|| item.transfer.clone()))
+        .collect();
+    if count_fitting_transfers(&originals) < originals.len() {
+        (items.iter_mut()).for_each(|item| item.written_reference = None);
     }
-    if !is_changed || count_fitting_transfers(&transfers) < transfers.len() {
-        return (first_reports, first_answer);
-    }
-    let (mut reports, answer) = send_and_report(client, transfers).await;
-    for (report, first_report) in reports.iter_mut().zip(first_reports) {
-        // What the first request decided is no duplicate of this call.
-        report.is_duplicate &= first_report.is_duplicate || first_report.status == Status::Unknown;
-    }
-    (reports, answer)
+    items
 }
 
 fn get_status_code(report: &TransferReport) -> StatusCode {

@@ -20,7 +20,7 @@ use super::options::ImportOptions;
 use super::payment_file::PaymentFile;
 use crate::account::read_suspension;
 use crate::banks::BankResolver;
-use crate::redating::{MAX_RETAINED_LEAD, send_transfers_with_redating};
+use crate::redating::{AmendableTransfer, MAX_RETAINED_LEAD, send_transfers_with_redating};
 use crate::report::{StatusCounts, TransferReport};
 
 /// This many fit in a request, even with the longest references and their customer records.
@@ -37,7 +37,7 @@ pub enum SubmissionError {
 
 struct PendingRequest {
     instructions: Vec<Instruction>,
-    /// The task returns the reports, and whether they come from a receipt.
+    /// The task returns the reports, and whether all come from a receipt.
     task: JoinHandle<(Vec<TransferReport>, bool)>,
 }
 
@@ -171,35 +171,39 @@ impl Submission {
         let ids: Vec<_> = instructions.iter().map(|item| item.id).collect();
         let client = self.client.clone();
         let task = tokio::spawn(async move {
-            let is_due = |transfer: &Transfer| !stated_times.contains(&transfer.created_at);
-            let send = async {
-                // Past the record limit, a time in the future would block the bank until then.
-                let now = read_wall_clock();
-                if transfers.iter().any(|it| it.created_at > now)
-                    && read_suspension(&client).await?.value
-                {
-                    return Ok(None);
-                }
-                send_transfers_with_redating(&client, transfers, is_due)
-                    .await
-                    .map(Some)
-            };
-            let report = match send.await {
-                Ok(Some(answer)) => return (build_reports(&ids, &digests, &answer.value), true),
-                Ok(None) => {
-                    let message = "not sent, because the bank is suspended".into();
-                    TransferReport::from_failure(TransferId::default(), "not_sent", message)
-                }
-                Err(error) => TransferReport::from_error(TransferId::default(), &error),
-            };
-            let reports = ids.into_iter().map(|id| TransferReport {
-                id,
-                ..report.clone()
+            // Past the record limit, a time in the future would block the bank until then.
+            let now = read_wall_clock();
+            if transfers.iter().any(|it| it.created_at > now)
+                && let Some(report) = check_suspension(&client).await
+            {
+                let reports = ids.into_iter().map(|id| TransferReport {
+                    id,
+                    ..report.clone()
+                });
+                return (reports.collect(), false);
+            }
+            let items = transfers.into_iter().map(|transfer| AmendableTransfer {
+                is_due: !stated_times.contains(&transfer.created_at),
+                ..transfer.into()
             });
-            (reports.collect(), false)
+            let results = (send_transfers_with_redating(&client, items.collect()).await).results;
+            let reports = build_reports(&ids, &digests, &results);
+            let has_receipts = reports.iter().all(|report| report.failure.is_none());
+            (reports, has_receipts)
         });
         self.pending_requests
             .push_back(PendingRequest { instructions, task });
+    }
+}
+
+/// Returns the report for transfers that are not sent, unless the bank is known not to be suspended.
+async fn check_suspension(client: &Client) -> Option<TransferReport> {
+    match read_suspension(client).await {
+        Ok(answer) => answer.value.then(|| {
+            let message = "not sent, because the bank is suspended".into();
+            TransferReport::from_failure(TransferId::default(), "not_sent", message)
+        }),
+        Err(error) => Some(TransferReport::from_error(TransferId::default(), &error)),
     }
 }
 
@@ -207,17 +211,18 @@ impl Submission {
 fn build_reports(
     ids: &[TransferId],
     digests: &[Option<u32>],
-    results: &[TransferResult],
+    results: &[Result<TransferResult, Arc<ClientError>>],
 ) -> Vec<TransferReport> {
     let mut record_results = results[ids.len()..].iter();
-    let build_report = |((id, digest), result): ((&TransferId, &Option<u32>), &TransferResult)| {
-        let record_result = digest.and_then(|_| record_results.next());
-        let result = record_result.map_or(*result, |record| compare_customers(*result, record));
-        TransferReport::from_result(*id, &result)
-    };
-    ids.iter()
-        .zip(digests)
-        .zip(results)
-        .map(build_report)
-        .collect()
+    let mut reports = Vec::with_capacity(ids.len());
+    for ((id, digest), result) in ids.iter().zip(digests).zip(results) {
+        reports.push(match (result, digest.and_then(|_| record_results.next())) {
+            (Ok(result), Some(Ok(record_result))) => {
+                TransferReport::from_result(*id, &compare_customers(*result, record_result))
+            }
+            // Beside a result, a record fails only if it had no outcome, and so no other customers.
+            _ => TransferReport::from_call_result(*id, result),
+        });
+    }
+    reports
 }

@@ -8,11 +8,10 @@ use dimora_client::{ClientErrorKind, read_wall_clock};
 use dimora_gateway::import::{
     choose_creation_time, generate_dated_id, normalize_reference, parse_text_id,
 };
-use dimora_gateway::redating::send_transfer_with_redating;
+use dimora_gateway::redating::{AmendableTransfer, send_transfer_with_redating};
 use dimora_gateway::time::parse_time;
 use dimora_types::{
-    Amount, Currency, Money, Reference, Timestamp, Transfer, TransferId, TransferStatus,
-    UnknownReason,
+    Amount, Currency, Money, Timestamp, Transfer, TransferId, TransferStatus, UnknownReason,
 };
 
 use super::CommonOptions;
@@ -43,8 +42,8 @@ pub struct SendOptions {
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     created_at: Option<Timestamp>,
     /// Text for the payee, up to 140 characters
-    #[arg(long, value_name = "TEXT", allow_hyphen_values = true, value_parser = normalize_reference)]
-    reference: Option<Reference>,
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true, value_parser = check_reference)]
+    reference: Option<String>,
     /// Only reserve the amount, until the payee accepts or rejects it or it expires
     #[arg(long, requires = "expires_in")]
     two_phase: bool,
@@ -69,6 +68,12 @@ fn parse_new_id(text: &str) -> Result<TransferId> {
         "it starts like a UUID, but is not one"
     );
     Ok(parse_text_id(text)?)
+}
+
+/// Returns `text` as it is written, if its normalized form is a reference.
+fn check_reference(text: &str) -> Result<String> {
+    normalize_reference(text)?;
+    Ok(text.to_owned())
 }
 
 pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResult {
@@ -96,9 +101,10 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
         }
         _ => "run the same command again".to_owned(),
     };
+    let reference_text = options.reference.unwrap_or_default();
     let transfer = Transfer {
         expires_at: (options.expires_in).map(|duration| now.saturating_add(duration)),
-        reference: options.reference.unwrap_or_default(),
+        reference: normalize_reference(&reference_text)?,
         is_two_phase: options.two_phase,
         ..Transfer::new(id, payee, amount, currency, created_at)
     };
@@ -106,7 +112,8 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
         if options.id.is_none() {
             print_diagnostic(format_args!("Sending {id}. If no status follows, {retry}"));
         }
-        send_transfer_with_redating(&call.client, transfer).await
+        let item = AmendableTransfer::with_written_reference(transfer, &reference_text);
+        send_transfer_with_redating(&call.client, item).await
     };
     let answer = call.wait_for(send).await;
     let precondition = match answer.as_ref().map(|answer| answer.value.status) {

@@ -7,6 +7,9 @@ use std::time::Duration;
 
 use dimora_client::{Client, ClientConfig, ClusterContext, Signer, read_wall_clock};
 use dimora_gateway::account::AccountList;
+use dimora_gateway::banks::BankResolver;
+use dimora_gateway::http::{Token, bind_listener, serve};
+use dimora_gateway::import::{ImportOptions, PaymentFile, Submission};
 use dimora_gateway::time::format_time;
 use dimora_types::{
     Amount, BankId, ClusterFile, Currency, PublicKey, SecretKey, Signature, Transfer,
@@ -15,7 +18,9 @@ use serde_json::{Value, json};
 
 use crate::admin::execute_command;
 use crate::fixture::{Fixture, Run, format_id};
-use crate::gateway_fixture::Gateway;
+use crate::gateway_fixture::{Gateway, read_body};
+
+const REFERENCE: &str = " Mu\u{308}ller";
 
 fn build_transfer(id: &str, payee: &str) -> Value {
     json!({ "id": id, "payee": payee, "amount": "1.00", "currency": "EUR" })
@@ -104,10 +109,8 @@ fn start_that_cannot_write_the_token_leaves_no_token_file() {
     Gateway::start(&fixture, 1).get_json("/v1/accounts", 200);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn repeat_of_a_reference_that_was_sent_as_written_is_no_conflict() {
-    const REFERENCE: &str = " Mu\u{308}ller";
-    let fixture = Fixture::start_cluster(4);
+/// Pays 1.00 EUR to bank 2 with `REFERENCE` as it is written, like the programs of commit 96ac404.
+async fn send_unnormalized_reference(fixture: &Fixture) -> String {
     let (id, now) = (format_id(1), read_wall_clock());
     let transfer = Transfer {
         reference: REFERENCE.parse().unwrap(),
@@ -119,8 +122,23 @@ async fn repeat_of_a_reference_that_was_sent_as_written_is_no_conflict() {
             now,
         )
     };
-    let client = create_client(&fixture, read_key(&fixture));
+    let client = create_client(fixture, read_key(fixture));
     client.send_transfer(transfer).await.unwrap();
+    id
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeat_of_a_reference_that_was_sent_as_written_is_no_conflict() {
+    let fixture = Fixture::start_cluster(4);
+    let id = send_unnormalized_reference(&fixture).await;
+    for (amount, code) in [(1, 0), (2, 4)] {
+        let mut command = fixture.build_command(&format!(
+            "transfer send --to bank-2 --amount {amount} --id {id} --json --timeout 60s \
+             --cluster cluster.toml --key banks/bank-1.key --reference"
+        ));
+        let run = Run::from(command.arg(REFERENCE).output().unwrap());
+        assert_eq!(run.expect_json(code)["is_duplicate"], true);
+    }
     let gateway = Gateway::start(&fixture, 1);
     let mut repeat = build_transfer(&id, "bank-2");
     repeat["reference"] = json!(REFERENCE);
@@ -142,7 +160,7 @@ struct HookedSigner<F> {
     state: Mutex<(usize, F)>,
 }
 
-impl<F: FnMut(usize) + Send + 'static> Signer for HookedSigner<F> {
+impl<F: FnMut(usize) -> std::io::Result<()> + Send + 'static> Signer for HookedSigner<F> {
     fn public_key(&self) -> PublicKey {
         self.key.public_key()
     }
@@ -152,7 +170,7 @@ impl<F: FnMut(usize) + Send + 'static> Signer for HookedSigner<F> {
         if message.len() == 32 {
             let (request_count, hook) = &mut *self.state.lock().unwrap();
             *request_count += 1;
-            hook(*request_count);
+            hook(*request_count)?;
         }
         Ok(self.key.sign_bytes(message))
     }
@@ -173,12 +191,71 @@ async fn balances_and_suspension_are_of_one_block() {
                 .send(run.expect_json(0)["height"].as_u64().unwrap())
                 .unwrap();
         }
+        Ok(())
     };
     let (key, state) = (read_key(&fixture), Mutex::new((0, hook)));
     let client = create_client(&fixture, HookedSigner { key, state });
     let list = AccountList::read(&client).await.unwrap();
     assert!(list.is_suspended);
     assert!(list.answer.height() >= receiver.recv().unwrap());
+}
+
+fn create_client_whose_request_fails(fixture: &Fixture, failing_number: usize) -> Client {
+    let hook = move |request_number| match request_number == failing_number {
+        true => Err(std::io::Error::other("the key is unavailable")),
+        false => Ok(()),
+    };
+    let (key, state) = (read_key(fixture), Mutex::new((0, hook)));
+    create_client(fixture, HookedSigner { key, state })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_second_request_keeps_the_outcomes_of_a_bulk_request() {
+    let fixture = Fixture::start_cluster(4);
+    let mut repeat = build_transfer(&send_unnormalized_reference(&fixture).await, "bank-2");
+    repeat["reference"] = json!(REFERENCE);
+    let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+    let url = format!(
+        "http://{}/v1/bulk-transfers",
+        listener.local_addr().unwrap()
+    );
+    let token = Token::load_or_create(&fixture.get_path("token")).unwrap();
+    let client = create_client_whose_request_fails(&fixture, 2);
+    tokio::spawn(serve(listener, client, token, std::future::pending()));
+
+    let authorization = format!("Bearer {}", fixture.read_file("token").trim());
+    let body = json!({ "transfers": [repeat, build_transfer("B", "bank-2")] });
+    for expected in [["unknown", "settled"], ["settled", "settled"]] {
+        let request = ureq::post(&url).header("authorization", &authorization);
+        let request = request.config().http_status_as_error(false).proxy(None);
+        let response = tokio::task::block_in_place(|| request.build().send(body.to_string()));
+        let answer: Value = serde_json::from_str(&read_body(response.unwrap(), 200)).unwrap();
+        assert_eq!(
+            [0, 1].map(|it| &answer["transfers"][it]["status"]),
+            expected
+        );
+    }
+    assert_eq!(fixture.get_balance(2), "1000002.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_second_request_keeps_the_outcomes_of_an_import() {
+    let fixture = Fixture::start_cluster(4);
+    let now = read_wall_clock();
+    let text = format!(
+        "id,payee,amount,currency,date\nA,bank-2,1.00,EUR,\nB,bank-2,2.00,EUR,{}\n",
+        format_time(now)
+    );
+    // Row A is dated ahead, so the suspension is read first, and the third request dates A anew.
+    let modified_at = now.saturating_add(Duration::from_hours(1));
+    let banks = BankResolver::new(create_client_whose_request_fails(&fixture, 3));
+    for expected in [["unknown", "settled"], ["settled", "settled"]] {
+        let file = PaymentFile::read(text.as_bytes(), &ImportOptions::default()).unwrap();
+        let mut submission = (Submission::prepare(&banks, file, modified_at).await).unwrap();
+        let reports = submission.send_next_requests().await.unwrap().unwrap();
+        assert_eq!([0, 1].map(|it| reports[it].1.status.as_str()), expected);
+    }
+    assert_eq!(fixture.get_balance(2), "1000003.00");
 }
 
 #[test]
