@@ -152,9 +152,9 @@ fn add_transaction_status(
         (Status::Settled, _) => "ACSC",
         (Status::Pending, _) => "ACSP",
         (Status::Rejected, _) | (_, Some(Status::Rejected)) => "RJCT",
-        (Status::Unknown, _) => "PDNG",
-        // A reader would book these details after ACSC, pay again after RJCT, and resend after PDNG.
-        (Status::Conflict, _) => "BLCK",
+        // For a conflict a reader would book these details after ACSC, pay again after RJCT, and
+        // book the amount as frozen after BLCK. A resend after PDNG pays nothing.
+        (Status::Unknown | Status::Conflict, _) => "PDNG",
     };
     xml.add_text("TxSts", status_code);
     if let (Some(reason), Some(message)) = (report.reason, &report.message) {

@@ -43,9 +43,9 @@ pub struct FileOptions {
 ///
 /// The body is pacs.008, pacs.009 or CSV, up to 64 MiB. It is checked completely before anything is
 /// sent. The answer is pacs.002 for XML and CSV for CSV, or JSON with `Accept: application/json`.
-/// If the answer is incomplete or has an unknown status (`PDNG`), send the same file again. Give a
-/// file without dates the same `created_at` in every attempt: otherwise an attempt after the id
-/// window pays again.
+/// If the answer is incomplete or has an unknown status (`PDNG` without `AM05`), send the same file
+/// again. `PDNG` with `AM05` is a conflict, which is final: do not pay again. Give a file without
+/// dates the same `created_at` in every attempt: otherwise an attempt after the id window pays again.
 #[utoipa::path(post, path = "/v1/files", params(FileOptions),
     request_body(content(
         (String = "text/csv", example = "id,payee,amount,currency,reference\nINV-1002,bank-2,12.50,EUR,Invoice 1002\n"),

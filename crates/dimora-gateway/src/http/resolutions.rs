@@ -41,6 +41,7 @@ pub struct ResolutionBody {
     (status = 200, description = "`settled` after `accept`, or `rejected` after `reject`", body = TransferResponse),
     (status = 403, description = "`unknown`: the nodes refuse this key or cluster file; remove the cause, then send it again", body = TransferResponse),
     (status = 409, description = "The transfer has another status, or was not found", body = TransferResponse),
+    (status = 500, description = "`unknown`: the signer failed; remove the cause, then send it again", body = TransferResponse),
     (status = 504, description = "`unknown`: no receipt yet, so send it again", body = TransferResponse),
 ))]
 pub async fn resolve_transfer(

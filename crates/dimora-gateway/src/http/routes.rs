@@ -14,11 +14,14 @@ use axum::{Json, Router};
 use tower_http::timeout::RequestBodyTimeoutLayer;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa::openapi::{
+    Content, OneOfBuilder, Ref, RefOr, Response as ResponseObject, ResponseBuilder, Schema,
+};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::ApiError;
+use super::response::JSON_CONTENT_TYPE;
 use super::state::{Gateway, SharedGateway};
 use super::{accounts, credits, files, lookup, resolutions, transfers};
 
@@ -28,11 +31,19 @@ const MAX_FILE_BYTES: usize = 64 << 20;
 /// A body that pauses for this long is refused, which frees the permits of its request.
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
-const ERROR_RESPONSES: [(&str, &str); 5] = [
+const ERROR_RESPONSES: [(&str, &str); 7] = [
     ("400", "The request is invalid, and nothing was sent"),
     ("401", "The bearer token is missing or wrong"),
+    (
+        "403",
+        "Without `status`: the nodes refused a read under this key or cluster file, and nothing was sent",
+    ),
     ("413", "The body is too large, and nothing was sent"),
     ("429", "The gateway is at a limit, and nothing was sent"),
+    (
+        "500",
+        "Without `status`: a temporary file failed; transfers may have been sent, so send the same request again",
+    ),
     (
         "503",
         "A read from the cluster failed, and nothing was sent",
@@ -74,16 +85,30 @@ pub fn build_openapi() -> utoipa::openapi::OpenApi {
     let paths = document.paths.paths.values_mut();
     for operation in paths.flat_map(|path| path.get.iter_mut().chain(&mut path.post)) {
         for (status, description) in ERROR_RESPONSES {
-            let content = Content::new(Some(Ref::from_schema_name("ApiError")));
-            let response = ResponseBuilder::new().description(description);
-            let response = response.content("application/json", content).build();
-            operation
-                .responses
-                .responses
-                .insert(status.to_owned(), response.into());
+            let responses = &mut operation.responses.responses;
+            let response = build_error_response(description, responses.get(status));
+            responses.insert(status.to_owned(), response);
         }
     }
     document
+}
+
+/// `handler_response` is a response with the same HTTP status that has a transfer's `status`.
+fn build_error_response(
+    description: &str,
+    handler_response: Option<&RefOr<ResponseObject>>,
+) -> RefOr<ResponseObject> {
+    let mut description = description.to_owned();
+    let mut schema: RefOr<Schema> = Ref::from_schema_name("ApiError").into();
+    if let Some(RefOr::T(response)) = handler_response
+        && let Some(RefOr::T(content)) = response.content.get(JSON_CONTENT_TYPE)
+        && let Some(other_schema) = content.schema.clone()
+    {
+        description = format!("{}. {description}", response.description);
+        schema = OneOfBuilder::new().item(other_schema).item(schema).into();
+    }
+    let response = ResponseBuilder::new().description(description);
+    (response.content(JSON_CONTENT_TYPE, Content::new(Some(schema)))).into()
 }
 
 pub fn build_router(gateway: Arc<Gateway>) -> Router {

@@ -9,13 +9,16 @@ use utoipa::ToSchema;
 
 use super::error::ApiError;
 use super::extract::parse_optional_time;
-use crate::import::{choose_creation_time, derive_text_id, normalize_reference, parse_text_id};
+use crate::import::{
+    IdForm, choose_creation_time, derive_text_id, normalize_reference, parse_text_id,
+};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TransferBody {
     /// The payer's key for this payment: a UUID, or any other text, which maps to one. Sending the
-    /// same id again returns the first outcome and pays nothing.
+    /// same id again returns the first outcome and pays nothing: within the id window, or ever if
+    /// `created_at` or the id dates it.
     #[schema(min_length = 1, example = "INV-1001")]
     id: String,
     /// The payee's name, BIC or clearing member id.
@@ -65,7 +68,12 @@ impl TransferBody {
             id,
             amount: amount.map_err(|cause| ApiError::from_field("amount", cause))?,
             currency: self.currency,
-            created_at: choose_creation_time(id, created_at, read_wall_clock()),
+            created_at: choose_creation_time(
+                id,
+                IdForm::from_text(&self.id),
+                created_at,
+                read_wall_clock(),
+            ),
             expires_at: parse_optional_time("expires_at", self.expires_at.as_deref())?,
             reference: reference.map_err(|cause| ApiError::from_field("reference", cause))?,
             is_two_phase: self.is_two_phase,

@@ -44,6 +44,7 @@ pub struct BulkResponse {
     (status = 403, description = "`unknown`: the nodes refuse this key or cluster file; remove the cause, then send it again", body = TransferResponse),
     (status = 409, description = "`conflict`: the id was used with other details; or `unknown`: it is dated outside the id window. Do not pay again", body = TransferResponse),
     (status = 422, description = "`rejected`: final, and no money has moved", body = TransferResponse),
+    (status = 500, description = "`unknown`: the signer failed; remove the cause, then send it again", body = TransferResponse),
     (status = 504, description = "`unknown`: no receipt yet, so send it again", body = TransferResponse),
 ))]
 pub async fn send_transfer(
@@ -92,6 +93,7 @@ pub async fn send_transfer(
 #[utoipa::path(post, path = "/v1/bulk-transfers", params(ReceiptOption), request_body = BulkBody, responses(
     (status = 200, description = "A receipt has arrived; check each `status`", body = BulkResponse),
     (status = 403, description = "`unknown`: the nodes refuse this key or cluster file; remove the cause, then send it again", body = BulkResponse),
+    (status = 500, description = "`unknown`: the signer failed; remove the cause, then send it again", body = BulkResponse),
     (status = 504, description = "All are `unknown`: no receipt yet, so send them again", body = BulkResponse),
 ))]
 pub async fn send_bulk_transfers(

@@ -18,10 +18,27 @@ const DAY: Duration = Duration::from_hours(24);
 const MAX_ZONE_LEAD: Duration = Duration::from_hours(14);
 /// The ledger executes no transfer whose creation time is further ahead.
 const MAX_CLOCK_LEAD: Duration = Duration::from_mins(5);
-/// An id whose time is further ahead is random bits that resemble a version 7 UUID.
-const MAX_ID_TIME_LEAD: Duration = DAY;
-/// So is one from before December 2026, when no ledger existed that could have paid it.
-const MIN_ID_TIME: Timestamp = Timestamp(1_796_083_200_000);
+/// The generator of an id may have the wrong day, month or year. A later time is random bits.
+const MAX_UUID_TIME_LEAD: Duration = Duration::from_hours(367 * 24);
+/// The start of 2022, in which the layout of version 7 was first published.
+const MIN_COMPACT_ID_TIME: Timestamp = Timestamp(1_640_995_200_000);
+
+/// How an id is written, which decides how likely its bits are a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum IdForm {
+    Hyphenated,
+    /// 32 hexadecimal digits. One in 64 hashes of that length has the bits of version 7.
+    Compact,
+}
+
+impl IdForm {
+    pub fn from_text(id_text: &str) -> Self {
+        match id_text.contains('-') {
+            true => Self::Hyphenated,
+            false => Self::Compact,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DateKind {
@@ -89,19 +106,23 @@ pub fn generate_dated_id(now: Timestamp) -> TransferId {
 /// `id`, or `now` if there is neither.
 pub fn choose_creation_time(
     id: TransferId,
+    id_form: IdForm,
     stated_time: Option<Timestamp>,
     now: Timestamp,
 ) -> Timestamp {
-    let times = stated_time.into_iter().chain(get_id_time(id, now));
+    let times = stated_time.into_iter().chain(get_id_time(id, id_form, now));
     times.min().unwrap_or(now)
 }
 
-pub(super) fn get_id_time(id: TransferId, now: Timestamp) -> Option<Timestamp> {
+pub(super) fn get_id_time(id: TransferId, id_form: IdForm, now: Timestamp) -> Option<Timestamp> {
     let uuid = Uuid::from_bytes(id.0);
     let is_version_7 =
         uuid.get_version() == Some(Version::SortRand) && uuid.get_variant() == Variant::RFC4122;
     // The first 48 bits are milliseconds since 1970.
     let time = Timestamp(uuid.as_u64_pair().0 >> 16);
-    let plausible_times = MIN_ID_TIME..=now.saturating_add(MAX_ID_TIME_LEAD);
+    let plausible_times = match id_form {
+        IdForm::Hyphenated => Timestamp(0)..=now.saturating_add(MAX_UUID_TIME_LEAD),
+        IdForm::Compact => MIN_COMPACT_ID_TIME..=now.saturating_add(DAY),
+    };
     (is_version_7 && plausible_times.contains(&time)).then_some(time)
 }

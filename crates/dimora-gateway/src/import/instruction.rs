@@ -7,7 +7,7 @@ use dimora_types::{Amount, Currency, Label, Reference, ReferenceError, TransferI
 use unicode_normalization::UnicodeNormalization;
 use uuid::{Uuid, uuid};
 
-use super::dates::TimeRange;
+use super::dates::{IdForm, TimeRange};
 use super::error::Problem;
 
 const TEXT_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a0");
@@ -18,6 +18,7 @@ pub struct Instruction {
     /// The CSV row, or the number of the `CdtTrfTxInf` element in the file.
     pub position: u64,
     pub id: TransferId,
+    pub id_form: IdForm,
     /// A name, BIC or member id.
     pub payee: Label,
     pub amount: Amount,

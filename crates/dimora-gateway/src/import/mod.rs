@@ -18,7 +18,7 @@ mod submission;
 mod text_id;
 
 pub use csv::{TableRow, read_table};
-pub use dates::{TimeRange, choose_creation_time, generate_dated_id};
+pub use dates::{IdForm, TimeRange, choose_creation_time, generate_dated_id};
 pub use error::{ImportError, Location, Problem};
 pub use instruction::{Instruction, OriginalIds, derive_text_id, normalize_reference};
 pub use number::{DecimalSeparator, NumberError};

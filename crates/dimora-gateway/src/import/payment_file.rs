@@ -100,8 +100,8 @@ impl PaymentFile {
             if instruction.dates.map(|it| it.end) > latest_dates.map(|it| it.0.end) {
                 latest_dates = instruction.dates.map(|dates| (dates, instruction.position));
             }
-            has_undated_transfer |=
-                instruction.dates.is_none() && get_id_time(instruction.id, now).is_none();
+            has_undated_transfer |= instruction.dates.is_none()
+                && get_id_time(instruction.id, instruction.id_form, now).is_none();
             check_limit("transfers", transfer_count, MAX_FILE_TRANSFER_COUNT)?;
             instruction.serialize(&mut spool)?;
             (instruction.id, instruction.position).serialize(&mut id_spool)?;

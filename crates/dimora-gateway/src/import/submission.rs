@@ -139,7 +139,12 @@ impl Submission {
         }
         let file_time = (instruction.dates).map(|it| it.choose_time(self.id_window));
         let stated_time = file_time.into_iter().chain(self.options.created_at).min();
-        choose_creation_time(instruction.id, stated_time, self.default_time)
+        choose_creation_time(
+            instruction.id,
+            instruction.id_form,
+            stated_time,
+            self.default_time,
+        )
     }
 
     fn send_request(&mut self, instructions: Vec<Instruction>) {
@@ -160,14 +165,13 @@ impl Submission {
             .filter_map(|(transfer, digest)| Some(build_customer_record(transfer, (*digest)?)));
         transfers.extend(records.collect::<Vec<_>>());
         // A date of the file has begun, whereas an option or an id can be in the future.
-        let is_stated = |it: &&Transfer| {
-            [self.options.created_at, get_id_time(it.id, it.created_at)]
-                .contains(&Some(it.created_at))
+        let is_stated = |(transfer, item): &(&Transfer, &Instruction)| {
+            let id_time = get_id_time(item.id, item.id_form, transfer.created_at);
+            [self.options.created_at, id_time].contains(&Some(transfer.created_at))
         };
-        let stated_times: HashSet<_> =
-            (transfers.iter().take(instructions.len()).filter(is_stated))
-                .map(|transfer| transfer.created_at)
-                .collect();
+        let stated_times: HashSet<_> = (transfers.iter().zip(&instructions).filter(is_stated))
+            .map(|(transfer, _)| transfer.created_at)
+            .collect();
         let ids: Vec<_> = instructions.iter().map(|item| item.id).collect();
         let client = self.client.clone();
         let task = tokio::spawn(async move {

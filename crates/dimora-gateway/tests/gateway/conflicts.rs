@@ -41,13 +41,32 @@ fn conflict_with_a_live_transfer_is_neither_rejected_nor_accepted() {
                 "{report}"
             );
             assert!(
-                !["rejected", "RJCT", "ACSC", "PDNG"]
+                !["rejected", "RJCT", "ACSC", "BLCK"]
                     .iter()
                     .any(|it| report.contains(it)),
                 "{report}"
             );
         }
     }
+}
+
+#[test]
+fn conflict_with_a_live_transfer_is_pending_with_am05() {
+    let report = build_report(ReportFormat::Pacs002, FirstStatus::Settled);
+    assert!(
+        report.contains("<TxSts>PDNG<") && report.contains("<Cd>AM05<"),
+        "{report}"
+    );
+}
+
+/// ISO 20022 has no final status that makes a reader neither book nor pay again.
+#[test]
+#[should_panic(expected = "a conflict has the status of an unknown transfer")]
+fn transaction_status_alone_shows_that_a_conflict_is_final() {
+    assert!(
+        !build_report(ReportFormat::Pacs002, FirstStatus::Settled).contains("<TxSts>PDNG<"),
+        "a conflict has the status of an unknown transfer"
+    );
 }
 
 #[test]

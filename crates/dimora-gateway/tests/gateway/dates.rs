@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dimora_gateway::import::{TimeRange, choose_creation_time, generate_dated_id};
+use dimora_gateway::import::{IdForm, TimeRange, choose_creation_time, generate_dated_id};
 use dimora_gateway::time::parse_time;
 use dimora_types::{Timestamp, TransferId};
 
@@ -75,16 +75,37 @@ fn transaction_takes_the_earliest_date_of_its_message() {
 fn version_7_id_dates_its_transfer() {
     let [early, late, now] = [1, 2, 3].map(|day| Timestamp(1_800_000_000_000 + day * 86_400_000));
     let id = generate_dated_id(late);
-    assert_eq!(choose_creation_time(id, None, now), late);
-    assert_eq!(choose_creation_time(id, Some(now), now), late);
-    assert_eq!(choose_creation_time(id, Some(early), now), early);
-    for undated_id in [
-        TransferId::generate(),
-        generate_dated_id(Timestamp(1 << 47)),
-        // Hexadecimal digits that resemble a version 7 UUID of 1987.
-        "0081d3c4a9e27f10b45c6e0d9a3f8b21".parse().unwrap(),
+    for form in [IdForm::Hyphenated, IdForm::Compact] {
+        assert_eq!(choose_creation_time(id, form, None, now), late);
+        assert_eq!(choose_creation_time(id, form, Some(now), now), late);
+        assert_eq!(choose_creation_time(id, form, Some(early), now), early);
+        for undated_id in [
+            TransferId::generate(),
+            generate_dated_id(Timestamp(1 << 47)),
+        ] {
+            assert_eq!(choose_creation_time(undated_id, form, None, now), now);
+        }
+    }
+}
+
+/// An id that is undated at first is paid, and is paid again after the id window.
+#[test]
+fn version_7_id_dates_its_transfer_unless_it_is_probably_a_hash() {
+    let now = parse_time("2027-01-09").unwrap();
+    for (date, is_compact_id_dated) in [
+        ("1987-09-01", false),
+        ("2022-04-01", true),
+        ("2026-11-30", true),
+        ("2027-02-09", false),
+        ("2028-01-09", false),
     ] {
-        assert_eq!(choose_creation_time(undated_id, None, now), now);
+        let time = parse_time(date).unwrap();
+        let text = generate_dated_id(time).to_string();
+        for (text, is_dated) in [(text.replace('-', ""), is_compact_id_dated), (text, true)] {
+            let row = &import_file(format!("id,payee,amount,currency\n{text},b,1.00,EUR\n"))[0];
+            let actual = choose_creation_time(row.id, row.id_form, None, now);
+            assert_eq!(actual, if is_dated { time } else { now }, "{text}");
+        }
     }
 }
 
@@ -110,7 +131,7 @@ fn hash_with_the_bits_of_a_recent_version_7_id_dates_nothing() {
     let now = parse_time("2028-01-01").unwrap();
     let hash = "01a3185c50007f10b45c6e0d9a3f8b21".parse().unwrap();
     assert!(
-        choose_creation_time(hash, Some(now), now) == now,
+        choose_creation_time(hash, IdForm::Compact, Some(now), now) == now,
         "a hash dated its transfer"
     );
 }

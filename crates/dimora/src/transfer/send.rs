@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use dimora_client::{ClientErrorKind, read_wall_clock};
 use dimora_gateway::import::{
-    choose_creation_time, generate_dated_id, normalize_reference, parse_text_id,
+    IdForm, choose_creation_time, generate_dated_id, normalize_reference, parse_text_id,
 };
 use dimora_gateway::redating::{AmendableTransfer, send_transfer_with_redating};
 use dimora_gateway::time::parse_time;
@@ -37,7 +37,7 @@ pub struct SendOptions {
     currency: Currency,
     /// Sending the same id again pays once. A UUID, or text that maps to one [default: a new id]
     #[arg(long, value_parser = parse_new_id)]
-    id: Option<TransferId>,
+    id: Option<(TransferId, IdForm)>,
     /// When the transfer was first sent, so that a repeat after the id window pays nothing
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     created_at: Option<Timestamp>,
@@ -55,7 +55,7 @@ pub struct SendOptions {
 }
 
 /// Refuses a UUID that was copied in part, which would be a new id and pay again.
-fn parse_new_id(text: &str) -> Result<TransferId> {
+fn parse_new_id(text: &str) -> Result<(TransferId, IdForm)> {
     let text = text.trim();
     let groups: Vec<_> = text.split('-').collect();
     let resembles_uuid = groups.len() > UUID_GROUP_LENGTHS.len()
@@ -67,7 +67,7 @@ fn parse_new_id(text: &str) -> Result<TransferId> {
         !resembles_uuid || text.parse::<TransferId>().is_ok(),
         "it starts like a UUID, but is not one"
     );
-    Ok(parse_text_id(text)?)
+    Ok((parse_text_id(text)?, IdForm::from_text(text)))
 }
 
 /// Returns `text` as it is written, if its normalized form is a reference.
@@ -77,7 +77,8 @@ fn check_reference(text: &str) -> Result<String> {
 }
 
 pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResult {
-    let id = (options.id).unwrap_or_else(|| generate_dated_id(read_wall_clock()));
+    let (id, id_form) =
+        (options.id).unwrap_or_else(|| (generate_dated_id(read_wall_clock()), IdForm::Hyphenated));
     let currency = options.currency;
     let amount = Amount::parse_positive(&options.amount, currency)?;
     let mut call = Call::prepare(&options.common, id).await?;
@@ -90,7 +91,7 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
     call.describe(call.bank, payee, Money { amount, currency });
 
     let now = read_wall_clock();
-    let created_at = choose_creation_time(id, options.created_at, now);
+    let created_at = choose_creation_time(id, id_form, options.created_at, now);
     let retry = match (options.id, options.created_at) {
         (None, _) => format!("run the same command with --id {id}"),
         (_, None) if created_at == now => {

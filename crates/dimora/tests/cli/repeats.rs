@@ -15,6 +15,7 @@ use crate::fixture::{Fixture, format_id};
 use crate::gateway_fixture::{Gateway, read_body};
 
 const BANK_1: &str = "--cluster cluster.toml --key banks/bank-1.key";
+const ID_OF_1987: &str = "0081d3c4-a9e2-7f10-b45c-6e0d9a3f8b21";
 
 pub fn build_message(created_at: &str, amount: &str, creditor: &str) -> String {
     format!(
@@ -45,6 +46,7 @@ fn transfer_dated_before_the_id_window_is_paid_by_no_interface() {
         (build_message(&old_date, "1", "Ann"), None),
         (format!("{header}A,bank-2,1,EUR,{old_date}\n"), None),
         (format!("{header}{old_id},bank-2,1,EUR,\n"), None),
+        (format!("{header}{ID_OF_1987},bank-2,1,EUR,\n"), None),
         (format!("{header}A,bank-2,1,EUR,\n"), Some(&old_date)),
     ] {
         fixture.write_file("copy", &content);
@@ -57,6 +59,7 @@ fn transfer_dated_before_the_id_window_is_paid_by_no_interface() {
     }
     for options in [
         format!("--id {old_id}"),
+        format!("--id {ID_OF_1987}"),
         format!("--id A --created-at {old_date}"),
     ] {
         let run = fixture.run_as_bank(
@@ -79,6 +82,21 @@ fn transfer_dated_before_the_id_window_is_paid_by_no_interface() {
         (fixture.run_as_bank(1, "transfer import copy --allow-old-file")).expect_code(0);
         assert_eq!(fixture.get_balance(2), "1000021.00");
     }
+}
+
+#[test]
+fn hash_with_the_bits_of_an_old_version_7_id_is_paid_by_every_interface() {
+    let fixture = Fixture::start_cluster(4);
+    let [first, second, third] =
+        [1, 2, 3].map(|it| format!("{}{it}", &ID_OF_1987.replace('-', "")[..31]));
+    let send = format!("transfer send --to bank-2 --amount 1 --id {first} --timeout 60s");
+    fixture.run_as_bank(1, &send).expect_code(0);
+    let row = format!("id,payee,amount,currency\n{second},bank-2,1.00,EUR\n");
+    fixture.write_file("row.csv", &row);
+    (fixture.run_as_bank(1, "transfer import row.csv --timeout 60s")).expect_code(0);
+    let body = json!({ "id": third, "payee": "bank-2", "amount": "1", "currency": "EUR" });
+    Gateway::start(&fixture, 1).post_json("/v1/transfers", &body, 200);
+    assert_eq!(fixture.get_balance(2), "1000003.00");
 }
 
 #[test]
@@ -123,8 +141,8 @@ fn reused_uetr_with_another_creditor_is_a_conflict() {
     };
     for (creditor, code, status) in [
         ("Ann", 0, "ACSC"),
-        ("Ben", 4, "BLCK"),
-        ("Ben", 4, "BLCK"),
+        ("Ben", 4, "PDNG"),
+        ("Ben", 4, "PDNG"),
         ("Ann", 0, "ACSC"),
     ] {
         let run = import(1, creditor).expect_code(code);

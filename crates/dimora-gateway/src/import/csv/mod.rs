@@ -36,7 +36,7 @@ use self::title::{TitleValues, is_instruction, states_other_currency};
 use self::truncation::TruncationDetector;
 use super::ImportOptions;
 use super::agents::{AgentCheck, AliasKind, Party};
-use super::dates::{DateKind, TimeRange};
+use super::dates::{DateKind, IdForm, TimeRange};
 use super::error::{ImportError, Location, Problem, name_field};
 use super::instruction::{Instruction, OriginalIds, check_formula_wrapper, normalize_reference};
 use super::text_id::parse_text_id;
@@ -158,6 +158,7 @@ fn parse_payment(
     Ok(Instruction {
         position: row.number,
         id,
+        id_form: IdForm::from_text(id_text),
         payee,
         amount: name_field("amount", amount)?,
         currency,

@@ -10,7 +10,7 @@ use super::fields::{Field, Fields};
 use super::parties::Blocks;
 use crate::import::agents::AgentCheck;
 use crate::import::customers::compute_customer_digest;
-use crate::import::dates::{DateKind, TimeRange};
+use crate::import::dates::{DateKind, IdForm, TimeRange};
 use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::instruction::{Instruction, OriginalIds, normalize_reference};
 use crate::import::number::{convert_to_sum_units, format_sum, normalize_xml_number};
@@ -131,6 +131,7 @@ impl<'a> Message<'a> {
         let instruction = Instruction {
             position,
             id,
+            id_form: IdForm::from_text(fields.get_text("PmtId/UETR")),
             payee,
             amount,
             currency,
