@@ -54,7 +54,7 @@ impl<const PERIOD_S: u64> RecentMinimum<PERIOD_S> {
     }
 }
 
-/// The queue on the round trips to f+1 peers. One of them is correct, so f nodes cannot invent it.
+/// The queue on the round trips to more peers than f nodes and one slow link account for.
 #[derive(Debug, Default)]
 pub struct LinkQueues {
     samples: [Duration; SAMPLE_COUNT],

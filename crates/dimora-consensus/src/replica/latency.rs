@@ -58,6 +58,19 @@ impl Replica {
         peer.get_progress(self.now.uptime).map(|_| delay)
     }
 
+    /// Returns the queue delay that f+1 responsive peers reach, up to twice that of f+2 peers with the
+    /// unresponsive ones. Otherwise f nodes and one slow link would stop the fetches on the idle links.
+    fn measure_common_queue_delay(&self) -> Duration {
+        let find_delay = |unresponsive_delay, rank| {
+            let delays = (self.committee.nodes())
+                .map(|node| self.measure_queue_delay(node).unwrap_or(unresponsive_delay));
+            find_nth_highest(delays, rank).unwrap_or_default()
+        };
+        let rank = self.committee.weak_quorum();
+        let limit = find_delay(Duration::MAX, rank + 1).saturating_mul(2);
+        find_delay(Duration::ZERO, rank).min(limit)
+    }
+
     /// Returns the time to a certificate without any queue, on the links and disks of the nodes that
     /// ack this node's lane. A distant or slow node that the quorum needs is thus no overload.
     fn estimate_certification_time(&self) -> Duration {
@@ -81,8 +94,7 @@ impl Replica {
         self.peers[self.node]
             .sync
             .record_sample(sync_duration, uptime);
-        let delays = (self.committee.nodes()).filter_map(|node| self.measure_queue_delay(node));
-        let delay = find_nth_highest(delays, self.committee.weak_quorum()).unwrap_or_default();
+        let delay = self.measure_common_queue_delay();
         (self.peers.queues).record_sample(delay, self.config.tick_interval);
         self.congestion.expected_time = self.estimate_certification_time();
     }

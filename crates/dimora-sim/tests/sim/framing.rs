@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dimora_sim::adversary::coalition::{Strategy, Tactic};
-use dimora_sim::adversary::{Behavior, Context, Verdict};
+use dimora_sim::adversary::{Behavior, BehaviorSpec, Context, Verdict};
 use dimora_sim::{Fault, LinkConditions, Load, Simulation, SimulationConfig, Violation};
 use dimora_types::{NodeId, PeerMessage, Progress, Rule, Timestamp};
 
@@ -103,5 +103,33 @@ fn false_clock_makes_no_primary_resign() -> TestResult {
         simulation.run_for(from_s(8))?;
         assert_eq!(list_rules(&simulation), [], "is_attacked: {is_attacked}");
     }
+    Ok(())
+}
+
+/// The master needs the vote of a node that gets its proposals 1.5 s late, or from the others. The
+/// hostile nodes are as late, as when their invalid messages get their connections throttled.
+#[test]
+fn banks_do_not_wait_for_a_slow_link_beside_late_nodes_that_withhold_votes() -> TestResult {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 7).with_interval(from_ms(10)));
+    simulation.check_progress(from_s(5))?;
+    simulation.start_load(Load::new(100.0));
+    let (primary, hostile_nodes) = ([simulation.get_master_primary()], [2, 6].map(NodeId));
+    let withhold = BehaviorSpec::Withhold { to: primary.into() };
+    for behavior in [BehaviorSpec::Accuse, BehaviorSpec::FavorBackups, withhold] {
+        for node in hostile_nodes {
+            let behavior = behavior.clone();
+            simulation.start_fault(Fault::Hostile { node, behavior });
+        }
+    }
+    let nodes: Vec<_> = simulation.committee().nodes().collect();
+    simulation.start_fault(build_link_delay(&hostile_nodes, &nodes, 2000));
+    simulation.run_for(from_s(3))?;
+    simulation.start_fault(build_link_delay(&primary, &[NodeId(5)], 1500));
+    simulation.run_for(from_s(3))?;
+    let started_at = simulation.now();
+    simulation.run_for(from_s(8))?;
+    let wait = simulation.get_longest_wait_since(started_at);
+    assert!(wait < from_ms(1000), "{wait:?}");
+    assert_eq!(list_rules(&simulation), []);
     Ok(())
 }

@@ -21,17 +21,6 @@ fn start_steady_load(node_count: usize) -> Result<Simulation, Violation> {
     Ok(simulation)
 }
 
-fn build_link_delay(sources: &[NodeId], targets: &[NodeId], delay_ms: u64) -> Fault {
-    Fault::Link {
-        sources: sources.to_vec(),
-        targets: targets.to_vec(),
-        conditions: LinkConditions {
-            delay: from_ms(delay_ms),
-            ..LinkConditions::default()
-        },
-    }
-}
-
 fn list_nodes(simulation: &Simulation) -> Vec<NodeId> {
     simulation.committee().nodes().collect()
 }

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use dimora_consensus::{Event, Input};
 use dimora_sim::adversary::{Behavior, Context, Verdict};
-use dimora_sim::{CrashKind, Load, LoadId, Mix, Simulation, SimulationConfig, Violation};
+use dimora_sim::{
+    CrashKind, Fault, LinkConditions, Load, LoadId, Mix, Simulation, SimulationConfig, Violation,
+};
 use dimora_types::{
     Complaint, Finding, Height, HeldBatch, NodeId, PeerMessage, Progress, Rule, Signed,
     convert_to_ms,
@@ -80,6 +82,17 @@ pub fn get_block_height(simulation: &Simulation, node: NodeId) -> Height {
 pub fn list_rules(simulation: &Simulation) -> Vec<Option<Rule>> {
     let replacements = simulation.record().replacements.iter();
     replacements.map(|replacement| replacement.rule).collect()
+}
+
+pub fn build_link_delay(sources: &[NodeId], targets: &[NodeId], delay_ms: u64) -> Fault {
+    Fault::Link {
+        sources: sources.to_vec(),
+        targets: targets.to_vec(),
+        conditions: LinkConditions {
+            delay: from_ms(delay_ms),
+            ..LinkConditions::default()
+        },
+    }
 }
 
 pub fn add_behavior(simulation: &Simulation, node: NodeId, behavior: impl Behavior + 'static) {
