@@ -30,16 +30,20 @@ was not enough: another model showed that the right period between two slow erro
 by no more than time is still below its peak. So a reservation of fast clocks gains from an outage after their correction, up to its signed
 expiry, and the random histories allow that.
 
-**What remains.** A reservation of fast clocks keeps its remaining lifetime
-and not its signed expiry, as the documents promise; the two differ if the payer's clock was right.
+**What remains.** A reservation of fast clocks keeps its remaining lifetime and not its signed expiry, as the documents promise; the two differ if the
+payer's clock was right. If that clock was fast too, the signed expiry would let it settle late, and the ledger cannot tell the two payers apart.
+`a_reservation_of_fast_clocks_lasts_until_the_expiry_that_a_right_clock_signed` is expected to fail.
 
-An error that builds up in rises of at most 10 s is still confirmed. Following its correction would put ledger time
-below the id horizon, where `not_found` in a receipt within the id window could hide a forgotten payment. Keeping ids an
-hour longer would allow a fall of an hour, but then every slow error of 5 to 60 minutes refuses payments, where today
-time only stands still. `ledger_time_follows_the_correction_of_a_gradual_error` is expected to fail.
+An error that builds up in rises of at most 10 s is still confirmed. Keeping ids 15 minutes longer and letting time fall that far was written and run.
+Ledger time then follows the correction, but right clocks that turn slow give the same stamps, and an attempt that had expired seven minutes earlier settled
+(`an_expired_attempt_does_not_settle_while_the_clocks_are_slow`). No rule can pass both, and a rejection is the smaller harm.
+`ledger_time_follows_the_correction_of_a_gradual_error` is expected to fail.
 
 **Cost.** 41 bytes of state per jump, for the last 512, and 8 per reservation in a snapshot.
 
 **Tests.** `dimora-ledger/tests/ledger/true_time.rs`: `a_reservation_keeps_its_expiry_through_slow_clocks`,
 `a_reservation_of_fast_clocks_gains_nothing_from_an_outage_during_the_error` and the random histories, which fail under version 2, and
 `a_reservation_keeps_its_expiry_however_slow_clocks_are_corrected`.
+
+The model in `model.rs` at first copied a reservation's times from the ledger. It now derives them itself (`model_timeline.rs`), and catches each of
+five planted changes: to the bound by the peak, the segments at the upgrade, the reservation time, the limit of an id window and the cost of an error.

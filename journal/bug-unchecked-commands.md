@@ -16,6 +16,10 @@ that a hostile operator can waste by the number of nodes.
 **Cost.** `set-operators` with incoming operators needs this release's `admin submit`. At most 2 KiB of state per operator.
 
 **Not fixed.** The ledger cannot check that 2f+1 other nodes vote before `set-node-key`: a block shows no votes, and an idle
-lane looks like a dead one. A command that rule version 1 rejected for too high a number left no trace in the state, and voiding all
-earlier signatures would also void every signed command file and cluster file update. A record of version 1 keeps its 64-bit hash, since
-its reference is gone.
+lane looks like a dead one.
+
+**Records of 96ac404.** A command that rule version 1 rejected for too high a number left no trace in the state. But its request has no nonce, and every
+later program sends one. So under version 3 a cluster of that format ignores a new command without a nonce, and no node's replay executes it
+(`no_replay_executes_a_command_that_version_1_rejected_for_its_number`). An operator can still submit the signed file again: it has the same bytes as a new
+command, and voiding all earlier signatures would void every cluster file update. A record of version 1 keeps its 64-bit hash. Two colliding references leave
+identical states, so no rule can answer one with `settled` and the other with `conflict`.

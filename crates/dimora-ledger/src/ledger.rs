@@ -196,7 +196,7 @@ impl Ledger {
             self.clock = Clock::from_confirmed_time(stamp);
         }
         self.id_log
-            .advance_time(self.time(), self.id_horizon(), id_window);
+            .advance_time(self.time(), self.compute_record_horizon(), id_window);
     }
 
     #[inline]
@@ -233,6 +233,17 @@ impl Ledger {
     #[inline]
     pub fn id_horizon(&self) -> Timestamp {
         self.clock.id_horizon()
+    }
+
+    /// A record is stored until its `retain_until` is before this time, which never decreases. From
+    /// rule version 3 on it lags [`Self::id_horizon`] by an id window, for delayed retries.
+    #[inline]
+    pub fn compute_record_horizon(&self) -> Timestamp {
+        if !self.has_version_3_rules() {
+            return self.id_horizon();
+        }
+        let horizon = self.id_horizon().saturating_sub(self.cluster.id_window());
+        horizon.max(self.timeline.upgrade.id_horizon)
     }
 
     pub fn time_falls(&self) -> TimeFalls {

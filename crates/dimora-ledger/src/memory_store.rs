@@ -36,10 +36,10 @@ impl MemoryPages {
 }
 
 impl MemoryStore {
-    /// Drops the records that no longer count at `id_horizon`.
-    pub fn prune_records(&mut self, id_horizon: Timestamp) {
+    /// Drops the records that no longer count at `record_horizon`.
+    pub fn prune_records(&mut self, record_horizon: Timestamp) {
         self.records
-            .retain(|_, record| record.retain_until >= id_horizon);
+            .retain(|_, record| record.retain_until >= record_horizon);
     }
 }
 

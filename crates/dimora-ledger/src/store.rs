@@ -16,8 +16,8 @@ pub trait LedgerStore {
 
     /// Returns the record that was last put under `key`, in this block or an earlier one.
     ///
-    /// The store may drop a record whose `retain_until` is before `Ledger::id_horizon`. The ledger
-    /// ignores such records, so the moment at which they are dropped cannot change an outcome.
+    /// The store may drop a record whose `retain_until` is before `Ledger::compute_record_horizon`.
+    /// The ledger ignores such records, so the moment of their removal cannot change an outcome.
     ///
     /// `source` is the transfer of this block that has `key`, if the lookup is for one.
     fn get_record(

@@ -76,10 +76,16 @@ impl TestCluster {
         )
     }
 
-    /// Signs with the submitter's genesis key. Panics if `operation` exceeds a limit.
+    /// Signs with the submitter's genesis key, and with a nonce only where the rules need one.
+    /// Panics if `operation` exceeds a limit.
     pub fn sign_request(&self, submitter: Submitter, operation: &Operation) -> Arc<SignedRequest> {
-        let key = derive_test_key(submitter);
-        let request = SignedRequest::sign(self.file.cluster_id(), submitter, &key, operation);
+        let (cluster_id, key) = (self.file.cluster_id(), derive_test_key(submitter));
+        let request = match operation {
+            Operation::Admin(_) if self.rule_version >= RuleVersion::V3 => {
+                SignedRequest::sign_with_nonce(cluster_id, submitter, &key, [0; 8], operation)
+            }
+            _ => SignedRequest::sign(cluster_id, submitter, &key, operation),
+        };
         Arc::new(request.expect("the test operation must be valid"))
     }
 

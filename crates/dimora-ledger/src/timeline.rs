@@ -52,8 +52,17 @@ impl Segment {
     }
 }
 
+/// The clock after the last block of an earlier rule version.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct UpgradeTimes {
+    pub time: Timestamp,
+    pub id_horizon: Timestamp,
+    pub running_ms: u64,
+}
+
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Timeline {
+    pub upgrade: UpgradeTimes,
     dropped_count: u64,
     /// Oldest first. It is empty before rule version 3.
     #[borsh(deserialize_with = "decode_list::<MAX_SEGMENT_COUNT, _>")]
@@ -79,6 +88,11 @@ impl Timeline {
             ..Segment::default()
         });
         Self {
+            upgrade: UpgradeTimes {
+                time: clock.time(),
+                id_horizon: clock.id_horizon(),
+                running_ms: clock.running_ms(),
+            },
             segments: [first].into_iter().chain(others).collect(),
             final_falls: clock.falls().clone(),
             ..Self::default()

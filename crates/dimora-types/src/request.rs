@@ -218,6 +218,10 @@ impl SignedRequest {
         content.body.split_at(content.sender_length.into())
     }
 
+    pub fn has_nonce(&self) -> bool {
+        self.content.operation_offset > self.content.sender_length
+    }
+
     /// Identifies the request. It covers the whole body, but not the signature.
     pub fn digest(&self) -> Digest {
         self.content.digest

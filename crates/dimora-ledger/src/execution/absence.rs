@@ -3,13 +3,15 @@
 //! A payer that reads `not_found` after the expiry of every attempt may pay under a new id. So the
 //! ledger records the time of that read, and an attempt that had expired by then stays expired.
 
+use std::time::Duration;
+
 use dimora_types::{
     Amount, BankId, Currency, Fingerprint, PaymentDetails, Timestamp, Transfer, TransferId,
     TransferKey, TransferRecord, TransferStatus, UnknownReason, hash_value,
 };
 
 use super::Execution;
-use crate::limits::MAX_RESTRICTED_RECORD_COUNT;
+use crate::limits::{MAX_CLOCK_SKEW, MAX_RESTRICTED_RECORD_COUNT};
 use crate::store::{LedgerStore, NO_BANK};
 
 impl<S: LedgerStore> Execution<'_, S> {
@@ -69,15 +71,29 @@ impl<S: LedgerStore> Execution<'_, S> {
             return Ok(false);
         };
         Ok(expires_at <= self.ledger.time()
+            || self.may_have_unrecorded_read(transfer.created_at, expires_at)
             || (expires_at <= self.ledger.timeline.peak_time()
                 && ((self.ledger.suspended_reads.get(&key.payer))
                     .is_some_and(|reads| expires_at <= reads.unrecorded_time)
                     || expires_at <= self.get_absence_time(key)?)))
     }
 
+    /// Returns true if a read under an earlier rule version, which left no record, may have been
+    /// after the creation of an attempt in true time, and after its expiry in ledger time.
+    fn may_have_unrecorded_read(&self, created_at: Timestamp, expires_at: Timestamp) -> bool {
+        let (clock, upgrade) = (&self.ledger.clock, self.ledger.timeline.upgrade);
+        let may_precede = |time: Timestamp| created_at <= time.saturating_add(MAX_CLOCK_SKEW);
+        let elapsed = Duration::from_millis(clock.running_ms().saturating_sub(upgrade.running_ms));
+        // Version 2 has not kept the time from which it fell, so there any expiry may have passed.
+        let earlier_fall = clock.falls().as_slice().last();
+        self.ledger.has_version_3_rules()
+            && ((expires_at <= upgrade.time && may_precede(clock.time().saturating_sub(elapsed)))
+                || earlier_fall.is_some_and(|(_, time)| may_precede(*time)))
+    }
+
     /// Returns the latest time of a recorded read of `key`, or time 0.
     fn get_absence_time(&mut self, key: &TransferKey) -> Result<Timestamp, S::Error> {
-        let record = self.get_retained_record(&derive_absence_key(key), None)?;
+        let record = self.get_retained_record(&derive_absence_key(key))?;
         Ok(record.map_or(Timestamp(0), |record| record.retain_until))
     }
 }

@@ -4,7 +4,8 @@
 //! anyone could replay it once its action succeeds or its number is next.
 
 use dimora_types::{
-    AdminError, Digest, Directory, Height, Outcome, RequestFailure, SignedCommand, Submitter,
+    AdminError, Digest, Directory, Height, Outcome, RequestFailure, SignedCommand, SignedRequest,
+    Submitter,
 };
 
 use super::Execution;
@@ -14,8 +15,7 @@ use crate::store::LedgerStore;
 impl<S: LedgerStore> Execution<'_, S> {
     pub(super) fn execute_command(
         &mut self,
-        submitter: Submitter,
-        request_digest: Digest,
+        request: &SignedRequest,
         mut command: SignedCommand,
     ) -> Outcome {
         let (actual, expected) = (command.sequence, self.ledger.registry.next_sequence());
@@ -29,6 +29,14 @@ impl<S: LedgerStore> Execution<'_, S> {
             None if actual < expected => return wrong_sequence,
             None => {}
         }
+        // Rule version 1 rejected some commands without a record. Neither the clusters nor the
+        // requests of its programs had a nonce, so this stops every replay from that time.
+        if self.ledger.has_version_3_rules()
+            && self.ledger.cluster.spec().nonce.is_none()
+            && !request.has_nonce()
+        {
+            return Outcome::Failed(RequestFailure::NotPermitted);
+        }
         let (cluster_id, operators) = (
             self.ledger.cluster.cluster_id(),
             self.ledger.directory().operators(),
@@ -36,7 +44,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         if self.ledger.has_version_2_rules() {
             command.remove_repeated_signatures();
             // This is no rejection: more signatures, or other operators, can make the command valid.
-            if !self.verify_command(submitter, request_digest, &command) {
+            if !self.verify_command(request.submitter(), request.digest(), &command) {
                 return Outcome::Failed(RequestFailure::TooFewSignatures);
             }
         } else if actual > expected {

@@ -4,6 +4,9 @@
 //! can put its creation time inside the id window, either the key's record is retained or the
 //! payer's unrecorded times cover that creation time. So no replay executes a second time. That is
 //! why a duplicate, a conflict and a submission from the future all extend the retention.
+//!
+//! A retry that a node holds back extends nothing. So from rule version 3 on, a record is stored for
+//! a further id window, in which it counts for a submission that was created while it was retained.
 
 use dimora_types::{
     BankId, PaymentDetails, RejectReason, Timestamp, Transfer, TransferKey, TransferRecord,
@@ -55,8 +58,14 @@ impl<S: LedgerStore> Execution<'_, S> {
         transfer: &Transfer,
     ) -> Result<Lookup, S::Error> {
         self.expire_if_overdue(&key)?;
-        let existing = self.get_retained_record(&key, Some(source))?;
         let executable_until = self.add_id_window(transfer.created_at);
+        let id_horizon = self.ledger.id_horizon();
+        let existing = self.store.get_record(&key, Some(source))?.filter(|record| {
+            record.retain_until >= id_horizon
+                || (executable_until >= id_horizon
+                    && record.retain_until >= transfer.created_at
+                    && record.retain_until >= self.ledger.compute_record_horizon())
+        });
         let retain_until = existing.map_or(executable_until, |record| {
             record.retain_until.max(executable_until)
         });
@@ -113,9 +122,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         // passes its retention on to the key's later outcome. Rule version 1 rewrites it each time.
         let status = TransferStatus::Unknown(reason);
         let is_covered = is_unrecorded || (is_retained && self.ledger.has_version_2_rules());
-        if executable_until >= self.ledger.id_horizon()
-            && !is_covered
-            && self.charge_record(key.payer, transfer)
+        if executable_until >= id_horizon && !is_covered && self.charge_record(key.payer, transfer)
         {
             self.put_status(key, transfer, status, retain_until);
         } else if reason == UnknownReason::CreatedInFuture
@@ -192,14 +199,15 @@ impl<S: LedgerStore> Execution<'_, S> {
 
     /// Moves retained records out of the overdue generations. It changes no lookup's result.
     pub(super) fn compact_id_log(&mut self) -> Result<(), S::Error> {
-        let (id_horizon, id_window) = (self.ledger.id_horizon(), self.ledger.cluster.id_window());
+        let horizon = self.ledger.compute_record_horizon();
+        let id_window = self.ledger.cluster.id_window();
         let (mut page_count, mut lookup_count) = (0, 0);
         while page_count < MAX_COMPACTED_PAGE_COUNT
             && lookup_count < MAX_COMPACTION_LOOKUP_COUNT
-            && let Some(page_number) = self.ledger.id_log.take_overdue_page(id_horizon, id_window)
+            && let Some(page_number) = self.ledger.id_log.take_overdue_page(horizon, id_window)
         {
             let mut records = self.store.read_id_page(page_number)?;
-            records.retain(|(_, record)| record.retain_until >= id_horizon);
+            records.retain(|(_, record)| record.retain_until >= horizon);
             page_count += 1;
             lookup_count += records.len();
             for (key, record) in records {
@@ -221,11 +229,10 @@ impl<S: LedgerStore> Execution<'_, S> {
     pub(super) fn get_retained_record(
         &mut self,
         key: &TransferKey,
-        source: Option<TransferSource>,
     ) -> Result<Option<TransferRecord>, S::Error> {
         Ok(self
             .store
-            .get_record(key, source)?
+            .get_record(key, None)?
             .filter(|record| record.retain_until >= self.ledger.id_horizon()))
     }
 

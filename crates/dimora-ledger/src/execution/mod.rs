@@ -90,7 +90,7 @@ impl<'a, S: LedgerStore> Execution<'a, S> {
             }
             (_, Operation::Query { query, .. }) => self.answer_query(submitter, &query)?,
             (Submitter::Operator(_), Operation::Admin(command)) => {
-                self.execute_command(submitter, request.digest(), command)
+                self.execute_command(request, command)
             }
             (Submitter::Node(node), Operation::RecordEvidence(evidence)) => {
                 self.submit_evidence(node, request.digest(), &evidence)

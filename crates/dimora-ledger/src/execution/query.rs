@@ -26,7 +26,7 @@ impl<S: LedgerStore> Execution<'_, S> {
                 let is_too_old = |record: &TransferRecord| {
                     record.status == TransferStatus::Unknown(UnknownReason::CreatedTooLongAgo)
                 };
-                let record = self.get_retained_record(key, None)?;
+                let record = self.get_retained_record(key)?;
                 let record = record.filter(|record| !is_too_old(record));
                 if record.is_none() {
                     self.record_absence(key)?;
@@ -60,7 +60,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         payee: BankId,
         key: &TransferKey,
     ) -> Result<Option<TransferRecord>, S::Error> {
-        Ok(self.get_retained_record(key, None)?.filter(|record| {
+        Ok(self.get_retained_record(key)?.filter(|record| {
             let is_private = matches!(
                 record.status,
                 TransferStatus::Unknown(_)

@@ -130,7 +130,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         key: TransferKey,
         verdict: Result<(), RejectReason>,
     ) -> Result<TransferResult, S::Error> {
-        let record = self.get_retained_record(&key, None)?;
+        let record = self.get_retained_record(&key)?;
         let retain_until = record.map_or(self.ledger.time(), |record| record.retain_until);
         let PendingTransfer { transfer, .. } = self
             .ledger

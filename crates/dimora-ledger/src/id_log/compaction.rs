@@ -14,7 +14,7 @@ impl IdLog {
     /// Returns the next page whose retained records the caller must append again in this block.
     pub(crate) fn take_overdue_page(
         &mut self,
-        id_horizon: Timestamp,
+        record_horizon: Timestamp,
         id_window: Duration,
     ) -> Option<u64> {
         let index = self.closed.iter().position(|generation| {
@@ -22,7 +22,7 @@ impl IdLog {
                 (generation.opened_at).saturating_add(id_window / GENERATION_DURATION_DIVISOR);
             let due_at = closed_at.saturating_add(id_window);
             // A two-phase transfer extends a generation by a bounded time, which needs no copy.
-            id_horizon > due_at
+            record_horizon > due_at
                 && generation.retain_until > due_at.saturating_add(MAX_PENDING_TIMEOUT)
         })?;
         let pages = &self.closed[index].pages;

@@ -92,7 +92,7 @@ impl IdLog {
     pub(crate) fn advance_time(
         &mut self,
         time: Timestamp,
-        id_horizon: Timestamp,
+        record_horizon: Timestamp,
         id_window: Duration,
     ) {
         let duration = id_window / GENERATION_DURATION_DIVISOR;
@@ -102,7 +102,7 @@ impl IdLog {
         }
         let count = self.closed.len();
         self.closed
-            .retain(|generation| generation.retain_until >= id_horizon);
+            .retain(|generation| generation.retain_until >= record_horizon);
         if self.closed.len() < count {
             self.closed_digest = None;
         }

@@ -147,6 +147,58 @@ fn a_late_retry_or_conflict_cannot_be_replayed_after_the_first_window() {
     }
 }
 
+/// A node can keep a signed retry, and order it once the first window has passed.
+#[test]
+fn a_retry_that_was_created_in_the_window_pays_nothing_whenever_it_is_ordered() {
+    for (amount, expected) in [(10, Settled), (20, Conflict(FirstStatus::Settled))] {
+        for delay in [ID_WINDOW / 2, ID_WINDOW] {
+            let mut fixture = Fixture::new();
+            fixture.send_transfer(1, &fixture.build_transfer(1, 2, 10));
+            fixture.run_for(ID_WINDOW);
+            let retry = fixture.build_transfer(1, 2, amount);
+            fixture.run_for(delay);
+            fixture.restart();
+            assert!(fixture.count_id_pages() > 0, "the record is dropped");
+            let result = fixture.send_transfer(1, &retry);
+            assert_eq!((result.status, result.is_duplicate), (expected, true));
+            assert_eq!(fixture.get_balances(), [990, 1010, 1000, 1000]);
+        }
+    }
+}
+
+#[test]
+fn an_id_is_new_for_a_transfer_that_is_created_after_its_window() {
+    let mut fixture = Fixture::new();
+    fixture.send_transfer(1, &fixture.build_transfer(1, 2, 10));
+    fixture.run_for(ID_WINDOW + ID_RETENTION_MARGIN + MILLISECOND);
+    let result = fixture.send_transfer(1, &fixture.build_transfer(1, 2, 20));
+    assert_eq!((result.status, result.is_duplicate), (Settled, false));
+    fixture.run_for(2 * ID_WINDOW + ID_RETENTION_MARGIN + MILLISECOND);
+    assert_eq!(fixture.count_id_pages(), 0);
+}
+
+/// One node may have dropped such a record while another has not.
+#[test]
+fn a_record_that_expired_under_version_2_counts_on_no_node() {
+    let [kept, dropped] = [false, true].map(|restarts| {
+        let mut fixture = Fixture::new();
+        fixture.cluster.rule_version = RuleVersion::V2;
+        fixture.send_transfer(1, &fixture.build_transfer(1, 2, 10));
+        fixture.run_for(ID_WINDOW);
+        let retry = fixture.build_transfer(1, 2, 10);
+        fixture.run_for(ID_WINDOW / 2);
+        if restarts {
+            fixture.restart();
+        }
+        fixture.cluster.rule_version = RuleVersion::V3;
+        (
+            fixture.send_transfer(1, &retry),
+            fixture.ledger.state_hash(),
+        )
+    });
+    assert_eq!(kept, dropped);
+}
+
 #[test]
 fn a_submission_from_the_future_cannot_be_replayed_after_its_correction_has_settled() {
     let mut fixture = Fixture::new();
@@ -183,8 +235,7 @@ fn a_submission_from_the_future_retains_only_its_own_record() {
         fixture.run_for(ID_WINDOW / 2);
         fixture.execute_block(Vec::new());
     }
-    let generations = fixture.ledger.id_log().list_generations();
-    let page_count = generations.flat_map(|it| it.pages.clone()).count();
+    let page_count = fixture.count_id_pages();
     assert!(page_count <= 1, "{page_count} pages remain");
     fixture.time = future.created_at;
     assert!(fixture.send_transfer(1, &future).is_duplicate);

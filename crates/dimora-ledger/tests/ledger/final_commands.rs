@@ -1,5 +1,7 @@
 //! No rejected command and no replaced key takes effect later.
 
+use std::sync::Arc;
+
 use dimora_ledger::testing::derive_test_key;
 use dimora_types::AdminAction::*;
 use dimora_types::*;
@@ -206,18 +208,36 @@ fn replays_of_commands_with_invalid_signatures_do_not_block_a_later_command() {
     assert_eq!(outcomes[2], Outcome::Admin(Ok(2)));
 }
 
-/// Rule version 1 recorded nothing for such a command.
-#[test]
-#[should_panic(expected = "a command that version 1 rejected has executed")]
-fn a_command_that_version_1_rejected_for_its_number_never_executes() {
+/// Returns a ledger of rule version 3 whose next command is one that version 1 rejected for its
+/// number without a record, and the request of that time.
+fn upgrade_with_rejected_command() -> (Fixture, Arc<SignedRequest>) {
     let mut fixture = Fixture::with_version_1();
     let early = (fixture.cluster).sign_command(2, SuspendBank { bank: BankId(1) });
     let outcome = fixture.execute_request(early.clone());
     assert!(matches!(outcome, Outcome::Admin(Err(_))));
     fixture.cluster.rule_version = RuleVersion::CURRENT;
     (fixture.execute_action(SuspendBank { bank: BankId(2) })).unwrap();
+    (fixture, early)
+}
+
+#[test]
+fn no_replay_executes_a_command_that_version_1_rejected_for_its_number() {
+    let (mut fixture, early) = upgrade_with_rejected_command();
+    assert_eq!(
+        fixture.execute_request(early),
+        Outcome::Failed(RequestFailure::NotPermitted)
+    );
+    (fixture.execute_action(ResumeBank { bank: BankId(2) })).unwrap();
+}
+
+/// An operator submits the signed command in a new request.
+#[test]
+#[should_panic(expected = "a command that version 1 rejected has executed")]
+fn a_command_that_version_1_rejected_for_its_number_never_executes() {
+    let (mut fixture, early) = upgrade_with_rejected_command();
+    let request = (fixture.cluster).sign_request(early.submitter(), &early.decode_operation());
     assert!(
-        matches!(fixture.execute_request(early), Outcome::Admin(Err(_))),
+        matches!(fixture.execute_request(request), Outcome::Admin(Err(_))),
         "a command that version 1 rejected has executed"
     );
 }

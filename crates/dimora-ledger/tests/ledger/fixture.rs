@@ -93,7 +93,7 @@ impl Fixture {
         let snapshot = self.ledger.encode_snapshot();
         let restored = Ledger::decode_snapshot(&self.cluster.file, &snapshot).unwrap();
         assert_eq!(restored.state_hash(), self.ledger.state_hash());
-        self.store.prune_records(restored.id_horizon());
+        self.store.prune_records(restored.compute_record_horizon());
         self.ledger = restored;
     }
 
@@ -158,6 +158,11 @@ impl Fixture {
 
     pub fn send_transfer(&mut self, payer: u32, transfer: &Transfer) -> TransferResult {
         self.send_transfers(payer, std::slice::from_ref(transfer))[0]
+    }
+
+    pub fn count_id_pages(&self) -> usize {
+        let generations = self.ledger.id_log().list_generations();
+        generations.flat_map(|it| it.pages.clone()).count()
     }
 
     pub fn get_account(&self, bank: u32) -> AccountState {

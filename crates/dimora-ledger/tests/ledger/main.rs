@@ -11,6 +11,7 @@ mod fixture;
 mod history;
 mod linked;
 mod model;
+mod model_timeline;
 mod node_keys;
 mod properties;
 mod quotas;

@@ -11,6 +11,7 @@ use dimora_types::UnknownReason::*;
 use dimora_types::*;
 
 use crate::fixture::{BANK_COUNT, ID_WINDOW, OPENING_BALANCE};
+use crate::model_timeline::ModelTimeline;
 
 const WINDOW_MS: u64 = ID_WINDOW.as_millis() as u64;
 const SKEW_MS: u64 = 5 * 60_000;
@@ -21,6 +22,7 @@ struct Executed {
     transfer: Transfer,
     status: TransferStatus,
     height: Height,
+    /// Under version 3, it and `expiry` lack the correction of their segment.
     time: u64,
     expiry: u64,
 }
@@ -35,7 +37,12 @@ pub struct Model {
     /// The size, the running time since, and the height of each open step.
     steps: Vec<(u64, u64, Height)>,
     id_horizon: u64,
-    has_fallen: bool,
+    running_ms: u64,
+    /// The time after the last fall under version 2.
+    version_2_fall: Option<u64>,
+    /// The time, the id horizon and the running time before the first block of version 3.
+    upgrade: Option<(u64, u64, u64)>,
+    timeline: ModelTimeline,
     balances: BTreeMap<(BankId, Currency), i64>,
     credit_limits: BTreeMap<(BankId, Currency), i64>,
     currencies: BTreeSet<Currency>,
@@ -67,6 +74,10 @@ impl Model {
 
     pub fn start_block(&mut self, time: Timestamp) {
         self.height += 1;
+        if self.is_version_3 && self.upgrade.is_none() {
+            self.upgrade = Some((self.time, self.id_horizon, self.running_ms));
+            self.timeline = ModelTimeline::from_steps(self.time, self.running_ms, &self.steps);
+        }
         if self.is_version_2 {
             self.apply_stamp(time.0);
         } else {
@@ -76,43 +87,59 @@ impl Model {
         let expired = self
             .executed
             .iter()
-            .filter(|(_, each)| each.status == Pending && each.expiry <= self.time);
+            .filter(|(_, each)| each.status == Pending && self.correct_times(each).1 <= self.time);
         for (key, transfer) in expired
             .map(|(key, each)| (*key, each.transfer.clone()))
             .collect::<Vec<_>>()
         {
             self.set_status(key, &transfer, Rejected(Expired));
         }
+        let horizon = (self.upgrade).map_or(self.id_horizon, |(_, id_horizon, _)| {
+            id_horizon.max(self.id_horizon.saturating_sub(WINDOW_MS))
+        });
         self.executed
-            .retain(|key, _| self.window_starts[key] + WINDOW_MS >= self.id_horizon);
+            .retain(|key, _| self.window_starts[key] + WINDOW_MS >= horizon);
     }
 
-    /// Version 3 estimates corrections, which `true_time.rs` checks against true time. The model takes
-    /// them as given for the block that starts at `time`, within the bounds that the rules promise.
-    pub fn correct_reservations(
-        &mut self,
-        time: Timestamp,
-        get_times: impl Fn(&TransferKey) -> Option<(Timestamp, Timestamp)>,
-    ) {
-        for (key, each) in &mut self.executed {
-            if let Some((reserved_at, expiry)) = get_times(key).filter(|_| each.status == Pending) {
-                assert!(expiry.0 + self.time.saturating_sub(time.0) >= each.expiry);
-                assert!(
-                    each.transfer
-                        .expires_at
-                        .is_none_or(|signed| expiry <= signed)
-                );
-                assert!(self.has_fallen || time.0 < self.time || expiry.0 == each.expiry);
-                (each.time, each.expiry) = (reserved_at.0, expiry.0);
-            } else if each.status == Pending {
-                // The ledger releases it, which a fall of time is no reason for.
-                assert!(each.expiry <= time.0, "{key:?} is released early");
-            }
-        }
-        self.has_fallen |= time.0 < self.time;
+    /// Returns the current reservation time and expiry of each pending transfer.
+    pub fn list_reservations(&self) -> impl Iterator<Item = (&TransferKey, (u64, u64))> {
+        let pending = (self.executed.iter()).filter(|(_, each)| each.status == Pending);
+        pending.map(|(key, each)| (key, self.correct_times(each)))
+    }
+
+    fn correct_times(&self, each: &Executed) -> (u64, u64) {
+        let correction = (self.timeline.get_expiry_correction(each.height)).min(WINDOW_MS as i64);
+        let [time, expiry] =
+            [each.time, each.expiry].map(|it| it.saturating_add_signed(correction));
+        let signed_expiry = each.transfer.expires_at.map_or(u64::MAX, |_| each.expiry);
+        (time, expiry.min(signed_expiry))
+    }
+
+    fn is_retained(&self, key: &TransferKey) -> bool {
+        (self.window_starts.get(key)).is_some_and(|start| start + WINDOW_MS >= self.id_horizon)
+    }
+
+    /// Past its window, a record counts only for a transfer that was created in that window.
+    fn is_delayed_retry(&self, key: &TransferKey, created_at: u64) -> bool {
+        self.executed.contains_key(key)
+            && created_at <= self.window_starts[key] + WINDOW_MS
+            && created_at + WINDOW_MS >= self.id_horizon
+    }
+
+    fn has_expired(&self, transfer: &Transfer) -> bool {
+        let Some(Timestamp(expiry)) = transfer.expires_at else {
+            return false;
+        };
+        let created_at = transfer.created_at.0.saturating_sub(SKEW_MS);
+        let may_be_read = self.upgrade.is_some_and(|(time, _, running_ms)| {
+            (expiry <= time && created_at + (self.running_ms - running_ms) <= self.time)
+                || self.version_2_fall >= Some(created_at)
+        });
+        expiry <= self.time || may_be_read
     }
 
     fn apply_stamp(&mut self, stamp: u64) {
+        let (previous_time, previous_running_ms) = (self.time, self.running_ms);
         if stamp > self.time + 10_000 {
             self.steps.push((stamp - self.time, 0, self.height));
             self.time = stamp;
@@ -130,7 +157,15 @@ impl Model {
             self.steps
                 .iter_mut()
                 .for_each(|step| step.1 += stamp - self.time);
+            self.running_ms += stamp - self.time;
             self.time = stamp;
+        }
+        let has_jumped = self.time != previous_time && self.running_ms == previous_running_ms;
+        if has_jumped && self.is_version_3 {
+            let is_clamped = self.time > stamp + 10_000;
+            (self.timeline).add_jump(self.height, self.time, self.running_ms, is_clamped);
+        } else if self.time < previous_time {
+            self.version_2_fall = Some(self.time);
         }
         self.steps.retain(|step| step.1 < WINDOW_MS);
         let confirmed = self.time - self.steps.iter().map(|step| step.0).sum::<u64>();
@@ -174,6 +209,13 @@ impl Model {
             return results;
         };
         *self = before;
+        // The search for the failure has renewed the windows of the records that it found.
+        for transfer in &chain[..=failed_index] {
+            let (id, created_at) = (transfer.id, transfer.created_at.0);
+            if self.is_delayed_retry(&TransferKey { payer, id }, created_at) {
+                self.extend_window(TransferKey { payer, id }, created_at);
+            }
+        }
         let members = chain.iter().zip(results).enumerate();
         members
             .map(|(index, (transfer, result))| match result.status {
@@ -195,7 +237,14 @@ impl Model {
             payer,
             id: transfer.id,
         };
-        self.extend_window(key, transfer.created_at.0);
+        let created_at = transfer.created_at.0;
+        if !self.is_retained(&key) && !self.is_delayed_retry(&key, created_at) {
+            if created_at + WINDOW_MS < self.id_horizon {
+                return self.build_result(Unknown(CreatedTooLongAgo));
+            }
+            self.executed.remove(&key);
+        }
+        self.extend_window(key, created_at);
         let get_details = |t: &Transfer| {
             (
                 t.payee,
@@ -252,7 +301,7 @@ impl Model {
             (self.suspended.contains(&payer), PayerSuspended),
             (self.suspended.contains(&payee), PayeeSuspended),
             (!self.currencies.contains(&currency), UnsupportedCurrency),
-            (expiry.is_some_and(|time| time <= self.time), Expired),
+            (self.has_expired(transfer), Expired),
             (
                 transfer.is_two_phase && expiry > Some(self.time + 24 * HOUR_MS),
                 ExpiryTooLate,
@@ -267,7 +316,7 @@ impl Model {
 
     pub fn resolve_transfer(&mut self, bank: BankId, resolution: &Resolution) -> TransferResult {
         let key = resolution.key;
-        let executed = self.executed.get(&key).cloned();
+        let executed = (self.executed.get(&key).cloned()).filter(|_| self.is_retained(&key));
         let Some(executed) = executed.filter(|each| {
             each.transfer.payee == bank && each.status != Rejected(InsufficientFunds)
         }) else {
@@ -275,7 +324,7 @@ impl Model {
         };
         let status = match resolution.decision {
             _ if executed.status != Pending => return executed.repeat_result(),
-            _ if resolution.created_at.0 + SKEW_MS < executed.time => {
+            _ if resolution.created_at.0 + SKEW_MS < self.correct_times(&executed).0 => {
                 return self.build_result(Unknown(StaleResolution));
             }
             Decision::Reject => Rejected(RejectedByPayee),

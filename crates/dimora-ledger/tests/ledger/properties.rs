@@ -127,14 +127,14 @@ impl Run {
             Step::Replay(_) if self.requests.is_empty() => {}
             Step::Replay(index) => return self.execute_request(index.get(&self.requests).clone()),
             Step::Administer(action) => {
-                start_model_block(&mut self.model, fixture);
+                self.model.start_block(fixture.time);
                 assert_eq!(
                     self.model.apply_action(&action),
                     fixture.execute_action(action).is_ok()
                 );
             }
             Step::Run(duration) if self.model.is_version_2 => {
-                start_model_block(&mut self.model, fixture);
+                self.model.start_block(fixture.time);
                 let times = (10..=duration.as_secs())
                     .step_by(10)
                     .map(Duration::from_secs);
@@ -157,7 +157,7 @@ impl Run {
 
     fn execute_request(&mut self, request: Arc<SignedRequest>) -> Vec<TransferResult> {
         let bank = request.submitter().as_bank().unwrap();
-        start_model_block(&mut self.model, &self.fixture);
+        self.model.start_block(self.fixture.time);
         let expected = match request.decode_operation() {
             Operation::Transfers(transfers) => self.model.send_transfers(bank, &transfers),
             Operation::Resolve(list) => list
@@ -179,6 +179,13 @@ impl Run {
             }
         }
         results
+    }
+
+    fn check_reservations(&self) {
+        for (key, (time, expiry)) in self.model.list_reservations() {
+            let actual = get_reservation_times(&self.fixture.ledger, key);
+            assert_eq!(actual, Some((Timestamp(time), Timestamp(expiry))));
+        }
     }
 
     /// Each account matches the model, and its opening balance plus its entries.
@@ -221,17 +228,6 @@ impl Run {
             }
         }
     }
-}
-
-fn start_model_block(model: &mut Model, fixture: &Fixture) {
-    if model.is_version_3 {
-        let (mut ledger, mut store) = (fixture.ledger.clone(), fixture.store.clone());
-        let block =
-            (fixture.cluster).build_block(fixture.last_block.as_ref(), fixture.time, Vec::new());
-        ledger.execute_block(&mut store, &block).unwrap();
-        model.correct_reservations(ledger.time(), |key| get_reservation_times(&ledger, key));
-    }
-    model.start_block(fixture.time);
 }
 
 fn shift_times(operation: &mut Operation, now: Timestamp) {
@@ -286,6 +282,7 @@ fn check_random_histories(final_version: RuleVersion) {
                     .borrow_mut()
                     .extend(results.iter().filter_map(|result| result.status.reason()));
                 run.check_accounts();
+                run.check_reservations();
             }
             Ok(())
         });

@@ -95,8 +95,8 @@ fn the_snapshot_format_and_the_state_hash_are_stable() {
     assert_eq!(
         hash_fixture(build_version_3_fixture()),
         [
-            "740d8737928c128d1eb7372c08955e3073595f62a337b2a6c6e9904ea6865159",
-            "a7b136befae64c3bc1f284f3186602f5085c6a05e8575b6bf7d3efa81b1f5c65"
+            "a9055679c495db4ecd59e9c23fc28ce995f03dda96c5d7003a9620d9cecd6242",
+            "c9a090023f89a8e27a1e2818cc0978db8ce9fec0a7c9ddaab76e5d118ca2ecff"
         ]
     );
     assert_eq!(

@@ -26,7 +26,12 @@ fn add_seconds(time: Timestamp, seconds: i64) -> Timestamp {
 
 impl Cluster {
     fn start() -> Self {
+        Self::start_with_version(RuleVersion::CURRENT)
+    }
+
+    fn start_with_version(version: RuleVersion) -> Self {
         let mut fixture = Fixture::new();
+        fixture.cluster.rule_version = version;
         fixture.execute_block(Vec::new());
         Self {
             true_time: fixture.time,
@@ -309,6 +314,70 @@ fn an_attempt_never_settles_after_a_final_not_found() {
         let expected = if is_past_limit { EXPIRED } else { Settled };
         assert_eq!(fixture.send_transfer(1, &unread).status, expected);
     }
+}
+
+/// Rule version 2 has recorded no read.
+#[test]
+fn a_not_found_from_before_the_upgrade_stays_final() {
+    for falls_before_upgrade in [false, true] {
+        let mut cluster = Cluster::start_with_version(RuleVersion::V2);
+        let attempt = cluster.build_transfer(1, Some(1800));
+        cluster.resume(0, 3600);
+        assert_eq!(cluster.read_status(1), None);
+        if falls_before_upgrade {
+            cluster.resume(0, 0);
+        }
+        cluster.fixture.cluster.rule_version = RuleVersion::V3;
+        cluster.resume(30, 0);
+        cluster.run_for(301);
+        cluster.fixture.restart();
+        assert_eq!(cluster.fixture.send_transfer(1, &attempt).status, EXPIRED);
+        let later = cluster.build_transfer(2, Some(20));
+        assert_eq!(cluster.fixture.send_transfer(1, &later).status, Settled);
+    }
+}
+
+#[test]
+fn the_upgrade_expires_no_attempt_under_right_clocks() {
+    let mut cluster = Cluster::start_with_version(RuleVersion::V2);
+    let attempt = cluster.build_transfer(1, Some(60));
+    cluster.fixture.cluster.rule_version = RuleVersion::V3;
+    cluster.resume(30, 0);
+    assert_eq!(cluster.fixture.send_transfer(1, &attempt).status, Settled);
+}
+
+/// The stamps are those of `ledger_time_follows_the_correction_of_a_gradual_error`, if an idle
+/// cluster has a block every 6 s.
+#[test]
+fn an_expired_attempt_does_not_settle_while_the_clocks_are_slow() {
+    let mut cluster = Cluster::start();
+    cluster.run_for(ID_WINDOW.as_secs() as i64);
+    let attempt = cluster.build_transfer(1, Some(300));
+    for _ in (0..=600).step_by(5) {
+        cluster.resume(6, 0);
+    }
+    cluster.resume(1, -600);
+    assert_eq!(cluster.fixture.send_transfer(1, &attempt).status, EXPIRED);
+}
+
+/// The ledger keeps the remaining lifetime, which is right if the payer's clock was fast too.
+#[test]
+#[should_panic(expected = "a reservation of fast clocks ends before its signed expiry")]
+fn a_reservation_of_fast_clocks_lasts_until_the_expiry_that_a_right_clock_signed() {
+    let mut cluster = Cluster::start();
+    let transfer = Transfer {
+        is_two_phase: true,
+        ..cluster.build_transfer(1, Some(900))
+    };
+    cluster.resume(0, 600);
+    assert_eq!(cluster.fixture.send_transfer(1, &transfer).status, Pending);
+    cluster.resume(0, 0);
+    cluster.run_for(899);
+    assert_eq!(
+        cluster.read_status(1),
+        Some(Pending),
+        "a reservation of fast clocks ends before its signed expiry"
+    );
 }
 
 #[test]

@@ -51,7 +51,13 @@ impl Workload {
             .keys
             .entry(submitter)
             .or_insert_with(|| derive_test_key(submitter));
-        let request = SignedRequest::sign(&self.cluster_id, submitter, key, operation);
+        let request = match operation {
+            // The simulated cluster has format version 1, in which a command needs a nonce.
+            Operation::Admin(_) => {
+                SignedRequest::sign_with_nonce(&self.cluster_id, submitter, key, [0; 8], operation)
+            }
+            _ => SignedRequest::sign(&self.cluster_id, submitter, key, operation),
+        };
         Arc::new(request.expect("the workload stays within the limits on a request"))
     }
 

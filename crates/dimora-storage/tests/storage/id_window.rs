@@ -164,8 +164,8 @@ fn check_expiring_records(get_creation_time: fn(usize, Timestamp) -> Timestamp) 
             last_block = Some(block);
         }
         let file_count = list_files(&disk, ".pages").len();
-        // A generation lasts 6 s, and is kept for the window and the ledger's margin of 15 s.
-        assert!((9..=13).contains(&file_count), "{file_count} page files");
+        // A generation lasts 6 s, and is kept for two windows and the ledger's margin of 15 s.
+        assert!((15..=19).contains(&file_count), "{file_count} page files");
     }
 }
 

@@ -17,12 +17,19 @@ const HEADER: &str = "id,payee,amount,currency,value date\n";
 const HOUR: Duration = Duration::from_hours(1);
 
 fn start_cluster_with_short_id_window() -> Fixture {
+    start_cluster_with_id_window(5)
+}
+
+fn start_cluster_with_id_window(id_window_s: u64) -> Fixture {
     let fixture = Fixture::start_cluster(4);
     fixture.run("local stop --dir .").expect_code(0);
     let text = fixture.read_file("cluster.toml");
     fixture.write_file(
         "cluster.toml",
-        &text.replace("id_window_s = 604800", "id_window_s = 5"),
+        &text.replace(
+            "id_window_s = 604800",
+            &format!("id_window_s = {id_window_s}"),
+        ),
     );
     for node in 0..4 {
         fs::remove_dir_all(fixture.get_path(&format!("node-{node}/data"))).unwrap();
@@ -87,6 +94,26 @@ fn repeat_after_the_id_window_pays_nothing() {
     let options = extract_retry_options(&run.stderr);
     import(&format!("old.csv --allow-old-file {options}")).expect_error(3, "created_too_long_ago");
     assert_eq!(fixture.get_balance(2), "1000111.00");
+}
+
+/// The retry has the creation time of a second attempt, and reaches the ledger after the id window.
+#[test]
+fn retry_that_is_dated_inside_the_id_window_pays_nothing_after_it() {
+    let fixture = start_cluster_with_id_window(25);
+    let send = |options: &str| {
+        let command =
+            format!("transfer send --to bank-2 --amount 1 --id A --timeout 60s {options}");
+        fixture.run_as_bank(1, &command)
+    };
+    let window_end = read_wall_clock().saturating_add(Duration::from_secs(25));
+    run_until_settled(|| send(""));
+    wait_until("the id is dropped", || {
+        (fixture.run_as_bank(1, "transfer show A").stdout).contains("not_found")
+    });
+    // On a slow machine the retry can itself be too old, which pays nothing either.
+    let run = send(&format!("--created-at {}", format_time(window_end)));
+    assert!(matches!(run.code, 0 | 3), "{run:?}");
+    assert_eq!(fixture.get_balance(2), "1000001.00");
 }
 
 #[test]
