@@ -2,6 +2,7 @@
 
 mod activity;
 pub mod events;
+mod execution_lag;
 mod health;
 mod http;
 pub mod limit;

@@ -1,18 +1,19 @@
 //! Completes the core's status with what only the node knows: how banks are served here, and what
 //! each peer says about its own service.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_storage::ExecutedBlock;
 use dimora_types::{
-    Height, InstanceMeasurement, MAX_BLOCK_GAP_MS, NodeId, PeerMessage, Problem, ReplicaStatus,
-    Role, ServiceStatus, convert_to_ms,
+    Height, InstanceMeasurement, NodeId, PeerMessage, Problem, ReplicaStatus, Role, ServiceStatus,
+    convert_to_ms,
 };
 use parking_lot::Mutex;
 
 use super::activity::{Activity, TransferCounts};
+use super::execution_lag::ExecutionLag;
 use super::page_data::find_vouched_height;
 use crate::context::Context;
 
@@ -52,9 +53,7 @@ struct State {
     storage: StorageFigures,
     outdated_disk_found_at: Option<Instant>,
     voting_period: Option<VotingPeriod>,
-    /// The ledger's recent heights. The first is the one that a voting node must have executed.
-    ledger_heights: VecDeque<(Instant, Height)>,
-    is_behind: bool,
+    execution_lag: ExecutionLag,
     peer_reports: BTreeMap<NodeId, (Instant, Arc<ServiceStatus>)>,
 }
 
@@ -90,8 +89,7 @@ impl ServiceMonitor {
             storage: StorageFigures::default(),
             outdated_disk_found_at: None,
             voting_period: None,
-            ledger_heights: VecDeque::new(),
-            is_behind: true,
+            execution_lag: ExecutionLag::default(),
             peer_reports: BTreeMap::new(),
         })))
     }
@@ -120,9 +118,9 @@ impl ServiceMonitor {
         }
     }
 
-    /// Returns true if the node has not executed the ledger's height of [`MAX_BLOCK_GAP_MS`] ago.
+    /// Returns true unless the node has executed the ledger's height of 3 s ago.
     pub fn is_behind(&self) -> bool {
-        self.0.lock().is_behind
+        self.0.lock().execution_lag.is_behind(Instant::now())
     }
 
     /// Returns the oldest block in any peer's last report, once `peer_count` peers have sent one. A peer
@@ -155,19 +153,10 @@ impl ServiceMonitor {
         now: Instant,
     ) {
         let mut state = self.0.lock();
-        let heights = &mut state.ledger_heights;
         // Without a quorum of peers, this node does not know the ledger's height.
-        if status.voting_node_count >= status.quorum {
-            heights.push_back((now, find_vouched_height(status)));
-        }
-        let max_gap = Duration::from_millis(MAX_BLOCK_GAP_MS);
-        while heights
-            .get(1)
-            .is_some_and(|(time, _)| now - *time >= max_gap)
-        {
-            heights.pop_front();
-        }
-        state.is_behind = (heights.front()).is_none_or(|(_, height)| status.block_height < *height);
+        let ledger_height =
+            (status.voting_node_count >= status.quorum).then(|| find_vouched_height(status));
+        (state.execution_lag).record_heights(status.block_height, ledger_height, now);
         let previous = state.get_voting_period(now);
         state.voting_period = is_available.then_some(VotingPeriod {
             started_at: previous.map_or(now, |period| period.started_at),
@@ -180,7 +169,8 @@ impl ServiceMonitor {
         let (activity, storage) = (&state.activity, state.storage);
         ServiceStatus {
             version: (env!("CARGO_PKG_VERSION").parse()).expect("a version is a valid label"),
-            rates: (is_available && !state.is_behind).then(|| activity.compute_rates(now)),
+            rates: (is_available && !state.execution_lag.is_behind(now))
+                .then(|| activity.compute_rates(now)),
             refused_per_s: activity.compute_refusal_rate(now),
             max_wait_ms: convert_to_ms(activity.find_max_wait(now)),
             last_block_age_ms: convert_to_ms(activity.get_last_block_age(now)),
