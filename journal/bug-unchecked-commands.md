@@ -15,8 +15,7 @@ that a hostile operator can waste by the number of nodes.
 
 **Cost.** `set-operators` with incoming operators needs this release's `admin submit`. At most 2 KiB of state per operator.
 
-**Not fixed.** The ledger cannot check that 2f+1 other nodes vote before `set-node-key`: a block shows no votes, and an idle
-lane looks like a dead one.
+The margin before `set-node-key` is [checked by the nodes](bug-key-change-by-another-program.md), not the ledger.
 
 **Records of 96ac404.** A command that rule version 1 rejected for too high a number left no trace in the state. But its request has no nonce, and every
 later program sends one. So under version 3 a cluster of that format ignores a new command without a nonce, and no node's replay executes it

@@ -280,6 +280,11 @@ impl Ledger {
         &self.id_log
     }
 
+    /// The sequence number of the next administration command.
+    pub fn get_next_sequence(&self) -> u64 {
+        self.registry.next_sequence()
+    }
+
     /// The commands after `sequence` that were executed with success, in order.
     pub fn list_executed_commands(&self, sequence: u64) -> impl Iterator<Item = ExecutedCommand> {
         let records = (1..).zip(&self.registry.commands).skip(sequence as usize);

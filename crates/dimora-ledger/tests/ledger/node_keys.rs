@@ -236,19 +236,3 @@ fn an_invalid_change_of_a_node_is_refused() {
         })
         .unwrap();
 }
-
-/// `admin submit` asks the nodes, and the ledger has no such check.
-#[test]
-#[should_panic(expected = "a key change has left fewer than 2f+1 nodes")]
-fn a_node_key_change_without_a_margin_is_refused() {
-    let mut fixture = Fixture::new();
-    // Only lane 0 has ever advanced, so no block shows that any other node is running.
-    let action = SetNodeKey {
-        node: NODE,
-        public_key: get_new_key().public_key(),
-    };
-    assert!(
-        fixture.execute_action(action).is_err(),
-        "a key change has left fewer than 2f+1 nodes"
-    );
-}

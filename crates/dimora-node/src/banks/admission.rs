@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use dimora_types::{PublicKey, Refusal, SignedRequest};
 
+use super::key_change::check_key_change;
 use super::outbox::Outbox;
 use super::pending::Registration;
 use super::{BankService, Submission};
@@ -56,6 +57,7 @@ impl BankService {
             outbox.push(receipt);
             return Ok(());
         }
+        check_key_change(&self.context, &request)?;
         if self.pending.lock().register(&request, outbox, now)? == Registration::New {
             let is_suspect = member.is_suspect(now);
             self.verifier.push_submission(Submission {

@@ -6,6 +6,7 @@
 mod admission;
 mod buffers;
 mod disk_queries;
+mod key_change;
 mod member;
 mod outbox;
 mod pending;

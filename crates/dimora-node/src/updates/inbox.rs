@@ -1,14 +1,23 @@
 //! Passes executed commands from the executor's thread to the update service.
 
 use dimora_storage::Executor;
-use dimora_types::{Block, Operation, SignedCommand, Submitter};
+use dimora_types::{Block, Height, Operation, SignedCommand, Submitter};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::log::LedgerReport;
 
+/// The ledger's next sequence number.
+#[derive(Clone, Copy, Default)]
+pub struct NextCommand {
+    pub sequence: u64,
+    /// A block by which every earlier command had executed.
+    pub height: Height,
+}
+
 #[derive(Default)]
 pub struct CommandInbox {
+    next_command: Mutex<NextCommand>,
     /// The last executed sequence number that was reported, and what has not been taken yet.
     state: Mutex<(u64, Option<LedgerReport>)>,
     signal: Notify,
@@ -20,8 +29,22 @@ impl CommandInbox {
         self.state.lock().0
     }
 
+    pub fn get_next_command(&self) -> NextCommand {
+        *self.next_command.lock()
+    }
+
+    fn record_next_command(&self, executor: &Executor) {
+        let ledger = executor.ledger();
+        let (sequence, height) = (ledger.get_next_sequence(), ledger.height());
+        let mut next_command = self.next_command.lock();
+        if next_command.sequence != sequence {
+            *next_command = NextCommand { sequence, height };
+        }
+    }
+
     /// `executor` has just executed `block`, and after a repair perhaps earlier ones too.
     pub fn record_block(&self, executor: &Executor, block: &Block) {
+        self.record_next_command(executor);
         let commands = list_commands(block);
         let mut executed = executor
             .ledger()
@@ -32,6 +55,7 @@ impl CommandInbox {
     }
 
     pub fn record_ledger(&self, executor: &Executor, commands: Vec<SignedCommand>) {
+        self.record_next_command(executor);
         let (ledger, (last_sequence, report)) = (executor.ledger(), &mut *self.state.lock());
         let report = report.get_or_insert_with(|| LedgerReport {
             directory: ledger.directory().clone(),

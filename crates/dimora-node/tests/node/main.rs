@@ -7,6 +7,7 @@ mod fair_shares;
 mod faulty_disk;
 mod figures;
 mod fixture;
+mod key_changes;
 mod maintenance;
 mod monitoring;
 mod peer_links;

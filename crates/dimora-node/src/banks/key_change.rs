@@ -1,0 +1,45 @@
+//! Refuses a change of a node's key that would stop the ledger, whichever program sends it.
+//!
+//! The ledger cannot check that, since a block shows no votes. A hostile node that orders the command
+//! all the same gains nothing: it could also vote until the command has executed, and then stop.
+
+use dimora_types::{AdminAction, Operation, Refusal, Role, SignedRequest, Submitter};
+
+use crate::context::Context;
+
+pub(super) fn check_key_change(context: &Context, request: &SignedRequest) -> Result<(), Refusal> {
+    if !matches!(request.submitter(), Submitter::Operator(_)) {
+        return Ok(());
+    }
+    let Operation::Admin(command) = request.decode_operation() else {
+        return Ok(());
+    };
+    let AdminAction::SetNodeKey { node, .. } = command.action else {
+        return Ok(());
+    };
+    let next = context.command_inbox.get_next_command();
+    // The ledger only returns the result of an earlier number.
+    if command.sequence < next.sequence {
+        return Ok(());
+    }
+    // An earlier command could still execute first, and stop another node.
+    if command.sequence > next.sequence {
+        return Err(Refusal::NotReady);
+    }
+    let status = context.build_operator_status();
+    let voters = (status.nodes.iter().enumerate())
+        .filter(|(index, other)| *index != node.index() && other.role == Some(Role::Voting));
+    let heights: Vec<_> = voters.map(|(_, other)| other.block_height).collect();
+    let (count, quorum) = (heights.len(), status.quorum as usize);
+    if count < quorum {
+        return Err(Refusal::Malformed(format!(
+            "node {node} stops when its key changes, and only {count} other nodes vote, where the \
+             ledger needs {quorum}"
+        )));
+    }
+    // A node that the previous command has stopped still looks responsive, but never reports that block.
+    let current_count = heights.iter().filter(|it| **it >= next.height).count();
+    (current_count >= quorum)
+        .then_some(())
+        .ok_or(Refusal::NotReady)
+}

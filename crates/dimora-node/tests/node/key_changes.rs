@@ -1,0 +1,57 @@
+//! A node orders `set-node-key` only if the ledger keeps a quorum, whichever program sends it.
+
+use dimora_ledger::testing::derive_test_key;
+use dimora_types::{AdminAction, NodeId, Outcome, Refusal, SecretKey, Submitter};
+
+use crate::fixture::{Cluster, wait_until};
+
+async fn submit_key_change(cluster: &Cluster, sequence: u64, node: u8) -> Result<Outcome, Refusal> {
+    let action = AdminAction::SetNodeKey {
+        node: NodeId(node),
+        public_key: SecretKey::from_seed([node + 1; 32]).public_key(),
+    };
+    let key = derive_test_key(Submitter::Operator(0));
+    let mut operator = cluster.connect(0, key).await;
+    let receipt = operator.submit(cluster.spec.sign_command(sequence, action));
+    Ok(receipt.await?.outcome().clone())
+}
+
+#[tokio::test]
+async fn node_key_change_without_a_margin_is_refused() {
+    let mut cluster = Cluster::start().await;
+    cluster.stop_node(2);
+    cluster.wait_until_ready().await;
+    let mut result = Err(Refusal::NotReady);
+    wait_until("node 0 gives a final answer", async || {
+        result = submit_key_change(&cluster, 1, 3).await;
+        !result.as_ref().is_err_and(Refusal::is_transient)
+    })
+    .await;
+    let refusal = result.expect_err("a key change has left fewer than 2f+1 nodes");
+    assert!(
+        refusal.to_string().contains("other nodes vote"),
+        "{refusal}"
+    );
+
+    // The key of the node that is down costs no vote, and the number is still free.
+    wait_until("the change of node 2 executes", async || {
+        let result = submit_key_change(&cluster, 1, 2).await;
+        matches!(result, Ok(Outcome::Admin(Ok(_))))
+    })
+    .await;
+    // Another command under a used number gets the ledger's answer, with or without a margin.
+    wait_until("the ledger rejects the number", async || {
+        let result = submit_key_change(&cluster, 1, 3).await;
+        matches!(result, Ok(Outcome::Admin(Err(_))))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn node_key_change_under_a_later_number_is_not_ordered() {
+    let cluster = Cluster::start().await;
+    assert_eq!(
+        submit_key_change(&cluster, 2, 3).await,
+        Err(Refusal::NotReady)
+    );
+}
