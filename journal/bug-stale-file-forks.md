@@ -1,9 +1,10 @@
-# A stale cluster file can be forked, or keep a suspension (open)
+# Former keys forked a stale cluster file
 
-- **Found by:** models that reviewed the client; shown in unit tests.
-- **Symptom:** f+1 former node keys and m former operator keys of one period can continue a file of that period with false updates. And if nodes prove two lists of the commands of 96ac404, one without a suspension and its end around a registration, a file that holds part of the other keeps that suspension.
-- **Cause:** A file is its holder's only source of trust, and nothing in it ages. The ledger keeps only digests of commands, so a node cannot tell that a list omits a pair that cancels out.
-- **Fix:** None. The first needs stolen keys beyond the fault limit, and any defence needs trust from outside the file, which the digest of `cluster show` gives. The second changes no payment, since only the ledger decides on suspensions.
-- **Not taken:** Considered, not built: an expiry for files would lock out idle banks, against the promise that they need no step. Rewinding across a registration does not help, because the file has already passed the update at which the lists differ.
-- **Cost:** None.
-- **Test:** Expected to fail: `former_keys_cannot_continue_a_file_from_their_time` and `a_file_continues_from_a_list_that_skips_a_pair_around_a_registration`.
+- **Found by:** models that reviewed the client.
+- **Symptom:** Against four TLS mock nodes, one hostile node sent an update under former keys with a high number. The client stored it, skipped the true revocation as known, and took a forged rejection.
+- **Cause:** Updates were compared by number alone, and the first valid list won.
+- **Fix:** After its first updates, a client asks the nodes at the addresses of its own file for theirs (`forks.rs`), before it stores them or reports a receipt. If a valid list has a registration or a change of a node that the adopted one lacks, it drops all updates and refuses every node. One correct node suffices. Other commands are not compared, since true lists can differ in them.
+- **Not taken:** Choosing one list: the forger can replace keys and raise numbers too. Comparing before the adoption: with more than f dead addresses, a short timeout would then fail on every run. An expiry for files would lock out idle banks.
+- **Cost:** Once per stale file, a connection to each node, and up to two connect timeouts if more than f of its addresses are silent. Whoever holds the former keys and a node can stop a stale client until it gets a new file.
+- **Open:** A client that reaches no correct node sees exactly the bytes of a cluster in which the false update is true, so no rule can help it. A client compares only once, and a node does not compare.
+- **Test:** `updates::former_keys_cannot_fork_a_file_that_reaches_a_correct_node` in `dimora-client`. `former_keys_cannot_fork_a_file_that_reaches_no_correct_node` is expected to fail.

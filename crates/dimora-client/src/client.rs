@@ -30,7 +30,6 @@ pub struct Client(Arc<SessionOwner>);
 
 struct SessionOwner {
     session: Arc<Session>,
-    timeout: Duration,
     resend_delay: Duration,
     timer: AbortHandle,
 }
@@ -124,12 +123,11 @@ impl Client {
             public_key,
             submitter,
         };
-        let (timeout, resend_delay) = (config.timeout, config.resend_delay);
+        let resend_delay = config.resend_delay;
         let session = Arc::new(Session::new(context, identity, config));
         let timer = tokio::spawn(session.clone().run_timer()).abort_handle();
         Self(Arc::new(SessionOwner {
             session,
-            timeout,
             resend_delay,
             timer,
         }))
@@ -140,7 +138,7 @@ impl Client {
     }
 
     pub fn timeout(&self) -> Duration {
-        self.0.timeout
+        self.session().timeout
     }
 
     pub(crate) fn resend_delay(&self) -> Duration {

@@ -90,6 +90,7 @@ async fn read_messages(
     let mut answer_count = 0;
     loop {
         let message = reader.read_message().await?;
+        session.context.check_fork()?;
         answer_count += match &message {
             NodeMessage::Receipts { proofs, .. } => proofs.len().max(1),
             NodeMessage::ProtocolError { .. } | NodeMessage::Updates(_) => 0,
@@ -132,7 +133,7 @@ async fn read_messages(
                 session.update_from(id, |state, now| state.handle_pong(node, refusal, now));
             }
             NodeMessage::Updates(updates) => {
-                update_sequence = adopt_page(&session.context, update_sequence, &updates)?;
+                update_sequence = adopt_page(session, update_sequence, &updates)?;
             }
             NodeMessage::ProtocolError { cause } => {
                 let cause = format!("it closed the connection: {}", sanitize_text(&cause));

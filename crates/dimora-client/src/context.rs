@@ -1,8 +1,9 @@
 //! What the clients of one process share: the cluster file and the verified block certificates.
 //!
-//! The cluster file only grows, by updates whose receipts verify.
+//! The cluster file only grows, by updates whose receipts verify, unless they turn out to be a fork.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use dimora_types::{
     BlockCertificate, ClusterFile, ClusterFileError, ClusterUpdate, Height, NodeId, OutcomeProof,
@@ -11,6 +12,7 @@ use dimora_types::{
 use tokio::sync::{OnceCell, watch};
 
 use crate::config::ClientConfig;
+use crate::error::NodeFailure;
 
 /// The number of recent blocks whose certificates are remembered.
 const CACHED_BLOCK_COUNT: usize = 1024;
@@ -19,6 +21,14 @@ const CACHED_BLOCK_COUNT: usize = 1024;
 /// however many receipts and clients refer to it.
 pub struct ClusterContext {
     cluster: watch::Sender<Arc<ClusterFile>>,
+    /// The file that the context was created with.
+    pub(crate) initial_cluster: Arc<ClusterFile>,
+    /// Set once the nodes of `initial_cluster` have been asked for another continuation of it.
+    pub(crate) comparison: OnceCell<()>,
+    /// Set once that has ended, or the file is known to be current. Updates reach `on_update` from then on.
+    is_compared: AtomicBool,
+    /// The node at whose address a second continuation was found.
+    fork_source: OnceLock<NodeId>,
     on_update: Box<dyn Fn(&ClusterFile) + Send + Sync>,
     /// Set once a client has asked all nodes for updates while the cluster was running.
     pub(crate) first_update: OnceCell<()>,
@@ -42,6 +52,8 @@ pub(crate) enum NewReceiptError {
     Invalid(#[from] ReceiptError),
     #[error("block {0} is not after the last block of a revoked key, so it answers no new request")]
     BeforeRevocation(Height),
+    #[error(transparent)]
+    Forked(#[from] NodeFailure),
 }
 
 impl ClusterContext {
@@ -55,8 +67,13 @@ impl ClusterContext {
         cluster: ClusterFile,
         on_update: impl Fn(&ClusterFile) + Send + Sync + 'static,
     ) -> Arc<Self> {
+        let cluster = Arc::new(cluster);
         Arc::new(Self {
-            cluster: watch::Sender::new(Arc::new(cluster)),
+            cluster: watch::Sender::new(cluster.clone()),
+            initial_cluster: cluster,
+            comparison: OnceCell::new(),
+            is_compared: AtomicBool::new(false),
+            fork_source: OnceLock::new(),
             on_update: Box::new(on_update),
             first_update: OnceCell::new(),
             first_attempt: OnceCell::new(),
@@ -81,6 +98,9 @@ impl ClusterContext {
         let mut result = Ok(());
         // The lock is held during the check, so clients that get an update together check it once.
         let is_extended = self.cluster.send_if_modified(|cluster| {
+            if self.fork_source.get().is_some() {
+                return false;
+            }
             let new_updates = cluster.skip_known_updates(updates);
             if !new_updates.is_empty() {
                 result = cluster
@@ -89,10 +109,45 @@ impl ClusterContext {
             }
             !new_updates.is_empty() && result.is_ok()
         });
-        if is_extended {
+        if is_extended && self.is_compared.load(Ordering::SeqCst) {
             (self.on_update)(&self.cluster());
         }
         result
+    }
+
+    fn has_updates(&self) -> bool {
+        !Arc::ptr_eq(&self.cluster(), &self.initial_cluster)
+    }
+
+    pub(crate) fn has_uncompared_updates(&self) -> bool {
+        self.has_updates() && !self.is_compared.load(Ordering::SeqCst)
+    }
+
+    /// Passes the updates so far to `on_update`.
+    pub(crate) fn finish_comparison(&self) {
+        if !self.is_compared.swap(true, Ordering::SeqCst) && self.has_updates() {
+            (self.on_update)(&self.cluster());
+        }
+    }
+
+    /// Drops all updates for good, so that none is stored.
+    pub(crate) fn record_fork(&self, node: NodeId) {
+        self.cluster.send_modify(|cluster| {
+            self.fork_source.get_or_init(|| node);
+            *cluster = self.initial_cluster.clone();
+        });
+    }
+
+    pub(crate) fn check_fork(&self) -> Result<(), NodeFailure> {
+        let Some(node) = self.fork_source.get() else {
+            return Ok(());
+        };
+        Err(NodeFailure::Incompatible(format!(
+            "the cluster file has two valid continuations after update {}, one of them from the address \
+             of node {node}, so former keys are misused; get a current file from the operators, and \
+             compare its digest",
+            self.initial_cluster.chain().last_sequence()
+        )))
     }
 
     /// Ranks the configured entry node first and the bank's region next. Ties are broken by a hash
@@ -135,6 +190,7 @@ impl ClusterContext {
         certificate: Arc<BlockCertificate>,
     ) -> Result<Arc<BlockCertificate>, NewReceiptError> {
         let (cluster, height) = (self.cluster(), certificate.header.height);
+        self.check_fork()?;
         let update_sequence = cluster.chain().last_sequence();
         // The lock is held during the check, so clients that get a block together check it once.
         let mut slot = self.certificates[(height % CACHED_BLOCK_COUNT as u64) as usize]

@@ -38,6 +38,7 @@ mod context;
 mod dispatch;
 mod error;
 mod feed;
+mod forks;
 mod history;
 mod node_queries;
 mod operations;

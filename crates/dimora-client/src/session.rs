@@ -26,6 +26,8 @@ pub(crate) struct Session {
     pub context: Arc<ClusterContext>,
     pub identity: Identity,
     pub dialer: Dialer,
+    pub timeout: Duration,
+    pub connect_timeout: Duration,
     pub query_size: QuerySize,
     pub hint_turn: HintTurn,
     /// The limit on the messages that wait for one connection. A node that exceeds it has stopped
@@ -70,6 +72,8 @@ impl Session {
                 Arc::new(identity.clone()),
                 connector,
             ),
+            timeout: config.timeout,
+            connect_timeout: config.connect_timeout,
             query_size: QuerySize::default(),
             hint_turn: HintTurn::default(),
             queue_capacity: 2 * (config.max_pending_count.min(1 << 24) + MAX_QUERY_COUNT),

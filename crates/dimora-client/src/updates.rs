@@ -1,7 +1,7 @@
 //! Keeps the cluster file current.
 //!
 //! Every connection follows the node's updates, which arrive before the receipts that need them.
-//! A node can withhold an update, but can neither forge nor skip one. A short program hears only
+//! A node can withhold an update, but without former keys (see `forks`) can neither forge nor skip one. A short program hears only
 //! from its entry node, so the first outcome waits until all nodes have been asked (T2).
 
 use std::sync::Arc;
@@ -18,8 +18,8 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
 use crate::client::Client;
-use crate::context::ClusterContext;
 use crate::error::{ClientError, NodeFailure, NodeFailures};
+use crate::forks::compare_updates;
 use crate::session::Session;
 
 /// Nodes need about a round trip to collect the signatures of an update's receipt.
@@ -28,8 +28,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 impl Client {
     /// Makes [`Self::cluster`] as current as one correct node's file, by asking at least f+1 nodes.
     pub async fn update_cluster(&self) -> Result<(), ClientError> {
-        self.repeat_until_nodes_are_stable(|| self.ask_for_updates())
-            .await
+        (self.repeat_until_nodes_are_stable(|| self.ask_for_updates())).await?;
+        // A correct node has answered, so no former key can continue the file any more.
+        let context = &self.session().context;
+        context.finish_comparison();
+        // An error means that it is set already.
+        let _ = context.first_update.set(());
+        Ok(())
     }
 
     /// Runs `ask_nodes` again whenever a node's key or address has changed during it, since it may
@@ -39,10 +44,12 @@ impl Client {
         ask_nodes: impl Fn() -> F,
     ) -> F::Output {
         loop {
-            let previous = self.cluster();
+            let context = &self.session().context;
+            let (previous, previous_check) = (self.cluster(), context.check_fork());
             let result = ask_nodes().await;
+            compare_updates(self.session()).await;
             let cluster = self.cluster();
-            if cluster.nodes() == previous.nodes() {
+            if cluster.nodes() == previous.nodes() && context.check_fork() == previous_check {
                 return result;
             }
             for node in cluster.committee().nodes() {
@@ -71,8 +78,6 @@ impl Client {
         if answer_count < committee.weak_quorum() {
             return Err(failures.into_outage_error(committee.weak_quorum()));
         }
-        // An error means that it is set already.
-        let _ = self.session().context.first_update.set(());
         Ok(())
     }
 
@@ -133,10 +138,11 @@ impl Client {
 /// Returns a connection and the key that the node has proved. It starts again whenever an update
 /// changes the node's key or address.
 pub(crate) async fn connect_to_node(
-    session: &Session,
+    session: &Arc<Session>,
     node: NodeId,
 ) -> Result<(Connection, PublicKey), NodeFailure> {
     loop {
+        session.context.check_fork()?;
         let cluster = session.context.cluster();
         let endpoints = Endpoint::list_for_node(&cluster, node);
         let is_changed =
@@ -156,7 +162,7 @@ pub(crate) async fn connect_to_node(
 /// A server with another key than the cluster file's is asked for the updates that explain it,
 /// whatever becomes of the node's other addresses.
 async fn connect_to_endpoint(
-    session: &Session,
+    session: &Arc<Session>,
     endpoint: &Endpoint,
 ) -> Result<Connection, NodeFailure> {
     let connection = (session.dialer).connect(endpoint, Channel::Client, MAX_CLIENT_MESSAGE_BYTES);
@@ -177,7 +183,7 @@ async fn connect_to_endpoint(
     Err(failure)
 }
 
-async fn fetch_updates(session: &Session, endpoint: &Endpoint) -> Result<(), NodeFailure> {
+async fn fetch_updates(session: &Arc<Session>, endpoint: &Endpoint) -> Result<(), NodeFailure> {
     let mut source = UpdateSource::connect(&session.dialer, std::slice::from_ref(endpoint)).await?;
     let mut sequence = session.context.cluster().chain().last_sequence();
     loop {
@@ -185,19 +191,23 @@ async fn fetch_updates(session: &Session, endpoint: &Endpoint) -> Result<(), Nod
         if updates.is_empty() {
             return Ok(());
         }
-        sequence = adopt_page(&session.context, sequence, &updates)?;
+        sequence = adopt_page(session, sequence, &updates)?;
     }
 }
 
 /// Adopts a node's page of the updates after `sequence`, and returns the last one's number. Each
 /// page must advance, so a node can send only as many as there are updates.
 pub(crate) fn adopt_page(
-    context: &ClusterContext,
+    session: &Arc<Session>,
     sequence: u64,
     updates: &[ClusterUpdate],
 ) -> Result<u64, NodeFailure> {
-    (context.adopt_updates(updates))
+    (session.context.adopt_updates(updates))
         .map_err(|error| NodeFailure::Misbehaving(error.to_string()))?;
+    if session.context.has_uncompared_updates() {
+        let session = session.clone();
+        tokio::spawn(async move { compare_updates(&session).await });
+    }
     let last_sequence = updates.last().map(|update| update.command.sequence);
     (last_sequence.filter(|last| *last > sequence))
         .ok_or_else(|| NodeFailure::Misbehaving("updates that it has sent before".to_owned()))

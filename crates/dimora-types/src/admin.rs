@@ -174,6 +174,17 @@ impl AdminAction {
             Self::Fund { .. } | Self::Withdraw { .. } | Self::SetCreditLimit { .. }
         )
     }
+
+    /// Returns true if the action leaves a trace in the members that no later command can remove.
+    pub fn is_permanent(&self) -> bool {
+        matches!(
+            self,
+            Self::RegisterBank(_)
+                | Self::SetNodeKey { .. }
+                | Self::RevokeNodeKey { .. }
+                | Self::SetNodeAddress { .. }
+        )
+    }
 }
 
 impl SignedCommand {

@@ -32,6 +32,8 @@ pub enum Lie {
     ForgedUpdate,
     /// No updates, and a rejection that the liar has signed with its own key and node 1's first key.
     RevokedSigner,
+    /// Like `RevokedSigner`, but with an update under this number that those two keys have signed.
+    ForkedUpdate(u64),
     /// No lie, but every connection is closed.
     Unreachable,
     /// `NotReady` for every history query.
@@ -144,12 +146,14 @@ impl MockCluster {
     /// Adds an update that new connections receive. The mock's ledger does not execute it.
     pub fn add_update(&self, action: AdminAction) {
         let updates = &mut self.state.lock().unwrap().updates;
-        updates.push(self.build_update(updates.last(), action, [NodeId(2), NodeId(3)]));
+        let (sequence, signers) = (updates.len() as u64 + 1, [NodeId(2), NodeId(3)]);
+        updates.push(self.build_update(updates.last(), sequence, action, signers));
     }
 
     fn build_update(
         &self,
         previous: Option<&ClusterUpdate>,
+        sequence: u64,
         action: AdminAction,
         signers: [NodeId; 2],
     ) -> ClusterUpdate {
@@ -157,9 +161,7 @@ impl MockCluster {
             self.cluster.file.cluster_id(),
             previous.map(|it| &it.command),
         );
-        let request = self
-            .cluster
-            .sign_command(previous.map_or(1, |it| it.sequence + 1), action);
+        let request = self.cluster.sign_command(sequence, action);
         let Operation::Admin(command) = request.decode_operation() else {
             unreachable!("the request holds a command");
         };
@@ -181,19 +183,25 @@ impl MockCluster {
         let state = self.state.lock().unwrap();
         if state.lies[node.index()] == Some(Lie::ForgedUpdate) {
             let action = AdminAction::SuspendBank { bank: BankId(2) };
-            return vec![self.build_update(None, action, [node, node])];
+            return vec![self.build_update(None, 1, action, [node, node])];
+        }
+        if let Some(Lie::ForkedUpdate(sequence)) = state.lies[node.index()] {
+            let address = "127.0.0.1:1".parse().unwrap();
+            let action = AdminAction::SetNodeAddress { node, address };
+            let update = self.build_update(None, sequence, action, [node, NodeId(1)]);
+            return Vec::from_iter((after_sequence < sequence).then_some(update));
         }
         if state.lies[node.index()] == Some(Lie::RevokedSigner) {
             return Vec::new();
         }
-        state.updates[after_sequence as usize..].to_vec()
+        (state.updates.iter().skip(after_sequence as usize).cloned()).collect()
     }
 
     fn ignore_query(&self, node: NodeId, query: &NodeQuery) -> bool {
         let mut state = self.state.lock().unwrap();
         let is_ignored = match (state.lies[node.index()], query) {
             (Some(Lie::SlowHistory(count)), NodeQuery::History(range)) => range.entry_count > count,
-            (_, NodeQuery::Status) => false,
+            (_, NodeQuery::Status | NodeQuery::Updates { .. }) => false,
             (lie, _) => lie == Some(Lie::IgnoredHistory),
         };
         state.ignored_query_count += usize::from(is_ignored);
@@ -286,6 +294,13 @@ impl MockCluster {
                     id,
                     result: self.sign_reply(node, height),
                 },
+                ClientMessage::Query {
+                    id,
+                    query: NodeQuery::Updates { after_sequence, .. },
+                } => NodeMessage::Answer {
+                    id,
+                    result: Ok(Answer::Updates(self.list_updates(node, after_sequence))),
+                },
                 ClientMessage::FollowUpdates { after_sequence } => {
                     match self.list_updates(node, after_sequence) {
                         updates if updates.is_empty() => continue,
@@ -349,7 +364,7 @@ impl MockCluster {
                 proof.outcome = Outcome::Transfers(vec![rejection]);
                 certificate = self.certify(certificate.header.height, &proof, [node, node]);
             }
-            Some(Lie::RevokedSigner) => {
+            Some(Lie::RevokedSigner | Lie::ForkedUpdate(_)) => {
                 proof.outcome = Outcome::Transfers(vec![rejection]);
                 certificate = self.certify(certificate.header.height, &proof, [node, NodeId(1)]);
             }

@@ -1,8 +1,10 @@
 //! The client follows the cluster file's updates, and trusts no node about them.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use dimora_client::ClientConfig;
+use dimora_client::{Client, ClientConfig, ClientError, ClusterContext};
 use dimora_ledger::testing::derive_test_key;
 use dimora_types::*;
 
@@ -83,8 +85,8 @@ async fn receipt_at_the_last_revoked_height_answers_no_new_request() {
 async fn branch_that_the_file_lacks_is_resolved_by_the_ledger() {
     let mock = MockCluster::start().await;
     let key = derive_test_key(Submitter::Operator(0));
-    let operator = dimora_client::Client::new(
-        dimora_client::ClusterContext::new(mock.cluster.file.clone()),
+    let operator = Client::new(
+        ClusterContext::new(mock.cluster.file.clone()),
         key,
         ClientConfig::default(),
     );
@@ -171,4 +173,66 @@ async fn renewal_counts_no_signature_under_a_retiring_key() {
     mock.clear_lie(0);
     let certificate = renew().await.unwrap();
     assert!(certificate.replies.iter().any(|it| it.node == NodeId(0)));
+}
+
+/// Returns a client with the founding file, and the last update that it has offered for storing.
+fn create_storing_client(mock: &MockCluster) -> (Client, Arc<AtomicU64>) {
+    let stored_sequence = Arc::new(AtomicU64::new(0));
+    let copy = stored_sequence.clone();
+    let store_file =
+        move |it: &ClusterFile| copy.store(it.chain().last_sequence(), Ordering::SeqCst);
+    let context = ClusterContext::with_update_callback(mock.cluster.file.clone(), store_file);
+    let config = ClientConfig {
+        timeout: Duration::from_secs(60),
+        connect_timeout: Duration::from_secs(60),
+        ..ClientConfig::default()
+    };
+    let client = mock.create_client_in(context, 1, config);
+    (client, stored_sequence)
+}
+
+/// The fork's number is that of a true update, or above all of them.
+#[tokio::test]
+async fn former_keys_cannot_fork_a_file_that_reaches_a_correct_node() {
+    for sequence in [1, 2, 100] {
+        let mock = MockCluster::start().await;
+        revoke_key(&mock, NodeId(1), 0);
+        mock.set_lie(0, Lie::ForkedUpdate(sequence));
+        let (client, stored_sequence) = create_storing_client(&mock);
+        // The fork arrives first. Otherwise the client may just take the true updates.
+        let _ = client.get_status(NodeId(0)).await;
+        let result = client.send_transfer(create_transfer(1, 2, 1)).await;
+        let error = (result.map(|it| it.value)).expect_err("the client has followed the fork");
+        assert!(matches!(error, ClientError::Incompatible { .. }), "{error}");
+        assert!(error.to_string().contains("two valid continuations"));
+        assert!(client.update_cluster().await.is_err());
+        assert_eq!(client.cluster().chain().last_sequence(), 0);
+        assert_eq!(stored_sequence.load(Ordering::SeqCst), 0);
+    }
+}
+
+#[tokio::test]
+async fn invalid_continuation_is_no_fork() {
+    let mock = MockCluster::start().await;
+    revoke_key(&mock, NodeId(1), 0);
+    // Node 1 has only its own key, so its update has one signer.
+    mock.set_lie(1, Lie::ForkedUpdate(1));
+    let (client, stored_sequence) = create_storing_client(&mock);
+    let result = client.send_transfer(create_transfer(1, 2, 1)).await;
+    assert_eq!(result.unwrap().value.status, TransferStatus::Settled);
+    assert_eq!(stored_sequence.load(Ordering::SeqCst), 2);
+}
+
+/// Known issue: nothing in a file says that its keys have been replaced since.
+#[tokio::test]
+#[should_panic(expected = "former keys have forked the file")]
+async fn former_keys_cannot_fork_a_file_that_reaches_no_correct_node() {
+    let mock = MockCluster::start().await;
+    revoke_key(&mock, NodeId(1), 0);
+    mock.set_lie(0, Lie::ForkedUpdate(100));
+    (1..4).for_each(|index| mock.set_lie(index, Lie::Unreachable));
+    let (client, stored_sequence) = create_storing_client(&mock);
+    let _ = client.update_cluster().await;
+    let sequence = stored_sequence.load(Ordering::SeqCst);
+    assert_eq!(sequence, 0, "former keys have forked the file");
 }

@@ -246,14 +246,3 @@ fn each_new_cluster_has_its_own_id() {
         Err(ClusterFileError::Nonce)
     ));
 }
-
-/// A known issue: nothing in a file says that its keys have been replaced since.
-#[test]
-#[should_panic(expected = "former keys have forked the file")]
-fn former_keys_cannot_continue_a_file_from_their_time() {
-    let [change, ..] = build_history();
-    let suspend = AdminAction::SuspendBank { bank: BankId(2) };
-    let fork = build_update(None, change.command.sequence, suspend, &GENESIS_SIGNERS);
-    let result = load_file(&[]).unwrap().extend(&[fork]);
-    assert!(result.is_err(), "former keys have forked the file");
-}

@@ -1,0 +1,76 @@
+//! Detects a second continuation of a stale cluster file (T2).
+//!
+//! Former keys of f+1 nodes and of the operators can sign valid updates for a file of their time, and
+//! those can hide the true ones or lead to other addresses. So the first updates count only once the
+//! nodes at the file's own addresses have been asked for theirs. Nothing tells which of two valid lists
+//! is true, so the context then refuses all nodes.
+
+use std::sync::Arc;
+
+use dimora_transport::{Endpoint, UpdateSource};
+use dimora_types::{ClusterFile, ClusterUpdate, NodeId};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::timeout;
+
+use crate::session::Session;
+
+/// Completes once the updates that the context has adopted are compared. One correct node suffices.
+pub(crate) async fn compare_updates(session: &Arc<Session>) {
+    let context = &session.context;
+    if !context.has_uncompared_updates() {
+        return;
+    }
+    let ask_nodes = async || {
+        let committee = context.initial_cluster.committee();
+        let ask_node = |node| timeout(session.timeout, compare_with_node(session, node));
+        let results: FuturesUnordered<_> = committee.nodes().map(ask_node).collect();
+        let answers = results.filter(|result| std::future::ready(*result == Ok(Some(()))));
+        answers.take(committee.quorum()).count().await;
+        context.finish_comparison();
+    };
+    context.comparison.get_or_init(ask_nodes).await;
+}
+
+/// Returns `None` if the node does not send a whole list.
+async fn compare_with_node(session: &Session, node: NodeId) -> Option<()> {
+    let (context, initial) = (&session.context, &session.context.initial_cluster);
+    let endpoints = Endpoint::list_for_node(initial, node);
+    let connection = UpdateSource::connect(&session.dialer, &endpoints);
+    // A node with a new key takes two handshakes.
+    let connect_timeout = session.connect_timeout.saturating_mul(2);
+    let mut source = timeout(connect_timeout, connection).await.ok()?.ok()?;
+    let mut sequence = initial.chain().last_sequence();
+    let (mut updates, mut verified) = (Vec::new(), ClusterFile::clone(initial));
+    loop {
+        let page = source.fetch_page(sequence, false).await.ok()?;
+        let Some(last) = page.last() else {
+            return Some(());
+        };
+        sequence = Some(last.command.sequence).filter(|last| *last > sequence)?;
+        updates.extend(page);
+        let is_adopted = context.adopt_updates(&updates).is_ok();
+        let current = context.cluster();
+        let is_contained =
+            starts_with_changes(&current.updates()[initial.updates().len()..], &updates);
+        // A list that agrees costs no further signature check.
+        if !(is_adopted && is_contained) {
+            verified = (verified.extend(verified.skip_known_updates(&updates))).ok()?;
+        }
+        if !is_contained {
+            context.record_fork(node);
+            return Some(());
+        }
+    }
+}
+
+/// Returns true if `updates` start with the permanent changes of `prefix`. Two true lists can differ in
+/// the other commands, where those cancel each other.
+fn starts_with_changes(updates: &[ClusterUpdate], prefix: &[ClusterUpdate]) -> bool {
+    let is_permanent = |update: &&ClusterUpdate| update.command.action.is_permanent();
+    let mut changes = updates.iter().filter(is_permanent);
+    prefix.iter().filter(is_permanent).all(|expected| {
+        (changes.next())
+            .is_some_and(|it| it.command.compute_digest() == expected.command.compute_digest())
+    })
+}
