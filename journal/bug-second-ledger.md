@@ -9,13 +9,18 @@ valid receipts, and their statements outdated the true directories.
 
 **Fix.** Before it executes a block, a node writes the cluster id to `node.started` beside its `node.toml`. An empty directory counts as lost data if that file
 exists. A node whose cluster file has an update waits until it or a peer holds a block. The first fix took an update for a loss too, and a model
-that tested it found that a late founder could then not complete a quorum. **This stays open** if 2f+1 owners also lose that file, and reinstall
-with the founding cluster file while no other node runs.
+that tested it found that a late founder could then not complete a quorum.
 
-**Not taken.** Commit 28f8c56 required `node init --new-ledger` and a founding deadline. That changes the documented founding and the cluster file.
+Owners who reinstall lose that file too. So `cluster init` puts its time into the nonce, and after 30 days the file counts like one with an update.
+Released programs read the nonce as before. **This stays open** within those 30 days, and for a file of an earlier release without an update: the
+nodes then have exactly the inputs of the founding, so any rule that refuses them refuses it too.
 
-**Cost.** One small file. Whoever wants to found the same cluster file again must delete it with the data.
+**Not taken.** Commit 28f8c56 required `node init --new-ledger`, which a reinstall by the same steps repeats. Founding only with all nodes would end
+the documented founding with 2f+1.
+
+**Cost.** A founding must end within 30 days. One small file. Whoever wants to found the same cluster file again must delete it with the data.
 
 **Test.** `lost_directories::quorum_of_empty_directories_starts_no_second_ledger` in `dimora`. `quorum_of_reinstalled_nodes_starts_no_second_ledger`
 is expected to fail.
 `founder_with_an_updated_cluster_file_waits_for_a_block_and_then_completes_a_quorum` covers the update.
+`quorum_of_reinstalled_nodes_starts_no_second_ledger_after_the_founding_period` covers the date.

@@ -7,9 +7,15 @@ use std::fs::{self, File};
 use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
 
-use dimora_types::RecoveredState;
+use dimora_types::{ClusterFile, RecoveredState, Timestamp};
 
 use crate::config::NodeConfig;
+
+/// Returns true if `cluster` alone rules out a founding at `now`, for a node that has lost the marker too.
+pub fn has_ledger_started(cluster: &ClusterFile, now: Timestamp) -> bool {
+    let deadline = cluster.spec().get_founding_deadline();
+    !cluster.updates().is_empty() || deadline.is_some_and(|deadline| now > deadline)
+}
 
 /// A file that holds the cluster id as text.
 pub struct LedgerMarker {

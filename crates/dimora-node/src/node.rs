@@ -18,7 +18,7 @@ use crate::context::{Context, merge_nodes};
 use crate::error::NodeError;
 use crate::hooks::Hooks;
 use crate::journal_writers::list_journal_writers;
-use crate::ledger_marker::LedgerMarker;
+use crate::ledger_marker::{LedgerMarker, has_ledger_started};
 use crate::lifecycle::Threads;
 use crate::listener::{BoundSocket, Listener};
 use crate::maintenance::spawn_maintenance;
@@ -99,13 +99,20 @@ impl Node {
         let directory = store.executor.ledger().directory().clone();
         let current_nodes = merge_nodes(&updated, &directory, node, &public_key)?;
         let clock = Clock::start(hooks.wall_clock.clone());
+        let has_ledger_started = has_ledger_started(&updated, clock.read().wall);
+        if has_ledger_started && store.reader.get_last_height() == 0 {
+            tracing::warn!(
+                "this node has no block, and its cluster file has an update or is over 30 days old, so \
+                 it waits for a peer that has one; to found a ledger, run `dimora cluster init` again"
+            );
+        }
         let options = ReplicaOptions {
             config: config.consensus.clone(),
             committee: Arc::new(current_nodes.committee().clone()),
             node,
             key: config.key.clone(),
             nonce: rand::random(),
-            has_ledger_started: !updated.updates().is_empty(),
+            has_ledger_started,
             cut_policy: hooks.cut_policy,
         };
         let replica = Replica::new(options, store.recovered, clock.read());

@@ -69,7 +69,7 @@ pub struct ReplicaOptions {
     pub key: SecretKey,
     /// A fresh random number, which ties the peers' answers to this start.
     pub nonce: u128,
-    /// Set if the cluster file has an update, which shows that some node has executed a block.
+    /// Set if the cluster file has an update or its founding period is over, so that some node must hold a block.
     pub has_ledger_started: bool,
     /// `None` in production.
     pub cut_policy: Option<Box<dyn CutPolicy>>,

@@ -2,6 +2,10 @@
 
 use std::fs;
 use std::process::{Child, Stdio};
+use std::time::UNIX_EPOCH;
+
+use dimora_client::read_wall_clock;
+use dimora_types::ClusterSpec;
 
 use crate::admin::execute_command;
 use crate::fixture::{Fixture, wait_until};
@@ -65,7 +69,42 @@ fn wait_for_roles(cluster: &Fixture) -> Vec<serde_json::Value> {
     roles
 }
 
-/// Known issue: nothing is left that tells these starts from the founding.
+/// Reinstalls three nodes from a founding cluster file that was assembled `age_days` ago.
+fn reinstall_nodes(cluster: &Fixture, age_days: u64) -> Vec<NodeProcess> {
+    let text = cluster.read_file("cluster.toml");
+    let mut spec: ClusterSpec = toml::from_str(&text).unwrap();
+    let time_s = UNIX_EPOCH.elapsed().unwrap().as_secs() - age_days * 24 * 60 * 60;
+    spec.nonce.as_mut().unwrap().0[..8].copy_from_slice(&time_s.to_be_bytes());
+    cluster.write_file("cluster.toml", &toml::to_string(&spec).unwrap());
+    for node in 0..3 {
+        fs::remove_dir_all(cluster.get_path(&format!("node-{node}/data"))).unwrap();
+        let _ = fs::remove_file(cluster.get_path(&format!("node-{node}/node.started")));
+    }
+    start_nodes(cluster, 0..3)
+}
+
+/// The file of 29 days is the control.
+#[test]
+fn quorum_of_reinstalled_nodes_starts_no_second_ledger_after_the_founding_period() {
+    let cluster = Fixture::start_cluster(4);
+    cluster.run("local stop --dir .").expect_code(0);
+    let spec: ClusterSpec = toml::from_str(&cluster.read_file("cluster.toml")).unwrap();
+    assert!(spec.get_founding_deadline() > Some(read_wall_clock()));
+
+    let processes = reinstall_nodes(&cluster, 29);
+    assert_eq!(wait_for_roles(&cluster), ["voting"; 3]);
+    drop(processes);
+
+    let _processes = reinstall_nodes(&cluster, 31);
+    wait_until("the nodes answer", || {
+        cluster.get_status()["reached_node_count"] == 3
+    });
+    // Founders vote after 0.75 s.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(cluster.get_status()["voting_node_count"], 0);
+}
+
+/// Known issue: within the founding period, nothing is left that tells these starts from the founding.
 #[test]
 #[should_panic(expected = "reinstalled nodes vote on a second ledger")]
 fn quorum_of_reinstalled_nodes_starts_no_second_ledger() {
