@@ -155,16 +155,34 @@ fn convert_node_error(error: NodeError) -> anyhow::Error {
     }
 }
 
-async fn hand_over(options: &HandoverOptions, output: Output) -> Result<()> {
-    let NodeConfig {
-        cluster, key, node, ..
-    } = NodeConfig::load(&options.config)?;
-    let context = ClusterContext::new(ClusterFile::clone(&cluster));
-    let config = ClientConfig {
-        timeout: STATUS_TIMEOUT,
-        ..ClientConfig::default()
+/// Returns the node's cluster file with the addresses of its `node.toml` in place of the founding ones.
+/// Behind NAT, or after a move without a command, only those work from the node's machine.
+fn apply_local_addresses(config: &NodeConfig) -> ClusterFile {
+    let own_address = match config.listen_address.parse::<SocketAddr>() {
+        Ok(SocketAddr::V4(it)) if it.ip().is_unspecified() => format!("127.0.0.1:{}", it.port()),
+        Ok(SocketAddr::V6(it)) if it.ip().is_unspecified() => format!("[::1]:{}", it.port()),
+        _ => config.listen_address.clone(),
     };
-    let client = Client::new(context, key, config)?;
+    let addresses = config.peer_addresses.clone().into_iter();
+    (config.cluster).with_genesis_addresses(addresses.chain([(config.node, own_address)]))
+}
+
+async fn hand_over(options: &HandoverOptions, output: Output) -> Result<()> {
+    let config = NodeConfig::load(&options.config)?;
+    let node = config.node;
+    let create_client = |cluster| {
+        let client_config = ClientConfig {
+            timeout: STATUS_TIMEOUT,
+            ..ClientConfig::default()
+        };
+        Client::new(
+            ClusterContext::new(cluster),
+            config.key.clone(),
+            client_config,
+        )
+    };
+    let mut client = create_client(ClusterFile::clone(&config.cluster))?;
+    let mut next_client = create_client(apply_local_addresses(&config))?;
     let started_at = Instant::now();
     let mut was_master = false;
     let (view, primary) = loop {
@@ -187,6 +205,7 @@ async fn hand_over(options: &HandoverOptions, output: Output) -> Result<()> {
         if started_at.elapsed() >= options.timeout {
             return Err(ExitStatus::Unknown.into_error(format!("handover failed: {problem}")));
         }
+        std::mem::swap(&mut client, &mut next_client);
         tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
     };
     let action = if was_master {

@@ -265,6 +265,22 @@ impl ClusterFile {
         }
     }
 
+    /// Returns this file with other founding addresses, which the cluster id does not cover.
+    pub fn with_genesis_addresses(
+        &self,
+        addresses: impl Iterator<Item = (NodeId, String)>,
+    ) -> Self {
+        let mut spec = self.spec().clone();
+        for (node, address) in addresses {
+            spec.nodes[node.index()].address = address;
+        }
+        Self {
+            nodes: apply_node_table(&spec, self.directory().nodes()).into(),
+            spec: Arc::new(spec),
+            ..self.clone()
+        }
+    }
+
     /// The updates that count.
     pub fn updates(&self) -> &[ClusterUpdate] {
         self.spec.split_updates(self.accepted_count).0

@@ -303,3 +303,36 @@ fn the_node_file_overrides_an_address_without_a_quorum() {
     let action = format!("set-node-address --node 2 --address 127.0.0.1:{port}");
     execute_command(&cluster, &action).expect_code(0);
 }
+
+#[test]
+fn handover_uses_the_addresses_of_the_node_file() {
+    let cluster = Fixture::start_cluster(4);
+    let (status, unused_port) = (cluster.get_status(), allocate_ports(4));
+    let mut text = cluster.read_file("cluster.toml");
+    let get_address = |node: usize| status["nodes"][node]["address"].as_str().unwrap();
+    for node in 0..4 {
+        let unused_address = format!("127.0.0.1:{}", unused_port + node as u16);
+        text = text.replace(get_address(node), &unused_address);
+    }
+    cluster.write_file("unreachable.toml", &text);
+    wait_until("a primary hands over", || {
+        let Some(primary) = cluster.get_status()["master_primary"].as_u64() else {
+            return false;
+        };
+        let config = cluster.read_file(&format!("node-{primary}/node.toml"));
+        let listen_address = get_address(primary as usize).replace("127.0.0.1", "0.0.0.0");
+        let mut config = format!(
+            "listen_address = '{listen_address}'\n{}[peer_addresses]\n",
+            config.replace("cluster.toml", "unreachable.toml")
+        );
+        for peer in (0..4).filter(|peer| *peer != primary as usize) {
+            config += &format!("{peer} = '{}'\n", get_address(peer));
+        }
+        let path = format!("node-{primary}/moved.toml");
+        cluster.write_file(&path, &config);
+        let run = cluster.run(&format!(
+            "node handover --config {path} --timeout 30s --json"
+        ));
+        run.expect_json(0)["was_master"] == true
+    });
+}
