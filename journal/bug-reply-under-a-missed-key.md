@@ -11,7 +11,7 @@ votes. Its reply and f hostile ones verified under the current keys.
 serves history only while 2f peers know no further replacement, for 10 s from its own announcement that they echo. Blocks that it has executed without
 the lease lose their agreement when it learns new keys. **This stays open** for f such nodes together, which is one node of 4: with the hostile nodes
 and the thief they are a quorum, and they see exactly what they would if the others were down. No rule in a node can both refuse that and tolerate f
-crashes. It also stays open for the 10 s of a lease.
+crashes. It also stays open for the 10 s of a lease. `admin submit` [avoids both](bug-early-revocation.md).
 
 **Not taken.** Binding each reply to the keys that its signer knows would let a verifier refuse the rest above `last_height`, but changes every
 receipt and the banks' protocol. A confirmation after each commit certificate closes the 10 s, at a round trip per block.

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,10 @@ use crate::ids::{Height, NodeId, View};
 use crate::keys::PublicKey;
 
 pub const MAX_FORMER_KEY_COUNT: usize = 1024;
+
+/// For this long a node relies on a peer's word that a key is current. It exceeds any round trip at which
+/// the cluster should work.
+pub const KEY_LEASE_DURATION: Duration = Duration::from_secs(10);
 
 /// The end of the history that a revoked key has signed.
 #[derive(

@@ -2,7 +2,7 @@
 //!
 //! A node that has missed a key's replacement cannot tell that key from a sound one, so its thief would be
 //! a further hostile node. Each announcement therefore counts the changes of keys that its sender knows. A peer
-//! confirms a key if it knows no later one, for `LEASE_DURATION` from the announcement that it echoes.
+//! confirms a key if it knows no later one, for `KEY_LEASE_DURATION` from the announcement that it echoes.
 //!
 //! Keys are confirmed one by one, and commit certificates need no confirmation. Otherwise one node that has
 //! executed a replacement could keep the others from the commit by which they learn of it.
@@ -11,15 +11,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Committee, Height, InstanceId, KeyChanges, NodeId, Progress, ProposalCertificate,
-    SignedStatement, View,
+    Committee, Height, InstanceId, KEY_LEASE_DURATION, KeyChanges, NodeId, Progress,
+    ProposalCertificate, SignedStatement, View,
 };
 
 use super::Replica;
 use crate::tally::find_nth_highest;
-
-/// It exceeds any round trip at which the cluster should work.
-const LEASE_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub struct KeyLease {
@@ -91,7 +88,7 @@ impl Replica {
         let is_recent = |progress: &&Progress| {
             let echo_ms = progress.echoed_uptimes_ms.get(self.node.index());
             let age = echo_ms.and_then(|it| uptime.checked_sub(Duration::from_millis(*it)));
-            age.unwrap_or(uptime) < LEASE_DURATION
+            age.unwrap_or(uptime) < KEY_LEASE_DURATION
         };
         let announcements = (self.peers.iter()).filter_map(|(_, peer)| peer.last_progress());
         let recent: Vec<_> = announcements.filter(is_recent).collect();

@@ -4,8 +4,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use dimora_client::{Client, Verified};
-use dimora_types::{AdminAction, Bank, Directory, Height, NodeId, OperatorSet, SignedCommand};
+use dimora_types::{
+    AdminAction, Bank, Directory, Height, KEY_LEASE_DURATION, NodeId, OperatorSet, SignedCommand,
+};
 
+use crate::output::print_diagnostic;
 use crate::status::{count_connected_voters, fetch_status};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -28,6 +31,11 @@ pub async fn check_command(
             );
             let height = next_sequence.receipt.certificate.header.height;
             check_remaining_quorum(*node, height, client).await
+        }
+        AdminAction::RevokeNodeKey { node, revocation } => {
+            // The ledger rejects a `last_height` before the replacement or after its own height.
+            let height = revocation.last_height.min(next_sequence.height());
+            check_informed_nodes(*node, height, client).await
         }
         AdminAction::RegisterBank(bank) => check_head_office(copies, bank, client),
         _ => Ok(()),
@@ -91,6 +99,39 @@ async fn check_remaining_quorum(node: NodeId, height: Height, client: &Client) -
             started_at.elapsed() < client.timeout(),
             "node {node} stops when its key changes, and only {count} other nodes vote, where the \
              ledger needs {quorum}; bring those back first"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// From the revocation on, the thief of the old key counts as no fault. That holds only if every quorum under
+/// the old keys has a correct node that knows the replacement, which executed by block `height`.
+async fn check_informed_nodes(node: NodeId, height: Height, client: &Client) -> Result<()> {
+    let started_at = Instant::now();
+    loop {
+        let status = fetch_status(client).await;
+        let others = status.nodes.iter().filter(|other| other.node != node);
+        let uninformed = others.filter(|other| other.block_height < Some(height));
+        let uninformed: Vec<_> = uninformed.map(|other| other.node.to_string()).collect();
+        if uninformed.is_empty() {
+            return Ok(());
+        }
+        let (count, quorum) = (status.nodes.len() - 1 - uninformed.len(), status.quorum);
+        let uninformed = uninformed.join(", ");
+        if count >= quorum {
+            print_diagnostic(format_args!(
+                "waiting {KEY_LEASE_DURATION:?}, until the nodes that do not report block {height} \
+                 no longer rely on the old key: {uninformed}"
+            ));
+            tokio::time::sleep(KEY_LEASE_DURATION).await;
+            return Ok(());
+        }
+        ensure!(
+            started_at.elapsed() < client.timeout(),
+            "only {count} other nodes report block {height}, and {quorum} must know that node {node} \
+             has a new key, or a thief of the old one could deceive the rest: {uninformed}; bring \
+             those back, or have their owners stop them and run `dimora cluster update`, and pass \
+             --allow-absent-nodes"
         );
         tokio::time::sleep(POLL_INTERVAL).await;
     }

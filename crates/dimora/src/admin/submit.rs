@@ -33,6 +33,9 @@ pub struct SubmitOptions {
     /// Do not record a change of members in the cluster file
     #[arg(long)]
     keep_cluster_file: bool,
+    /// Send `revoke-node-key` although too few nodes are known to have the new key
+    #[arg(long)]
+    allow_absent_nodes: bool,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -77,8 +80,11 @@ impl SubmitOptions {
                     ExitStatus::Rejected.into_error(format!("the command was not sent: {error}"))
                 },
             )?;
-            let check = check_command(&copies, &next_sequence, &client);
-            check.await.context("the command was not sent")?;
+            let is_revocation = matches!(command.action, AdminAction::RevokeNodeKey { .. });
+            if !(is_revocation && self.allow_absent_nodes) {
+                let check = check_command(&copies, &next_sequence, &client);
+                check.await.context("the command was not sent")?;
+            }
         }
         let receipt_file = self
             .receipt

@@ -28,11 +28,16 @@ pub fn create_command(cluster: &Fixture, action: &str) -> String {
     name
 }
 
-pub fn execute_command(cluster: &Fixture, action: &str) -> Run {
+pub fn create_signed_command(cluster: &Fixture, action: &str) -> String {
     let name = create_command(cluster, action);
     for operator in [1, 2] {
         run_as_operator(cluster, operator, &format!("sign {name}")).expect_code(0);
     }
+    name
+}
+
+pub fn execute_command(cluster: &Fixture, action: &str) -> Run {
+    let name = create_signed_command(cluster, action);
     run_as_operator(cluster, 1, &format!("submit {name}"))
 }
 

@@ -1,15 +1,19 @@
 //! Only a node that takes part in quorums counts toward the margin, in `status` and before a key change.
 
-use std::io;
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::time::Instant;
+use std::{fs, io};
 
+use dimora_types::KEY_LEASE_DURATION;
 use serde_json::Value;
 use tokio::io::copy_bidirectional;
 use tokio::runtime::Runtime;
 
-use crate::admin::{CLUSTER, create_command, execute_command, run_as_operator};
+use crate::admin::{
+    CLUSTER, create_command, create_signed_command, execute_command, run_as_operator,
+};
 use crate::fixture::{Fixture, allocate_ports, wait_until};
-use crate::node_replacement::{kill_node, start_all_nodes};
+use crate::node_replacement::{end_view, kill_node, start_all_nodes};
 
 /// Forwards connections from `address` to `port`, until the runtime is dropped.
 fn start_proxy(address: &str, port: u16) -> Runtime {
@@ -132,4 +136,49 @@ fn key_change_is_checked_against_the_state_after_every_earlier_command() {
     cluster
         .run_as_bank(1, "transfer send --to bank-2 --amount 1 --timeout 60s")
         .expect_code(0);
+}
+
+/// Replaces the key of node 1, which stays down, and returns the command that revokes the old one.
+fn replace_key_of_stopped_node(cluster: &Fixture) -> String {
+    cluster.run("keygen --output new.key").expect_code(0);
+    let name = create_signed_command(cluster, "set-node-key --node 1 --public-key new.key.pub");
+    let run = run_as_operator(cluster, 1, &format!("submit {name} --timeout 60s"));
+    let height = &run.expect_json(0)["height"];
+    wait_until("the ledger flows without node 1", || {
+        let status = cluster.get_status();
+        status["state"] == "flowing" && status["master_primary"] != 1
+    });
+    let view = end_view(cluster);
+    let action = format!("revoke-node-key --node 1 --last-height {height} --last-view {view}");
+    create_signed_command(cluster, &action)
+}
+
+#[test]
+fn revocation_is_not_sent_while_f_nodes_may_have_missed_the_replacement() {
+    let cluster = Fixture::start_cluster(4);
+    let name = replace_key_of_stopped_node(&cluster);
+    fs::rename(
+        cluster.get_path("new.key"),
+        cluster.get_path("node-1/node.key"),
+    )
+    .unwrap();
+    start_all_nodes(&cluster);
+    kill_node(&cluster, 2);
+    wait_until("the ledger flows without node 2", || {
+        cluster.run_as_bank(1, "account balance").code == 0
+    });
+    run_as_operator(&cluster, 1, &format!("submit {name}"))
+        .expect_error(2, "3 must know that node 1 has a new key");
+    let submit = format!("submit {name} --allow-absent-nodes --timeout 60s");
+    run_as_operator(&cluster, 1, &submit).expect_code(0);
+}
+
+#[test]
+fn revocation_waits_for_the_key_lease_of_an_absent_node() {
+    let cluster = Fixture::start_cluster(7);
+    kill_node(&cluster, 6);
+    let name = replace_key_of_stopped_node(&cluster);
+    let started_at = Instant::now();
+    run_as_operator(&cluster, 1, &format!("submit {name} --timeout 60s")).expect_code(0);
+    assert!(started_at.elapsed() >= KEY_LEASE_DURATION);
 }

@@ -2,10 +2,11 @@
 //! `docs/threat-model.md`).
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use dimora_consensus::Input;
 use dimora_sim::adversary::{Behavior, Context, Identity, Verdict};
-use dimora_sim::{CrashKind, Fault, Violation};
+use dimora_sim::{CrashKind, Fault, Simulation, Violation};
 use dimora_types::*;
 
 use super::{
@@ -26,7 +27,7 @@ fn certify_abandoned_proposal(
 ) -> Result<bool, Violation> {
     let (mut simulation, _) = start_cluster(build_small_config(15, 7))?;
     let signers = [0, 1, 2, 3, 4].map(|index| simulation.get_identity(NodeId(index)));
-    let (hostile, revoked, node) = (&signers[..2], signers[2].node, NodeId(6));
+    let (revoked, node) = (signers[2].node, NodeId(6));
     if has_executed_replacement {
         simulation.submit_key_change(revoked);
         assert!(simulation.run_until(from_s(10), |it| !it.has_queued_command())?);
@@ -44,8 +45,32 @@ fn certify_abandoned_proposal(
     add_behavior(&simulation, node, MirrorAnnouncements(confirming_nodes));
     simulation.start_node(node);
     simulation.run_for(from_s(1))?;
+    offer_abandoned_proposal(&mut simulation, node, &signers)
+}
 
-    let height = get_block_height(&simulation, node);
+/// Node 6 keeps running, and is cut off from before a key's replacement until `delay` after its revocation.
+fn certify_abandoned_proposal_in_a_partition(delay: Duration) -> Result<bool, Violation> {
+    let (mut simulation, _) = start_cluster(build_small_config(15, 7))?;
+    let signers = [0, 1, 2, 3, 4].map(|index| simulation.get_identity(NodeId(index)));
+    let node = NodeId(6);
+    simulation.mark_faulty(node);
+    let sides = vec![(0..6).map(NodeId).collect(), vec![node]];
+    simulation.start_fault(Fault::Partition { sides });
+    simulation.replace_node_key(signers[2].node, from_s(8))?;
+    let confirming_nodes = (0..3).map(NodeId).collect();
+    add_behavior(&simulation, node, MirrorAnnouncements(confirming_nodes));
+    simulation.run_for(delay)?;
+    offer_abandoned_proposal(&mut simulation, node, &signers)
+}
+
+/// The first two of `signers` are hostile. Returns true if `node` completes a false block certificate.
+fn offer_abandoned_proposal(
+    simulation: &mut Simulation,
+    node: NodeId,
+    signers: &[Identity; 5],
+) -> Result<bool, Violation> {
+    let hostile = &signers[..2];
+    let height = get_block_height(simulation, node);
     let get_proposal = |height| {
         let mut blocks = simulation.history().blocks();
         let block = blocks.find(|it| it.proposal.height() == height);
@@ -55,10 +80,10 @@ fn certify_abandoned_proposal(
     let [abandoned, ..] = build_branch(&hostile[0], &parent, parent.time.unwrap());
     assert_ne!(abandoned.tip(), committed.tip());
     let replies = Arc::new(Mutex::new(Vec::new()));
-    add_behavior(&simulation, node, RecordReplies(replies.clone()));
-    let message = PeerMessage::CommitCertificate(build_certificate(&abandoned, &signers));
+    add_behavior(simulation, node, RecordReplies(replies.clone()));
+    let message = PeerMessage::CommitCertificate(build_certificate(&abandoned, signers));
     let inputs = build_inputs(hostile[0].node, [message]);
-    add_behavior(&simulation, node, InjectInputs(inputs));
+    add_behavior(simulation, node, InjectInputs(inputs));
     simulation.run_for(from_ms(500))?;
 
     let replies = replies.lock().unwrap();
@@ -106,6 +131,24 @@ fn f_nodes_that_have_missed_the_key_replacement_sign_no_abandoned_proposal() {
     assert!(
         !certify_abandoned_proposal(false, false, 4).unwrap(),
         "f nodes that have missed the replacement complete a false receipt"
+    );
+}
+
+#[test]
+fn node_that_is_cut_off_signs_no_abandoned_proposal_after_its_lease() -> TestResult {
+    assert!(!certify_abandoned_proposal_in_a_partition(
+        KEY_LEASE_DURATION
+    )?);
+    Ok(())
+}
+
+/// Known issue: only `admin submit` lets the lease end before it sends a revocation.
+#[test]
+#[should_panic(expected = "a node within its lease completes a false receipt")]
+fn node_that_is_cut_off_signs_no_abandoned_proposal_within_its_lease() {
+    assert!(
+        !certify_abandoned_proposal_in_a_partition(Duration::ZERO).unwrap(),
+        "a node within its lease completes a false receipt"
     );
 }
 
