@@ -7,7 +7,9 @@
 **Cause.** The backlog was measured only on entering a view.
 
 **Fix.** It is also measured after the journal is read. Each view without a commit still adds one proposal. That stays open: a view commits its base
-only through a new proposal, which can become the ancestor of a hidden lock, so an absolute bound would end liveness.
+only through a new proposal, which can become the ancestor of a hidden lock, so an absolute bound would end liveness. A bound of five windows was
+written and run: it held, and the node then accepted no proposal in 100 further views, so nothing could ever free the backlog. Dropping the oldest instead
+loses the only copies of a hidden lock's ancestors. What is left is a view that commits its base without a new proposal, which changes the protocol.
 
 A start also drops the proposals below its log and its lock. The simulator's `Memory` check had excused whatever a process read from its journal. It no
 longer does, and seeds 180 and 500 failed it until this change.
