@@ -6,3 +6,4 @@
 - **Fix:** a title is split into labels and values, a value may match with either decimal separator, and a label without a number is refused. A sum is compared in files of several currencies too.
 - **Cost:** a total in the row below its label is refused.
 - **Test:** `csv_damage::control_total_is_compared_in_any_spelling_or_refused`.
+- **Unknown forms.** `Total,7,12.00` checked only its first number, and `Totaal: 12.00` none. Now the form decides: a number with two decimals that stands alone or beside a currency must be a total, and so must each number after a word that was already listed. That also refuses a title such as `Balance: 80.00` or `Version: 1.10`. A whole number after an unknown label cannot be told from `Batch: 12`. Test: `amount_in_a_title_must_be_a_total_whatever_its_label`.

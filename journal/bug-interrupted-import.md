@@ -6,3 +6,4 @@
 - **Fix:** the gateway stops sending, reports the rest as `not_sent`, and starts its drain time after the last import or export. The commands handle SIGHUP, unless it is ignored as under `nohup`.
 - **Cost:** a caller that reads slowly delays the gateway's exit.
 - **Test:** `gateway_streams::shutdown_ends_an_import_with_a_status_for_every_row`, `import::import_is_unknown_after_a_hangup_or_a_closed_pipe`.
+- **Second find**, by a model that tested this fix: over HTTP/1.0 the report is collected first, and its permit ended there, so SIGTERM still cut it after 11 s. The response's body now holds the permit (`response_over_http_1_0_holds_its_permit_until_it_is_read`).

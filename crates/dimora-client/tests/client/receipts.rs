@@ -271,8 +271,39 @@ async fn only_the_transfers_that_a_call_has_decided_are_no_duplicates() {
             .iter()
             .all(|it| it.status == TransferStatus::Settled)
     );
-    assert_eq!(
-        [results[0].is_duplicate, results[1].is_duplicate],
-        [true, false]
-    );
+    let flags: Vec<_> = results.iter().map(|it| it.is_duplicate).collect();
+    assert_eq!(flags, [true, false, false]);
+}
+
+#[tokio::test]
+async fn two_phase_transfer_that_ends_before_its_resend_is_no_duplicate() {
+    for decision in [Decision::Accept, Decision::Reject] {
+        let mock = MockCluster::start().await;
+        let config = dimora_client::ClientConfig {
+            timeout: std::time::Duration::from_secs(120),
+            ..Default::default()
+        };
+        let client = mock.create_client_with(1, config);
+        let transfer = Transfer {
+            is_two_phase: true,
+            ..create_transfer(1, 2, 1)
+        };
+        let (payer, id) = (BankId(1), transfer.id);
+        let resolution = Operation::Resolve(vec![Resolution {
+            key: TransferKey { payer, id },
+            decision,
+            created_at: transfer.created_at,
+        }]);
+        // The payer's later entries fill more than one page.
+        let others = Operation::Transfers((2..1500).map(|id| create_transfer(id, 3, 1)).collect());
+        let later = [(1, others), (2, resolution)].map(|(bank, operation)| {
+            (mock.cluster).sign_request(Submitter::Bank(BankId(bank)), &operation)
+        });
+        mock.lose_next_receipt_between(Vec::new(), later.into());
+        let first = client.send_transfer(transfer.clone()).await.unwrap().value;
+        assert!(first.status != TransferStatus::Pending && !first.is_duplicate);
+        mock.lose_next_receipt();
+        let repeat = client.send_transfer(transfer).await.unwrap().value;
+        assert!(repeat.status == first.status && repeat.is_duplicate);
+    }
 }

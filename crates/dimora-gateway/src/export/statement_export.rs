@@ -1,7 +1,7 @@
 //! Turns a range of an account's history into a statement file.
 
 use dimora_client::{ClientError, read_wall_clock};
-use dimora_types::{Currency, MAX_PAGE_ENTRY_COUNT};
+use dimora_types::{AccountEntry, Currency, MAX_PAGE_ENTRY_COUNT};
 
 use super::statement::{StatementBuilder, StatementFormat, StatementSummary};
 use super::statement_range::{EntrySelection, StatementError, StatementRange};
@@ -11,6 +11,8 @@ use crate::banks::BankResolver;
 pub struct StatementExport {
     banks: BankResolver,
     range: StatementRange,
+    /// The entries of the first page, until they have been returned.
+    first_entries: Option<Vec<AccountEntry>>,
     /// `None` once the last chunk has been returned.
     builder: Option<StatementBuilder>,
 }
@@ -51,9 +53,15 @@ impl StatementExport {
             created_at: read_wall_clock(),
         };
         let builder = Some(StatementBuilder::new(format, &summary));
+        // Some entries outlast their blocks, so only a whole page shows that the start is pruned.
+        let first_entries = match range.is_finished() {
+            true => None,
+            false => Some(range.read_entries(MAX_PAGE_ENTRY_COUNT).await?.1),
+        };
         Ok(Self {
             banks: banks.clone(),
             range,
+            first_entries,
             builder,
         })
     }
@@ -63,11 +71,15 @@ impl StatementExport {
         let Some(mut builder) = self.builder.take() else {
             return Ok(None);
         };
-        if self.range.is_finished() {
-            builder.finish_statement();
-            return Ok(Some(builder.take_output()));
-        }
-        for entry in self.range.read_entries(MAX_PAGE_ENTRY_COUNT).await?.1 {
+        let entries = match self.first_entries.take() {
+            Some(entries) => entries,
+            None if self.range.is_finished() => {
+                builder.finish_statement();
+                return Ok(Some(builder.take_output()));
+            }
+            None => self.range.read_entries(MAX_PAGE_ENTRY_COUNT).await?.1,
+        };
+        for entry in entries {
             builder.add_entry(&entry, self.banks.get_counterparty(&entry).await?.as_ref());
         }
         Ok(Some(self.builder.insert(builder).take_output()))

@@ -117,8 +117,8 @@ pub async fn get_statement(
     };
     let permit = gateway.streams.acquire_permits(1)?;
     let export = StatementExport::open(&gateway.banks, currency, selection, format).await?;
-    let chunks = futures::stream::try_unfold((export, permit), |mut state| async {
-        Ok::<_, ClientError>(state.0.read_text().await?.map(|text| (text, state)))
+    let chunks = futures::stream::try_unfold(export, |mut export| async {
+        Ok::<_, ClientError>(export.read_text().await?.map(|text| (text, export)))
     });
-    build_streamed_response(version, content_type, chunks).await
+    build_streamed_response(version, content_type, chunks, permit).await
 }

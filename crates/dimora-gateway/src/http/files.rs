@@ -92,11 +92,11 @@ pub async fn import_file(
     };
     let now = read_wall_clock();
     let submission = Submission::prepare(&gateway.banks, file, now).await?;
-    let state = Some((submission, ReportBuilder::new(format, now), permit));
+    let state = Some((submission, ReportBuilder::new(format, now)));
     let chunks = futures::stream::try_unfold(state, move |state| {
         let is_stopping = gateway.shutdown.has_changed().is_err();
         async move {
-            let Some((mut submission, mut builder, permit)) = state else {
+            let Some((mut submission, mut builder)) = state else {
                 return Ok(None);
             };
             if is_stopping {
@@ -109,10 +109,7 @@ pub async fn import_file(
             results
                 .iter()
                 .for_each(|(instruction, report)| builder.add_transfer(instruction, report));
-            io::Result::Ok(Some((
-                builder.take_output(),
-                Some((submission, builder, permit)),
-            )))
+            io::Result::Ok(Some((builder.take_output(), Some((submission, builder)))))
         }
     });
     let content_type = match format {
@@ -120,5 +117,5 @@ pub async fn import_file(
         ReportFormat::Pacs002 => XML_CONTENT_TYPE,
         ReportFormat::Json => JSON_CONTENT_TYPE,
     };
-    build_streamed_response(version, content_type, chunks).await
+    build_streamed_response(version, content_type, chunks, permit).await
 }

@@ -44,6 +44,10 @@ pub fn parse_date(text: &str) -> Result<ParsedDate, Problem> {
                 .then(|| format!("{start}{zone}")),
         });
     let parsed = match Pieces::parse(joined_text.as_deref().or(iso_text).unwrap_or(text)) {
+        // A zone's name without an offset would be read as UTC.
+        Ok(pieces) if pieces.time_zone_annotation().is_some() && pieces.offset().is_none() => {
+            return Err(invalid());
+        }
         Ok(pieces) => ParsedDate {
             date: pieces.date(),
             time: pieces.time(),

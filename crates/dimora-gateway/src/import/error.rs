@@ -200,13 +200,22 @@ pub enum Problem {
          not to be paid, and a title is not obeyed"
     )]
     InstructionInTitle(String),
-    #[error("the title states a total of {stated}, but the total of the rows is {actual}")]
+    #[error(
+        "the title states a total of {stated}, but the total of the rows is {actual}; look for \
+         missing rows, or delete the title if that number is no total"
+    )]
     TitleTotal { stated: String, actual: String },
     #[error(
         "the title {label:?} is followed by {text:?}, which is not a number, so the rows cannot be \
          compared with it; put the number in the same row, or delete the title"
     )]
     UnreadableTotal { label: String, text: String },
+    #[error(
+        "the id {0:?} has paid the same amount to the same payee, so this file may be a repeat \
+         whose ids have other leading zeros or another encoding; restore all its ids, or give \
+         this row a new id if it is another payment"
+    )]
+    PaidVariant(String),
     #[error(
         "column {name:?} is not known, and its value {text:?} could change the payment; \
          if it cannot, pass --ignore-column {name:?}"

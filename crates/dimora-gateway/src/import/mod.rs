@@ -9,6 +9,7 @@ mod customers;
 mod date_text;
 mod dates;
 mod error;
+mod id_variants;
 mod instruction;
 mod number;
 mod options;

@@ -17,7 +17,7 @@ const PREFIX_BYTES: u64 = 32 * 1024;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Encoding(
     /// `None` for UTF-8, so that an invalid byte is reported instead of replaced.
-    Option<&'static encoding_rs::Encoding>,
+    pub(super) Option<&'static encoding_rs::Encoding>,
 );
 
 impl Encoding {

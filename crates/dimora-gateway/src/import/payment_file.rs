@@ -16,6 +16,7 @@ use super::agents::Agents;
 use super::csv::{find_header, read_csv};
 use super::dates::{TimeRange, get_id_time};
 use super::error::{ImportError, Location, Problem};
+use super::id_variants::SampleRows;
 use super::instruction::Instruction;
 use super::options::ImportOptions;
 use super::pacs::read_pacs;
@@ -64,6 +65,7 @@ pub struct PaymentFile {
     has_undated_transfer: bool,
     /// The dates that end last, and the position of their first transfer.
     pub(super) latest_dates: Option<(TimeRange, u64)>,
+    pub(super) sample_rows: Vec<Instruction>,
     ignored_columns: Vec<String>,
     pub(super) agents: Agents,
     pub(super) options: ImportOptions,
@@ -84,6 +86,7 @@ impl PaymentFile {
         let mut agents = Agents::new();
         let mut transfer_count = 0;
         let mut first_id = None;
+        let mut sample_rows = SampleRows::default();
         let mut latest_dates: Option<(TimeRange, u64)> = None;
         let (now, mut has_undated_transfer) = (read_wall_clock(), false);
         let accept = |instruction: Instruction, checks| {
@@ -97,6 +100,9 @@ impl PaymentFile {
             }
             transfer_count += 1;
             first_id.get_or_insert(instruction.id);
+            if format == FileFormat::Csv {
+                sample_rows.add_row(&instruction);
+            }
             if instruction.dates.map(|it| it.end) > latest_dates.map(|it| it.0.end) {
                 latest_dates = instruction.dates.map(|dates| (dates, instruction.position));
             }
@@ -140,6 +146,7 @@ impl PaymentFile {
             first_id,
             has_undated_transfer,
             latest_dates,
+            sample_rows: sample_rows.into_rows(),
             ignored_columns,
             agents,
             options: options.clone(),

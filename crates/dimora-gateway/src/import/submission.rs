@@ -15,6 +15,7 @@ use tokio::task::JoinHandle;
 use super::customers::{build_customer_record, compare_customers};
 use super::dates::{choose_creation_time, get_id_time};
 use super::error::{ImportError, Problem};
+use super::id_variants::find_paid_variant;
 use super::instruction::Instruction;
 use super::options::ImportOptions;
 use super::payment_file::PaymentFile;
@@ -55,7 +56,7 @@ pub struct Submission {
 }
 
 impl Submission {
-    /// Resolves every payee, and sends nothing yet. `default_time` is the creation time of a
+    /// Resolves every payee, and pays nothing yet. `default_time` is the creation time of a
     /// transfer for which neither the file nor its options have a date.
     pub async fn prepare(
         banks: &BankResolver,
@@ -71,7 +72,21 @@ impl Submission {
             return Err(Problem::CoarseDate.at(format.get_location(position)).into());
         }
         let payees = file.agents.resolve_payees(banks, format).await?;
-        Ok(Self {
+        let (encoding, mut read_error) = (file.options.encoding.and_then(|it| it.0), None);
+        for row in &file.sample_rows {
+            match find_paid_variant(banks.client(), row, payees[&row.payee], encoding).await {
+                Ok(Some(variant)) => {
+                    let location = format.get_location(row.position);
+                    return Err(Problem::PaidVariant(variant).at(location).into());
+                }
+                Ok(None) => {}
+                Err(error) => {
+                    read_error = Some(error);
+                    break;
+                }
+            }
+        }
+        let mut submission = Self {
             client: banks.client().clone(),
             options: file.options.clone(),
             instructions: Box::new(file.into_instructions().map_err(ImportError::from)?),
@@ -81,7 +96,11 @@ impl Submission {
             pending_requests: VecDeque::new(),
             stop_message: None,
             counts: StatusCounts::default(),
-        })
+        };
+        if let Some(error) = read_error {
+            submission.stop_sending(&format!("the lookup of its ids failed: {error}"));
+        }
+        Ok(submission)
     }
 
     /// The totals of the reports returned so far.

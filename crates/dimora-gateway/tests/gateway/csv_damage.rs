@@ -208,6 +208,9 @@ fn stray_quotes_do_not_merge_rows_or_cells() {
         "id,payee,amount,currency,reference\nA,b,10.00,EUR,\"\nB,c,9000.00,EUR,\"\n",
         "id\tpayee\treference\tamount\nA\tb\t\"\t10.00\nB\tc\t\"\t9000.00\n",
         "id,payee,reference,amount\nA,b,\"Spring sale,10.00\nB,c,Monitor 27\",9000.00\n",
+        "id,payee,reference,amount,currency\nA,b,\"Smith, J,10.00,EUR\nB,c,Monitor 27\",9000.00,EUR\n",
+        "id,payee,reference,amount\nA,b,\"Rent, May, hall,10.00\nB,c,Rent, June\",9000.00\n",
+        "id,payee,reference,amount,note\nA,b,\"Rent, May,10.00,a, b\nB,c,Rent, June\",9000.00,c\n",
         "id,payee,reference,note,amount,invoice\nA,b,\",\",10.00,4711\n",
         "id,payee,amount\nPAY-1\",\"b\",\"50.00\"\n",
     ] {
@@ -320,6 +323,79 @@ fn control_total_is_compared_in_any_spelling_or_refused() {
     ] {
         assert_eq!(import_file(build(title)).len(), 2, "{title}");
     }
+}
+
+#[test]
+fn row_that_may_mean_another_payment_is_refused() {
+    let cases = [
+        ("note", "A,b,050,EUR,", "padded with zeros"),
+        ("note", "Total EUR,b,3.00,EUR,", "labels a totals row"),
+        (
+            "value date",
+            "A,b,1.00,EUR,2021-01-09T15:00[America/New_York]",
+            "not a date",
+        ),
+        ("Payment Reference", "A,b,1.00,EUR,do not pay", "do not pay"),
+    ];
+    let import =
+        |column, row| import_in_euros(&format!("id,payee,amount,currency,{column}\n{row}\n"));
+    let accepted: Vec<_> = (cases.iter())
+        .filter(|(column, row, cause)| !import(*column, *row).is_err_and(|it| it.contains(cause)))
+        .collect();
+    assert!(accepted.is_empty(), "{accepted:?}");
+    import(
+        "value date",
+        "A,b,0.50,EUR,2021-01-09T15:00-05:00[America/New_York]",
+    )
+    .unwrap();
+    import("reference", "EUR,b,1.00,EUR,do not pay").unwrap();
+}
+
+#[test]
+fn amount_in_a_title_must_be_a_total_whatever_its_label() {
+    let build = |title: &str, delimiter| {
+        let rows = (0..7).map(|index| format!("R{index},b,200.00,EUR,\n"));
+        let table = "id,payee,amount,currency,note\n".to_owned() + &rows.collect::<String>();
+        format!("{title}\n{}", table.replace(',', delimiter))
+    };
+    for (delimiter, title, right, wrong) in [
+        (",", "Total,7,{}", "1400.00", "12.00"),
+        (";", "Total;7;{}", "1400", "12"),
+        (";", "Total;7;{} EUR", "1.400,00", "12,00"),
+        (",", "Number of payments,7,{}", "1400.00", "1400.01"),
+        (",", "Totaal,{}", "1400.00", "12.00"),
+        (",", "Totaal: {}", "1,400.00", "2,400.00"),
+        (";", "Yhteensä: {} €", "1 400,00", "1 500,00"),
+        (";", "Payroll of {} EUR for January", "1 400,00", "1 500,00"),
+        (";", "We pay €{} today", "1400.00", "1500.00"),
+        (";", "Grand total;{}", "1400", "1500"),
+        (",", "Total rows: {}", "7", "8"),
+    ] {
+        let [right, wrong] = [right, wrong].map(|it| build(&title.replace("{}", it), delimiter));
+        assert_eq!(import_file(&right).len(), 7, "{right}");
+        assert_refused(wrong, "the total of the rows is");
+    }
+    for title in [
+        "Batch;4711",
+        "Account: 12345678",
+        "Period;01.27",
+        "Payroll 12.26",
+        "Export 09.01.2021 10.30",
+        "Created;09.01.2021;10:30:15.25",
+        "Format version 1.10",
+        "Total Energies;2021",
+        "Total;7;Batch;17",
+        "Control total;1400.00;20210108",
+    ] {
+        assert_eq!(import_file(build(title, ";")).len(), 7, "{title}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a file was paid against its count")]
+fn whole_number_after_an_unknown_label_must_be_a_total() {
+    let result = import_in_euros("Aantal: 2\nid,payee,amount\nA,b,7.00\n");
+    assert!(result.is_err(), "a file was paid against its count");
 }
 
 #[test]

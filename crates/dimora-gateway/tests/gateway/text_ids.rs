@@ -23,7 +23,15 @@ fn altered_id_is_refused() {
         "9,661.00 kr",
         "966100%",
     ];
-    let dates = ["01-Feb", "Jan-27"];
+    let dates = [
+        "01-Feb",
+        "Jan-27",
+        "01. Feb",
+        "Jan 27",
+        "1/5/2027",
+        "31/01/2027",
+        "06.01.2027",
+    ];
     let encodings = [
         "Op?ata-811",
         "OpÅ‚ata-811",
@@ -67,6 +75,10 @@ fn ordinary_id_keeps_its_derivation() {
         "A&B-1",
         "O'Brien-1",
         "JAN-27",
+        "Inv 27",
+        "2027-01-05",
+        "45/13/2027",
+        "2027/01/05",
         "20270109-1030-0001-01",
         "SPÓŁKA-1",
         "VÝŠE-1",
@@ -97,8 +109,11 @@ fn altered_identifier_derives_no_id() {
 }
 
 #[test]
-#[should_panic(expected = "an id without its leading zeros is a new id")]
-fn id_that_has_lost_its_leading_zeros_is_not_a_new_id() {
-    let is_new = parse_text_id("42").is_ok_and(|id| id != derive_text_id("0042"));
-    assert!(!is_new, "an id without its leading zeros is a new id");
+#[should_panic(expected = "an id that became a French date is a new id")]
+fn id_that_became_a_date_in_another_language_is_refused() {
+    let result = parse_text_id("03-févr");
+    assert!(
+        result.is_err(),
+        "an id that became a French date is a new id"
+    );
 }

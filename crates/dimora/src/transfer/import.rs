@@ -160,7 +160,7 @@ impl Command {
         file: &PaymentFile,
         id_window: Duration,
     ) -> Result<Option<Timestamp>> {
-        if self.allow_old_file || !metadata.is_file() {
+        if self.allow_old_file || !metadata.is_file() || !file.has_undated_transfer() {
             return Ok(None);
         }
         let since_epoch = metadata.modified()?.duration_since(SystemTime::UNIX_EPOCH);
@@ -177,7 +177,7 @@ impl Command {
             return Ok(Some(modified_at));
         }
         ensure!(
-            self.created_at.is_some() || !file.has_undated_transfer(),
+            self.created_at.is_some(),
             "its modification time {} is in the future, so it cannot date the transfers; \
              pass --created-at with the time when the file was first sent",
             format_time(modified_at)

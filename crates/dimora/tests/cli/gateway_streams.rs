@@ -1,7 +1,10 @@
 //! Long requests and responses of the gateway, with callers that stall and proxies in between.
 
-use std::io::{Read as _, Write as _};
+use std::io::{BufRead as _, BufReader, Read as _, Write as _};
 use std::net::TcpStream;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
 
 use crate::fixture::{Fixture, wait_until};
 use crate::gateway_fixture::Gateway;
@@ -10,10 +13,14 @@ const PAYMENT_FILE: &str = "id,payee,amount,currency\nA,bank-2,1.00,EUR\n";
 
 fn start_request(gateway: &Gateway, request_line: &str, body_length: usize) -> TcpStream {
     let mut stream = TcpStream::connect(gateway.url.trim_start_matches("http://")).unwrap();
+    write_head(&mut stream, gateway, request_line, body_length);
+    stream
+}
+
+fn write_head(stream: &mut TcpStream, gateway: &Gateway, request_line: &str, body_length: usize) {
     let token = &gateway.token;
     let headers = format!("authorization: Bearer {token}\r\ncontent-length: {body_length}");
     write!(stream, "{request_line}\r\nhost: test\r\n{headers}\r\n\r\n").unwrap();
-    stream
 }
 
 #[test]
@@ -40,6 +47,43 @@ fn uploads_that_stop_midway_free_their_permits() {
 }
 
 #[test]
+fn connections_outlast_an_outage_and_each_gets_its_answers() {
+    let fixture = Fixture::start_cluster(4);
+    let gateway = Gateway::start(&fixture, 1);
+    let address = gateway.url.trim_start_matches("http://");
+    let mut streams = [(); 200].map(|()| BufReader::new(TcpStream::connect(address).unwrap()));
+    let mut send_transfers = || {
+        for (index, stream) in streams.iter_mut().enumerate() {
+            let body = json!({ "id": format!("T{index}"), "payee": "bank-2", "amount": "1", "currency": "EUR" }).to_string();
+            write_head(
+                stream.get_mut(),
+                &gateway,
+                "POST /v1/transfers HTTP/1.1",
+                body.len(),
+            );
+            stream.get_mut().write_all(body.as_bytes()).unwrap();
+        }
+        streams.each_mut().map(read_status)
+    };
+    (0..4).for_each(|node| fixture.signal_node(node, Signal::STOP));
+    let statuses = send_transfers();
+    (0..4).for_each(|node| fixture.signal_node(node, Signal::CONT));
+    assert_eq!(statuses, [504; 200]);
+    wait_until("all settle", || send_transfers() == [200; 200]);
+    assert_eq!(fixture.get_balance(2), "1000200.00");
+}
+
+/// Reads one whole response, and returns its HTTP status.
+fn read_status(stream: &mut BufReader<TcpStream>) -> u16 {
+    let lines = stream.lines().map(Result::unwrap);
+    let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+    let length = (head.iter()).find_map(|line| line.strip_prefix("content-length: "));
+    let length = length.expect("the connection is open").parse().unwrap();
+    stream.read_exact(&mut vec![0; length]).unwrap();
+    head[0].split(' ').nth(1).unwrap().parse().unwrap()
+}
+
+#[test]
 fn a_response_over_http_1_0_states_its_length() {
     let fixture = Fixture::start_cluster(4);
     let gateway = Gateway::start(&fixture, 1);
@@ -60,12 +104,32 @@ fn a_response_over_http_1_0_states_its_length() {
     assert_eq!(feed.headers()["x-accel-buffering"], "no");
 }
 
+/// The body is read from a file after the import has ended, and a shutdown waits only for permits.
+#[test]
+fn response_over_http_1_0_holds_its_permit_until_it_is_read() {
+    let fixture = Fixture::start_cluster(4);
+    let gateway = Gateway::start(&fixture, 1);
+    // The report repeats each id, so it exceeds the socket's buffers.
+    let rows = (0..400).map(|index| format!("R{index:x>50000},bank-2,0.01,EUR\n"));
+    let file = "id,payee,amount,currency\n".to_owned() + &rows.collect::<String>();
+    let mut responses = [(); 4].map(|()| {
+        let mut stream = start_request(&gateway, "POST /v1/files HTTP/1.0", file.len());
+        stream.write_all(file.as_bytes()).unwrap();
+        stream
+    });
+    for response in &mut responses {
+        let mut status_line = [0; 12];
+        response.read_exact(&mut status_line).unwrap();
+        assert_eq!(&status_line, b"HTTP/1.0 200");
+    }
+    let send_import = || gateway.send_request("POST", "/v1/files", &[], "").status();
+    assert_eq!(send_import(), 429);
+    std::io::copy(&mut responses[0], &mut std::io::sink()).unwrap();
+    wait_until("the permit is free", || send_import() == 400);
+}
+
 #[test]
 fn shutdown_ends_an_import_with_a_status_for_every_row() {
-    use std::io::Read as _;
-
-    use rustix::process::{Pid, Signal, kill_process};
-
     const ROW_COUNT: usize = 500_000;
     let fixture = Fixture::start_cluster(4);
     let mut gateway = Gateway::start(&fixture, 1);

@@ -134,6 +134,19 @@ fn copy_of_an_undated_file_is_not_paid_after_the_id_window() {
 }
 
 #[test]
+fn old_file_is_paid_if_every_row_has_a_current_date() {
+    let fixture = Fixture::start_cluster(4);
+    let date = format_time(read_wall_clock());
+    for (last_date, code) in [("", 2), (&date, 0)] {
+        let rows = format!("{HEADER}A,bank-2,1.00,EUR,{date}\nB,bank-2,1.00,EUR,{last_date}\n");
+        fixture.write_file("rows.csv", &rows);
+        set_modification_time(&fixture, "rows.csv", SystemTime::now() - 8 * 24 * HOUR);
+        (fixture.run_as_bank(1, "transfer import rows.csv --timeout 60s")).expect_code(code);
+    }
+    assert_eq!(fixture.get_balance(2), "1000002.00");
+}
+
+#[test]
 fn resumed_bank_pays_what_is_dated_during_its_suspension() {
     let fixture = Fixture::start_cluster(4);
     execute_command(&fixture, "suspend-bank --bank bank-1").expect_code(0);

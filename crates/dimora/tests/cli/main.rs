@@ -13,6 +13,7 @@ mod gateway_fixture;
 mod gateway_limits;
 mod gateway_streams;
 mod guide;
+mod id_variants;
 mod import;
 mod import_agents;
 mod import_dates;

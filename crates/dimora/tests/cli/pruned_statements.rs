@@ -4,6 +4,7 @@ use dimora_node::{Hooks, Node, NodeConfig};
 use dimora_storage::Retention;
 use serde_json::Value;
 
+use crate::admin::execute_command;
 use crate::fixture::{Fixture, wait_until};
 use crate::gateway_fixture::Gateway;
 
@@ -100,4 +101,28 @@ fn a_period_needs_none_of_the_pruned_entries() {
         check_period(&format!("--from {oldest_time}"), 2);
     }
     check_period("--after 8", 2);
+}
+
+/// A funding stays readable after its block is pruned.
+#[test]
+fn export_from_a_funding_before_pruned_entries_names_a_usable_start() {
+    let fixture = Fixture::start_cluster(4);
+    fixture.run("local stop --dir .").expect_code(0);
+    let local_segment_count = 1;
+    let _nodes = start_nodes(
+        &fixture,
+        Retention::Prune {
+            local_segment_count,
+        },
+    );
+    execute_command(&fixture, "fund --bank bank-2 --amount 1+EUR").expect_code(0);
+    pay(&fixture, 1, 2);
+    wait_until("entry 2 is pruned", || {
+        pay(&fixture, 3, 1);
+        let run = fixture.run_as_bank(2, "account statement --after 1");
+        run.code != 0 && run.stderr.contains("no longer stores")
+    });
+    let gateway = Gateway::start(&fixture, 2);
+    let error = gateway.get_json("/v1/accounts/EUR/statement?format=csv", 503);
+    assert!(error.to_string().contains("`after` is 2"), "{error}");
 }

@@ -44,3 +44,24 @@ fn numbered_receipt_with_revoked_and_retiring_signatures_is_renewed() {
     execute_command(&cluster, &action).expect_code(0);
     assert_eq!(renew("receipts").expect_json(0)["renewed_count"], 1);
 }
+
+#[test]
+fn later_failure_does_not_hide_an_altered_receipt() {
+    let cluster = Fixture::start_cluster(4);
+    let send = "transfer send --to bank-2 --amount 1 --timeout 60s --receipt altered.json";
+    cluster.run_as_bank(1, send).expect_code(0);
+    let mut receipt: Value = serde_json::from_str(&cluster.read_file("altered.json")).unwrap();
+    receipt["certificate"]["header"]["height"] = 1_000_000.into();
+    cluster.write_file("altered.json", &receipt.to_string());
+    for (paths, code, failure_count) in [
+        ("missing.json", 2, 1),
+        ("altered.json missing.json", 1, 2),
+        ("missing.json altered.json", 1, 2),
+    ] {
+        let run = cluster.run(&format!(
+            "receipt renew {paths} --json --timeout 60s {CLUSTER}"
+        ));
+        let failures = run.expect_json(code)["failures"].take();
+        assert_eq!(failures.as_array().unwrap().len(), failure_count);
+    }
+}

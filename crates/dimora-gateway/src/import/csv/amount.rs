@@ -72,7 +72,7 @@ pub fn parse_amount(
         return Err(Problem::AlteredText { text, cause });
     }
     let digits = number.trim_start_matches('+').trim_start();
-    let is_padded = digits.len() > 3 && digits.starts_with('0');
+    let is_padded = digits.len() > 1 && digits.starts_with('0');
     if is_padded && currency.decimal_count() > 0 && digits.bytes().all(|it| it.is_ascii_digit()) {
         let cause = "is padded with zeros, so it may be in minor units; write its decimals";
         let text = cell.to_owned();

@@ -7,6 +7,7 @@ use dimora_types::{Amount, Currency};
 
 use super::amount::{is_currency_unit, split_unit, strip_currency_unit};
 use super::columns::{is_listed, split_words};
+use super::damage::is_year;
 use super::rows::Row;
 use super::title::{is_amount_unit, is_currency_name};
 use crate::import::error::{ImportError, Location, Problem};
@@ -41,6 +42,8 @@ enum TotalKind {
     Sum,
     /// A common word. It labels a count or a sum only if a number follows it.
     Unspecified,
+    /// A number without a listed label directly before it. It may be any total of the rows.
+    Unlabelled,
 }
 
 struct StatedTotal {
@@ -62,19 +65,25 @@ pub struct ControlTotals {
 }
 
 impl ControlTotals {
-    /// Returns true if `row` states a count or a sum. A label without a readable value is refused.
+    /// Returns true if `row` labels a count or a sum. A label without a readable value is refused.
     pub fn add_title(&mut self, row: &Row<'_>, delimiter: u8) -> Result<bool, Problem> {
         let previous_count = self.stated_totals.len();
-        let parts = row.iter_cells().flat_map(|cell| cell.split([':', '=']));
+        let parts = row.iter_cells().flat_map(split_cell);
         let mut tokens = Vec::new();
         parts.for_each(|part| add_tokens(part, &mut tokens));
+        let mut is_labelled = vec![false; tokens.len()];
         for (index, &(kind, label)) in tokens.iter().enumerate() {
             let Some(kind) = kind else { continue };
             let values = tokens[index + 1..].iter().take_while(|it| it.0.is_none());
             let texts = list_value_texts(values.map(|it| it.1), delimiter);
-            let parse = |text: &String| StatedTotal::parse(row.number, kind, text);
-            match texts.iter().rev().find_map(parse) {
-                Some(total) => self.stated_totals.push(total),
+            let parse = |(offset, text): (usize, &String)| {
+                Some((offset, StatedTotal::parse(row.number, kind, text)?))
+            };
+            match texts.iter().enumerate().rev().find_map(parse) {
+                Some((offset, total)) => {
+                    is_labelled[index + 1..][..=offset].fill(true);
+                    self.stated_totals.push(total);
+                }
                 None if kind == TotalKind::Unspecified => {}
                 None => {
                     let (label, text) =
@@ -83,7 +92,47 @@ impl ControlTotals {
                 }
             }
         }
-        Ok(self.stated_totals.len() > previous_count)
+        let has_total = self.stated_totals.len() > previous_count;
+        self.add_unlabelled_totals(row.number, &tokens, &is_labelled, delimiter);
+        Ok(has_total)
+    }
+
+    /// Adds each amount, and each whole number in the run of numbers after a word such as `Total`.
+    fn add_unlabelled_totals(
+        &mut self,
+        row_number: u64,
+        tokens: &[(Option<TotalKind>, &str)],
+        is_labelled: &[bool],
+        delimiter: u8,
+    ) {
+        let mut follows_label = false;
+        for (index, &(_, text)) in tokens.iter().enumerate() {
+            let number = strip_currency_unit(text);
+            let is_number = !list_values(number).is_empty();
+            if !is_number && !is_currency_code(text) {
+                follows_label = !text.contains(is_digit) && has_unspecified_label(text);
+            }
+            let numbers = match is_number {
+                _ if is_labelled[index] => continue,
+                true if has_cents(number) || (follows_label && !is_year(number)) => vec![number],
+                true => continue,
+                false => list_amounts(text),
+            };
+            for number in numbers {
+                // An unquoted delimiter may have split a number such as `1,250.50`.
+                let mut values = list_values(number);
+                if delimiter == b',' {
+                    values.extend(list_joined_values(tokens, index));
+                }
+                self.stated_totals.push(StatedTotal {
+                    row_number,
+                    kind: TotalKind::Unlabelled,
+                    text: number.to_owned(),
+                    unit: String::new(),
+                    values,
+                });
+            }
+        }
     }
 
     pub fn add_transfer(&mut self, amount: Amount, currency: Currency) {
@@ -106,7 +155,11 @@ impl ControlTotals {
                     && total.unit.is_empty()
                     && total.values.contains(&count));
             let actual = if is_count { &count } else { &sum };
-            if !total.values.contains(actual) {
+            let mut other_totals =
+                (self.sums.values().map(|sum| format_sum(*sum))).chain([count.clone()]);
+            let is_other_total = total.kind == TotalKind::Unlabelled
+                && other_totals.any(|it| total.values.contains(&it));
+            if !total.values.contains(actual) && !is_other_total {
                 let (stated, actual) = (total.text.clone(), actual.clone());
                 let location = Location::Row(total.row_number);
                 return Err(Problem::TitleTotal { stated, actual }.at(location));
@@ -131,9 +184,7 @@ impl StatedTotal {
         } else {
             kind
         };
-        let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
-        let values = separators.map(|it| normalize_cell_number(number, Some(it)));
-        let values: Vec<_> = values.into_iter().flatten().collect();
+        let values = list_values(number);
         (!values.is_empty()).then(|| Self {
             row_number,
             kind,
@@ -142,6 +193,71 @@ impl StatedTotal {
             values,
         })
     }
+}
+
+/// Returns `number` in normalized form, with each decimal separator that it can have.
+fn list_values(number: &str) -> Vec<String> {
+    let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
+    let values = separators.map(|it| normalize_cell_number(number, Some(it)));
+    values.into_iter().flatten().collect()
+}
+
+/// Returns the values of each run of `tokens` around `index`, joined with commas.
+fn list_joined_values(tokens: &[(Option<TotalKind>, &str)], index: usize) -> Vec<String> {
+    let starts = index.saturating_sub(MAX_VALUE_PART_COUNT)..=index;
+    let ends = index..tokens.len().min(index + MAX_VALUE_PART_COUNT);
+    let runs = starts.flat_map(|start| ends.clone().map(move |end| &tokens[start..=end]));
+    runs.flat_map(|run| {
+        let parts: Vec<_> = run.iter().map(|token| token.1).collect();
+        list_values(strip_currency_unit(&parts.join(",")))
+    })
+    .collect()
+}
+
+/// Returns true if `number` ends in two decimals, and is not padded like the month in `01.27`.
+fn has_cents(number: &str) -> bool {
+    (number.rsplit_once(['.', ','])).is_some_and(|(whole, decimals)| {
+        decimals.len() == 2 && (whole == "0" || !whole.starts_with('0'))
+    })
+}
+
+fn has_unspecified_label(text: &str) -> bool {
+    let mut lists = LABELS.iter().filter(|it| it.0 == TotalKind::Unspecified);
+    lists.any(|(_, list)| split_words(text).iter().any(|word| is_listed(list, word)))
+}
+
+/// Returns each number in running text that has two decimals and a currency beside it.
+fn list_amounts(text: &str) -> Vec<&str> {
+    let is_number_part = |it: char| is_digit(it) || it.is_whitespace() || ".,'’".contains(it);
+    let is_unit = |word: Option<&str>| {
+        let word = word.unwrap_or_default().trim_matches(BRACKETS);
+        is_currency_code(word) || is_amount_unit(word)
+    };
+    let (mut amounts, mut position) = (Vec::new(), 0);
+    while let Some(start) = text[position..].find(is_digit).map(|it| it + position) {
+        let length = text[start..].find(|it| !is_number_part(it));
+        position = length.map_or(text.len(), |length| start + length);
+        let number = text[start..position].trim_end_matches(|it| !is_digit(it));
+        let has_unit = is_unit(text[..start].split_whitespace().next_back())
+            || is_unit(text[start + number.len()..].split_whitespace().next());
+        if has_unit && has_cents(number) && !list_values(number).is_empty() {
+            amounts.push(number);
+        }
+    }
+    amounts
+}
+
+/// Splits `cell` at each `=` and `:`, except inside a time such as `10:30:15.25`.
+fn split_cell(cell: &str) -> Vec<&str> {
+    let (mut parts, mut start) = (Vec::new(), 0);
+    for (index, _) in cell.match_indices([':', '=']) {
+        if !(cell[..index].ends_with(is_digit) && cell[index + 1..].starts_with(is_digit)) {
+            parts.push(&cell[start..index]);
+            start = index + 1;
+        }
+    }
+    parts.push(&cell[start..]);
+    parts
 }
 
 fn is_digit(character: char) -> bool {

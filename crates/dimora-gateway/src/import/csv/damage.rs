@@ -153,7 +153,8 @@ pub fn check_comment(row: &Row<'_>) -> Result<(), Problem> {
 pub fn check_total_label(row: &Row<'_>, header: &Header) -> Result<(), Problem> {
     let (id, payee) = (row.get_cell(header.id), row.get_cell(header.payee));
     let label = id.strip_prefix(payee).or(id.strip_suffix(payee));
-    let label = split_words(label.unwrap_or(id)).concat();
+    let words = split_words(label.unwrap_or(id)).into_iter();
+    let label: String = words.filter(|word| !is_currency(word)).collect();
     if is_listed(TOTAL_WORDS, label.trim_matches('*')) {
         let (text, cause) = (id.to_owned(), "labels a totals row; remove that row");
         return name_field("id", Err(Problem::AlteredText { text, cause }));
@@ -274,7 +275,6 @@ fn has_enclosed_row(row: &Row<'_>, index: usize, header: &Header) -> bool {
 pub fn is_defective_transfer(row: &Row<'_>, header: &Header) -> bool {
     let is_amount = |cell: &str| is_number(cell.trim_matches(['-', '(', ')']));
     // `Payment run,January,2027` is a title.
-    let is_year = |cell: &str| cell.len() == 4 && cell.starts_with("20") && is_digits(cell);
     let amount = row.get_cell(header.amount);
     let has_amount = is_amount(amount) && !is_year(amount);
     let has_currency = (header.currency).is_some_and(|index| is_currency(row.get_cell(index)));
@@ -287,6 +287,10 @@ pub fn is_defective_transfer(row: &Row<'_>, header: &Header) -> bool {
     matches.into_iter().filter(|it| *it).count() >= 3 || is_shifted
 }
 
+pub fn is_year(cell: &str) -> bool {
+    cell.len() == 4 && cell.starts_with("20") && is_digits(cell)
+}
+
 fn is_currency(cell: &str) -> bool {
     cell.to_uppercase().parse::<Currency>().is_ok()
 }
@@ -294,12 +298,14 @@ fn is_currency(cell: &str) -> bool {
 /// Returns true if `line`, with its quotes read as text, has the cells of a transfer.
 fn is_transfer_row(line: &str, header: &Header) -> bool {
     let cells: Vec<_> = line.split(char::from(header.delimiter)).collect();
-    let get_cell = |index: usize| cells.get(index).map_or("", |cell| cell.trim());
-    let is_currency = |index| is_currency(get_cell(index));
     let has_all_cells = cells.len() >= header.columns.len();
-    let has_payee = get_cell(header.payee).contains(char::is_alphabetic);
-    is_number(get_cell(header.amount))
-        && (has_all_cells || header.currency.map_or(has_payee, is_currency))
+    // A delimiter in the text that the quotes were to enclose moves the later cells.
+    (0..=cells.len().saturating_sub(header.columns.len())).any(|shift| {
+        let get_cell = |index: usize| cells.get(index + shift).map_or("", |cell| cell.trim());
+        let has_currency = header.currency.map(|index| is_currency(get_cell(index)));
+        let has_payee = get_cell(header.payee).contains(char::is_alphabetic);
+        is_number(get_cell(header.amount)) && (has_all_cells || has_currency.unwrap_or(has_payee))
+    })
 }
 
 pub fn is_number(cell: &str) -> bool {

@@ -30,6 +30,8 @@ pub struct Header {
 pub struct Column {
     pub name: String,
     pub kind: ColumnKind,
+    /// True for a name such as `Payment Reference`, which is a note beside a `reference` column.
+    pub is_checked_reference: bool,
 }
 
 impl Header {
@@ -124,6 +126,8 @@ fn parse_header(row: &Row<'_>, delimiter: u8, options: &ImportOptions) -> Result
     let is_absent = |kind| !kinds.contains(&kind);
     let build_column = |name: &str| Column {
         name: name.to_owned(),
+        is_checked_reference: is_reference_name(name)
+            && classify_column(name) == ColumnKind::Harmless,
         kind: match (options.is_ignored(name), classify_column(name)) {
             (true, ColumnKind::Currency) if is_absent(ColumnKind::Currency) => {
                 ColumnKind::IgnoredCurrency

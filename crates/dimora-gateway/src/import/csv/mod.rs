@@ -213,6 +213,12 @@ fn read_other_cells(
                 let (name, text) = (column.name.clone(), cell.to_owned());
                 return Err(Problem::StopPhrase { name, text });
             }
+            ColumnKind::Reference
+                if column.is_checked_reference && is_stop_cell(&column.name, cell) =>
+            {
+                let (name, text) = (column.name.clone(), cell.to_owned());
+                return Err(Problem::StopPhrase { name, text });
+            }
             ColumnKind::PayerName => {
                 checks.extend(AgentCheck::list_for_cell(
                     "debtor name",

@@ -1,0 +1,117 @@
+//! Finds a CSV file that was paid under other spellings of its ids, which no row can show.
+//!
+//! A spreadsheet drops the leading zeros of a whole column, and an encoding applies to a whole
+//! file. So a few rows stand for all, and the ledger is asked for each other spelling of their ids.
+
+use std::collections::BTreeSet;
+
+use dimora_client::{Client, ClientError};
+use dimora_types::{BankId, TransferId, TransferKey, TransferRecord};
+use encoding_rs::Encoding;
+use futures::future::try_join_all;
+
+use super::instruction::{Instruction, derive_text_id};
+
+/// The digits of a 64-bit number.
+const MAX_PADDED_LENGTH: usize = 20;
+const LEGACY_ENCODING_LABELS: &str = "windows-874 windows-1250 windows-1251 windows-1252 \
+    windows-1253 windows-1254 windows-1255 windows-1256 windows-1257 windows-1258 iso-8859-2 \
+    iso-8859-3 iso-8859-4 iso-8859-5 iso-8859-7 iso-8859-13 iso-8859-15 iso-8859-16 ibm866 koi8-r \
+    koi8-u macintosh shift_jis euc-jp euc-kr gbk big5";
+
+/// The rows that stand for their file. An import sends in file order, so it prefers early ones.
+#[derive(Default)]
+pub(super) struct SampleRows {
+    first_numeric: Option<Instruction>,
+    /// The first row may have had no zeros to lose.
+    shortest_numeric: Option<Instruction>,
+    first_non_ascii: Option<Instruction>,
+}
+
+impl SampleRows {
+    pub fn add_row(&mut self, row: &Instruction) {
+        let text = &row.original.instruction_id;
+        if is_numeric(text) {
+            self.first_numeric.get_or_insert_with(|| row.clone());
+            let is_longer = |other: &Instruction| other.original.instruction_id.len() > text.len();
+            if self.shortest_numeric.as_ref().is_none_or(is_longer) {
+                self.shortest_numeric = Some(row.clone());
+            }
+        } else if !text.is_ascii() {
+            self.first_non_ascii.get_or_insert_with(|| row.clone());
+        }
+    }
+
+    pub fn into_rows(self) -> Vec<Instruction> {
+        let rows = [
+            self.first_numeric,
+            self.shortest_numeric,
+            self.first_non_ascii,
+        ];
+        let mut rows: Vec<_> = rows.into_iter().flatten().collect();
+        rows.dedup();
+        rows
+    }
+}
+
+fn is_numeric(text: &str) -> bool {
+    text.len() <= MAX_PADDED_LENGTH && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// Returns `text` with each other number of leading zeros, or its bytes in each other encoding.
+fn list_variants(text: &str, encoding: Option<&'static Encoding>) -> BTreeSet<String> {
+    let mut variants = BTreeSet::new();
+    if is_numeric(text) {
+        let digits = text.trim_start_matches('0');
+        variants.extend((1..=MAX_PADDED_LENGTH).map(|width| format!("{digits:0>width$}")));
+    } else if let Some(encoding) = encoding {
+        let (bytes, _, _) = encoding.encode(text);
+        variants.extend(
+            LEGACY_ENCODING_LABELS
+                .split_whitespace()
+                .filter_map(|label| {
+                    let other = Encoding::for_label(label.as_bytes())?;
+                    Some(other.decode_without_bom_handling(&bytes).0.into_owned())
+                }),
+        );
+    }
+    variants.remove(text);
+    variants
+}
+
+/// Returns another spelling of the id of `row` under which its amount was paid to `payee`, unless
+/// its own id has an outcome. `encoding` is the stated encoding of its file.
+pub(super) async fn find_paid_variant(
+    client: &Client,
+    row: &Instruction,
+    payee: BankId,
+    encoding: Option<&'static Encoding>,
+) -> Result<Option<String>, ClientError> {
+    let variants = list_variants(&row.original.instruction_id, encoding);
+    let reads = variants
+        .iter()
+        .map(|text| read_record(client, derive_text_id(text)));
+    let is_same_payment = |TransferRecord {
+                               status, details, ..
+                           }| {
+        status.is_success()
+            && (details.payee, details.amount, details.currency)
+                == (payee, row.amount, row.currency)
+    };
+    let records = try_join_all(reads).await?;
+    let mut pairs = variants.into_iter().zip(records);
+    let Some((variant, _)) = pairs.find(|(_, record)| record.is_some_and(is_same_payment)) else {
+        return Ok(None);
+    };
+    let own_record = read_record(client, row.id).await?;
+    let has_outcome = own_record.is_some_and(|record| record.status.as_outcome().is_some());
+    Ok((!has_outcome).then_some(variant))
+}
+
+async fn read_record(
+    client: &Client,
+    id: TransferId,
+) -> Result<Option<TransferRecord>, ClientError> {
+    let payer = client.bank()?;
+    Ok(client.get_transfer(TransferKey { payer, id }).await?.value)
+}

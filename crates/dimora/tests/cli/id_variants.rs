@@ -1,0 +1,63 @@
+//! A file whose ids have changed without a visible sign is not paid again.
+
+use crate::fixture::{Fixture, Run};
+use crate::gateway_fixture::{Gateway, read_body};
+
+fn build_file(rows: &[(&str, u32)]) -> String {
+    let rows = (rows.iter()).map(|(id, amount)| format!("{id},bank-2,{amount}.00,EUR\n"));
+    "id,payee,amount,currency\n".to_owned() + &rows.collect::<String>()
+}
+
+fn import_rows(fixture: &Fixture, rows: &[(&str, u32)]) -> Run {
+    fixture.write_file("rows.csv", &build_file(rows));
+    fixture.run_as_bank(1, "transfer import rows.csv --timeout 60s")
+}
+
+#[test]
+fn file_that_has_lost_its_leading_zeros_is_not_paid_again() {
+    let fixture = Fixture::start_cluster(4);
+    import_rows(&fixture, &[("1000", 1), ("0042", 2)]).expect_code(0);
+    let repeat = [("1000", 1), ("42", 2)];
+    import_rows(&fixture, &repeat).expect_error(2, "row 3: the id \"0042\" has paid");
+    let gateway = Gateway::start(&fixture, 1);
+    let response = gateway.send_request("POST", "/v1/files", &[], &build_file(&repeat));
+    assert!(read_body(response, 400).contains("0042"));
+    assert_eq!(fixture.get_balance(2), "1000003.00");
+
+    // Other details, a rejection, or both forms in one file are no such repeat.
+    import_rows(&fixture, &[("42", 10)]).expect_code(0);
+    import_rows(&fixture, &[("07", 9_000_000)]).expect_code(1);
+    import_rows(&fixture, &[("7", 9_000_000)]).expect_code(1);
+    for _ in 0..2 {
+        import_rows(&fixture, &[("08", 100), ("8", 100)]).expect_code(0);
+    }
+    assert_eq!(fixture.get_balance(2), "1000213.00");
+}
+
+#[test]
+fn file_is_not_paid_again_in_another_encoding() {
+    let fixture = Fixture::start_cluster(4);
+    let content = b"id,payee,amount,currency\nOp\xb3ata-1,bank-2,1.00,EUR\n";
+    std::fs::write(fixture.get_path("rows.csv"), content).unwrap();
+    let import = |encoding| {
+        let command = format!("transfer import rows.csv --timeout 60s --encoding {encoding}");
+        fixture.run_as_bank(1, &command)
+    };
+    import("windows-1252").expect_code(0);
+    import("windows-1250").expect_error(2, "\"Op³ata-1\" has paid");
+    import("windows-1252").expect_code(0);
+    assert_eq!(fixture.get_balance(2), "1000001.00");
+}
+
+/// Only the first and the shortest numeric id of a file are looked up.
+#[test]
+#[should_panic(expected = "a row without its leading zeros was paid again")]
+fn row_that_has_lost_its_leading_zeros_is_not_paid_again_among_new_rows() {
+    let fixture = Fixture::start_cluster(4);
+    import_rows(&fixture, &[("0042", 1)]).expect_code(0);
+    let run = import_rows(&fixture, &[("41", 10), ("42", 1)]);
+    assert!(
+        run.code == 2,
+        "a row without its leading zeros was paid again"
+    );
+}
