@@ -6,8 +6,9 @@
 
 **Cause.** Their certificates held a key that it did not know yet.
 
-**Fix.** A node blames a peer only while [every key is confirmed](bug-reply-under-a-missed-key.md). The simulator keeps its excuse, since a lossy link
-can deliver such a certificate before the announcements.
+**Fix.** A node blames a peer only while [every key is confirmed](bug-reply-under-a-missed-key.md). The simulator keeps one excuse: a message that was read while the node lacked a replacement.
+A signature under an unknown key has the same bytes as a false one, and the announcements that tell them apart can come later. Believing the sender's own
+would let a hostile node escape all blame. A missed revocation no longer excuses anything.
 
 **Cost.** A node without 2f peers counts no invalid messages.
 

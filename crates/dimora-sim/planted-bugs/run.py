@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plants each bug of bugs.toml in a copy of the workspace, and runs seeds or the search until it shows.
+"""Plants each bug of bugs.toml in a copy of the workspace, and runs seeds, the search or an attack until it shows.
 
 Prints one Markdown table row per bug. A bug counts as caught only if the failing seed or trial passes
 on the unmodified code. Exits with 1 if a bug is missed.
@@ -34,6 +34,7 @@ class Bug:
     summary: str
     edits: list[list[str]]
     search: SearchOptions | None
+    attack: str | None
 
 
 @dataclass(frozen=True)
@@ -51,7 +52,8 @@ def load_bugs() -> list[Bug]:
         sources = [*table.get("includes", []), name]
         edits = [edit for source in sources for edit in tables[source]["edits"]]
         if not table.get("is_fragment"):
-            bugs.append(Bug(name, table["summary"], edits, table.get("search")))
+            search, attack = table.get("search"), table.get("attack")
+            bugs.append(Bug(name, table["summary"], edits, search, attack))
     return bugs
 
 
@@ -124,6 +126,18 @@ def find_failing_trial(
     return Failure(f"trial {report['index']}", violation, arguments)
 
 
+def run_attack(binary: Path, attack: str) -> Failure | None:
+    """Returns the invariant that the named attack violates at 4 nodes, if any."""
+    arguments = ["attack", attack, "--nodes=4", "--checks=invariants"]
+    result = subprocess.run(
+        [str(binary), *arguments], capture_output=True, text=True, check=False
+    )
+    match = re.search(r"(\w+) is violated", result.stdout + result.stderr)
+    if result.returncode != 0 and match is None:
+        sys.exit(f"the simulator exited with {result.returncode}: {result.stderr}")
+    return Failure(f"attack `{attack}`", match[1], arguments) if match else None
+
+
 def run_bugs(bugs: list[Bug], workspace: Path, seed_count: int, job_count: int) -> bool:
     """Returns True if every bug is caught."""
     unmodified = workspace / "unmodified-simulator"
@@ -138,7 +152,9 @@ def run_bugs(bugs: list[Bug], workspace: Path, seed_count: int, job_count: int) 
         binary = build_simulator(workspace, job_count)
         for path, content in originals.items():
             path.write_text(content)
-        if bug.search is None:
+        if bug.attack is not None:
+            failure = run_attack(binary, bug.attack)
+        elif bug.search is None:
             failure = find_failing_seed(binary, range(seed_count), job_count)
         else:
             trial_path = workspace / "trial.json"

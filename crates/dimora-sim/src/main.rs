@@ -81,7 +81,6 @@ fn count_coverage(run: &SeedRun) -> Counters {
             "key changes and revocations",
             simulation.history().cluster().updates().len() as u64,
         ),
-        ("forged blocks stored, unsigned", record.forged_block_count),
         (
             "evidence records checked",
             simulation.history().evidence().len() as u64,

@@ -29,8 +29,6 @@ pub struct Record {
     pub refused_backup_count: u64,
     /// True once a node has been given a snapshot, which lacks the earlier blocks.
     pub has_snapshot: bool,
-    /// The number of blocks that a node stored on the word of a key whose revocation it had missed.
-    pub forged_block_count: u64,
     /// Each halt that the checks allow.
     pub halts: Vec<(NodeId, HaltReason)>,
     /// Under the attack checks: each view in which all correct nodes but this one complained for 1 s.

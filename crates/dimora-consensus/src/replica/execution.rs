@@ -64,6 +64,12 @@ impl Replica {
             |committee: &Committee| admit_certificate(committee, proposal, offered.clone()?);
         let certificate = admit(&self.committee);
         let inherited = self.delivery.find_inherited_proof(proposal.tip());
+        if inherited.is_none()
+            && (certificate.as_ref())
+                .is_some_and(|it| !self.key_lease.admits_replies(it, &self.committee))
+        {
+            return Ok(());
+        }
         let is_attested =
             certificate.is_some() && proposal.height() <= self.get_max_attested_height();
         let Some(proof) = inherited.or(is_attested.then_some(CommitProof::Replies)) else {

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Committee, Height, InstanceId, KEY_LEASE_DURATION, KeyChanges, NodeId, Progress,
-    ProposalCertificate, SignedStatement, View,
+    BlockCertificate, Committee, Height, InstanceId, KEY_LEASE_DURATION, KeyChanges, NodeId,
+    Progress, ProposalCertificate, SignedStatement, View,
 };
 
 use super::Replica;
@@ -50,6 +50,14 @@ impl KeyLease {
     pub fn admits_statement(&self, statement: &SignedStatement, committee: &Committee) -> bool {
         self.confirmed_views[statement.signer().index()].is_some()
             && (self.are_revocations_confirmed || !statement.is_under_retiring_key(committee))
+    }
+
+    /// Returns true if the valid `certificate` may prove a block.
+    pub fn admits_replies(&self, certificate: &BlockCertificate, committee: &Committee) -> bool {
+        certificate.replies.iter().all(|reply| {
+            self.confirmed_views[reply.node.index()].is_some()
+                && (self.are_revocations_confirmed || !committee.has_retiring_key(reply.node))
+        })
     }
 
     /// Returns true if `statement` may count in a master lock of `view`. The ledger revokes a key only in a

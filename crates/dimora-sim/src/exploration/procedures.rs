@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use dimora_types::{NodeId, Role};
+use dimora_types::Role;
 
 use super::PROGRESS_TIMEOUT;
 use super::injector::draw_restore;
@@ -47,7 +47,7 @@ pub fn repair_nodes_in_turn(
 }
 
 /// Revokes a node's key while another node is down. f further nodes have stolen that key, and offer
-/// the returning node a fork. With an old cluster file it may store the fork, but must not sign it.
+/// the returning node a fork. It must refuse that, also with an old cluster file.
 pub fn revoke_key_during_outage(
     simulation: &mut Simulation,
     has_old_cluster_file: bool,
@@ -76,15 +76,5 @@ pub fn revoke_key_during_outage(
     simulation.run_for(CATCH_UP_DURATION)?;
     simulation.stop_fault(fault);
     simulation.run_for(CATCH_UP_DURATION)?;
-    simulation.check_deceived_node_halts(absent_node, PROGRESS_TIMEOUT)?;
-    reinstall_deceived_node(simulation, absent_node);
     simulation.check_progress(PROGRESS_TIMEOUT)
-}
-
-fn reinstall_deceived_node(simulation: &mut Simulation, node: NodeId) {
-    if simulation.has_forged_block(node) {
-        simulation.damage_disk(node, DiskDamage::Wipe);
-        simulation.update_cluster_file(node);
-        simulation.start_node(node);
-    }
 }

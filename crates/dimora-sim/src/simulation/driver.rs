@@ -77,7 +77,7 @@ impl Simulation {
                 return Ok(());
             }
             Task::Receive { from, message, .. } => {
-                if self.history.last_key_change().is_some() && self.has_old_keys(host) {
+                if self.history.last_key_change().is_some() && self.lacks_new_key(host) {
                     self.get_process(host).senders_under_old_keys.insert(from);
                 }
                 self.deliver_input(host, Input::Message { from, message })
@@ -137,7 +137,7 @@ impl Simulation {
             Effect::Send(envelope) => self.send_envelope(host, envelope)?,
             Effect::Persist { writes, then_send } => {
                 for block in writes.blocks.iter().filter(|_| is_correct) {
-                    self.check_stored_block(host, block)?;
+                    self.check_stored_block(block)?;
                 }
                 let latency = self.config.disk_latency;
                 let byte_count: usize = writes.batches.iter().map(|it| it.payload_bytes()).sum();
@@ -163,7 +163,7 @@ impl Simulation {
                 self.schedule_task(host, time, Task::Execute(block));
             }
             Effect::Certified(certificate) => {
-                if is_correct && !self.hosts[host].has_forged_block {
+                if is_correct {
                     self.history.check_header(node, &certificate.header)?;
                 }
                 self.send_receipts(host, &certificate);
@@ -181,10 +181,7 @@ impl Simulation {
             Effect::Event(event) if is_correct => self.record_event(node, event)?,
             Effect::Event(_) => {}
             Effect::Halt(reason) => {
-                let is_expected = !is_correct
-                    || self.hosts[host].has_forged_block
-                    || self.get_process(host).trusts_stolen_key;
-                require!(NoHalt, is_expected, "node {node} halted: {reason}");
+                require!(NoHalt, !is_correct, "node {node} halted: {reason}");
                 self.print_trace(format_args!("node {node} halts: {reason}"));
                 self.record.halts.push((node, reason));
                 self.crash_and_restart(host);
@@ -193,17 +190,7 @@ impl Simulation {
         Ok(())
     }
 
-    /// A node that has missed a revocation may store and execute what f+1 keys certify. It is still
-    /// checked for signing only what agreement has committed.
-    fn check_stored_block(&mut self, host: usize, block: &Arc<Block>) -> CheckResult {
-        if self.get_process(host).trusts_stolen_key
-            && block.height() <= self.history.height()
-            && !self.history.is_committed(&block.proposal)
-        {
-            self.hosts[host].has_forged_block = true;
-            self.record.forged_block_count += 1;
-            return Ok(());
-        }
+    fn check_stored_block(&mut self, block: &Arc<Block>) -> CheckResult {
         let (latest_clock, true_time) = (self.get_latest_clock(), self.wall_time());
         self.history.check_block(block, latest_clock, true_time)
     }
@@ -292,7 +279,7 @@ impl Simulation {
                 .uncertified_blocks
                 .insert(header.height, (block, executed));
         }
-        if !self.hosts[host].is_faulty && !self.hosts[host].has_forged_block {
+        if !self.hosts[host].is_faulty {
             self.history.check_header(self.hosts[host].node, &header)?;
         }
         if self.refresh_keys(host) {
@@ -322,7 +309,7 @@ impl Simulation {
                         return self.handle_storage_error(host, &error);
                     }
                 };
-            if !self.hosts[host].is_faulty && !self.hosts[host].has_forged_block {
+            if !self.hosts[host].is_faulty {
                 self.history.check_served_block(
                     self.hosts[host].node,
                     &block,

@@ -16,9 +16,7 @@ impl Simulation {
                 // reports that at its next poll, which may follow the new keys.
                 let process = self.hosts[node.index()].process.as_ref();
                 let is_expected = self.hosts[peer.index()].is_faulty
-                    || self.has_old_keys(node.index())
-                    || process.is_some_and(|it| it.senders_under_old_keys.contains(&peer))
-                    || self.hosts[peer.index()].has_forged_block;
+                    || process.is_some_and(|it| it.senders_under_old_keys.contains(&peer));
                 require!(
                     CorrectMessages,
                     is_expected,

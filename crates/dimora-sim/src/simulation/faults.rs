@@ -137,11 +137,6 @@ impl Simulation {
         self.schedule_task(node.index(), self.now, Task::Input(Input::Resign));
     }
 
-    /// Returns true while hostile nodes hold more than f keys, of which one must be revoked.
-    pub(super) fn is_key_stolen(&self) -> bool {
-        self.faults.values().any(|active| matches!(&active.fault, Fault::Collusion { signers, .. } if signers.len() > self.committee.max_faulty()))
-    }
-
     /// Returns the highest reading that the wall clock of a correct node has had.
     pub(super) fn get_latest_clock(&self) -> Timestamp {
         let correct_hosts = self.hosts.iter().filter(|host| !host.is_faulty);

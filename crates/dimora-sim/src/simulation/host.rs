@@ -70,8 +70,6 @@ pub struct Host {
     pub saved_image: DiskImage,
     /// The cluster file, once it has an update.
     pub cluster: Option<ClusterFile>,
-    /// Set from the storing of a block that a revoked key has certified until the disk is replaced.
-    pub has_forged_block: bool,
     /// How the process ends when its disk fails, and how long it then stays down.
     pub planned_crash: Option<(CrashKind, Duration)>,
     /// Until this time the peers have not noticed that the process is gone.
@@ -93,8 +91,6 @@ pub struct Process {
     pub committee: Arc<Committee>,
     /// The senders of the messages that the core has read under old keys since its last poll.
     pub senders_under_old_keys: BTreeSet<NodeId>,
-    /// Set if the process has started without a revocation while hostile nodes hold f+1 of its keys.
-    pub trusts_stolen_key: bool,
     pub writer: LogWriter,
     pub executor: Executor,
     pub reader: Reader,

@@ -150,29 +150,11 @@ impl Simulation {
         is_equal(first.node) && is_equal(second.node)
     }
 
-    pub(super) fn has_old_keys(&self, host: usize) -> bool {
+    /// Returns true if the process has missed the replacement of a key. A missed revocation does not count.
+    pub(super) fn lacks_new_key(&self, host: usize) -> bool {
+        let count_keys = |committee: &Committee| committee.count_key_changes().replaced_counts;
+        let expected = count_keys(self.history.cluster().committee());
         let process = self.hosts[host].process.as_ref();
-        process.is_some_and(|it| *it.committee != *self.history.cluster().committee())
-    }
-
-    /// Requires that `node`, if it has stored a forged block, halts within `timeout` or has done so.
-    pub fn check_deceived_node_halts(
-        &mut self,
-        node: NodeId,
-        timeout: Duration,
-    ) -> Result<(), Violation> {
-        let is_resolved = |it: &Self| {
-            !it.has_forged_block(node) || it.record.halts.iter().any(|halt| halt.0 == node)
-        };
-        if self.run_until(timeout, is_resolved)? {
-            return Ok(());
-        }
-        let detail = format!("node {node} runs on a forged block for {timeout:?}");
-        self.convert_result(Err((Property::Agreement, detail)))
-    }
-
-    /// Returns true if `node` missed a revocation and has stored a block that the revoked key certified.
-    pub fn has_forged_block(&self, node: NodeId) -> bool {
-        self.hosts[node.index()].has_forged_block
+        process.is_some_and(|it| count_keys(&it.committee) != expected)
     }
 }

@@ -68,7 +68,6 @@ impl Simulation {
         host.has_lost_data = true;
         host.unnoticed_loss = Some(UnnoticedLoss::default());
         host.durable_height = 0;
-        host.has_forged_block &= matches!(damage, DiskDamage::FlipBits { .. });
 
         match damage {
             DiskDamage::Wipe => host.disk.restore_image(DiskImage::default()),
@@ -224,16 +223,13 @@ impl Simulation {
             Err(error) => return self.handle_storage_error(index, &error),
         };
         self.check_recovered_state(index, &recovered)?;
-        if !self.hosts[index].is_faulty && !self.hosts[index].has_forged_block {
+        if !self.hosts[index].is_faulty {
             self.history.check_state(node, executor.ledger())?;
         }
         let (committee, first_height) = (
             Self::merge_keys(&cluster, executor.ledger()),
             reader.get_first_height(),
         );
-        let trusts_stolen_key = self.is_key_stolen()
-            && committee.last_revoked_height()
-                < self.history.cluster().committee().last_revoked_height();
         let identity = self.get_identity(node);
         let host = &mut self.hosts[index];
         let options = ReplicaOptions {
@@ -265,7 +261,6 @@ impl Simulation {
                 now,
             ),
             committee,
-            trusts_stolen_key,
             writer,
             executor,
             reader,
@@ -301,7 +296,6 @@ impl Simulation {
         let host = &mut self.hosts[index];
         if let Some(proposal) = &recovered.last_proposal
             && !host.is_faulty
-            && !host.has_forged_block
         {
             require!(
                 Agreement,

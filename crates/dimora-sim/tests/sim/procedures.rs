@@ -1,7 +1,7 @@
 //! Key changes, repairs in turn and errors of all clocks, on a cluster under load.
 
 use dimora_sim::{
-    CrashKind, Fault, Random, Simulation, Violation, repair_nodes_in_turn, revoke_key_during_outage,
+    CrashKind, Fault, Random, Simulation, repair_nodes_in_turn, revoke_key_during_outage,
 };
 use dimora_types::{
     Amount, BankId, Currency, DEFAULT_ID_WINDOW, NodeId, Operation, Outcome, Transfer, TransferId,
@@ -10,9 +10,8 @@ use dimora_types::{
 
 use crate::support::*;
 
-/// Returns the number of forged blocks that the absent nodes have stored.
-fn revoke_keys(has_old_cluster_file: bool) -> Result<u64, Violation> {
-    let mut forged_block_count = 0;
+/// `Agreement` fails if an absent node stores a forged block.
+fn revoke_keys(has_old_cluster_file: bool) -> TestResult {
     for seed in 0..3 {
         let (mut simulation, _) = start_cluster(build_small_config(seed, 4))?;
         revoke_key_during_outage(
@@ -29,21 +28,18 @@ fn revoke_keys(has_old_cluster_file: bool) -> Result<u64, Violation> {
                 > 0
         );
         simulation.audit_stores()?;
-        forged_block_count += simulation.record().forged_block_count;
     }
-    Ok(forged_block_count)
+    Ok(())
 }
 
 #[test]
 fn node_with_a_current_cluster_file_stores_no_block_from_a_revoked_key() -> TestResult {
-    assert_eq!(revoke_keys(false)?, 0);
-    Ok(())
+    revoke_keys(false)
 }
 
 #[test]
-fn node_that_missed_a_revocation_signs_no_block_from_the_revoked_key() -> TestResult {
-    assert!(revoke_keys(true)? > 0);
-    Ok(())
+fn node_that_missed_a_revocation_stores_no_block_from_the_revoked_key() -> TestResult {
+    revoke_keys(true)
 }
 
 /// Its journal holds a statement under the revoked key, which it must not send again.
