@@ -5,7 +5,7 @@ use std::time::Duration;
 use dimora_types::{ClusterFile, NodeId};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::dialer::{Dialer, Endpoint};
 use crate::error::TransportError;
@@ -14,6 +14,10 @@ use crate::hello::Channel;
 
 /// The time after which the next address is dialled beside the unanswered ones, as in RFC 8305.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+
+/// The time after which all addresses are dialled again beside the unanswered attempts. TCP's back-off
+/// would delay those beyond the end of a partition, but they may just have a long round trip.
+const REDIAL_DELAY: Duration = Duration::from_secs(3);
 
 impl Endpoint {
     /// Returns the node's current key with each address that it has had, newest first.
@@ -41,7 +45,11 @@ impl Dialer {
         max_frame_bytes: usize,
     ) -> Result<Connection, TransportError> {
         let open_tls = |endpoint| self.open_tls(endpoint, channel);
-        let connection = race_attempts(endpoints.iter().map(open_tls).collect()).await?;
+        let dial = || race_attempts(endpoints.iter().map(open_tls).collect());
+        let connection = tokio::select! {
+            result = dial() => result?,
+            result = sleep(REDIAL_DELAY).then(|()| dial()) => result?,
+        };
         self.exchange_hello(connection, channel, max_frame_bytes)
             .await
     }

@@ -23,7 +23,8 @@ const BULK_QUEUE_BYTES: usize = 4 * MAX_PEER_MESSAGE_BYTES;
 /// statement by under 1 ms at 1 Gbit/s and 12 peers, and saves each side a system call.
 const MAX_INLINE_BATCH_BYTES: usize = 8 << 10;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A connection takes three round trips.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
 

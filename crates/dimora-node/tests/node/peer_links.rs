@@ -1,9 +1,10 @@
 //! A node's treatment of connections that claim to be from its peers.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_transport::{Channel, Refusal, TransportError};
+use dimora_transport::{Channel, ConnectFuture, Connector, Endpoint, Refusal, TransportError};
 use dimora_types::{BatchFilter, Fetch, FetchId, PeerMessage, decode};
 use tokio::time::timeout;
 
@@ -24,6 +25,28 @@ async fn only_other_nodes_can_open_peer_channels() {
         }
         cluster.dial(0, get_node_key(1), channel).await.unwrap();
     }
+}
+
+/// Takes as long as the three round trips of a connection on a link with 1.2 s.
+struct SlowConnector(Arc<dyn Connector>);
+
+impl Connector for SlowConnector {
+    fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {
+        Box::pin(async move {
+            tokio::time::sleep(Duration::from_millis(3600)).await;
+            self.0.connect(endpoint, channel).await
+        })
+    }
+}
+
+#[tokio::test]
+async fn node_connects_to_a_peer_with_a_round_trip_of_over_a_second() {
+    let mut cluster = Cluster::create();
+    cluster.start_node_with(0, |_, hooks| {
+        hooks.connector = Arc::new(SlowConnector(hooks.connector.clone()));
+    });
+    let link = timeout(TEST_TIMEOUT, cluster.accept_bulk_link(1, 0)).await;
+    assert!(link.is_ok(), "every attempt has timed out");
 }
 
 #[tokio::test]
