@@ -106,11 +106,13 @@ impl ControlTotals {
         delimiter: u8,
     ) {
         let mut follows_label = false;
-        for (index, &(_, text)) in tokens.iter().enumerate() {
+        for (index, &(kind, text)) in tokens.iter().enumerate() {
             let number = strip_currency_unit(text);
             let is_number = !list_values(number).is_empty();
             if !is_number && !is_currency_code(text) {
-                follows_label = !text.contains(is_digit) && has_unspecified_label(text);
+                follows_label = kind.is_none_or(|it| it == TotalKind::Unspecified)
+                    && !text.contains(is_digit)
+                    && has_unspecified_label(text);
             }
             let numbers = match is_number {
                 _ if is_labelled[index] => continue,
