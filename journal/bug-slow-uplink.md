@@ -11,6 +11,6 @@ The end of the write was rejected as the signal, since buffers and proxies accep
 
 A model that tested the fix found that paused nodes got that time too, one after another. A node now gets it only after it has answered a ping that precedes the request.
 
-**Cost.** A paused entry node costs 200 ms more. One that answers the first ping and withholds the second holds a large request up to 1 s per 125 kB longer, and at most 5 s.
+**Cost.** A node that withheld a pong held a large request for up to 5 s. So this now applies [only once the uplink is shown to be slow](bug-large-request-not-resent.md).
 
 **Tests.** `dispatch::tests::uploads` in `dimora-client`.

@@ -41,9 +41,10 @@ async fn serve_connection(
 ) -> Result<Infallible, NodeFailure> {
     // The handshake's state is large and short-lived, so it stays out of the task's allocation.
     let (connection, node_key) = Box::pin(connect_to_node(session, id.node)).await?;
+    // The dispatcher cancels uploads by closing their connection.
     let Connection {
         reader, mut writer, ..
-    } = connection;
+    } = (connection.discard_unsent_on_close()).map_err(TransportError::from)?;
     let after_sequence = session.context.cluster().chain().last_sequence();
     (writer.write_message(&ClientMessage::FollowUpdates { after_sequence })).await?;
     session.update_from(id, |dispatcher, now| {

@@ -2,10 +2,12 @@
 //!
 //! The reader refuses a length above its limit, and allocates only for bytes that have arrived.
 
+use std::any::Any;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use crate::connector::BoxedStream;
@@ -79,6 +81,16 @@ impl Connection {
                 BULK_SOCKET_BUFFER_BYTES,
                 socket,
             )))
+        })
+    }
+
+    /// Makes the close of a TCP connection drop its unsent bytes, which the kernel would go on sending.
+    pub fn discard_unsent_on_close(self) -> io::Result<Self> {
+        self.replace_socket(|socket| {
+            if let Some(stream) = (&*socket as &dyn Any).downcast_ref::<TcpStream>() {
+                stream.set_zero_linger()?;
+            }
+            Ok(socket)
         })
     }
 

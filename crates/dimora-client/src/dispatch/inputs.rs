@@ -28,10 +28,7 @@ impl Dispatcher {
         if health.connection == ConnectionState::Open && !was_idle {
             self.judge_failure(node, .., now);
         }
-        self.router.close(node);
-        self.fail_queries(|query| query.node == node, &failure, now);
-        self.cancel_probe(node);
-        self.release_requests(node, now);
+        self.close_connection(node, &failure, now);
         if let NodeFailure::Misbehaving(_) = failure {
             self.demote(node, &failure.to_string(), now);
         }
@@ -39,6 +36,14 @@ impl Dispatcher {
             self.router.record_failure(node, failure, now);
         }
         self.send_parked(now);
+    }
+
+    /// The node's queries fail with `failure`, and its requests need another holder.
+    pub(super) fn close_connection(&mut self, node: NodeId, failure: &NodeFailure, now: Duration) {
+        self.router.close(node);
+        self.fail_queries(|query| query.node == node, failure, now);
+        self.cancel_probe(node);
+        self.release_requests(node, now);
     }
 
     pub fn handle_receipts(&mut self, node: NodeId, receipts: Vec<Receipt>, now: Duration) {
@@ -52,6 +57,7 @@ impl Dispatcher {
             let sample = sequence.filter(|sequence| self.resent.contains(sequence));
             if let Some(pending) = sequence.and_then(|sequence| self.remove_request(sequence)) {
                 self.last_receipt_at = now;
+                self.last_latency = now.saturating_sub(pending.submitted_at);
                 self.router.health_mut(node).record_receipt(now);
                 self.judge_holders(&pending, node, &receipt, now);
                 if let Some(sequence) = sample {

@@ -30,7 +30,7 @@ use self::moves::OrderCheck;
 pub(crate) use self::queries::MAX_QUERY_COUNT;
 use self::queries::PendingQuery;
 use self::router::{NodeSet, Router};
-use self::uploads::{LARGE_REQUEST_BYTES, LEADING_PING_BYTES, Upload};
+use self::uploads::{LARGE_REQUEST_BYTES, Upload};
 use crate::config::ClientConfig;
 use crate::error::{ClientError, NodeFailure};
 use crate::statistics::ClientStatistics;
@@ -94,12 +94,16 @@ pub(crate) struct Dispatcher {
     order_checks: Vec<OrderCheck>,
     queries: BTreeMap<u64, PendingQuery>,
     next_sequence: u64,
-    /// The requests before this one have used up three quarters of their timeout.
+    /// The requests before this one would probably time out before their receipt, if they were sent now.
     first_timely_sequence: u64,
+    /// The time from the submission to the receipt of the last request that got one.
+    last_latency: Duration,
     /// The age at which a request is first resent, which follows the recent latency.
     first_resend_delay: Duration,
     last_receipt_at: Duration,
     last_tick_at: Duration,
+    /// Until this time, large requests wait for the uplink instead of being resent.
+    slow_uplink_until: Duration,
     statistics: ClientStatistics,
 }
 
@@ -125,8 +129,10 @@ impl Dispatcher {
             queries: BTreeMap::new(),
             next_sequence: 0,
             first_timely_sequence: 0,
+            last_latency: Duration::ZERO,
             last_receipt_at: Duration::ZERO,
             last_tick_at: Duration::ZERO,
+            slow_uplink_until: Duration::ZERO,
             statistics: ClientStatistics::default(),
         }
     }
@@ -241,25 +247,21 @@ impl Dispatcher {
         pending.holders.push(Holder { node, sent_at: now });
         self.statistics.resend_count += u64::from(is_resend);
         let (request, byte_count) = (pending.request.clone(), pending.request.encoded_len());
-        let is_copy = pending.holders.len() > 1;
+        let mut upload = Upload {
+            sequence,
+            is_copy: pending.holders.len() > 1,
+            sent_at: now,
+            byte_count: None,
+        };
         let is_large = byte_count > LARGE_REQUEST_BYTES;
         if is_large && self.router.health(node).pings.is_empty() {
-            let upload = Upload {
-                sequence,
-                byte_count: LEADING_PING_BYTES,
-                is_copy,
-            };
             self.router.connect(node, now);
             self.router.send_ping(node, Some(upload), now);
         }
         self.router
             .send(node, ClientMessage::Submit { request, is_resend }, now);
         if is_large {
-            let upload = Upload {
-                sequence,
-                byte_count,
-                is_copy,
-            };
+            upload.byte_count = Some(byte_count);
             self.router.send_ping(node, Some(upload), now);
         }
         true
@@ -300,24 +302,29 @@ impl Dispatcher {
     }
 
     /// Sends parked requests, oldest first, until no node can take more. Those about to time out go
-    /// last: under overload, every request would otherwise be sent too late for its receipt.
+    /// last and newest first: under overload, every request would otherwise be sent too late.
     fn send_parked(&mut self, now: Duration) {
-        if self.send_parked_from(self.first_timely_sequence, now) {
-            self.send_parked_from(0, now);
+        let mut start = self.first_timely_sequence;
+        while let Some(&sequence) = self.parked.range(start..).next() {
+            if !self.try_send_parked(sequence, now) {
+                return;
+            }
+            start = sequence + 1;
+        }
+        let mut end = self.first_timely_sequence;
+        while let Some(&sequence) = self.parked.range(..end).next_back()
+            && self.try_send_parked(sequence, now)
+        {
+            end = sequence;
         }
     }
 
-    /// Returns false if a request found no node.
-    fn send_parked_from(&mut self, mut next_sequence: u64, now: Duration) -> bool {
-        while let Some(&sequence) = self.parked.range(next_sequence..).next() {
-            if self.add_holder(sequence, now) {
-                self.parked.remove(&sequence);
-            } else if self.pending[&sequence].refusers.count() == 0 {
-                return false;
-            }
-            next_sequence = sequence + 1;
+    /// Returns false if no node can take any request now.
+    fn try_send_parked(&mut self, sequence: u64, now: Duration) -> bool {
+        if self.add_holder(sequence, now) {
+            return self.parked.remove(&sequence);
         }
-        true
+        self.pending[&sequence].refusers.count() > 0
     }
 
     fn remove_request(&mut self, sequence: u64) -> Option<PendingRequest> {

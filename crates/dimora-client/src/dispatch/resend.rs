@@ -7,7 +7,6 @@
 
 use std::time::Duration;
 
-use super::uploads::LARGE_REQUEST_BYTES;
 use super::{Dispatcher, PendingRequest};
 use crate::error::{ClientError, NodeFailure};
 
@@ -20,7 +19,7 @@ impl Dispatcher {
     pub fn handle_tick(&mut self, lateness: Duration, now: Duration) {
         self.last_tick_at = now;
         self.router.scheduling_delay.record_tick(lateness);
-        self.restart_upload_timers(now);
+        self.monitor_uploads(now);
         for (node, cause) in self.router.check_connections(&self.config, now) {
             self.handle_disconnected(node, NodeFailure::Unreachable(cause), now);
         }
@@ -74,8 +73,11 @@ impl Dispatcher {
         }
     }
 
+    /// The latency includes the wait in this client, so under overload that wait settles at half of
+    /// the time that the nodes leave of the timeout.
     fn mark_late_requests(&mut self, now: Duration) {
-        let allowance = self.config.timeout / 4 * 3;
+        let timeout = self.config.timeout;
+        let allowance = timeout - self.last_latency.clamp(timeout / 4, timeout / 4 * 3);
         let late = self
             .pending
             .range(self.first_timely_sequence..)
@@ -160,11 +162,8 @@ impl Dispatcher {
         now: Duration,
         needs_holder: impl Fn(&PendingRequest) -> bool,
     ) {
-        // Near its timeout a request waits for no other copy, or slow readers could take turns.
-        let is_large = self.pending[&sequence].request.encoded_len() > LARGE_REQUEST_BYTES
-            && sequence >= self.first_timely_sequence;
         while needs_holder(&self.pending[&sequence])
-            && !(is_large && self.is_uploading_copy(now))
+            && !self.is_copy_deferred(&self.pending[&sequence], now)
             && self.add_holder(sequence, now)
         {
             self.parked.remove(&sequence);

@@ -1,28 +1,36 @@
-//! Keeps a large request from being resent while it is still on the bank's own link.
+//! Keeps the copies of large requests from filling a slow uplink.
 //!
-//! A ping follows each large request, and its pong shows that the node has read that far. Until then
-//! the request is not late and the node is not silent, for as long as a slow link may need. Copies
-//! would share that link, so they are uploaded one at a time.
+//! A ping follows each large request, and its pong shows that the node has read that far. One node can
+//! withhold it, so large requests are resent like any other until f+1 nodes are late with theirs. That
+//! shows a slow uplink, and cancels the copies. For a while a request is then not late until its node
+//! has read it, and copies are uploaded one at a time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use dimora_types::NodeId;
 
-use super::Dispatcher;
+use super::{Dispatcher, PendingRequest};
+use crate::error::NodeFailure;
 
 /// A smaller request takes at most an eighth of a second at `MIN_BYTES_PER_S`.
 pub(super) const LARGE_REQUEST_BYTES: usize = 16 << 10;
 /// A ping also precedes an upload, and counts as this size, or 200 ms. A silent node gets no more time.
-pub(super) const LEADING_PING_BYTES: usize = 25_000;
+const LEADING_PING_BYTES: usize = 25_000;
 /// 1 Mbit/s. It bounds the time that a node gains by withholding a pong.
 const MIN_BYTES_PER_S: f64 = 125_000.0;
+/// The age from which an unconfirmed upload is late. The last copy is that old 1.5 s after the request.
+const LATE_UPLOAD_AGE: Duration = Duration::from_millis(700);
+/// For how long f+1 late uploads show a slow uplink.
+const SLOW_UPLINK_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Upload {
     pub sequence: u64,
-    pub byte_count: usize,
     pub is_copy: bool,
+    pub sent_at: Duration,
+    /// `None` for the ping that precedes the request.
+    pub byte_count: Option<usize>,
 }
 
 /// The unanswered pings of one connection, oldest first, each with the request that it follows.
@@ -51,11 +59,17 @@ impl Pings {
         self.uploads.pop_front().flatten()
     }
 
+    fn find_late_upload(&self, now: Duration) -> Option<&Upload> {
+        let oldest = self.uploads.iter().flatten().next();
+        oldest.filter(|upload| now >= upload.sent_at + LATE_UPLOAD_AGE)
+    }
+
     /// Returns the unconfirmed uploads, unless the oldest has had its time or `max_duration`.
     fn list_uploads(&self, max_duration: Duration, now: Duration) -> impl Iterator<Item = &Upload> {
         let uploads = self.uploads.iter().flatten();
         let is_in_time = uploads.clone().next().is_some_and(|oldest| {
-            let duration = Duration::from_secs_f64(oldest.byte_count as f64 / MIN_BYTES_PER_S);
+            let byte_count = oldest.byte_count.unwrap_or(LEADING_PING_BYTES);
+            let duration = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_S);
             now < self.started_at + duration.min(max_duration)
         });
         uploads.take_while(move |_| is_in_time)
@@ -68,14 +82,25 @@ impl Dispatcher {
         (self.router.health(node).pings).list_uploads(self.config.timeout / 2, now)
     }
 
-    pub(super) fn is_uploading_copy(&self, now: Duration) -> bool {
-        let nodes = self.router.ranking().iter();
-        nodes
-            .flat_map(|node| self.list_uploads(*node, now))
-            .any(|upload| upload.is_copy)
+    /// A request near its timeout is resent anyway, or nodes could hold it by reading slowly.
+    fn waits_for_uplink(&self, pending: &PendingRequest, now: Duration) -> bool {
+        now < self.slow_uplink_until
+            && pending.request.encoded_len() > LARGE_REQUEST_BYTES
+            && now.saturating_sub(pending.submitted_at) < self.config.timeout / 4 * 3
     }
 
-    pub(super) fn restart_upload_timers(&mut self, now: Duration) {
+    /// Returns true if a further copy of `pending` would share a slow uplink with another copy.
+    pub(super) fn is_copy_deferred(&self, pending: &PendingRequest, now: Duration) -> bool {
+        let nodes = self.router.ranking().iter();
+        let mut uploads = nodes.flat_map(|node| self.list_uploads(*node, now));
+        self.waits_for_uplink(pending, now) && uploads.any(|upload| upload.is_copy)
+    }
+
+    pub(super) fn monitor_uploads(&mut self, now: Duration) {
+        if now >= self.slow_uplink_until && self.is_uplink_slow(now) {
+            self.slow_uplink_until = now + SLOW_UPLINK_DURATION;
+            self.cancel_copies(now);
+        }
         for node in self.router.ranking().to_vec() {
             for upload in self.list_uploads(node, now).copied().collect::<Vec<_>>() {
                 self.router.health_mut(node).silent_since = now;
@@ -84,9 +109,32 @@ impl Dispatcher {
         }
     }
 
-    /// A request near its timeout is resent anyway, or a node could hold it by reading slowly.
+    /// Without a node that has answered its leading ping, the cause may be an outage.
+    fn is_uplink_slow(&self, now: Duration) -> bool {
+        let nodes = self.router.ranking().iter();
+        let mut late_uploads =
+            nodes.filter_map(|node| self.router.health(*node).pings.find_late_upload(now));
+        late_uploads.clone().count() >= self.router.weak_quorum
+            && late_uploads.any(|upload| upload.byte_count.is_some() && !upload.is_copy)
+    }
+
+    /// Closes the connections that upload only copies, and restarts the time of the other uploads.
+    fn cancel_copies(&mut self, now: Duration) {
+        self.resent.clear();
+        for node in self.router.ranking().to_vec() {
+            let pings = &mut self.router.health_mut(node).pings;
+            let uploads = || pings.uploads.iter().flatten();
+            if uploads().any(|upload| !upload.is_copy) {
+                pings.started_at = now;
+            } else if uploads().next().is_some() {
+                let cause = "its connection was closed to free the uplink".to_owned();
+                self.close_connection(node, &NodeFailure::Unreachable(cause), now);
+            }
+        }
+    }
+
     pub(super) fn restart_timers(&mut self, node: NodeId, upload: Upload, now: Duration) {
-        if upload.sequence >= self.first_timely_sequence
+        if (self.pending.get(&upload.sequence)).is_some_and(|it| self.waits_for_uplink(it, now))
             && let Some(pending) = self.pending.get_mut(&upload.sequence)
             && let Some(index) = pending.holders.iter().position(|it| it.node == node)
         {

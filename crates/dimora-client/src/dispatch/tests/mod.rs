@@ -338,10 +338,11 @@ fn requests_over_the_limit_fail_at_once() {
     ));
 }
 
-#[test]
-fn backlog_beyond_the_timeout_wastes_no_capacity() {
+/// Offers 1,000 requests/s to nodes that hold `limit` each, and answer after `latency`.
+fn check_backlog_wastes_no_capacity(limit: usize, latency: Duration, min_percent: usize) {
     let mut model = create_default_model();
-    model.modes.fill(Mode::Limited(5));
+    model.modes.fill(Mode::Limited(limit));
+    model.latency = latency;
     model.run(40_000, 40_000);
     model.run(11_000, 0);
     let (receipt_count, execution_count) = (model.count_receipts(), model.count_executions());
@@ -350,7 +351,17 @@ fn backlog_beyond_the_timeout_wastes_no_capacity() {
         "{execution_count}"
     );
     assert!(
-        receipt_count * 100 >= execution_count * 95,
+        receipt_count * 100 >= execution_count * min_percent,
         "{receipt_count} of {execution_count}"
     );
+}
+
+#[test]
+fn backlog_beyond_the_timeout_wastes_no_capacity() {
+    check_backlog_wastes_no_capacity(5, LATENCY, 95);
+}
+
+#[test]
+fn backlog_beyond_the_timeout_wastes_no_capacity_of_a_slow_cluster() {
+    check_backlog_wastes_no_capacity(100, Duration::from_secs(4), 90);
 }

@@ -41,6 +41,8 @@ pub enum Mode {
     Refusing(Refusal),
     /// Refuses each request, and then sends a pong that no ping has asked for.
     RefusingWithPong,
+    /// Reads up to the first request, and no further.
+    StallingUploads,
     /// Holds this many requests, and refuses the others as overloaded.
     Limited(usize),
 }
@@ -55,6 +57,8 @@ pub struct Model {
     pub dispatcher: Dispatcher,
     pub modes: Vec<Mode>,
     pub is_stalled: bool,
+    /// From a request's arrival at a correct node to its receipt.
+    pub latency: Duration,
     /// How long each of the client's tasks waits for the CPU.
     pub scheduling_delay: Duration,
     /// All connections share the uplink equally.
@@ -86,6 +90,7 @@ impl Model {
             dispatcher: Dispatcher::new(committee, committee.nodes().collect(), config, 1),
             modes: vec![Mode::Correct; 13],
             is_stalled: false,
+            latency: LATENCY,
             scheduling_delay: Duration::ZERO,
             uplink_bytes_per_s: None,
             submit_count: 0,
@@ -209,13 +214,21 @@ impl Model {
         } else if !is_handshaking && !matches!(mode, Mode::Paused | Mode::DisconnectingLate) {
             if let Mode::Limited(limit) = mode {
                 for (_, message) in inbox.split_off(limit.min(inbox.len())) {
-                    if let Message::Submit(digest) = message {
-                        dispatcher.handle_refusal(node, digest, Refusal::Overloaded, now);
+                    match message {
+                        Message::Submit(digest) => {
+                            dispatcher.handle_refusal(node, digest, Refusal::Overloaded, now);
+                        }
+                        _ => dispatcher.handle_pong(node, None, now),
                     }
                 }
             }
+            let mut is_stalled = false;
             inbox.retain(|(received_at, message)| match (message, &mode) {
-                _ if now < *received_at => true,
+                _ if now < *received_at || is_stalled => true,
+                (Message::Submit(_), Mode::StallingUploads) => {
+                    is_stalled = true;
+                    true
+                }
                 (_, Mode::Refusing(_)) if now < *received_at + REFUSAL_TIME => true,
                 (Message::Submit(digest), Mode::RefusingWithPong) => {
                     dispatcher.handle_refusal(node, *digest, Refusal::Overloaded, now);
@@ -238,12 +251,12 @@ impl Model {
                             .and_modify(|(_, lane)| *lane = node);
                     } else if mode == Mode::TakingTurns {
                         if let Some((time, lane)) = self.executions.get_mut(digest)
-                            && *time == *received_at + LATENCY
+                            && *time == *received_at + self.latency
                         {
                             *lane = node.min(*lane);
                         }
                     } else if mode != Mode::Censoring {
-                        let execution = (*received_at + delay + LATENCY, node);
+                        let execution = (*received_at + delay + self.latency, node);
                         let earliest = self.executions.entry(*digest).or_insert(execution);
                         *earliest = execution.min(*earliest);
                     }

@@ -13,11 +13,20 @@ fn run_bulk_requests(model: &mut Model, request_count: usize, transfer_count: us
     model.run(11_000, 0);
 }
 
+/// The first requests are resent by 500 ms, and their copies show that the uplink is slow.
 #[test]
-fn large_requests_cross_a_slow_uplink_once() {
+fn large_requests_cross_an_uplink_that_is_known_to_be_slow_once() {
     for (mbit_s, request_count, transfer_count) in [(3, 1, 8192), (2, 8, 1000)] {
         let mut model = create_default_model();
         model.uplink_bytes_per_s = Some(mbit_s * 125_000);
+        run_bulk_requests(&mut model, request_count, transfer_count);
+        assert_eq!(model.count_receipts(), request_count, "{mbit_s} Mbit/s");
+        let upload_time = Duration::from_secs(1) * (request_count * transfer_count * 165) as u32
+            / (mbit_s * 125_000) as u32;
+        let wait = model.get_longest_wait();
+        let max_wait = upload_time + Duration::from_millis(1600);
+        assert!(wait <= max_wait, "{mbit_s} Mbit/s: {wait:?}");
+        (model.submit_count, model.results) = (0, Vec::new());
         run_bulk_requests(&mut model, request_count, transfer_count);
         let counts = (model.count_receipts(), model.submit_count);
         assert_eq!(counts, (request_count, request_count), "{mbit_s} Mbit/s");
@@ -42,9 +51,11 @@ fn copies_leave_room_on_a_slow_uplink_while_the_cluster_stalls() {
 #[test]
 fn faulty_entry_nodes_hold_large_requests_for_a_bounded_time() {
     for (mode, faulty_count, transfer_count, max_wait_ms) in [
-        (Mode::Censoring, 4, 8192, 2000),
+        (Mode::Censoring, 4, 8192, 1500),
         (Mode::Paused, 1, 8192, 1500),
-        (Mode::Paused, 4, 8192, 2500),
+        (Mode::Paused, 4, 8192, 1500),
+        (Mode::StallingUploads, 1, 8192, 1500),
+        (Mode::StallingUploads, 4, 8192, 1500),
     ] {
         let mut model = create_default_model();
         model.modes[..faulty_count].fill(mode.clone());
@@ -59,4 +70,44 @@ fn faulty_entry_nodes_hold_large_requests_for_a_bounded_time() {
             "{case}: {wait:?}"
         );
     }
+}
+
+/// Returns the messages that one large request has caused 500 ms after its submission.
+fn count_submits_after_500_ms(model: &mut Model, mode: Mode) -> usize {
+    model.modes.fill(mode);
+    model.submit_count = 0;
+    let request = model.create_bulk_request(8192);
+    model.submit(request);
+    model.run(500, 0);
+    model.submit_count
+}
+
+#[test]
+fn large_request_is_resent_by_500_ms() {
+    for mode in [Mode::Paused, Mode::StallingUploads, Mode::Censoring] {
+        let submit_count = count_submits_after_500_ms(&mut create_default_model(), mode.clone());
+        assert_eq!(submit_count, 2, "{mode:?}");
+    }
+}
+
+#[test]
+fn large_request_is_resent_by_500_ms_a_minute_after_the_uplink_was_slow() {
+    let mut model = create_default_model();
+    model.uplink_bytes_per_s = Some(375_000);
+    run_bulk_requests(&mut model, 1, 8192);
+    model.uplink_bytes_per_s = None;
+    model.run(60_000, 0);
+    let submit_count = count_submits_after_500_ms(&mut model, Mode::StallingUploads);
+    assert_eq!(submit_count, 2);
+}
+
+/// The client cannot tell this node from the slow uplink.
+#[test]
+#[should_panic(expected = "the request is not resent")]
+fn large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink() {
+    let mut model = create_default_model();
+    model.uplink_bytes_per_s = Some(375_000);
+    run_bulk_requests(&mut model, 1, 8192);
+    let submit_count = count_submits_after_500_ms(&mut model, Mode::StallingUploads);
+    assert!(submit_count > 1, "the request is not resent");
 }

@@ -1,0 +1,16 @@
+# A large request was not resent by 500 ms
+
+**Found by** the model that checked the promises against the fix for slow uplinks (`bug-slow-uplink.md`).
+
+**How it showed.** An entry node that answered one ping and then stopped reading held a request of 1.3 MB for 5 s, and a paused one for 700 ms, before the first resend. This was seen in the client's test model.
+
+**Cause.** Every node got the time that an uplink of 1 Mbit/s needs, since the client could not tell a slow link from a slow reader.
+
+**Fix.** Large requests are resent like any other. Only f+1 late uploads, one of which goes to a correct node, show a slow uplink. The client then resets the connections of the copies, and grants that time for 60 s.
+A report of progress by the node was rejected: a hostile node can feign it, and older clients take it for misbehaviour.
+
+**Cost.** A slow uplink loses about 1 s per minute to the copies: 1.3 MB took 3.6 s at 4 Mbit/s and 6.1 s at 2. A proxy that buffers megabytes before the slow link still sends the cancelled copies.
+
+**What remains.** During those 60 s a slow reader gets the old time (`large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink`, expected to fail).
+
+**Tests.** `large_request_is_resent_by_500_ms` and `faulty_entry_nodes_hold_large_requests_for_a_bounded_time`.
