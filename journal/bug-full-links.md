@@ -20,7 +20,7 @@ A rise of the estimate that was only limited in rate took a resumed node's stale
 
 **The send window and its refusals were removed again.** A model that tested them found waits of 41 to 53 s where the old code had 4.5 s: with a longer route and slow syncs, or with jitter, an unloaded certificate takes longer than the estimate, and the window shrank to its minimum. A window must first check that shrinking shortens the delay.
 
-**What remains.** A load that exceeds the links even with few votes is shed only by the banks' shares (`load_beyond_the_links_is_shed`, expected to fail).
+A load that exceeds the links even with few votes is shed by [a later window](bug-load-beyond-the-links.md).
 
 **Cost.** A route that becomes longer is paced like a queue for 5 to 10 minutes: with 400 ms more, the median wait was 1.2 s instead of 1.0.
 

@@ -87,12 +87,12 @@ impl Replica {
         }
         // L5: only this node's own lane counts, so the other lanes cannot make it refuse a bank.
         let lane = &self.lanes[self.node.index()];
-        let total_bytes = lane.store.pending_bytes()
-            + lane.pacing.count_unexecuted_bytes()
-            + self.admission.queued_bytes
-            + self.resends.held_bytes()
-            + request.encoded_len();
-        if total_bytes > self.config.lane_budget_bytes {
+        let (submitter, byte_count) = (request.submitter(), request.encoded_len());
+        let unsealed_bytes = self.admission.queued_bytes + self.resends.held_bytes();
+        let sealed_bytes = lane.store.pending_bytes() + lane.pacing.count_unexecuted_bytes();
+        if sealed_bytes + unsealed_bytes + byte_count > self.config.lane_budget_bytes
+            || !(self.admission_window).try_admit_request(submitter, byte_count, unsealed_bytes)
+        {
             return Admission::Overloaded;
         }
         match stage {
@@ -203,6 +203,11 @@ impl Replica {
             let batch = self.sign(Batch::new(self.node, parent, self.now.wall, requests));
             let mut stored = StoredBatch::new(batch.clone(), false, Verification::Valid);
             stored.persist(&mut self.outbox.writes.batches);
+            (self.admission_window).record_batch(
+                batch.height(),
+                stored.size_bytes(),
+                self.now.uptime,
+            );
             self.store_batch(stored);
             self.congestion
                 .record_batch(batch.height(), self.now.uptime);

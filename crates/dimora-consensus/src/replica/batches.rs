@@ -73,6 +73,8 @@ impl Replica {
 
     pub(super) fn report_certified_heights(&mut self) {
         let own_height = self.lanes[self.node.index()].certified().height;
+        self.admission_window.count_certified_bytes(&self.lanes);
+        (self.admission_window).record_certified(own_height, self.now.uptime);
         self.congestion
             .record_certified(own_height, self.now.uptime);
         self.watchdog

@@ -6,6 +6,7 @@ use dimora_types::NodeId;
 use dimora_watchdog::limits::MAX_EXCESS_LATENCY;
 
 use super::Replica;
+use crate::peers::Peer;
 use crate::tally::{find_nth_highest, find_nth_lowest};
 
 impl Replica {
@@ -73,14 +74,14 @@ impl Replica {
 
     /// Returns the time to a certificate without any queue, on the links and disks of the nodes that
     /// ack this node's lane. A distant or slow node that the quorum needs is thus no overload.
-    fn estimate_certification_time(&self) -> Duration {
+    fn estimate_certification_time(&self, get_round_trip: fn(&Peer) -> Duration) -> Duration {
         let delivered_height = self.lanes[self.node.index()].store.delivered().height;
         let times = self.peers.iter().filter_map(|(_, peer)| {
             peer.get_progress(self.now.uptime)?;
             let ack = peer.statement.as_ref()?.acks[self.node.index()];
             let syncs = peer.sync.get_baseline().saturating_mul(2);
             (ack.stored.height >= delivered_height)
-                .then(|| syncs.saturating_add(peer.round_trip.get_baseline()))
+                .then(|| syncs.saturating_add(get_round_trip(peer)))
         });
         let peer_time = find_nth_lowest(times, self.committee.quorum() - 1);
         let own_time = self.peers[self.node].sync.get_baseline() * 2;
@@ -96,6 +97,9 @@ impl Replica {
             .record_sample(sync_duration, uptime);
         let delay = self.measure_common_queue_delay();
         (self.peers.queues).record_sample(delay, self.config.tick_interval);
-        self.congestion.expected_time = self.estimate_certification_time();
+        self.congestion.expected_time =
+            self.estimate_certification_time(|peer| peer.round_trip.get_baseline());
+        self.admission_window.expected_time =
+            self.estimate_certification_time(|peer| peer.long_term_round_trip.get_baseline());
     }
 }

@@ -5,6 +5,7 @@
 //! commit makes the results durable and sends them.
 
 mod admission;
+mod admission_window;
 mod agreement;
 mod batches;
 mod block_sync;
@@ -97,6 +98,7 @@ pub struct Replica {
     delivery: Delivery,
     replies: ReplyCollector,
     admission: admission::AdmissionQueue,
+    admission_window: admission_window::AdmissionWindow,
     congestion: congestion::CongestionMeter,
     resends: resends::Resends,
     verification: verification::VerificationDuty,

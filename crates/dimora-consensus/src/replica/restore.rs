@@ -87,6 +87,7 @@ impl Replica {
             delivery: Delivery::new(recovered.last_proposal.as_deref(), &config),
             replies: ReplyCollector::new(tip.height),
             admission: admission::AdmissionQueue::default(),
+            admission_window: Default::default(),
             congestion: Default::default(),
             resends: resends::Resends::new(node_count),
             verification: verification::VerificationDuty::new(node_count),

@@ -1,17 +1,37 @@
 //! The limit on each lane's rate: it slows lanes that fill the disks, and spares a busy correct lane.
 
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use dimora_sim::adversary::coalition::{Strategy, Tactic};
-use dimora_sim::{Fault, Load, Simulation, SimulationConfig};
-use dimora_types::NodeId;
+use dimora_sim::adversary::{Behavior, Context, Verdict};
+use dimora_sim::{Fault, Load, Simulation, SimulationConfig, Violation};
+use dimora_types::{Digest, NodeId, PeerMessage, SignedRequest};
 
-use crate::held_lanes::DropResends;
 use crate::support::*;
 
 /// Sizes and rates are divided by this, and the costs of a byte and of a transfer are multiplied by it.
 const SCALE: u32 = 50;
 const TRANSFERS_PER_REQUEST: u64 = 10;
+
+/// Drops a request that a correct node has sent in a batch. A busy bank's client resends just a few of its requests.
+#[derive(Clone, Default)]
+struct DropResends(Arc<Mutex<BTreeSet<Digest>>>);
+
+impl Behavior for DropResends {
+    fn filter_request(&mut self, request: &Arc<SignedRequest>, _: &mut Context) -> bool {
+        !self.0.lock().unwrap().contains(&request.digest())
+    }
+
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
+        if let PeerMessage::Batch(batch) = message {
+            let digests = batch.requests().iter().map(|request| request.digest());
+            self.0.lock().unwrap().extend(digests);
+        }
+        Verdict::Pass
+    }
+}
 
 fn build_config() -> SimulationConfig {
     let mut config = SimulationConfig::new(1, 7);
@@ -34,21 +54,26 @@ fn start_coalition(simulation: &mut Simulation, tactic: Tactic) {
             terms: Vec::new(),
         },
     });
-    let filter = DropResends::default();
-    for node in simulation.get_correct_nodes() {
-        add_behavior(simulation, node, filter.clone());
-    }
 }
 
 /// The disks write 5 MB/s, of which the banks need about half. The executor has no queue.
-#[test]
-fn hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound() -> TestResult {
+fn start_filling_disks() -> Result<Simulation, Violation> {
     let mut config = build_config();
     config.disk_time_per_byte = from_s(1) * SCALE / 5_000_000;
     let mut simulation = Simulation::new(config);
     simulation.start_load(build_load(40_000));
     simulation.run_for(from_s(2))?;
     start_coalition(&mut simulation, Tactic::FillLane);
+    Ok(simulation)
+}
+
+#[test]
+fn hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound() -> TestResult {
+    let mut simulation = start_filling_disks()?;
+    let filter = DropResends::default();
+    for node in simulation.get_correct_nodes() {
+        add_behavior(&simulation, node, filter.clone());
+    }
     simulation.start_attack_checks(from_ms(4200));
     simulation.run_for(from_s(20))?;
     let blocks = simulation.history().blocks();
@@ -57,6 +82,39 @@ fn hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound() -> TestRes
     assert!(transfer_count > 2 * TRANSFERS_PER_REQUEST * record.completions.len() as u64);
     assert!(record.replacements.is_empty());
     Ok(())
+}
+
+/// Banks with at most 4 pending requests resend all of them, and many copies are ordered too.
+#[test]
+#[should_panic(expected = "banks that resend every request wait")]
+fn hostile_lanes_that_fill_the_disks_delay_no_resending_bank_beyond_the_bound() {
+    let mut simulation = start_filling_disks().unwrap();
+    simulation.run_for(from_s(20)).unwrap();
+    let wait = simulation.get_longest_wait();
+    assert!(
+        wait <= from_ms(4200),
+        "banks that resend every request wait {wait:?}"
+    );
+}
+
+/// A lane's rate is limited only while work queues, so spare capacity goes to the hostile lanes.
+#[test]
+#[should_panic(expected = "hostile lanes store")]
+fn hostile_lanes_store_no_more_than_the_window_of_their_bank() {
+    const DURATION_S: u32 = 5;
+    /// 512 KiB per 70 ms, at each of the two nodes.
+    const MAX_BYTES_PER_S: u32 = 2 * 7_500_000;
+    let mut simulation = Simulation::new(build_config());
+    simulation.check_progress(from_s(5)).unwrap();
+    start_coalition(&mut simulation, Tactic::FillLane);
+    simulation.run_for(from_s(DURATION_S.into())).unwrap();
+    let batches = simulation.history().blocks().flat_map(|it| &it.batches);
+    let byte_count: usize = batches.map(|batch| batch.payload_bytes()).sum();
+    let bytes_per_s = byte_count as u32 / DURATION_S * SCALE;
+    assert!(
+        bytes_per_s <= MAX_BYTES_PER_S,
+        "hostile lanes store {bytes_per_s} bytes/s"
+    );
 }
 
 /// One bank sends 100,000 transfers/s, six times the least limit, to an executor that does 125,000.

@@ -1,28 +1,15 @@
 //! Hostile lanes lower the share of execution, and hostile primaries then hold the lanes in turn.
 
-use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use dimora_sim::adversary::coalition::{Ordering, Step, Strategy, Tactic, Term};
-use dimora_sim::adversary::{Behavior, Context};
 use dimora_sim::{Fault, Load, Simulation, SimulationConfig, Violation};
-use dimora_types::{Digest, SignedRequest, View};
+use dimora_types::View;
 
 use crate::support::*;
 
 /// Sizes and rates are divided by this, and the cost of a transfer is multiplied by it.
 const SCALE: u32 = 100;
-
-/// Admits a request at one correct node only. A busy bank's client resends just a few of its requests.
-#[derive(Clone, Default)]
-pub struct DropResends(Arc<Mutex<BTreeSet<Digest>>>);
-
-impl Behavior for DropResends {
-    fn filter_request(&mut self, request: &Arc<SignedRequest>, _: &mut Context) -> bool {
-        self.0.lock().unwrap().insert(request.digest())
-    }
-}
 
 fn build_term(duration_ms: u64) -> Term {
     let ordering = Ordering {
@@ -60,10 +47,6 @@ fn count_twice_held_requests(tactics: &[Tactic]) -> Result<usize, Violation> {
             terms: vec![build_term(8000), build_term(100)],
         },
     });
-    let filter = DropResends::default();
-    for node in simulation.get_correct_nodes() {
-        add_behavior(&simulation, node, filter.clone());
-    }
     simulation.run_for(from_s(18))?;
     assert_eq!(simulation.get_view(), View(3));
     let record = simulation.record();

@@ -28,6 +28,7 @@ mod ledger_time;
 mod log_damage;
 mod long_waits;
 mod lost_certificates;
+mod overload;
 mod procedures;
 mod regressions;
 mod rejoining;

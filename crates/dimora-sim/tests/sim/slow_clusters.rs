@@ -227,9 +227,8 @@ fn full_links_replace_at_most_one_primary_and_stay_useful() -> TestResult {
 
 /// The links carry about two thirds of the requests.
 #[test]
-#[should_panic(expected = "full links settle")]
-fn load_beyond_the_links_is_shed() {
-    check_full_links(30, 150).unwrap();
+fn load_beyond_the_links_is_shed() -> TestResult {
+    check_full_links(30, 150)
 }
 
 /// A node shrinks its banks' shares while `certification_delay_ms` is above 100.
