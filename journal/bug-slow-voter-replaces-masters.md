@@ -11,6 +11,12 @@ That alone failed: the backlog from the previous view fired `request_age` agains
 
 A model that tested the fix found that it blinded the rules of P3: a slow primary always has a proposal in flight, so the backups committed nothing, and a primary at 0.75x stayed up to 44 s. The backups now wait only while the master proposes within 1 s (`slow_primary_is_replaced_in_the_cooldown_beside_a_distant_follower`).
 
-**Cost.** In the cooldown, a false claim of latency delays the backups by up to a round trip. Votes that take over 15 s still end each view.
+That test's window held 10 s of proposals. With production's 5 s, a voter 6 s late still cost a second primary: its window filled, and `lag` fired. The primary now proposes at 1/64 of the time for which a commit has been awaited. Excusing a full window was rejected on paper, since a hostile primary can fill it at will. In the cooldown `deadline`, `no_progress` and the wait for view changes also grow with the slowest node's latency, but only while 2f other nodes have prepared everything. A hostile node that claims to be slow therefore gains nothing: f+1 of those are correct.
 
-**Test.** `slow_clusters::hidden_votes_and_a_voter_over_five_seconds_late_replace_at_most_one_primary`.
+A lead said that a primary which always keeps a proposal in flight escapes both rules of P3. It does not: in 120 combinations of throttling, censoring, hidden votes and a distant node each was replaced, within 22 s if it hid only its master votes.
+
+**Cost.** In the cooldown, a false claim of latency delays the backups by up to a round trip. Pacing adds 1/64 to a wait of over 640 ms.
+
+**Still open.** A node with a round trip of over 10 s loses its lease on the keys and stops voting. Beside f hostile nodes that is f+1 faults, and a view ends about once a minute; a limit without a cap would let a hostile claim prolong a real stall. Hidden backup votes beside a round trip of 8 s keep a primary at 0.78x for 62 s, since it is ahead of the backups. Judging the age since the certificate instead was rejected on paper: on slow disks that age grows for 10 s under a correct primary.
+
+**Tests.** In `slow_clusters`: `hidden_votes_and_a_voter_over_five_seconds_late_replace_at_most_one_primary`, `hidden_votes_and_a_voter_nine_seconds_late_replace_at_most_one_primary`, and the three `slow_primary_that_*`, of which one is expected to fail.

@@ -83,16 +83,20 @@ impl Clocks {
         latest.duration_since(time)
     }
 
-    /// Returns the time for this node's next proposal, or `None` without 2f+1 clocks.
+    /// Returns the time for this node's next proposal, or `None` without 2f+1 clocks or f+1 that agree.
     ///
     /// The own clock comes first, because f low claims beside some slow clocks move the median.
     pub fn choose_proposal_time(&self) -> Option<Timestamp> {
-        let (median, attested) = (self.get_median()?, self.get_attested_time()?);
+        let attested = self.get_attested_time()?;
         let agrees = |clock: &&Timestamp| {
             (clock.duration_since(self.own)).max(self.own.duration_since(**clock)) <= MAX_SKEW
         };
         let is_own_supported = self.readings.iter().filter(agrees).count() > self.max_faulty;
-        let time = if is_own_supported { self.own } else { median };
+        let time = if is_own_supported {
+            self.own
+        } else {
+            self.get_median()?
+        };
         // No voter admits a time that is `MAX_AGE` behind the attested one. While a time exists that
         // both groups of clocks admit, no proposal depends on the presence of a single fast clock.
         let find_lead = |latest: Timestamp| {
@@ -110,7 +114,13 @@ impl Clocks {
     /// node has proposed. A time that is not ahead of the own clock is never too early: f nodes can
     /// switch the choice between that clock and the median, and late announcements lower the median.
     /// `allowance` is the further time that prepares may take after the voters have admitted `time`.
-    pub fn is_proposed_time_stale(&self, time: Timestamp, allowance: Duration) -> bool {
+    /// `lead` is how far this node has dated its proposals ahead because of its slow disk.
+    pub fn is_proposed_time_stale(
+        &self,
+        time: Timestamp,
+        allowance: Duration,
+        lead: Duration,
+    ) -> bool {
         self.choose_proposal_time().is_some_and(|current| {
             // A choice above the own clock follows the attested time, by which voters judge.
             let age = match current > self.own {
@@ -118,7 +128,7 @@ impl Clocks {
                 false => Duration::ZERO,
             };
             age.max(current.duration_since(time)) > MAX_AGE + allowance
-                || time.duration_since(current.max(self.own)) > MAX_SKEW
+                || time.duration_since(current.max(self.own)) > MAX_SKEW + lead
         })
     }
 
@@ -178,6 +188,10 @@ mod tests {
             let time = read_clocks(own_offset_ms, &peers).choose_proposal_time();
             assert_eq!(time, Some(get_time(0)), "{own_offset_ms} {peers:?}");
         }
-        assert_eq!(read_clocks(0, &[(7, 0)]).choose_proposal_time(), None);
+        let times = [4, 3].map(|count| read_clocks(0, &[(count, 0), (3, -60_000)]));
+        assert_eq!(
+            times.map(|it| it.choose_proposal_time()),
+            [Some(get_time(0)), None]
+        );
     }
 }

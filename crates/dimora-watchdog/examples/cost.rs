@@ -24,6 +24,8 @@ const CONDITIONS: Conditions = Conditions {
     is_quorum_responsive: true,
     is_master_stalled: false,
     is_awaiting_view_changes: false,
+    sync_duration: Duration::ZERO,
+    awaited_latency: Duration::ZERO,
     quorum_latency: Duration::ZERO,
 };
 /// Each case's name and the instance that stops for good.

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use crate::limits::{MAX_EXCESS_LATENCY, NOMINAL_LATENCY};
+use crate::watchdog::Conditions;
 
 /// The estimate rises by at most this multiple of the elapsed time. The stale samples that follow an
 /// outage or a pause of this node thus hardly count.
@@ -17,11 +18,17 @@ pub struct LatencyEstimate(Duration);
 
 impl LatencyEstimate {
     /// `elapsed` is the observation time since the last sample.
-    pub fn record_sample(&mut self, latency: Duration, has_late_batch: bool, elapsed: Duration) {
+    pub fn record_sample(
+        &mut self,
+        conditions: Conditions,
+        has_late_batch: bool,
+        elapsed: Duration,
+    ) {
+        let limit = NOMINAL_LATENCY + MAX_EXCESS_LATENCY + conditions.sync_duration * 2;
         let fall_divisor = if has_late_batch { FALL_DIVISOR } else { 1 };
         let lowest = self.0.saturating_sub(elapsed / fall_divisor);
-        let highest = (self.0 + elapsed * RISE_FACTOR).min(NOMINAL_LATENCY + MAX_EXCESS_LATENCY);
-        self.0 = latency.clamp(lowest, highest);
+        let highest = self.0 + elapsed * RISE_FACTOR;
+        self.0 = conditions.quorum_latency.min(limit).clamp(lowest, highest);
     }
 
     pub fn get_excess(&self) -> Duration {

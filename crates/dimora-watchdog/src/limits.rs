@@ -33,8 +33,8 @@ pub const COOLDOWN: Duration = Duration::from_secs(600);
 
 /// The fixed limits suit a quorum whose round trip and two syncs take at most this long.
 pub const NOMINAL_LATENCY: Duration = Duration::from_millis(200);
-/// The greatest excess over `NOMINAL_LATENCY` that lengthens a limit. A proposal's time expires
-/// after as long, so a slower quorum cannot vote for it.
+/// The greatest excess over `NOMINAL_LATENCY` that lengthens a limit, beyond two of the observer's own
+/// syncs. A proposal's time expires after as long, so a more distant quorum cannot vote for it.
 pub const MAX_EXCESS_LATENCY: Duration = Duration::from_secs(5);
 /// The multiple of the excess latency that a primary gets to propose a batch or to reconnect.
 pub const PROPOSAL_ROUND_COUNT: u32 = 2;

@@ -44,6 +44,10 @@ pub struct Conditions {
     pub is_awaiting_view_changes: bool,
     /// The time in which 2f+1 nodes complete a round trip with this node and two syncs.
     pub quorum_latency: Duration,
+    /// The duration of this node's own syncs.
+    pub sync_duration: Duration,
+    /// The latency of a slow node whose vote or view change is awaited, whoever the primary is.
+    pub awaited_latency: Duration,
 }
 
 pub struct Watchdog {
@@ -210,14 +214,14 @@ impl Watchdog {
         self.clock.set_running(conditions.is_quorum_responsive);
         let elapsed = time - std::mem::replace(&mut self.polled_at, time);
         if conditions.is_quorum_responsive {
-            let has_late_batch = self.measure_oldest_batch(time) > HELD_COMMIT_DELAY;
-            (self.latency).record_sample(conditions.quorum_latency, has_late_batch, elapsed);
+            let has_late_batch = self.measure_oldest_batch(now) > HELD_COMMIT_DELAY;
+            (self.latency).record_sample(conditions, has_late_batch, elapsed);
         }
         if self.liveness_rules.is_takeover_pending() {
             self.throughput_rule.record_sample(Duration::ZERO, time);
         } else {
             self.judge_lag(elapsed, time, now);
-            self.judge_deadline(time, now);
+            self.judge_deadline(conditions.awaited_latency, now);
         }
         let mut lanes = self.lanes.iter().zip(&self.committed_heights[0]);
         let has_work = lanes.any(|(lane, committed)| lane.certified_height() > *committed);
@@ -245,10 +249,19 @@ impl Watchdog {
 
     /// Returns the time since the certificate of the oldest batch that the master has not proposed.
     pub fn measure_unproposed_age(&self, now: Duration) -> Duration {
+        self.measure_age_above(self.lanes.iter().map(|lane| lane.proposed_height), now)
+    }
+
+    /// Returns the time since the certificate of the oldest batch above `heights`, which must be no
+    /// lower than the master's committed cut.
+    pub fn measure_age_above(
+        &self,
+        heights: impl Iterator<Item = Height>,
+        now: Duration,
+    ) -> Duration {
         let time = self.clock.get_time(now);
-        let ages = (self.lanes.iter()).map(|lane| {
-            lane.get_age_since_certificate(lane.proposed_height.saturating_add(1), time)
-        });
+        let ages = (self.lanes.iter().zip(heights))
+            .map(|(lane, height)| lane.get_age_since_certificate(height.saturating_add(1), time));
         ages.max().unwrap_or_default()
     }
 
@@ -388,19 +401,15 @@ impl Watchdog {
     }
 
     /// Returns the time since the certificate of the oldest batch that the master has not committed.
-    fn measure_oldest_batch(&self, time: Duration) -> Duration {
-        let lanes = self.lanes.iter().zip(&self.committed_heights[0]);
-        lanes
-            .map(|(lane, height)| lane.get_age_since_certificate(height.saturating_add(1), time))
-            .max()
-            .unwrap_or_default()
+    fn measure_oldest_batch(&self, now: Duration) -> Duration {
+        self.measure_age_above(self.committed_heights[0].iter().copied(), now)
     }
 
     /// W6: only the master's commit of a batch's height ends its time, whatever is proposed.
-    fn judge_deadline(&mut self, time: Duration, now: Duration) {
-        let age = self.measure_oldest_batch(time);
+    fn judge_deadline(&mut self, awaited_latency: Duration, now: Duration) {
+        let age = self.measure_oldest_batch(now);
         let deadline = if self.is_in_cooldown(now) {
-            DEADLINE_IN_COOLDOWN
+            DEADLINE_IN_COOLDOWN + awaited_latency * COMMIT_ROUND_COUNT
         } else {
             DEADLINE
         };

@@ -16,6 +16,7 @@ use super::Instance;
 use crate::budget::Budget;
 use crate::config::Config;
 use crate::lane::Lane;
+use crate::tally::Vote;
 
 /// A token bucket with one token per height.
 #[derive(Debug)]
@@ -76,6 +77,16 @@ impl Instance {
         (self.chain.as_ref())
             .and_then(|chain| (self.prepares).find_height(chain, voter_count, |it| it.tip.height))
             .unwrap_or(0)
+    }
+
+    /// Returns the cut that 2f nodes other than `absent_node` have prepared. Either that node is correct,
+    /// or f+1 of them are and vouch for the cut, so its commit does not depend on the primary.
+    pub fn find_cut_awaiting(&self, absent_node: NodeId) -> Option<&Cut> {
+        let chain = self.chain.as_ref()?;
+        let get_height =
+            |vote: &Vote| vote.tip.height * u64::from(vote.statement.signer() != absent_node);
+        let height = (self.prepares).find_height(chain, self.committee.quorum() - 1, get_height);
+        self.get_cut(height?.max(chain.root().height))
     }
 
     /// Extends the accepted part of the chain over the proposals that are valid and within the limits.

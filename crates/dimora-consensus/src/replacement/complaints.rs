@@ -20,7 +20,7 @@ use crate::tally::find_nth_highest;
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const LIFETIME: Duration = Duration::from_secs(1);
 /// The longest round trip with which a node's complaints count. It is half of what P3 allows.
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
+pub(super) const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
 
 /// A vote that is uncommitted for longer than this may be waiting for a node that lacks the proposal.
 const COMMIT_ALLOWANCE: Duration = Duration::from_millis(150);

@@ -10,10 +10,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Committee, Evidence, Height, InstanceId, Role, Rule, View, convert_to_ms};
+use dimora_types::{Committee, Cut, Evidence, Height, InstanceId, Role, Rule, View, convert_to_ms};
 use dimora_watchdog::Conditions;
+use dimora_watchdog::limits::{DEADLINE, PROPOSAL_ROUND_COUNT};
 
-use self::complaints::ComplaintPeriod;
+use self::complaints::{ComplaintPeriod, MAX_ROUND_TRIP};
 use self::proofs::ComplaintVote;
 use crate::journal::JournalRecord;
 use crate::replica::Replica;
@@ -21,14 +22,29 @@ use crate::replica::Replica;
 /// W3: backup votes are suspended while a master proposal has been uncommitted for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Once a commit has been awaited for this long, the interval of the master's proposals grows in
+/// proportion. That is an eighth of a window, which then lasts for minutes.
+const PACING_START: Duration = Duration::from_millis(640);
+
+/// The fraction of the elapsed time by which `Replacement::disk_latency` falls at most.
+const DISK_LATENCY_FALL_DIVISOR: u32 = 8;
+
 #[derive(Debug)]
 pub struct Replacement {
     is_master_stalled: bool,
     /// Set in the cooldown while a responsive node's votes may take longer than `STALL_TIMEOUT`,
     /// unless the master's proposals are as late. The rules of P3 need the backups then.
     has_slow_voter: bool,
+    /// Set while the disks are so slow that a correct primary may trail a backup's by seconds, unless
+    /// the master's proposals are later than that explains.
+    has_slow_disks: bool,
+    /// The part of the excess latency that this node's own recent syncs explain.
+    disk_latency: Duration,
     /// A master proposal that this node has voted for and that is not committed, and since when.
     uncommitted: Option<(Height, Duration)>,
+    /// W1: the least time between two master proposals, which keeps the window from filling while the
+    /// commits wait for a slow voter.
+    pub proposal_interval: Duration,
     /// For each node, the height of `uncommitted` when its complaint was last answered.
     answered_heights: Vec<Height>,
     /// Each node's newest complaint.
@@ -51,7 +67,10 @@ impl Replacement {
         Self {
             is_master_stalled: false,
             has_slow_voter: false,
+            has_slow_disks: false,
+            disk_latency: Duration::ZERO,
             uncommitted: None,
+            proposal_interval: Duration::ZERO,
             answered_heights: vec![0; committee.node_count()],
             complaints: vec![None; committee.node_count()],
             own_complaint: None,
@@ -69,6 +88,7 @@ impl Replacement {
         if id.is_master() {
             self.is_master_stalled = false;
             self.uncommitted = None;
+            self.proposal_interval = Duration::ZERO;
             self.answered_heights.fill(0);
             self.own_complaint = None;
             self.unproven_since = None;
@@ -92,6 +112,8 @@ impl Replica {
             is_master_stalled: self.replacement.is_master_stalled,
             is_awaiting_view_changes: self.is_awaiting_view_changes(),
             quorum_latency: self.measure_quorum_latency(),
+            sync_duration: self.commits.get_lasting_duration(),
+            awaited_latency: self.measure_awaited_latency().unwrap_or_default(),
         };
         let was_pending = self.watchdog.is_cooldown_pending();
         let finding = self.watchdog.poll_finding(conditions, uptime);
@@ -106,6 +128,19 @@ impl Replica {
         self.monitor_backups();
         self.resign_if_chain_is_unprovable();
         self.send_proof();
+    }
+
+    /// Returns the latency of the slowest responsive node, if no primary could do without that node
+    /// while hostile nodes withhold their votes or view changes.
+    fn measure_awaited_latency(&self) -> Option<Duration> {
+        let latencies = self.measure_latencies().zip(self.committee.nodes());
+        let (latency, node) = latencies.max()?;
+        let is_all_prepared = |cut: &Cut| {
+            let heights = cut.0.iter().map(|tip| tip.height);
+            self.watchdog.measure_age_above(heights, self.now.uptime) < DEADLINE
+        };
+        (self.is_awaiting_view_changes() || is_all_prepared(self.master().find_cut_awaiting(node)?))
+            .then_some(latency?.min(MAX_ROUND_TRIP))
     }
 
     pub(crate) fn build_cooldown_record(&self) -> JournalRecord {
@@ -127,28 +162,41 @@ impl Replica {
     /// limit of P3. So the backup then commits nothing that the master has proposed and not committed.
     pub(crate) fn are_backup_votes_suspended(&self, id: InstanceId) -> bool {
         let master = self.master();
+        let state = &self.replacement;
         let is_ahead_of_master = || {
-            let (locked, proposed) = (self.instances[id.index()].lock()?, master.get_accepted()?);
-            let pairs = locked.proposal.cut.0.iter().zip(&proposed.cut.0);
-            let mut lanes = pairs.zip(&self.lanes);
+            let locked = &self.instances[id.index()].lock()?.proposal.cut;
+            let proposed = match state.has_slow_disks {
+                true => locked,
+                false => &master.get_accepted()?.cut,
+            };
+            let mut lanes = locked.0.iter().zip(&proposed.0).zip(&self.lanes);
             Some(lanes.any(|((locked, proposed), lane)| {
                 locked.height.min(proposed.height) > lane.committed_height()
             }))
         };
-        self.replacement.is_master_stalled
-            || (self.replacement.has_slow_voter && is_ahead_of_master() == Some(true))
+        state.is_master_stalled
+            || ((state.has_slow_voter || state.has_slow_disks)
+                && is_ahead_of_master() == Some(true))
     }
 
     /// A vote for a proposal that the other nodes find stale suspends no backup vote, or the primary
     /// could stop the backups through one node.
     fn update_master_stall(&mut self) {
         let is_acceptable = !self.holds_expiring_proposal();
+        let unproposed_age = self.watchdog.measure_unproposed_age(self.now.uptime);
+        let lowest = (self.replacement.disk_latency)
+            .saturating_sub(self.config.tick_interval / DISK_LATENCY_FALL_DIVISOR);
+        let disk_latency = (lowest.max(self.commits.get_lasting_duration() * 2))
+            .min(self.watchdog.get_excess_latency());
+        self.replacement.disk_latency = disk_latency;
+        self.replacement.has_slow_disks = disk_latency > STALL_TIMEOUT * 2
+            && unproposed_age < STALL_TIMEOUT + disk_latency * PROPOSAL_ROUND_COUNT;
         self.replacement.has_slow_voter = is_acceptable
             && !self
                 .watchdog
                 .get_cooldown_remaining(self.now.uptime)
                 .is_zero()
-            && self.watchdog.measure_unproposed_age(self.now.uptime) < STALL_TIMEOUT
+            && unproposed_age < STALL_TIMEOUT
             && self.measure_latencies().flatten().max() > Some(STALL_TIMEOUT);
         let (master, uptime) = (self.master(), self.now.uptime);
         let (voted_height, committed_height) =
@@ -158,8 +206,10 @@ impl Replica {
         state.uncommitted =
             (state.uncommitted.filter(is_uncommitted))
                 .or(Some((voted_height, uptime)).filter(is_uncommitted));
-        state.is_master_stalled = state
-            .uncommitted
-            .is_some_and(|(_, since)| is_acceptable && uptime >= since + STALL_TIMEOUT);
+        let wait = (state.uncommitted).map_or(Duration::ZERO, |(_, since)| uptime - since);
+        state.is_master_stalled = is_acceptable && wait >= STALL_TIMEOUT;
+        let pacing_factor = wait.div_duration_f64(PACING_START);
+        state.proposal_interval =
+            (self.config.proposal_interval.mul_f64(pacing_factor)).min(STALL_TIMEOUT);
     }
 }

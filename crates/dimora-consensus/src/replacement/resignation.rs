@@ -34,12 +34,13 @@ impl Replica {
         }
     }
 
-    /// A restart loses the lanes' certificates, and a forked lane cannot form them again. Without a
-    /// restart this never fires: a primary adds only tips that it can prove, and keeps the proofs.
+    /// A restart loses the lanes' certificates, and a forked lane cannot form them again. A new key
+    /// voids the unprepared proposals. Otherwise this never fires: a primary keeps the proofs of its tips.
     pub(super) fn resign_if_chain_is_unprovable(&mut self) {
         let uptime = self.now.uptime;
-        let is_unproven =
-            self.master().primary() == self.node && self.has_quorum() && self.lacks_certificate();
+        let is_unproven = self.master().primary() == self.node
+            && self.has_quorum()
+            && (self.lacks_certificate() || self.holds_retiring_proposal());
         let since = &mut self.replacement.unproven_since;
         *since = since.or(Some(uptime)).filter(|_| is_unproven);
         if since.is_some_and(|since| uptime >= since + CERTIFICATE_TIMEOUT) {

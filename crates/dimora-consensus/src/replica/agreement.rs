@@ -21,6 +21,8 @@ pub struct Proposer {
     /// The master proposal that the watchdog last heard of.
     pub reported_tip: Tip,
     pub(super) accepted_times: AcceptedTimes,
+    /// The uptime at which the clock reaches the time of this node's last proposal.
+    pub(super) dated_at: Duration,
 }
 
 impl Proposer {
@@ -30,6 +32,7 @@ impl Proposer {
             ready_at: vec![Duration::ZERO; instance_count],
             reported_tip: Tip::GENESIS,
             accepted_times: AcceptedTimes::default(),
+            dated_at: Duration::ZERO,
         }
     }
 }
@@ -180,7 +183,9 @@ impl Replica {
             || !self.unchecked_statements.is_empty()
             || instance.get_required_heights(parent.height).is_some()
             || self.announcements.are_heartbeats_requested;
-        has_work.then(|| self.proposer.ready_at[instance.id().index()])
+        let pause = (self.replacement.proposal_interval * u32::from(instance.id().is_master()))
+            .saturating_sub(self.config.proposal_interval);
+        has_work.then(|| self.proposer.ready_at[instance.id().index()] + pause)
     }
 
     pub(super) fn propose_cuts(&mut self) {
@@ -201,7 +206,7 @@ impl Replica {
     }
 
     fn build_proposal(&mut self, id: InstanceId) -> Option<Proposal> {
-        let time = self.read_clocks(self.now).choose_proposal_time()?;
+        let time = self.date_proposal()?;
         let instance = &self.instances[id.index()];
         let (parent, parent_cut) = instance.get_proposal_parent()?;
         let required_heights = instance.get_required_heights(parent.height);

@@ -37,6 +37,8 @@ pub struct CommitState {
     started_at: Duration,
     /// How long the last group commit with messages took.
     pub last_duration: Duration,
+    /// The same for the one before.
+    previous_duration: Duration,
     /// When the last group commit with messages ended, or `None` while it is in flight.
     completed_at: Option<Duration>,
     /// The journal's growth since the last checkpoint, and the uptime of that checkpoint.
@@ -57,6 +59,11 @@ impl CommitState {
     /// Makes the next group commit a checkpoint.
     pub fn request_checkpoint(&mut self) {
         self.checkpoint_at = None;
+    }
+
+    /// Returns how long group commits take, unless only one was slow, as a checkpoint is.
+    pub fn get_lasting_duration(&self) -> Duration {
+        self.last_duration.min(self.previous_duration)
     }
 
     /// Returns for how long the disk has been working on the current group commit.
@@ -227,6 +234,7 @@ impl Replica {
     pub(super) fn handle_durable(&mut self) {
         if self.commits.completed_at.is_none() {
             self.commits.completed_at = Some(self.now.uptime);
+            self.commits.previous_duration = self.commits.last_duration;
             self.commits.last_duration = self.commits.get_wait(self.now.uptime);
         }
         if std::mem::take(&mut self.commits.ends_recovery) {

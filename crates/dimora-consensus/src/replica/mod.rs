@@ -107,7 +107,7 @@ pub struct Replica {
     fork_detector: epochs::ForkDetector,
     proposer: agreement::Proposer,
     view_changes: view_change::ViewChangeState,
-    commits: group_commit::CommitState,
+    pub(crate) commits: group_commit::CommitState,
     announcements: progress::Announcements,
     recovery: recovery::Recovery,
     repair: repair::Repair,

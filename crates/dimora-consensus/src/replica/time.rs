@@ -2,14 +2,22 @@
 //! checks its times.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dimora_types::{
     Height, InstanceId, InstanceView, ResignationReason, Role, RuleVersion, SignedProposal,
+    Timestamp,
 };
 
 use super::Replica;
 use crate::api::Now;
 use crate::clocks::Clocks;
+
+/// A proposal is dated so that it is at most this old after the sync that precedes its sending.
+const MAX_DEPARTURE_AGE: Duration = Duration::from_secs(1);
+
+/// The most by which a proposal is dated ahead for that. A node with slower syncs stops voting.
+const MAX_SYNC_LEAD: Duration = Duration::from_secs(9);
 
 #[derive(Debug, Default)]
 pub struct AcceptedTimes {
@@ -24,6 +32,15 @@ impl Replica {
         self.peers.read_clocks(&self.committee, now)
     }
 
+    /// Returns the time for this node's next proposal. It does not fall when the disk becomes faster.
+    pub(super) fn date_proposal(&mut self) -> Option<Timestamp> {
+        let time = self.read_clocks(self.now).choose_proposal_time()?;
+        let lead = (self.commits.get_lasting_duration()).saturating_sub(MAX_DEPARTURE_AGE);
+        let dated_at = &mut self.proposer.dated_at;
+        *dated_at = (self.now.uptime + lead.min(MAX_SYNC_LEAD)).max(*dated_at);
+        Some(time.saturating_add(*dated_at - self.now.uptime))
+    }
+
     /// Only a view change withdraws a proposal. So the master's primary resigns if it holds one
     /// that voters no longer admit, as after an outage or an upgrade. On f+1 prepares they accept any
     /// time, so hidden votes and one slow node cause no resignation.
@@ -34,9 +51,10 @@ impl Replica {
         }
         let clocks = self.read_clocks(self.now);
         let allowance = self.watchdog.get_excess_latency();
+        let lead = self.proposer.dated_at.saturating_sub(self.now.uptime);
         let find_reason = |proposal: &Arc<SignedProposal>| match proposal.time {
             Some(time) if proposal.rule_version == RuleVersion::CURRENT => (clocks
-                .is_proposed_time_stale(time, allowance))
+                .is_proposed_time_stale(time, allowance, lead))
             .then_some(ResignationReason::StaleTime),
             _ => Some(ResignationReason::OldRuleVersion),
         };
@@ -71,7 +89,7 @@ impl Replica {
     }
 
     /// W7: returns true if this node has accepted a master proposal that is not prepared, and that
-    /// the other nodes may find stale by the time they have fetched it. One that arrived with a
+    /// the other nodes may find stale or refuse when they fetch it. One that arrived with a
     /// current time is exempt, since hidden votes and one slow node can delay its certificate (W3).
     pub(crate) fn holds_expiring_proposal(&self) -> bool {
         let master = self.master();
@@ -79,5 +97,14 @@ impl Replica {
             .take_while(|it| it.height() <= self.proposer.accepted_times.backdated_height)
             .filter_map(|proposal| proposal.time)
             .any(|time| self.read_clocks(self.now).is_expiring(time))
+            || self.holds_retiring_proposal()
+    }
+
+    /// Returns true if the master's next proposal to be prepared is signed with a replaced key. A node
+    /// that had executed the replacement first has refused it.
+    pub(crate) fn holds_retiring_proposal(&self) -> bool {
+        let master = self.master();
+        let mut proposals = master.get_proposals_above(master.get_progress().prepared_height);
+        (proposals.next()).is_some_and(|it| it.is_under_retiring_key(&self.committee))
     }
 }

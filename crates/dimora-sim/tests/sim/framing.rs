@@ -1,6 +1,7 @@
 //! Ways in which hostile nodes could get a correct primary replaced, or make it resign.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dimora_sim::adversary::coalition::{Strategy, Tactic};
 use dimora_sim::adversary::{Behavior, BehaviorSpec, Context, Verdict};
@@ -132,4 +133,40 @@ fn banks_do_not_wait_for_a_slow_link_beside_late_nodes_that_withhold_votes() -> 
     assert!(wait < from_ms(1000), "{wait:?}");
     assert_eq!(list_rules(&simulation), []);
     Ok(())
+}
+
+/// The primary hears 2f nodes with itself for `duration`, and so has no median of the clocks.
+fn check_silent_accusers_and_dead_link(duration: Duration) -> TestResult {
+    let mut simulation = start_loaded_cluster()?;
+    simulation.start_fault(Fault::Hostile {
+        node: HOSTILE_NODE,
+        behavior: BehaviorSpec::Accuse,
+    });
+    let sides = vec![
+        vec![simulation.get_master_primary()],
+        vec![HOSTILE_NODE, SLOW_NODE],
+    ];
+    simulation.start_fault(Fault::Partition { sides });
+    let started_at = simulation.now();
+    simulation.run_for(duration)?;
+    let rules = list_rules(&simulation);
+    assert!(
+        rules.is_empty(),
+        "a dead link replaces the primary: {rules:?}"
+    );
+    let wait = simulation.get_longest_wait_since(started_at);
+    assert!(wait < from_s(2), "{wait:?}");
+    Ok(())
+}
+
+#[test]
+fn silent_accusers_and_a_link_that_is_dead_for_seconds_replace_no_primary() -> TestResult {
+    check_silent_accusers_and_dead_link(from_s(9))
+}
+
+/// After 10 s too few peers confirm the primary's keys, and it accepts no certificate of a lane.
+#[test]
+#[should_panic(expected = "a dead link replaces the primary")]
+fn silent_accusers_and_a_link_that_stays_dead_replace_no_primary() {
+    check_silent_accusers_and_dead_link(from_s(20)).unwrap();
 }

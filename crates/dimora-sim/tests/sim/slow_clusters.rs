@@ -6,7 +6,7 @@ use std::time::Duration;
 use dimora_sim::adversary::coalition::{Strategy, Tactic};
 use dimora_sim::adversary::{Behavior, BehaviorSpec, Context, Targets, Verdict};
 use dimora_sim::{CrashKind, Fault, LinkConditions, Load, Simulation, SimulationConfig, Violation};
-use dimora_types::{BankId, NodeId, PeerMessage, Progress, Rule, View};
+use dimora_types::{BankId, InstanceId, NodeId, PeerMessage, Progress, Rule, View, Votes};
 
 use crate::support::*;
 
@@ -320,15 +320,80 @@ fn false_latencies_of_f_nodes_neither_slow_the_cluster_nor_keep_a_primary() -> T
     Ok(())
 }
 
+/// Returns a cluster for runs of minutes, whose proposal window holds 5 s as in production.
+fn start_coarse_cluster(node_count: usize, requests_per_s: f64) -> Result<Simulation, Violation> {
+    let mut config = SimulationConfig::new(1, node_count).with_interval(from_ms(40));
+    config.consensus.proposal_window = 128;
+    let mut simulation = Simulation::new(config);
+    simulation.check_progress(from_s(5))?;
+    simulation.start_load(Load::new(requests_per_s));
+    simulation.run_for(from_s(1))?;
+    Ok(simulation)
+}
+
 /// A proposal is sent after one sync and prepared after up to two more, and its time expires after 5 s.
 #[test]
-#[should_panic(expected = "views end on very slow disks")]
-fn disks_with_syncs_of_six_seconds_end_at_most_one_view() {
-    let mut simulation = start_steady_load(4).unwrap();
+fn disks_with_syncs_of_six_seconds_end_at_most_one_view() -> TestResult {
+    let mut simulation = start_steady_load(4)?;
     slow_all_disks(&mut simulation, 6000);
-    simulation.run_for(from_s(180)).unwrap();
+    simulation.run_for(from_s(180))?;
     let rules = list_rules(&simulation);
     assert!(rules.len() <= 1, "views end on very slow disks: {rules:?}");
+    let settled_count = simulation.record().completions.len();
+    assert!(settled_count >= 30 * 60, "{settled_count}");
+    Ok(())
+}
+
+#[test]
+fn successor_on_very_slow_disks_stays_also_when_they_recover() -> TestResult {
+    for delay_ms in [2500, 4000, 9000] {
+        let mut simulation = start_coarse_cluster(4, 2.0)?;
+        slow_all_disks(&mut simulation, delay_ms);
+        simulation.run_for(from_s(60))?;
+        let earlier_count = list_rules(&simulation).len();
+        simulation.resign_primary(simulation.get_master_primary());
+        simulation.run_for(from_ms(25 * delay_ms))?;
+        simulation.heal_benign_faults();
+        simulation.check_progress(from_s(40))?;
+        simulation.run_for(from_s(10))?;
+        let rules = list_rules(&simulation);
+        assert!(earlier_count <= 1, "delay_ms {delay_ms}: {rules:?}");
+        assert_eq!(
+            rules[earlier_count..],
+            [Some(Rule::Handover)],
+            "delay_ms {delay_ms}"
+        );
+    }
+    Ok(())
+}
+
+/// A commit takes up to 18 s. With `Starve`, each successor also needs the slow node's view change.
+#[test]
+fn hidden_votes_and_a_voter_nine_seconds_late_replace_at_most_one_primary() -> TestResult {
+    for tactic in [Tactic::HideBackupVotes, Tactic::Starve { node_count: 3 }] {
+        let mut simulation = start_coarse_cluster(4, 30.0)?;
+        let nodes = list_nodes(&simulation);
+        simulation.start_fault(Fault::Coalition {
+            members: vec![NodeId(2)],
+            strategy: Strategy {
+                tactics: vec![Tactic::Accuse, Tactic::HideMasterVotes, tactic],
+                terms: Vec::new(),
+            },
+        });
+        for delay_ms in [500; 18] {
+            simulation.start_fault(build_link_delay(&[NodeId(3)], &nodes, delay_ms));
+            simulation.run_for(from_s(1))?;
+        }
+        simulation.run_for(from_s(100))?;
+        let rules = list_rules(&simulation);
+        assert!(rules.len() <= 1, "{tactic:?}: {rules:?}");
+        let wait = simulation.get_longest_wait();
+        assert!(
+            (from_s(9)..from_s(45)).contains(&wait),
+            "{tactic:?}: {wait:?}"
+        );
+    }
+    Ok(())
 }
 
 /// The distant follower has no fast rule in effect, and the primary does not complain.
@@ -337,10 +402,7 @@ fn slow_primary_is_replaced_in_the_cooldown_beside_a_distant_follower() -> TestR
     let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
     simulation.start_load(Load::new(200.0));
     simulation.run_for(from_s(2))?;
-    let node = simulation.get_master_primary();
-    let pause = simulation.start_fault(Fault::Pause { node });
-    simulation.run_for(from_s(2))?;
-    simulation.stop_fault(pause);
+    start_cooldown(&mut simulation)?;
     let (distant, nodes) = ([NodeId(3)], list_nodes(&simulation));
     simulation.start_fault(build_link_delay(&distant, &nodes, 1500));
     simulation.start_fault(build_link_delay(&nodes, &distant, 1500));
@@ -364,4 +426,76 @@ fn slow_primary_is_replaced_in_the_cooldown_beside_a_distant_follower() -> TestR
     let duration = simulation.now() - started_at;
     assert!(duration <= from_s(10) + P3_TIMEOUT, "{duration:?}");
     Ok(())
+}
+
+/// Throttles the master in the cooldown beside a follower that is `delay_ms` away, and requires the
+/// replacement that P3 promises. The primary does not vote in `hidden_instance`.
+fn check_throttling_beside_distant_follower(
+    delay_ms: u64,
+    hidden_instance: InstanceId,
+) -> TestResult {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 4).with_interval(from_ms(20)));
+    simulation.start_load(Load::new(100.0));
+    simulation.run_for(from_s(2))?;
+    start_cooldown(&mut simulation)?;
+    let (distant, nodes) = ([NodeId(3)], list_nodes(&simulation));
+    simulation.start_fault(build_link_delay(&distant, &nodes, delay_ms));
+    simulation.start_fault(build_link_delay(&nodes, &distant, delay_ms));
+    simulation.run_for(from_s(10))?;
+    let (node, behavior) = (
+        simulation.get_master_primary(),
+        BehaviorSpec::Throttle { ratio: 0.78 },
+    );
+    simulation.start_fault(Fault::Hostile { node, behavior });
+    add_behavior(&simulation, node, OverstateLatency);
+    add_behavior(&simulation, node, HideVotes(hidden_instance));
+    // Backups that need the distant follower resume after two of its round trips.
+    let backup_delay = from_ms(4 * delay_ms) * u32::from(!hidden_instance.is_master());
+    let timeout = backup_delay + from_s(10) + P3_TIMEOUT;
+    let is_replaced = simulation.run_until(timeout, |it| it.get_view() > View(1))?;
+    assert!(is_replaced, "a slow primary stays for {timeout:?}");
+    Ok(())
+}
+
+/// Neither votes in the instance nor complains.
+struct HideVotes(InstanceId);
+
+impl Behavior for HideVotes {
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
+        match message {
+            PeerMessage::Statement(statement) if statement.signer() == context.identity.node => {
+                let mut content = statement.content().clone();
+                content.votes[self.0.index()] = Votes::default();
+                Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
+            }
+            PeerMessage::PrepareCertificate(certificate)
+            | PeerMessage::CommitCertificate(certificate)
+                if certificate.proposal.instance == self.0 =>
+            {
+                Verdict::Drop
+            }
+            PeerMessage::Complaint { .. } => Verdict::Drop,
+            _ => Verdict::Pass,
+        }
+    }
+}
+
+/// Each commit waits for the distant follower, so the backups' votes are suspended most of the time.
+#[test]
+fn slow_primary_that_always_has_a_proposal_in_flight_is_replaced() -> TestResult {
+    [500, 1100, 4000].into_iter().try_for_each(|delay_ms| {
+        check_throttling_beside_distant_follower(delay_ms, InstanceId::MASTER)
+    })
+}
+
+#[test]
+fn slow_primary_that_delays_the_backups_is_replaced() -> TestResult {
+    check_throttling_beside_distant_follower(1100, InstanceId(1))
+}
+
+/// The master is ahead of the backups until it has lost their 16 s.
+#[test]
+#[should_panic(expected = "a slow primary stays")]
+fn slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced() {
+    check_throttling_beside_distant_follower(4000, InstanceId(1)).unwrap();
 }

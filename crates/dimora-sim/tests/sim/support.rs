@@ -84,6 +84,15 @@ pub fn list_rules(simulation: &Simulation) -> Vec<Option<Rule>> {
     replacements.map(|replacement| replacement.rule).collect()
 }
 
+/// Pauses the master's primary until it has been replaced.
+pub fn start_cooldown(simulation: &mut Simulation) -> TestResult {
+    let node = simulation.get_master_primary();
+    let pause = simulation.start_fault(Fault::Pause { node });
+    simulation.run_for(from_s(2))?;
+    simulation.stop_fault(pause);
+    Ok(())
+}
+
 pub fn build_link_delay(sources: &[NodeId], targets: &[NodeId], delay_ms: u64) -> Fault {
     Fault::Link {
         sources: sources.to_vec(),

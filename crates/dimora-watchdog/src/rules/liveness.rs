@@ -130,12 +130,17 @@ impl LivenessRules {
         if !has_work && !conditions.is_master_stalled {
             self.progress_at = time;
         }
+        let awaited_time = match is_in_cooldown {
+            true => conditions.awaited_latency * COMMIT_ROUND_COUNT,
+            false => Duration::ZERO,
+        };
         // The wait is bounded, because a node that recovers signs no view change.
         if let Some(takeover) = &mut self.takeover
             && conditions.is_awaiting_view_changes
         {
-            takeover.started_at = (time.saturating_sub(VIEW_CHANGE_EXCHANGE))
-                .clamp(takeover.entered_at, takeover.entered_at + NO_PROGRESS);
+            let latest = takeover.entered_at + NO_PROGRESS + awaited_time;
+            takeover.started_at =
+                (time.saturating_sub(VIEW_CHANGE_EXCHANGE).min(latest)).max(takeover.started_at);
         }
         if !conditions.is_quorum_responsive {
             self.quorum_lost_at = time;
@@ -179,7 +184,10 @@ impl LivenessRules {
                     limit.min(new_view_timeout * backoff + allowance),
                 )
             }
-            None => (self.progress_at, no_progress * backoff + allowance),
+            None => (
+                self.progress_at,
+                no_progress * backoff + allowance + awaited_time,
+            ),
         };
         let measured = time - since;
         (measured >= timeout).then_some(Violation {

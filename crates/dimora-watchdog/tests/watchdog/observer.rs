@@ -52,6 +52,8 @@ impl Observer {
                 is_quorum_responsive: true,
                 is_master_stalled: false,
                 is_awaiting_view_changes: false,
+                sync_duration: Duration::ZERO,
+                awaited_latency: Duration::ZERO,
                 quorum_latency: Duration::ZERO,
             },
             now,

@@ -1,0 +1,113 @@
+//! W7 in the cooldown: one node counts a master proposal that the others have not accepted.
+
+use std::time::Duration;
+
+use dimora_sim::adversary::coalition::{
+    Lie, Ordering, Receivers, Step, Strategy, Tactic, Term, Voting,
+};
+use dimora_sim::adversary::{Behavior, Context, Verdict};
+use dimora_sim::{Fault, Load, Simulation, SimulationConfig, Violation};
+use dimora_types::{NodeId, PeerMessage, Rule, View};
+
+use crate::support::*;
+
+/// The second hostile primary ends its stall with proposals for one node, which it neither votes for
+/// nor serves. They are dated near each limit of a current time, or exhaust the rate.
+#[test]
+fn fresh_proposals_for_one_node_prolong_no_stall() -> TestResult {
+    for (time_offset_ms, padding_percent) in [(-1400, 0), (950, 0), (1900, 0), (0, 60)] {
+        let mut simulation =
+            Simulation::new(SimulationConfig::new(1, 7).with_interval(from_ms(20)));
+        simulation.start_load(Load::new(30.0));
+        simulation.run_for(from_s(1))?;
+        let opening = vec![
+            Step::Order(Ordering {
+                duration_ms: 1000,
+                ..Ordering::default()
+            }),
+            Step::Wait { duration_ms: 3000 },
+            Step::Order(Ordering {
+                duration_ms: 60_000,
+                padding_percent,
+                time_offset_ms,
+                receivers: Receivers::Victim,
+                voting: Voting::Never,
+                ..Ordering::default()
+            }),
+        ];
+        let members = [0, 1].map(|view| simulation.committee().get_master_primary(View(view)));
+        simulation.start_fault(Fault::Coalition {
+            members: members.into(),
+            strategy: Strategy {
+                tactics: vec![
+                    Tactic::HideBackupVotes,
+                    Tactic::Lie(Lie::HighInstanceHeights),
+                ],
+                terms: vec![
+                    Term::default(),
+                    Term {
+                        opening,
+                        ..Term::default()
+                    },
+                ],
+            },
+        });
+        simulation.run_for(from_s(12))?;
+        let wait = simulation.get_longest_wait();
+        assert!(
+            (from_s(3)..from_ms(4200)).contains(&wait),
+            "time_offset_ms {time_offset_ms}, padding_percent {padding_percent}: {wait:?}"
+        );
+    }
+    Ok(())
+}
+
+struct KeepView;
+
+impl Behavior for KeepView {
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
+        match message {
+            PeerMessage::Complaint { .. } | PeerMessage::Evidence(_) => Verdict::Drop,
+            _ => Verdict::Pass,
+        }
+    }
+}
+
+/// Replaces the key of the master's primary. One node executes that late, and has accepted further
+/// proposals under the former key. Returns the longest wait, and the rule under which the view ends.
+fn replace_key_of_primary(is_hostile: bool) -> Result<(Duration, Option<Rule>), Violation> {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 4).with_interval(from_ms(20)));
+    simulation.start_load(Load::new(50.0));
+    simulation.run_for(from_s(2))?;
+    start_cooldown(&mut simulation)?;
+    let primary = simulation.get_master_primary();
+    if is_hostile {
+        simulation.mark_faulty(primary);
+        add_behavior(&simulation, primary, KeepView);
+    }
+    for (node, delay) in [(primary, from_ms(100)), (NodeId(3), from_ms(150))] {
+        simulation.start_fault(Fault::SlowCpu { node, delay });
+    }
+    simulation.run_for(from_s(2))?;
+    let started_at = simulation.now();
+    simulation.submit_key_change(primary);
+    simulation.run_for(from_s(20))?;
+    let rules = list_rules(&simulation);
+    assert_eq!(rules.len(), 2, "{rules:?}");
+    Ok((simulation.get_longest_wait_since(started_at), rules[1]))
+}
+
+#[test]
+fn primary_resigns_if_its_new_key_voids_its_proposals() -> TestResult {
+    let (wait, rule) = replace_key_of_primary(false)?;
+    assert_eq!(rule, Some(Rule::Resignation));
+    assert!(wait < from_ms(2500), "{wait:?}");
+    Ok(())
+}
+
+#[test]
+fn node_that_has_accepted_proposals_under_a_replaced_key_is_no_veto() -> TestResult {
+    let (wait, _) = replace_key_of_primary(true)?;
+    assert!(wait < from_s(5), "{wait:?}");
+    Ok(())
+}
