@@ -88,8 +88,12 @@ async fn check_remaining_quorum(node: NodeId, height: Height, client: &Client) -
     loop {
         let status = fetch_status(client).await;
         let others = status.nodes.iter().filter(|other| other.node != node);
+        // A repaired node acks the lane of an absent owner only once that returns, which may need this command.
+        let is_lane_in_use = |lane: &NodeId| {
+            *lane != node && (status.nodes.get(lane.index())).is_some_and(|it| it.is_voting)
+        };
         let count = count_connected_voters(others.filter(|other| {
-            other.recovering_lanes.is_empty() && other.block_height >= Some(height)
+            !other.recovering_lanes.iter().any(is_lane_in_use) && other.block_height >= Some(height)
         }));
         let quorum = status.quorum;
         if count >= quorum {

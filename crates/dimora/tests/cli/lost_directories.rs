@@ -11,7 +11,7 @@ use crate::admin::execute_command;
 use crate::fixture::{Fixture, wait_until};
 
 /// `local start` would wait for a receipt, which a stalled ledger does not give.
-struct NodeProcess(Child);
+pub struct NodeProcess(Child);
 
 impl Drop for NodeProcess {
     fn drop(&mut self) {
@@ -20,7 +20,7 @@ impl Drop for NodeProcess {
     }
 }
 
-fn start_nodes(cluster: &Fixture, nodes: impl IntoIterator<Item = usize>) -> Vec<NodeProcess> {
+pub fn start_nodes(cluster: &Fixture, nodes: impl IntoIterator<Item = usize>) -> Vec<NodeProcess> {
     let start_node = |node| {
         let mut command =
             cluster.build_command(&format!("node run --config node-{node}/node.toml"));

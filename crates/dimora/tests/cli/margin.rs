@@ -5,7 +5,7 @@ use std::time::Instant;
 use std::{fs, io};
 
 use dimora_types::KEY_LEASE_DURATION;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::io::copy_bidirectional;
 use tokio::runtime::Runtime;
 
@@ -13,6 +13,7 @@ use crate::admin::{
     CLUSTER, create_command, create_signed_command, execute_command, run_as_operator,
 };
 use crate::fixture::{Fixture, allocate_ports, wait_until};
+use crate::lost_directories::start_nodes;
 use crate::node_replacement::{end_view, kill_node, start_all_nodes};
 
 /// Forwards connections from `address` to `port`, until the runtime is dropped.
@@ -136,6 +137,34 @@ fn key_change_is_checked_against_the_state_after_every_earlier_command() {
     cluster
         .run_as_bank(1, "transfer send --to bank-2 --amount 1 --timeout 60s")
         .expect_code(0);
+}
+
+#[test]
+fn key_changes_while_a_repaired_node_awaits_the_lane_of_an_absent_one() {
+    let cluster = Fixture::start_cluster(7);
+    wait_until("node 1 has executed a block", || {
+        cluster.get_status()["nodes"][1]["block_height"].as_u64() > Some(0)
+    });
+    kill_node(&cluster, 6);
+    kill_node(&cluster, 1);
+    fs::remove_dir_all(cluster.get_path("node-1/data")).unwrap();
+    let _process = start_nodes(&cluster, [1]);
+    // A recovery takes about 1,050 blocks, at the disk's speed, so the timeout is for each 128 of them.
+    let get_node = || cluster.get_status()["nodes"][1].clone();
+    let is_repaired =
+        |node: &Value| node["is_voting"] == true && node["recovering_lanes"] == json!([6]);
+    let is_done = (1..=48).any(|step| {
+        let mut node = Value::Null;
+        wait_until("node 1 advances", || {
+            node = get_node();
+            is_repaired(&node) || node["block_height"].as_u64() >= Some(128 * step)
+        });
+        is_repaired(&node)
+    });
+    assert!(is_done, "{}", get_node());
+    cluster.run("keygen --output new.key").expect_code(0);
+    let name = create_signed_command(&cluster, "set-node-key --node 2 --public-key new.key.pub");
+    run_as_operator(&cluster, 1, &format!("submit {name} --timeout 60s")).expect_code(0);
 }
 
 /// Replaces the key of node 1, which stays down, and returns the command that revokes the old one.
