@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plants each bug of bugs.toml in a copy of the workspace, and runs seeds, the search or an attack until it shows.
+"""Plants each bug of bugs.toml in a copy of the workspace, and runs seeds, the search, an attack or a test until it shows.
 
 Prints one Markdown table row per bug. A bug counts as caught only if the failing seed or trial passes
 on the unmodified code. Exits with 1 if a bug is missed.
@@ -35,6 +35,7 @@ class Bug:
     edits: list[list[str]]
     search: SearchOptions | None
     attack: str | None
+    test: str | None
 
 
 @dataclass(frozen=True)
@@ -52,8 +53,8 @@ def load_bugs() -> list[Bug]:
         sources = [*table.get("includes", []), name]
         edits = [edit for source in sources for edit in tables[source]["edits"]]
         if not table.get("is_fragment"):
-            search, attack = table.get("search"), table.get("attack")
-            bugs.append(Bug(name, table["summary"], edits, search, attack))
+            search, attack, test = map(table.get, ["search", "attack", "test"])
+            bugs.append(Bug(name, table["summary"], edits, search, attack, test))
     return bugs
 
 
@@ -73,21 +74,25 @@ def compute_edited_files(bug: Bug, workspace: Path) -> dict[Path, str]:
     return contents
 
 
-def build_simulator(workspace: Path, job_count: int) -> Path:
-    command = [
-        "cargo",
-        "build",
-        "--quiet",
-        "--profile=simulation",
-        "--package=dimora-sim",
-    ]
+def build_simulator(workspace: Path, job_count: int, has_tests: bool = False) -> Path:
+    """Returns the simulator's executable, or that of its scripted tests."""
+    command = ["cargo", "build", "--quiet", "--profile=simulation"]
+    command += ["--package=dimora-sim", "--message-format=json-render-diagnostics"]
     command += [f"--jobs={job_count}", f"--target-dir={workspace / 'target'}"]
+    command += ["--test=sim"] if has_tests else []
     result = subprocess.run(
         command, cwd=workspace, capture_output=True, text=True, check=False
     )
     if result.returncode != 0:
         sys.exit(result.stderr)
-    return workspace / "target/simulation/dimora-sim"
+    target_name = "sim" if has_tests else "dimora-sim"
+    messages = map(json.loads, result.stdout.splitlines())
+    artifacts = (message for message in messages if message.get("executable"))
+    return next(
+        Path(artifact["executable"])
+        for artifact in artifacts
+        if artifact["target"]["name"] == target_name
+    )
 
 
 def find_failing_seed(binary: Path, seeds: range, job_count: int) -> Failure | None:
@@ -138,6 +143,12 @@ def run_attack(binary: Path, attack: str) -> Failure | None:
     return Failure(f"attack `{attack}`", match[1], arguments) if match else None
 
 
+def run_test(binary: Path, test: str) -> Failure | None:
+    arguments = ["--exact", test]
+    result = subprocess.run([str(binary), *arguments], capture_output=True, check=False)
+    return Failure(f"`{test}`", "test", arguments) if result.returncode != 0 else None
+
+
 def run_bugs(bugs: list[Bug], workspace: Path, seed_count: int, job_count: int) -> bool:
     """Returns True if every bug is caught."""
     unmodified = workspace / "unmodified-simulator"
@@ -149,10 +160,14 @@ def run_bugs(bugs: list[Bug], workspace: Path, seed_count: int, job_count: int) 
         originals = {path: path.read_text() for path in contents}
         for path, content in contents.items():
             path.write_text(content)
-        binary = build_simulator(workspace, job_count)
+        binary = build_simulator(workspace, job_count, bug.test is not None)
         for path, content in originals.items():
             path.write_text(content)
-        if bug.attack is not None:
+        control = unmodified
+        if bug.test is not None:
+            failure = run_test(binary, bug.test)
+            control = build_simulator(workspace, job_count, has_tests=True)
+        elif bug.attack is not None:
             failure = run_attack(binary, bug.attack)
         elif bug.search is None:
             failure = find_failing_seed(binary, range(seed_count), job_count)
@@ -162,7 +177,7 @@ def run_bugs(bugs: list[Bug], workspace: Path, seed_count: int, job_count: int) 
         if failure is None:
             print(f"| {bug.summary} | MISSED | |", flush=True)
             continue
-        command = [str(unmodified), *failure.arguments]
+        command = [str(control), *failure.arguments]
         if subprocess.run(command, capture_output=True, check=False).returncode != 0:
             sys.exit(f"{failure.label} fails on the unmodified code too")
         print(
