@@ -14,3 +14,7 @@ A model that tested the fix found that paused nodes got that time too, one after
 **Cost.** A node that withheld a pong held a large request for up to 5 s. So this now applies [only once the uplink is shown to be slow](bug-large-request-not-resent.md).
 
 **Tests.** `dispatch::tests::uploads` in `dimora-client`.
+
+**Second find**, by a model that tested this fix. At 2 Mbit/s every run of an import still stopped at the same row: it submitted 8 requests at once, and the timeout of the last
+included its wait behind the others. The window now starts at one request and follows the measured latency. That costs up to three more round trips per import, and one request
+at a time if each takes over a quarter of the timeout. Tests: `window_fills_a_fast_link_and_never_exceeds_the_timeout_on_a_slow_one`, `import_without_a_cluster_is_unknown_and_stops_sending`.

@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use dimora_client::{Client, ClientError, read_wall_clock};
 use dimora_types::{BankId, Label, Timestamp, Transfer, TransferId, TransferResult};
@@ -38,8 +38,10 @@ pub enum SubmissionError {
 
 struct PendingRequest {
     instructions: Vec<Instruction>,
-    /// The task returns the reports, and whether all come from a receipt.
-    task: JoinHandle<(Vec<TransferReport>, bool)>,
+    /// The requests that were unanswered when it was sent, itself included.
+    concurrent_count: usize,
+    /// The task returns the reports, and the time that they took.
+    task: JoinHandle<(Vec<TransferReport>, Duration)>,
 }
 
 pub struct Submission {
@@ -50,6 +52,8 @@ pub struct Submission {
     default_time: Timestamp,
     id_window: Duration,
     pending_requests: VecDeque<PendingRequest>,
+    /// The current limit on `pending_requests`.
+    window_size: usize,
     /// Once it is set, the rest of the file is reported as not sent, with this message.
     stop_message: Option<Arc<str>>,
     counts: StatusCounts,
@@ -94,6 +98,7 @@ impl Submission {
             default_time,
             id_window,
             pending_requests: VecDeque::new(),
+            window_size: 1,
             stop_message: None,
             counts: StatusCounts::default(),
         };
@@ -118,14 +123,16 @@ impl Submission {
         &mut self,
     ) -> io::Result<Option<Vec<(Instruction, TransferReport)>>> {
         while self.stop_message.is_none()
-            && self.pending_requests.len() < MAX_PENDING_REQUEST_COUNT
+            && self.pending_requests.len() < self.window_size
             && let Some(instructions) = self.read_instructions()?
         {
             self.send_request(instructions);
         }
         let (instructions, reports) = if let Some(request) = self.pending_requests.pop_front() {
-            let (reports, has_receipt) = request.task.await?;
-            if !has_receipt {
+            let (reports, latency) = request.task.await?;
+            self.window_size =
+                compute_window_size(request.concurrent_count, latency, self.client.timeout());
+            if reports.iter().any(|report| report.failure.is_some()) {
                 self.stop_sending("an earlier request got no receipt");
             }
             (request.instructions, reports)
@@ -193,7 +200,7 @@ impl Submission {
             .collect();
         let ids: Vec<_> = instructions.iter().map(|item| item.id).collect();
         let client = self.client.clone();
-        let task = tokio::spawn(async move {
+        let send = async move {
             // Past the record limit, a time in the future would block the bank until then.
             let now = read_wall_clock();
             if transfers.iter().any(|it| it.created_at > now)
@@ -203,20 +210,32 @@ impl Submission {
                     id,
                     ..report.clone()
                 });
-                return (reports.collect(), false);
+                return reports.collect();
             }
             let items = transfers.into_iter().map(|transfer| AmendableTransfer {
                 is_due: !stated_times.contains(&transfer.created_at),
                 ..transfer.into()
             });
             let results = (send_transfers_with_redating(&client, items.collect()).await).results;
-            let reports = build_reports(&ids, &digests, &results);
-            let has_receipts = reports.iter().all(|report| report.failure.is_none());
-            (reports, has_receipts)
+            build_reports(&ids, &digests, &results)
+        };
+        let unanswered_requests =
+            (self.pending_requests.iter()).filter(|it| !it.task.is_finished());
+        let (concurrent_count, sent_at) = (unanswered_requests.count() + 1, Instant::now());
+        let task = tokio::spawn(async move { (send.await, sent_at.elapsed()) });
+        self.pending_requests.push_back(PendingRequest {
+            instructions,
+            concurrent_count,
+            task,
         });
-        self.pending_requests
-            .push_back(PendingRequest { instructions, task });
     }
+}
+
+/// A request's timeout includes its wait behind the others on the bank's link. So this returns how
+/// many fit in half of `timeout`, if `concurrent_count` took `latency`, and at most twice as many.
+fn compute_window_size(concurrent_count: usize, latency: Duration, timeout: Duration) -> usize {
+    let factor = (timeout / 2).div_duration_f64(latency).min(2.0);
+    ((concurrent_count as f64 * factor) as usize).clamp(1, MAX_PENDING_REQUEST_COUNT)
 }
 
 /// Returns the report for transfers that are not sent, unless the bank is known not to be suspended.
@@ -248,4 +267,23 @@ fn build_reports(
         });
     }
     reports
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_fills_a_fast_link_and_never_exceeds_the_timeout_on_a_slow_one() {
+        let timeout = Duration::from_secs(10);
+        for (upload_ms, expected) in [(0, 8), (100, 8), (1300, 3), (2400, 2), (9000, 1)] {
+            let mut size = 1;
+            for _ in 0..10 {
+                let latency = Duration::from_millis(upload_ms * size as u64);
+                assert!(latency < timeout, "{size} requests of {upload_ms} ms");
+                size = compute_window_size(size, latency, timeout);
+            }
+            assert_eq!(size, expected, "{upload_ms} ms");
+        }
+    }
 }

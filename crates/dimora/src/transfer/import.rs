@@ -127,10 +127,12 @@ impl Command {
         let send_all = async {
             while let Some(results) = submission.send_next_requests().await? {
                 progress.inc(results.len() as u64);
-                progress.suspend(|| reporter.add_results(&results))?;
+                reporter.add_results(&results, &progress).await?;
             }
             progress.finish_and_clear();
-            reporter.finish_report(submission.counts(), retry_advice)
+            reporter
+                .finish_report(submission.counts(), retry_advice)
+                .await
         };
         let result = tokio::select! {
             // The signal handlers are installed before anything is sent.

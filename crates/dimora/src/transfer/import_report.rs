@@ -1,5 +1,6 @@
 //! Writes the results of an import to the report file, standard output and standard error.
 
+use std::io::{self, IsTerminal as _};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,6 +9,8 @@ use dimora_gateway::export::{ReportBuilder, ReportFormat};
 use dimora_gateway::import::{FileFormat, Instruction};
 use dimora_gateway::report::{StatusCounts, TransferReport};
 use dimora_types::{Timestamp, UnknownReason};
+use indicatif::ProgressBar;
+use tokio::sync::oneshot;
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::OutputFile;
@@ -49,7 +52,24 @@ impl Reporter {
         }
     }
 
-    pub fn add_results(&mut self, results: &[(Instruction, TransferReport)]) -> Result<()> {
+    pub async fn add_results(
+        &mut self,
+        results: &[(Instruction, TransferReport)],
+        progress: &ProgressBar,
+    ) -> Result<()> {
+        progress.suspend(|| self.print_diagnostics(results));
+        let text = self.extend_reports(|builder| {
+            results
+                .iter()
+                .for_each(|(instruction, report)| builder.add_transfer(instruction, report));
+        })?;
+        match io::stdout().is_terminal() {
+            true => progress.suspend(|| print_text(text)),
+            false => print_on_thread(text).await,
+        }
+    }
+
+    fn print_diagnostics(&mut self, results: &[(Instruction, TransferReport)]) {
         for (instruction, report) in results {
             let is_old = report.reason == Some(UnknownReason::CreatedTooLongAgo.as_str());
             self.old_transfer_count += u64::from(is_old);
@@ -66,19 +86,14 @@ impl Reporter {
                 print_diagnostic(format_args!("{location}: {status} ({reason}): {message}"));
             }
         }
-        self.write_reports(|builder| {
-            results
-                .iter()
-                .for_each(|(instruction, report)| builder.add_transfer(instruction, report));
-        })
     }
 
-    pub fn finish_report(
+    pub async fn finish_report(
         mut self,
         counts: &StatusCounts,
         retry_advice: RetryAdvice,
     ) -> CommandResult {
-        self.write_reports(|builder| builder.finish_report(counts))?;
+        print_on_thread(self.extend_reports(|builder| builder.finish_report(counts))?).await?;
         self.file.map_or(Ok(()), |(_, file)| file.commit(&[]))?;
         let StatusCounts {
             settled,
@@ -139,17 +154,28 @@ impl Reporter {
         })
     }
 
-    fn write_reports(&mut self, extend: impl Fn(&mut ReportBuilder)) -> Result<()> {
+    /// Writes to the report file, and returns the text for standard output.
+    fn extend_reports(&mut self, extend: impl Fn(&mut ReportBuilder)) -> Result<String> {
         if let Some((builder, file)) = &mut self.file {
             extend(builder);
             file.append(builder.take_output().as_bytes())?;
         }
-        if let Some(builder) = &mut self.stdout {
+        Ok(self.stdout.as_mut().map_or_else(String::new, |builder| {
             extend(builder);
-            print_text(builder.take_output())?;
-        }
-        Ok(())
+            builder.take_output()
+        }))
     }
+}
+
+/// A full pipe blocks the write, which must hold up neither signals nor requests. The runtime would
+/// wait at its shutdown for one of its own blocking threads.
+async fn print_on_thread(text: String) -> Result<()> {
+    if text.is_empty() {
+        return Ok(());
+    }
+    let (sender, receiver) = oneshot::channel();
+    std::thread::Builder::new().spawn(move || sender.send(print_text(text)))?;
+    receiver.await?
 }
 
 /// How to repeat an import without paying twice.

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::fixture::{Fixture, Run};
+use crate::fixture::{Fixture, Run, wait_until};
 
 const HEADER: &str = "id,payee,amount,currency,reference\n";
 const PAYMENTS_CSV: &str = include_str!("../../../../examples/payments.csv");
@@ -177,7 +177,11 @@ fn import_without_a_cluster_is_unknown_and_stops_sending() {
         .run_as_bank(1, "transfer import payments.csv --timeout 1s")
         .expect_json(3);
     assert_eq!(report["counts"]["unknown"], 9000);
-    assert_eq!(report["transfers"][8999]["reason"], "not_sent");
+    // Until a receipt shows the link's speed, only one request is sent.
+    assert_ne!(report["transfers"][999]["reason"], "not_sent");
+    for index in [1000, 8999] {
+        assert_eq!(report["transfers"][index]["reason"], "not_sent");
+    }
 }
 
 #[test]
@@ -247,6 +251,12 @@ fn import_is_unknown_after_a_hangup_or_a_closed_pipe() {
         kill_process(Pid::from_child(&child), Signal::HUP).unwrap();
         assert_eq!(child.wait_with_output().unwrap().status.code(), Some(code));
     }
+    let mut child = start_import("--default-signal=HUP");
+    kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+    wait_until("the import ends while its output is not read", || {
+        child.try_wait().unwrap().is_some()
+    });
+    assert_eq!(child.wait().unwrap().code(), Some(3));
     let mut child = start_import("--default-signal=HUP");
     child.stdout = None;
     Run::from(child.wait_with_output().unwrap()).expect_error(3, "same command again");
