@@ -24,11 +24,15 @@ fn check_client_message(input: &[u8]) -> bool {
         return false;
     };
     if let ClientMessage::Submit { request, .. } = message {
-        let unsigned = UnsignedRequest::new(
-            request.submitter(),
-            request.public_key(),
-            &request.decode_operation(),
-        );
+        let (submitter, public_key) = (request.submitter(), request.public_key());
+        let operation = request.decode_operation();
+        // A nonce follows its tag.
+        let unsigned = match request.split_body().1[1..].first_chunk() {
+            Some(nonce) if request.has_nonce() => {
+                UnsignedRequest::with_nonce(submitter, public_key, *nonce, &operation)
+            }
+            _ => UnsignedRequest::new(submitter, public_key, &operation),
+        };
         assert_eq!(
             unsigned
                 .expect("a decoded operation is valid")
