@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use dimora_consensus::{Envelope, Recipient};
 use dimora_storage::Reader;
-use dimora_types::PeerMessage;
+use dimora_types::{PeerMessage, Timestamp};
 use tokio::runtime::Handle;
 
 use super::service::StorageFigures;
@@ -38,7 +38,7 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
     loop {
         service.set_storage_figures(StorageFigures {
             oldest_block_height: reader.get_first_height(),
-            backup_age: read_backup_age(&reader),
+            backup_age: reader.get_last_backup_time().and_then(compute_backup_age),
             awaited_height: reader.get_awaited_height(),
             damaged_height: reader.get_damaged_height(),
             is_history_incomplete: reader.is_history_incomplete(),
@@ -61,7 +61,22 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
     }
 }
 
-fn read_backup_age(reader: &Reader) -> Option<Duration> {
-    let since_epoch = Duration::from_millis(reader.get_last_backup_time()?.0);
-    Some((UNIX_EPOCH + since_epoch).elapsed().unwrap_or_default())
+/// A `backup_time` in the future is from a wrong clock. Its age is unknown, as without a backup.
+fn compute_backup_age(backup_time: Timestamp) -> Option<Duration> {
+    (UNIX_EPOCH + Duration::from_millis(backup_time.0))
+        .elapsed()
+        .ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn backup_under_a_fast_clock_has_no_age() {
+        const DAY: Duration = Duration::from_secs(86_400);
+        let now = Timestamp(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+        assert_eq!(compute_backup_age(now.saturating_add(30 * DAY)), None);
+        assert!(compute_backup_age(now.saturating_sub(2 * DAY)).unwrap() > DAY);
+    }
 }
