@@ -9,3 +9,5 @@
 **Fix.** Both use one rule, `needs_renewal`: f+1 signatures under current keys. Numbered receipts are listed. A later failure no longer replaces the exit code of an invalid receipt.
 
 **Test.** `renewal_counts_no_signature_under_a_retiring_key`, `numbered_receipt_with_revoked_and_retiring_signatures_is_renewed`.
+
+**Sibling**, found by a model by reading. A symbolic link to a subdirectory was skipped without a message, so its receipts stayed unrenewed. Links are now followed, each directory once. `later_failure_does_not_hide_an_altered_receipt` covers that, and the exit code after two failures.

@@ -16,6 +16,9 @@ middle of a binary search. The answer's encoding is unchanged.
 and an outage, however short it was. A rise that undoes a fall now costs an event, so the durations decide. Charging that only between
 adjacent segments misdated entries in 6 of 3,000 random histories. Now 1 does: two equal forward errors, each followed by an equal outage.
 
+No rule can place every entry. `the_ledger_cannot_tell_slow_clocks_after_an_outage_from_fast_clocks_before_one` runs two histories that end in the same state
+hash at the same true time, and whose entries have true times 40 s apart.
+
 **Cost.** A client of the previous release applies only the upper limit. It no longer gets a wrong cap, but a search that
 lands on an entry of the error can still mislead it. Falls from before the upgrade cannot be explained anew.
 

@@ -254,6 +254,8 @@ fn reference_column_is_read_under_its_other_names() {
         "Payment Reference",
         "Référence",
         "Ref.",
+        "Reference No",
+        "Payment reference number",
         "Remittance Information",
         "Verwendungszweck",
     ] {
@@ -265,8 +267,10 @@ fn reference_column_is_read_under_its_other_names() {
         let input = build_file(&format!("{name};reference"), "RF18;Rent");
         assert_eq!(import_file(input)[0].reference.as_str(), "Rent", "{name}");
     }
-    let input = build_file("Ref;Payment Reference", "77;Rent");
-    assert_eq!(import_file(input)[0].reference.as_str(), "Rent");
+    for names in ["Ref;Payment Reference", "Reference No;Ref"] {
+        let input = build_file(names, "77;Rent");
+        assert_eq!(import_file(input)[0].reference.as_str(), "Rent");
+    }
 }
 
 #[test]

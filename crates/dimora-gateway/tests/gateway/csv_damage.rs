@@ -229,6 +229,7 @@ fn short_row_is_refused_if_a_missing_cell_could_change_its_payment() {
         "id,payee,currency,reference,amount,note\nA,b,EUR,Rent,100.50\n",
         "id,payee,currency,reference,amount,note\nB,c,EUR,Fee for 1,250.00,25.00\n",
         "id,payee,currency,reference,amount,note\nA,b,EUR,Inv,4711,12.5\n",
+        "id,payee,currency,reference,amount,note\nA,b,JPY,Inv,4711,1250\n",
         "id,payee,amount,reference\nA,b,200,Rent\nB,b,1004711\n",
     ] {
         let error = import_in_euros(input).unwrap_err();
@@ -241,6 +242,17 @@ fn short_row_is_refused_if_a_missing_cell_could_change_its_payment() {
     ] {
         assert_eq!(import_in_euros(input).unwrap().len(), 2, "{input}");
     }
+}
+
+/// The row is also what the reference `Inv,4711`, an amount of 1250 and an omitted invoice number look like.
+#[test]
+#[should_panic(expected = "a shifted row with as many cells as the header was paid")]
+fn whole_amount_between_text_and_a_number_column_is_refused() {
+    let result = import_in_euros("id,payee,reference,amount,invoice no\nA,b,Inv,4711,1250\n");
+    assert!(
+        result.is_err(),
+        "a shifted row with as many cells as the header was paid"
+    );
 }
 
 #[test]
@@ -370,6 +382,10 @@ fn amount_in_a_title_must_be_a_total_whatever_its_label() {
         (";", "We pay €{} today", "1400.00", "1500.00"),
         (";", "Grand total;{}", "1400", "1500"),
         (",", "Total rows: {}", "7", "8"),
+        (",", "Total: {} (7 payments)", "1400.00", "60.00"),
+        (",", "Total: {} (7 payments)", "1400", "60"),
+        (";", "Total: {} in 7 payments", "1,400.00", "2,400.00"),
+        (";", "Sum of all payments {}", "1.400,00", "60,00"),
     ] {
         let [right, wrong] = [right, wrong].map(|it| build(&title.replace("{}", it), delimiter));
         assert_eq!(import_file(&right).len(), 7, "{right}");

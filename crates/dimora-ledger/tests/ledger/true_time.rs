@@ -159,6 +159,21 @@ fn an_entry_keeps_its_period_if_the_error_outlasts_it() {
     );
 }
 
+/// The first 3 s have the right time in the first history, and are 40 s ahead in the second.
+#[test]
+fn the_ledger_cannot_tell_slow_clocks_after_an_outage_from_fast_clocks_before_one() {
+    let histories = [[(40, 0), (0, -40), (15, 0)], [(0, 40), (0, 0), (55, 0)]];
+    let [first, second] = histories.map(|history| {
+        let mut cluster = Cluster::start();
+        for ((outage_s, error_s), duration_s) in history.into_iter().zip([3, 30, 0]) {
+            cluster.resume(outage_s, error_s);
+            cluster.run_for(duration_s);
+        }
+        (cluster.true_time, cluster.fixture.ledger.state_hash())
+    });
+    assert_eq!(first, second);
+}
+
 #[test]
 fn a_reservation_expires_on_time_while_the_clocks_are_slow() {
     let mut cluster = Cluster::start();

@@ -2,7 +2,7 @@
 
 mod description;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -55,9 +55,9 @@ type CertificateCache = std::sync::Mutex<HashMap<Digest, Arc<OnceCell<Arc<BlockC
 impl Command {
     pub async fn run(self, output: Output) -> CommandResult {
         let Self::Renew(options) = self;
-        let mut files = Vec::new();
+        let (mut files, mut directories) = (Vec::new(), HashSet::new());
         for path in &options.paths {
-            list_files(path, &mut files)
+            list_files(path, &mut files, &mut directories)
                 .with_context(|| format!("cannot list {}", path.display()))?;
         }
         let client = options.create_client()?;
@@ -106,16 +106,24 @@ impl RenewOptions {
     }
 }
 
-/// Adds `path`, or the receipt files in it and in its subdirectories.
-fn list_files(path: &Path, files: &mut Vec<PathBuf>) -> std::io::Result<()> {
+/// Adds `path`, or the receipt files in it and in its subdirectories. It follows symbolic links,
+/// and skips the `directories` that it has listed.
+fn list_files(
+    path: &Path,
+    files: &mut Vec<PathBuf>,
+    directories: &mut HashSet<PathBuf>,
+) -> std::io::Result<()> {
     if !path.is_dir() {
         files.push(path.to_owned());
         return Ok(());
     }
+    if !directories.insert(path.canonicalize()?) {
+        return Ok(());
+    }
     for entry in fs::read_dir(path)? {
-        let entry = entry?;
-        if has_receipt_name(&entry.path()) || entry.file_type()?.is_dir() {
-            list_files(&entry.path(), files)?;
+        let path = entry?.path();
+        if has_receipt_name(&path) || path.is_dir() {
+            list_files(&path, files, directories)?;
         }
     }
     Ok(())

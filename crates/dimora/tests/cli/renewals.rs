@@ -53,7 +53,15 @@ fn later_failure_does_not_hide_an_altered_receipt() {
     let mut receipt: Value = serde_json::from_str(&cluster.read_file("altered.json")).unwrap();
     receipt["certificate"]["header"]["height"] = 1_000_000.into();
     cluster.write_file("altered.json", &receipt.to_string());
+    // `archive/link` leads to the receipt's directory, which has a link to itself.
+    for name in ["archive", "volume"] {
+        std::fs::create_dir(cluster.get_path(name)).unwrap();
+        let link = cluster.get_path(&format!("{name}/link"));
+        std::os::unix::fs::symlink("../volume", link).unwrap();
+    }
+    cluster.write_file("volume/altered.json", &receipt.to_string());
     for (paths, code, failure_count) in [
+        ("archive", 1, 1),
         ("missing.json", 2, 1),
         ("altered.json missing.json", 1, 2),
         ("missing.json altered.json", 1, 2),

@@ -120,8 +120,14 @@ pub fn classify_column(name: &str) -> ColumnKind {
 
 /// Returns the rank of `name` among those that stand for `reference` in a file without that column.
 pub fn find_reference_rank(name: &str) -> Option<usize> {
-    let key = split_words(name).concat();
-    REFERENCE_NAMES.split(' ').position(|it| it == key)
+    let mut words = split_words(name);
+    // `Reference No` ranks below every name without such a word.
+    let is_number = words
+        .pop_if(|word| is_listed("no nr number", word))
+        .is_some();
+    let (key, mut names) = (words.concat(), REFERENCE_NAMES.split(' '));
+    let offset = usize::from(is_number) * names.clone().count();
+    Some(offset + names.position(|it| it == key)?)
 }
 
 /// Returns the currency of a column such as `Amount (EUR)` or `amount in EUR`.

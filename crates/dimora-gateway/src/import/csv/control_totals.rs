@@ -34,6 +34,9 @@ const LABELS: [(TotalKind, &str); 3] = [
 const MAX_LABEL_WORD_COUNT: usize = 3;
 /// Limits the cells of one value, as in `EUR,1,250,000.00`.
 const MAX_VALUE_PART_COUNT: usize = 8;
+/// These limit the work for a title that is full of numbers.
+const MAX_UNLABELLED_TOTAL_COUNT: usize = 256;
+const MAX_JOINED_BYTES: usize = 256;
 const BRACKETS: [char; 4] = ['(', ')', '[', ']'];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,7 +112,8 @@ impl ControlTotals {
         for (index, &(kind, text)) in tokens.iter().enumerate() {
             let number = strip_currency_unit(text);
             let is_number = !list_values(number).is_empty();
-            if !is_number && !is_currency_code(text) {
+            let has_label = follows_label || has_unspecified_label(text);
+            if !is_number && !is_currency_code(text) && !text.starts_with(is_digit) {
                 follows_label = kind.is_none_or(|it| it == TotalKind::Unspecified)
                     && !text.contains(is_digit)
                     && has_unspecified_label(text);
@@ -118,9 +122,10 @@ impl ControlTotals {
                 _ if is_labelled[index] => continue,
                 true if has_cents(number) || (follows_label && !is_year(number)) => vec![number],
                 true => continue,
-                false => list_amounts(text),
+                false => list_amounts(text, has_label),
             };
-            for number in numbers {
+            let free_count = MAX_UNLABELLED_TOTAL_COUNT.saturating_sub(self.stated_totals.len());
+            for number in numbers.into_iter().take(free_count) {
                 // An unquoted delimiter may have split a number such as `1,250.50`.
                 let mut values = list_values(number);
                 if delimiter == b',' {
@@ -209,9 +214,15 @@ fn list_joined_values(tokens: &[(Option<TotalKind>, &str)], index: usize) -> Vec
     let starts = index.saturating_sub(MAX_VALUE_PART_COUNT)..=index;
     let ends = index..tokens.len().min(index + MAX_VALUE_PART_COUNT);
     let runs = starts.flat_map(|start| ends.clone().map(move |end| &tokens[start..=end]));
+    let runs =
+        runs.filter(|run| run.iter().map(|it| it.1.len()).sum::<usize>() <= MAX_JOINED_BYTES);
     runs.flat_map(|run| {
         let parts: Vec<_> = run.iter().map(|token| token.1).collect();
-        list_values(strip_currency_unit(&parts.join(",")))
+        let text = parts.join(",");
+        let numbers = list_amounts(&text, true)
+            .into_iter()
+            .chain([strip_currency_unit(&text)]);
+        numbers.flat_map(list_values).collect::<Vec<_>>()
     })
     .collect()
 }
@@ -228,8 +239,9 @@ fn has_unspecified_label(text: &str) -> bool {
     lists.any(|(_, list)| split_words(text).iter().any(|word| is_listed(list, word)))
 }
 
-/// Returns each number in running text that has two decimals and a currency beside it.
-fn list_amounts(text: &str) -> Vec<&str> {
+/// Returns each number in running text that has two decimals and a currency beside it. With
+/// `has_label` it needs no currency, and a first number before a remark in brackets no decimals.
+fn list_amounts(text: &str, has_label: bool) -> Vec<&str> {
     let is_number_part = |it: char| is_digit(it) || it.is_whitespace() || ".,'’".contains(it);
     let is_unit = |word: Option<&str>| {
         let word = word.unwrap_or_default().trim_matches(BRACKETS);
@@ -240,9 +252,16 @@ fn list_amounts(text: &str) -> Vec<&str> {
         let length = text[start..].find(|it| !is_number_part(it));
         position = length.map_or(text.len(), |length| start + length);
         let number = text[start..position].trim_end_matches(|it| !is_digit(it));
-        let has_unit = is_unit(text[..start].split_whitespace().next_back())
-            || is_unit(text[start + number.len()..].split_whitespace().next());
-        if has_unit && has_cents(number) && !list_values(number).is_empty() {
+        let mut words_before = text[..start].trim_end().rsplit(is_number_part);
+        let mut words_after = text[start + number.len()..]
+            .trim_start()
+            .split(is_number_part);
+        let has_unit = is_unit(words_before.next()) || is_unit(words_after.next());
+        let is_first =
+            has_label && start == 0 && text[position..].starts_with(BRACKETS) && !is_year(number);
+        if (is_first || ((has_unit || has_label) && has_cents(number)))
+            && !list_values(number).is_empty()
+        {
             amounts.push(number);
         }
     }

@@ -7,6 +7,7 @@ use super::amount::{is_currency_unit, split_unit};
 use super::columns::{ColumnKind, is_listed, split_words};
 use super::header::Header;
 use super::rows::Row;
+use super::stop_phrases::is_note;
 use super::title::is_amount_unit;
 use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::number::{NumberError, normalize_cell_number};
@@ -118,6 +119,8 @@ pub fn check_split_amount(
     let (number, _) = split_unit(amount);
     let is_whole = can_be_whole(number, currency);
     let is_split = header.delimiter == b',' && is_whole && can_continue(next, currency);
+    let is_before_note =
+        || (header.columns.get(header.amount + 1)).is_some_and(|it| is_note(&it.name));
     // In `Invoices 7,8,9.00` and `Fee for 1,250.00,9.00`, the amount's column has the end of the
     // text before it.
     let is_displaced = header.amount.checked_sub(1).is_some_and(|previous| {
@@ -127,8 +130,9 @@ pub fn check_split_amount(
             && !row.is_quoted(previous)
             && !row.is_quoted(header.amount)
             && (is_whole || (header.delimiter == b',' && is_digit_group))
-            && next.contains(['.', ','])
             && is_number(next)
+            && (next.contains(['.', ','])
+                || (header.delimiter == b',' && is_whole && is_before_note()))
     });
     if is_split || is_displaced {
         let (amount, next) = (amount.to_owned(), next.to_owned());

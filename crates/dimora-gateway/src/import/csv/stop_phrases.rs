@@ -58,18 +58,21 @@ pub fn is_stop_phrase(cell: &str) -> bool {
         })
 }
 
+pub fn is_note(column_name: &str) -> bool {
+    (split_words(column_name).iter()).any(|word| is_listed(NOTE_WORDS, word))
+}
+
 /// Applies `is_stop_phrase` to a cell of the column `column_name`, and to each clause of a note.
 pub fn is_stop_cell(column_name: &str, cell: &str) -> bool {
-    let is_note = || (split_words(column_name).iter()).any(|word| is_listed(NOTE_WORDS, word));
     let mut clauses = cell
         .split(" - ")
         .flat_map(|it| it.split([':', ';', ',', '(', '–']));
     let is_stop_clause =
         |clause| is_stop_phrase(clause) && !is_listed(TOPIC_WORDS, &join_words(clause));
     if is_stop_phrase(cell) {
-        return !is_listed(TOPIC_WORDS, &join_words(cell)) || is_note();
+        return !is_listed(TOPIC_WORDS, &join_words(cell)) || is_note(column_name);
     }
-    clauses.any(is_stop_clause) && is_note()
+    clauses.any(is_stop_clause) && is_note(column_name)
 }
 
 pub fn has_stop_phrase(title: &str) -> bool {
