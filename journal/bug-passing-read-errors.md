@@ -14,7 +14,7 @@ archiver reads its copy back before it deletes the original.
 
 A second tester broke the first version twice. It probed `identity`, which btrfs keeps in its cached metadata, so an outage of 20 s
 still passed for damage. And the tools had no such rule, so a short error on a backup's `history` made the next run drop its runs.
-Any read error in a backup now fails the command (`a_read_error_in_a_backup_*`).
+Such an error now fails the command (`a_read_error_in_a_backup_*`), unless the node has the file (`bug-backup-drops-damaged-history.md`).
 
 One unreadable segment also stopped all archiving, and is now skipped until it is repaired.
 
@@ -25,5 +25,4 @@ spare a new file still count as damage in any other file.
 `an_unreadable_segment_is_neither_archived_nor_backed_up`.
 
 A third model emulated a write-back cache, behind which the new file stayed readable through an outage, and pruning nodes stalled again. The probe now needs both the
-identity and the new file (`an_outage_behind_a_write_cache_is_no_damage`). By reading, btrfs behind such a cache passes both. Refusing the start of a pruning
-node on any read error would close that, and was not tried.
+identity and the new file (`an_outage_behind_a_write_cache_is_no_damage`). btrfs behind such a cache passes both: see `bug-outage-discards-state.md`.

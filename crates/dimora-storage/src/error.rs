@@ -119,8 +119,8 @@ pub enum StorageError {
     )]
     DivergentSource(Height),
     #[error(
-        "{0} of the earlier backup is damaged or missing, and the source lacks its blocks: pass the \
-         node's archive, or keep that backup and use a new directory"
+        "{0} of the earlier backup is damaged, unreadable or missing, and the source lacks its \
+         content: pass the node's archive, or keep that backup and use a new directory"
     )]
     DamagedBackup(String),
     #[error(
@@ -150,6 +150,15 @@ pub enum StorageError {
 impl StorageError {
     pub(crate) fn is_missing_file(&self) -> bool {
         matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
+    }
+
+    /// Converts damage to [`Self::DamagedBackup`].
+    pub(crate) fn blame_earlier_backup(self) -> Self {
+        match self {
+            error if !error.is_damage() => error,
+            Self::Io { file, .. } | Self::Damaged { file, .. } => Self::DamagedBackup(file),
+            _ => Self::DamagedBackup(crate::state::CHECKPOINT_NAME.to_owned()),
+        }
     }
 
     /// Returns true if stored data is wrong, unreadable or absent, as opposed to a failed write or a

@@ -2,9 +2,10 @@
 //!
 //! The state is a function of the log. A damaged id index is built again from the id log. If
 //! that or the checkpoint is damaged, the executor executes the log again. At a damaged block it
-//! waits until the scrub has repaired it.
+//! waits until the scrub has repaired it. While it waits for block 1, it keeps trying the checkpoint.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use dimora_ledger::Ledger;
 use dimora_types::{Block, Height, Outcome, SignedProposal};
@@ -18,8 +19,13 @@ use crate::log::LogReader;
 use crate::state::{ReadableState, State, StateSource};
 use crate::worker::{JobHandle, Worker};
 
+/// Attempts to open an unusable checkpoint are this many times as far apart as they last.
+const REOPEN_DELAY_FACTOR: u32 = 10;
+
 pub struct Executor {
     state: State,
+    /// Set while `state` is a placeholder for a checkpoint that is unusable.
+    reopen_at: Option<Instant>,
     log: Arc<LogReader>,
     source: StateSource,
     /// Receives the header of each executed block, if the state is known to be genuine.
@@ -34,8 +40,9 @@ pub struct Executor {
 impl Executor {
     /// Opens the last checkpoint, or the genesis state if there is no usable one.
     pub(crate) fn open(log: Arc<LogReader>, source: StateSource) -> Result<Self> {
-        let state = source.open_state(log.get_first_height() == 1)?;
+        let (state, reopen_at) = open_state(&log, &source)?;
         Ok(Self {
+            reopen_at,
             checkpoint_height: state.ledger.height(),
             state,
             log,
@@ -127,6 +134,9 @@ impl Executor {
         if self.has_failed {
             return Err(StorageError::Stopped);
         }
+        if self.reopen_at.is_some() {
+            return Ok(());
+        }
         self.start_checkpoint()?;
         self.wait_for_checkpoint()
     }
@@ -138,6 +148,10 @@ impl Executor {
 
     /// Returns false at a damaged block. A damaged index is an error.
     fn replay_blocks(&mut self, last_height: Height) -> Result<bool> {
+        if !self.reopen_state()? {
+            self.state.readable.lock().awaited_height = Some(1);
+            return Ok(false);
+        }
         let mut awaited_height = None;
         for height in self.state.ledger.height() + 1..=last_height {
             let block = match self.log.read_block(height) {
@@ -152,6 +166,16 @@ impl Executor {
         }
         self.state.readable.lock().awaited_height = awaited_height;
         Ok(awaited_height.is_none())
+    }
+
+    /// Returns false if the state is still a placeholder.
+    fn reopen_state(&mut self) -> Result<bool> {
+        let is_throttled = self.source.options.uses_threads && self.log.get_first_height() > 1;
+        if (self.reopen_at).is_some_and(|time| !is_throttled || time <= Instant::now()) {
+            (self.state, self.reopen_at) = open_state(&self.log, &self.source)?;
+            self.checkpoint_height = self.state.ledger.height();
+        }
+        Ok(self.reopen_at.is_none())
     }
 
     fn execute_once(&mut self, block: &Block) -> Result<ExecutedBlock> {
@@ -218,14 +242,26 @@ impl Executor {
             tolerate_damage(handle.wait_for_result())?;
         }
         let first_height = self.log.get_first_height();
-        self.state = self.source.rebuild_state(first_height == 1)?;
+        let state = self.source.rebuild_state(first_height == 1)?;
+        self.state = state.ok_or(StorageError::IncompleteLog(1))?;
         let height = self.state.ledger.height();
+        self.state.readable.lock().damage_count += u64::from(height < self.checkpoint_height);
         (self.checkpoint_height, self.transfers_since_checkpoint) = (height, 0);
         if height + 1 < first_height {
             return Err(StorageError::IncompleteLog(height + 1));
         }
         Ok(())
     }
+}
+
+/// Returns the state, and for a placeholder the time of the next attempt.
+fn open_state(log: &LogReader, source: &StateSource) -> Result<(State, Option<Instant>)> {
+    let start = Instant::now();
+    if let Some(state) = source.open_state(log.get_first_height() == 1)? {
+        return Ok((state, None));
+    }
+    let delay = (start.elapsed() * REOPEN_DELAY_FACTOR).max(source.options.read_error_timeout);
+    Ok((source.open_placeholder()?, Some(Instant::now() + delay)))
 }
 
 /// Counts each transfer and each resolution, and any other request as one.

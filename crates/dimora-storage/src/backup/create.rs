@@ -2,7 +2,8 @@
 //!
 //! The checkpoints are opened first and the log last, so the copied log reaches them. The journal is
 //! left out, because a node that starts on a copy must not trust old votes, and so is the id index,
-//! which a restore builds. The earlier backup stays whole until the new one is.
+//! which a restore builds. The earlier backup stays whole until the new one is, and a damaged file of it
+//! is replaced, refused or set aside, but never deleted: its read error may pass.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,13 +18,13 @@ use super::source::{Source, copy_evidence};
 use super::space::check_space;
 use super::state_files::{Directories, StateFiles};
 use crate::directory::DataDirectory;
-use crate::disk::{Disk, RetryingDisk};
+use crate::disk::Disk;
 use crate::error::{IoContext, Result, StorageError, tolerate_damage};
 use crate::identity::IDENTITY_NAME;
 use crate::log::ArchiveList;
 use crate::reader::BACKUP_TIME_NAMES;
 use crate::staging::{RetiredFiles, Staging, open_committed};
-use crate::state::retry_read;
+use crate::state::{EVIDENCE_NAMES, retry_read};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum BackupScope {
@@ -87,11 +88,7 @@ pub fn create_backup(
 ) -> Result<BackupReport> {
     let device_id = source.get_device_id().add_context("open", "the source")?;
     let shares_disk = device_id.is_some() && target.get_device_id().ok() == Some(device_id);
-    let target = DataDirectory::new(
-        RetryingDisk::wrap_backup(target),
-        *cluster.cluster_id(),
-        options.seed,
-    );
+    let target = DataDirectory::new(target, *cluster.cluster_id(), options.seed);
     let directory = open_committed(&target.with_disk(source))?;
     check_completeness(&directory)?;
     let manifest = read_earlier_manifest(&open_committed(&target)?, options.scope)?;
@@ -108,6 +105,7 @@ pub fn create_backup(
         &Directories {
             source: &directory,
             target: &target,
+            earlier_names: &earlier.file_names,
         },
         first_height,
         cluster,
@@ -169,9 +167,11 @@ pub fn create_backup(
         .iter()
         .for_each(|(name, _)| _ = removed_names.remove(name));
     Manifest::write(&staging.files, options.scope, last_height, files)?;
+    let is_evidence = |name: &String| EVIDENCE_NAMES.parse_name(name).is_some();
+    let (quarantined_names, removed_names) = removed_names.into_iter().partition(is_evidence);
     staging.commit(&RetiredFiles {
-        removed_names: removed_names.into_iter().collect(),
-        ..RetiredFiles::default()
+        removed_names,
+        quarantined_names,
     })?;
     Ok(BackupReport {
         first_height,

@@ -3,6 +3,7 @@
 //! A restore from block 1 derives them all. One that starts later takes the history only as far back
 //! as it is unbroken, so the earlier backup's files stay if they yield more than the source's.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dimora_types::{ClusterFile, Height};
@@ -25,6 +26,8 @@ pub(super) struct StateFiles {
     history: Option<StoredHistory>,
     /// The last block of the history that the check has found unreadable, or 0.
     damaged_height: Height,
+    /// Why the check has left out a run of the history.
+    run_error: Option<StorageError>,
     /// Of the files whose copy in the earlier backup is intact.
     pub kept_names: Vec<String>,
     new_files: Vec<StateFile>,
@@ -73,6 +76,8 @@ pub(super) struct Directories<'a> {
     pub source: &'a DataDirectory,
     /// Holds the earlier backup.
     pub target: &'a DataDirectory,
+    /// The files that the earlier backup should have.
+    pub earlier_names: &'a BTreeSet<String>,
 }
 
 /// The state and the history of a directory, before any check of their content.
@@ -86,6 +91,20 @@ impl StateCandidate {
         Ok(Self {
             state: StoredState::read(directory, cluster),
             history: tolerate_damage(StoredHistory::read(directory))?.flatten(),
+        })
+    }
+
+    /// Reads the earlier backup, with the source's copy of any run or generation that does not open.
+    fn read_earlier(directories: &Directories<'_>, cluster: &ClusterFile) -> Result<Self> {
+        let (target, source) = (directories.target, Some(directories.source));
+        let history = StoredHistory::read_with_fallback(target, source)?;
+        if history.is_none() && directories.earlier_names.contains(HISTORY_NAME) {
+            let file = HISTORY_NAME.to_owned();
+            return Err(StorageError::Damaged { file, offset: 0 });
+        }
+        Ok(Self {
+            state: StoredState::read_with_fallback(target, source, cluster),
+            history,
         })
     }
 
@@ -113,15 +132,14 @@ impl StateCandidate {
         };
         let mut runs = Vec::new();
         for run in history.runs.iter() {
-            match tolerate_damage(files.add_file(
-                StateFile::Run(run.clone()),
-                directories,
-                options,
-            ))? {
-                Some(()) => runs.push(run.clone()),
-                None => {
-                    files.damaged_height = run.descriptor.retain_until.max(files.damaged_height)
+            match files.add_file(StateFile::Run(run.clone()), directories, options) {
+                Ok(()) => runs.push(run.clone()),
+                Err(error) if error.is_damage() => {
+                    tracing::warn!(%error, "a run of the account history is damaged");
+                    files.damaged_height = run.descriptor.retain_until.max(files.damaged_height);
+                    files.run_error = Some(error);
                 }
+                Err(error) => return Err(error),
             }
         }
         history.checkpoint.lost_height = history.checkpoint.lost_height.max(files.damaged_height);
@@ -148,24 +166,29 @@ impl StateFiles {
             |error| !error.is_damage(),
             |files| source_first_height <= first_height && files.has_history_from(first_height),
         );
-        if is_sufficient || first_height == 1 {
+        if is_sufficient || first_height == 1 || directories.earlier_names.is_empty() {
             return files;
         }
-        let earlier = StateCandidate::read(directories.target, cluster)?;
+        let earlier = StateCandidate::read_earlier(directories, cluster);
         if options.scope == BackupScope::Snapshot {
-            let is_complete = |it: &StoredHistory| it.checkpoint.lost_height < first_height;
+            let is_complete = |it: StoredHistory| it.checkpoint.lost_height < first_height;
+            let may_be_complete =
+                tolerate_damage(earlier)?.is_none_or(|it| it.history.is_some_and(is_complete));
             let files = files?;
-            if files.damaged_height >= first_height
-                && earlier.history.as_ref().is_some_and(is_complete)
-            {
+            if files.damaged_height >= first_height && may_be_complete {
                 return Err(StorageError::DamagedHistory);
             }
             return Ok(files);
         }
-        let Some(earlier) =
-            tolerate_damage(earlier.check_files(directories, first_height, options))?
-        else {
-            return files;
+        // The rest of a damaged history still restores, and the source has pruned it.
+        let earlier = earlier.and_then(|it| it.check_files(directories, first_height, options));
+        let earlier = match earlier {
+            Ok(Self {
+                run_error: Some(error),
+                ..
+            })
+            | Err(error) => return Err(error.blame_earlier_backup()),
+            Ok(earlier) => earlier,
         };
         let height = earlier.damaged_height;
         let is_better = |it: &Self| source_first_height <= height && it.has_history_from(height);
@@ -219,7 +242,7 @@ impl StateFiles {
             .state
             .as_ref()
             .map_or(0, |it| it.checkpoint.ledger.len());
-        Ok(sizes.sum::<Result<u64>>()? + checkpoint_bytes as u64)
+        Ok(sizes.sum::<Result<u64>>()? + 2 * checkpoint_bytes as u64)
     }
 
     pub fn copy_files(&self, staged: &DataDirectory, options: &BackupOptions) -> Result<()> {
@@ -230,11 +253,11 @@ impl StateFiles {
             file.open_copy(staged)?;
         }
         if let Some(history) = &self.history {
-            staged.write_value(HISTORY_NAME, &history.checkpoint)?;
+            staged.write_value_with_copy(HISTORY_NAME, &history.checkpoint)?;
         }
         if let Some(state) = &self.state {
             let checkpoint = Checkpoint::new(state.checkpoint.last_proposal.clone(), &state.ledger);
-            staged.write_value(CHECKPOINT_NAME, &checkpoint)?;
+            staged.write_value_with_copy(CHECKPOINT_NAME, &checkpoint)?;
         }
         Ok(())
     }

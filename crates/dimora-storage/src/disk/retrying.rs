@@ -1,8 +1,8 @@
 //! Tells a bad sector from an outage of the device, which report the same errors.
 //!
 //! The store discards and rebuilds what is damaged, and an outage on several nodes must not cause that.
-//! So a read error passes on as such only if it lasts, and while the device reads an old file and a new one.
-//! Each alone can come from a cache: the first from the file system's, the second from the device's.
+//! So a read error passes on as such only if it lasts, and while the device reads the identity, an old
+//! segment and a new file. Each alone can come from a cache of the file system or of the device.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -15,10 +15,14 @@ use super::{Disk, DiskFile, DiskSpace};
 use crate::directory::{COPY_SUFFIX, TEMPORARY_SUFFIX};
 use crate::error::is_media_error;
 use crate::identity::IDENTITY_NAME;
+use crate::log::SEGMENT_NAMES;
 
 pub(crate) const PROBE_NAME: &str = "probe";
 /// A file system may keep a smaller file, or one that compresses, in its cached metadata.
 const PROBE_BYTES: usize = 64 << 10;
+
+/// One of this many segments must be readable.
+const PROBED_SEGMENT_COUNT: usize = 4;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -45,7 +49,7 @@ impl RetryingDisk {
         Self::create_disk(disk, Some(timeout))
     }
 
-    /// No read error counts as damage, since a backup may hold the only copy and its command can be repeated.
+    /// No read error counts as damage, for a command that only reads a backup and can be repeated.
     pub fn wrap_backup(disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
         Self::create_disk(disk, None)
     }
@@ -66,6 +70,39 @@ impl RetryingDisk {
 }
 
 impl RetryState {
+    /// Returns true if nothing shows an error of the device outside the file `failing_name`.
+    fn is_device_healthy(&self, failing_name: &str) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        !self.is_identity_unreadable()
+            && self.probe_sealed_segments(failing_name).is_ok()
+            && (self.probe_new_file().err())
+                .is_none_or(|error| matches!(error.kind(), StorageFull | QuotaExceeded))
+    }
+
+    /// Fails if there are sealed segments besides `failing_name`, and the device reads none of the oldest.
+    fn probe_sealed_segments(&self, failing_name: &str) -> io::Result<()> {
+        let mut names = self.disk.list_files()?;
+        names.retain(|name| SEGMENT_NAMES.parse_name(name).is_some());
+        names.sort_unstable();
+        names.pop();
+        names.retain(|name| name != failing_name);
+        let read_segment = |name: &String| {
+            let file = self.disk.open_file(name)?;
+            file.release_cache();
+            (file.read_at(0, &mut [0])).or_else(|_| file.read_at(file.get_size()? / 2, &mut [0]))
+        };
+        let mut result = Ok(());
+        for name in names.iter().take(PROBED_SEGMENT_COUNT) {
+            match read_segment(name) {
+                Ok(()) => return Ok(()),
+                Err(error) if is_media_error(&error) => result = Err(error),
+                // It is empty, or has just been pruned or archived.
+                Err(_) => {}
+            }
+        }
+        result
+    }
+
     /// Returns true if the directory has an identity, and the device reads neither copy of it.
     fn is_identity_unreadable(&self) -> bool {
         let results = ["", COPY_SUFFIX].map(|suffix| {
@@ -78,7 +115,7 @@ impl RetryState {
     }
 
     /// Writes a file, and reads it back from the device.
-    fn probe_device(&self) -> io::Result<()> {
+    fn probe_new_file(&self) -> io::Result<()> {
         let (_probe_guard, name) = (
             self.probe_lock.lock(),
             format!("{PROBE_NAME}{TEMPORARY_SUFFIX}"),
@@ -107,8 +144,7 @@ impl RetryingFile {
             // The read follows the probe, so an outage that ends between them is no damage.
             let is_device_healthy = is_last_attempt
                 && self.state.timeout.is_some()
-                && !self.state.is_identity_unreadable()
-                && self.state.probe_device().is_ok();
+                && self.state.is_device_healthy(&self.name);
             match self.file.read_at(offset, buffer) {
                 Err(error) if is_media_error(&error) && is_device_healthy => {
                     self.state.damaged_names.lock().insert(self.name.clone());

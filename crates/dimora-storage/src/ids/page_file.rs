@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use dimora_ledger::{Generation, ID_PAGE_BYTES, IdLog, hash_id_page};
+use dimora_ledger::{Generation, ID_PAGE_BYTES, hash_id_page};
 use dimora_types::Digest;
 
 use crate::directory::{DataDirectory, NamePattern};
@@ -31,13 +31,9 @@ pub(crate) struct PageFile {
 }
 
 impl PageFile {
-    /// Opens the file of each generation of `id_log`.
-    pub fn open_all(directory: &DataDirectory, id_log: &IdLog) -> Result<Vec<Self>> {
-        let open = |generation: &Generation| {
-            let name = PAGE_FILE_NAMES.format_name(generation.pages.start);
-            Self::new(directory.open_file(&name)?, generation).check_size()
-        };
-        id_log.list_generations().map(open).collect()
+    pub fn open(directory: &DataDirectory, generation: &Generation) -> Result<Self> {
+        let name = PAGE_FILE_NAMES.format_name(generation.pages.start);
+        Self::new(directory.open_file(&name)?, generation).check_size()
     }
 
     /// Opens the file of the same generation in `directory`.

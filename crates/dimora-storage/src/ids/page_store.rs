@@ -63,7 +63,8 @@ pub(super) fn report_page_damage(number: u64) -> StorageError {
 impl PageStore {
     /// Removes the files that `id_log` does not list.
     pub fn open(directory: &DataDirectory, id_log: &IdLog) -> Result<Self> {
-        let files = PageFile::open_all(directory, id_log)?;
+        let open = |generation| PageFile::open(directory, generation);
+        let files = (id_log.list_generations().map(open)).collect::<Result<Vec<_>>>()?;
         remove_other_files(directory, &files)?;
         Ok(Self {
             files,

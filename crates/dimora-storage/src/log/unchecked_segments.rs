@@ -50,7 +50,12 @@ impl UncheckedSegments {
         Ok(None)
     }
 
-    /// No later search returns this segment.
+    /// Has the next search read the segments again that were of no use.
+    pub fn forget_rejections(&mut self) {
+        self.last_heights.retain(|_, last_height| *last_height > 0);
+    }
+
+    /// No search returns this segment until [`Self::forget_rejections`].
     pub fn reject_segment(&mut self, first_height: Height) {
         self.last_heights.insert(first_height, 0);
     }

@@ -6,31 +6,37 @@ use std::sync::Arc;
 use dimora_types::{Block, BlockCertificate, Digest, Height, SignedBatch, SignedProposal};
 
 use super::{Maintenance, RepairError, RepairSource};
-use crate::error::{Result, tolerate_damage};
+use crate::error::{Result, StorageError, tolerate_damage};
 use crate::log::{LogReader, SEGMENT_NAMES, UncheckedSegments};
 
 struct ArchiveSource {
     archive: LogReader,
     first_height: Height,
     block: Option<Block>,
+    /// Why the last proposal could not be supplied.
+    error: Option<StorageError>,
+}
+
+type StoredProposal = (Arc<SignedProposal>, Option<Arc<BlockCertificate>>);
+
+impl ArchiveSource {
+    fn read_proposal(&mut self, height: Height) -> Result<Option<StoredProposal>> {
+        if height < self.first_height {
+            let proposal = self.archive.read_segment_start(self.first_height)?;
+            return Ok(proposal.map(|proposal| (proposal, None)));
+        }
+        let block = self.block.insert(self.archive.read_block(height)?);
+        let certificate = self.archive.read_certificate(height)?;
+        Ok(Some((block.proposal.clone(), certificate)))
+    }
 }
 
 impl RepairSource for ArchiveSource {
-    fn fetch_proposal(
-        &mut self,
-        height: Height,
-    ) -> Option<(Arc<SignedProposal>, Option<Arc<BlockCertificate>>)> {
-        if height < self.first_height {
-            return Some((
-                self.archive.read_segment_start(self.first_height).ok()??,
-                None,
-            ));
-        }
-        let block = self.block.insert(self.archive.read_block(height).ok()?);
-        Some((
-            block.proposal.clone(),
-            self.archive.read_certificate(height).ok()?,
-        ))
+    fn fetch_proposal(&mut self, height: Height) -> Option<StoredProposal> {
+        self.read_proposal(height).unwrap_or_else(|error| {
+            self.error = Some(error);
+            None
+        })
     }
 
     fn fetch_batch(&mut self, digest: &Digest) -> Option<Arc<SignedBatch>> {
@@ -58,10 +64,13 @@ impl Maintenance {
                 archive: segments.open_log([first_height, next_height]),
                 first_height,
                 block: None,
+                error: None,
             };
             segments.reject_segment(first_height);
             let committee = settings.cluster.committee();
-            match self.write_segment(directory, first_height..heights.end, committee, &mut source) {
+            let result =
+                self.write_segment(directory, first_height..heights.end, committee, &mut source);
+            match result.map_err(|error| source.error.map_or(error, RepairError::Storage)) {
                 Ok(()) => return Ok(Some(log.open_segment_file(first_height)?.1.get_size()?)),
                 Err(RepairError::Storage(error)) if !error.is_damage() => {
                     self.unchecked_segments = Some(UncheckedSegments::new(directory.clone()));

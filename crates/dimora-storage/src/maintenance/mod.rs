@@ -178,7 +178,11 @@ impl Maintenance {
         let name = SEGMENT_NAMES.format_name(first_height);
         let copy_segment = || {
             let file = log.directory.open_file(&name)?;
-            log.quarantine_unchecked_segment(first_height)?;
+            // The file that it displaces may be the only intact one.
+            if log.is_unchecked_segment(first_height) {
+                SegmentScan::scan_device(file.clone(), first_height)?.check_sealed()?;
+                log.quarantine_unchecked_segment(first_height)?;
+            }
             archive.copy_file(&file).map(|_| file)
         };
         let Some(file) = tolerate_damage(copy_segment())? else {

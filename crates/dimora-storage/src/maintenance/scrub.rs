@@ -8,7 +8,7 @@ use dimora_types::Height;
 use super::{Maintenance, Retention, save_table};
 use crate::backup::check_space;
 use crate::error::{Result, tolerate_damage};
-use crate::log::{LogReader, SegmentScan, read_table};
+use crate::log::{LogReader, SegmentScan, UncheckedSegments, read_table};
 
 /// A gap in the log is fetched from its end in segments of this many blocks.
 const MAX_FETCHED_BLOCK_COUNT: u64 = 1024;
@@ -87,12 +87,19 @@ impl Maintenance {
             if self.reader.get_damaged_height().is_none() {
                 self.quarantine_superseded_segments()?;
             }
+            // A read error may have passed.
+            (self.unchecked_segments.iter_mut()).for_each(UncheckedSegments::forget_rejections);
             self.reader.headers.scrub_files()?;
             self.scrubbed_from = Height::MAX;
             return Ok(ScrubStep::PassComplete);
         };
         self.scrubbed_from = heights.start;
+        let later_heights = heights.start + 1..heights.end;
+        let has_unchecked_segments = !log.list_unchecked_segments(later_heights).is_empty();
         let Some(scan) = scan_from_device(log, heights.start)? else {
+            if has_unchecked_segments {
+                return self.report_gap(heights.start + 1, heights);
+            }
             return Ok(self.report_damage(heights));
         };
         let (size_bytes, blocks) = (scan.segment.file.get_size()?, &scan.segment.table.blocks);
@@ -101,10 +108,7 @@ impl Maintenance {
             .map_or(heights.start, |(height, _)| height.saturating_add(1));
         let gap = stored_end.min(heights.end)..heights.end;
         if gap.end - gap.start > MAX_FETCHED_BLOCK_COUNT
-            || !gap.is_empty()
-                && !log
-                    .list_unchecked_segments(heights.start + 1..heights.end)
-                    .is_empty()
+            || !gap.is_empty() && has_unchecked_segments
         {
             return self.report_gap(heights.start + 1, gap);
         }

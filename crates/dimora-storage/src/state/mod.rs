@@ -32,6 +32,7 @@ pub(crate) use readable::ReadableState;
 pub(crate) use restore::StateSource;
 pub(crate) use stored::{StoredHistory, StoredState, read_checkpoint, retry_read};
 
+use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
 use crate::ids::{FlushedIds, IdIndex};
 use crate::index::IndexContext;
@@ -60,11 +61,15 @@ struct StateAccess<'a> {
 }
 
 impl State {
-    /// Opens the state that `checkpoint` describes.
-    fn open(source: &StateSource, checkpoint: Checkpoint) -> Result<Self> {
+    /// Opens the state that `checkpoint` describes, with its id log and id index in `directory`.
+    fn open(
+        source: &StateSource,
+        directory: &DataDirectory,
+        checkpoint: Checkpoint,
+    ) -> Result<Self> {
         let options = &source.options;
         let context = IndexContext {
-            directory: source.directory.clone(),
+            directory: directory.clone(),
             next_run_number: Arc::new(AtomicU64::new(checkpoint.next_run_number)),
             uses_threads: options.uses_threads,
         };

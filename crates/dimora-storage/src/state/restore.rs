@@ -44,18 +44,26 @@ impl StateSource {
         })
     }
 
-    /// `has_first_block` tells whether the log could rebuild a damaged checkpoint.
-    pub fn open_state(&self, has_first_block: bool) -> Result<State> {
-        let restored = self.restore_state(IdIndexSource::Checkpoint)?;
-        restored.map_or_else(|| self.rebuild_state(has_first_block), Ok)
+    /// Returns `None` if the checkpoint is unusable, and the log could not rebuild it for lack of
+    /// its first block. Its files then stay, since a read error may pass.
+    pub fn open_state(&self, has_first_block: bool) -> Result<Option<State>> {
+        if let Some(state) = self.restore_state(IdIndexSource::Checkpoint)? {
+            return Ok(Some(state));
+        }
+        let has_checkpoint = self.directory.contains_value(CHECKPOINT_NAME)?;
+        self.readable.lock().damage_count += u64::from(has_checkpoint);
+        self.rebuild_state(has_first_block)
     }
 
-    /// Returns the checkpoint's state with a new id index, or else the genesis state.
-    pub fn rebuild_state(&self, has_first_block: bool) -> Result<State> {
+    /// Like [`Self::open_state`], with a new id index in any case.
+    pub fn rebuild_state(&self, has_first_block: bool) -> Result<Option<State>> {
         if let Some(state) = self.restore_state(IdIndexSource::IdLog)? {
-            return Ok(state);
+            return Ok(Some(state));
         }
         let directory = &self.directory;
+        if !has_first_block && directory.contains_value(CHECKPOINT_NAME)? {
+            return Ok(None);
+        }
         let mut names = vec![
             format!("{CHECKPOINT_NAME}{COPY_SUFFIX}"),
             CHECKPOINT_NAME.to_owned(),
@@ -72,7 +80,13 @@ impl StateSource {
             }
         }
         directory.sync()?;
-        State::open(self, Checkpoint::create_genesis(&self.cluster))
+        State::open(self, directory, Checkpoint::create_genesis(&self.cluster)).map(Some)
+    }
+
+    /// Returns the genesis state without touching a file. It must execute and write nothing.
+    pub fn open_placeholder(&self) -> Result<State> {
+        let directory = self.directory.with_prefix("placeholder-");
+        State::open(self, &directory, Checkpoint::create_genesis(&self.cluster))
     }
 
     /// Returns `None` if there is no checkpoint, or if it or one of its newest files is damaged.
@@ -80,22 +94,20 @@ impl StateSource {
         let directory = &self.directory;
         let restore = || {
             let mut checkpoint: Checkpoint = directory.repair_value(CHECKPOINT_NAME)?;
-            if source == IdIndexSource::IdLog {
+            if source == IdIndexSource::IdLog && !checkpoint.ids.runs.is_empty() {
                 checkpoint.ids = IdCheckpoint::default();
                 directory.write_value_with_copy(CHECKPOINT_NAME, &checkpoint)?;
             }
             let mut numbers = directory.list_numbers(RUN_NAMES)?;
             numbers.retain(|number| checkpoint.ids.runs.iter().all(|run| run.number != *number));
             remove_runs(directory, &numbers)?;
-            let state = State::open(self, checkpoint)?;
+            let state = State::open(self, directory, checkpoint)?;
             state.verify_newest_files(self.options.startup_verification_bytes)?;
             Ok(state)
         };
         if !directory.contains_value(CHECKPOINT_NAME)? {
             return Ok(None);
         }
-        let state = tolerate_damage(restore())?;
-        self.readable.lock().damage_count += u64::from(state.is_none());
-        Ok(state)
+        tolerate_damage(restore())
     }
 }

@@ -49,6 +49,15 @@ pub(crate) fn retry_read<T>(read: impl Fn() -> Result<T>) -> Result<T> {
     read().or_else(|_: StorageError| read()).or_else(|_| read())
 }
 
+/// If `open` fails in both directories, the error is that of `directory`.
+fn open_in_either<T>(
+    directory: &DataDirectory,
+    fallback: Option<&DataDirectory>,
+    open: impl Fn(&DataDirectory) -> Result<T>,
+) -> Result<T> {
+    open(directory).or_else(|error| fallback.and_then(|it| open(it).ok()).ok_or(error))
+}
+
 fn read_version_1(directory: &DataDirectory) -> Result<Option<(Checkpoint, HistoryCheckpoint)>> {
     match directory.open_file(CHECKPOINT_NAME) {
         Ok(file) if file.version == 1 => {}
@@ -102,6 +111,15 @@ pub(crate) fn read_checkpoint(directory: &DataDirectory) -> Result<Option<Checkp
 impl StoredState {
     /// Returns `None` if there is no checkpoint.
     pub fn read(directory: &DataDirectory, cluster: &ClusterFile) -> Result<Option<Self>> {
+        Self::read_with_fallback(directory, None, cluster)
+    }
+
+    /// Like [`Self::read`], and takes a file of the id log that does not open from `fallback`.
+    pub fn read_with_fallback(
+        directory: &DataDirectory,
+        fallback: Option<&DataDirectory>,
+        cluster: &ClusterFile,
+    ) -> Result<Option<Self>> {
         retry_read(|| {
             let Some(checkpoint) = read_checkpoint(directory)? else {
                 return Ok(None);
@@ -111,7 +129,11 @@ impl StoredState {
                 id_runs: (checkpoint.ids.runs.iter())
                     .filter_map(|run| Run::open(directory, *run).ok())
                     .collect(),
-                page_files: PageFile::open_all(directory, ledger.id_log())?,
+                page_files: (ledger.id_log().list_generations())
+                    .map(|pages| {
+                        open_in_either(directory, fallback, |it| PageFile::open(it, pages))
+                    })
+                    .collect::<Result<_>>()?,
                 checkpoint,
                 ledger,
             }))
@@ -122,6 +144,14 @@ impl StoredState {
 impl StoredHistory {
     /// Returns `None` if there is no history.
     pub fn read(directory: &DataDirectory) -> Result<Option<Self>> {
+        Self::read_with_fallback(directory, None)
+    }
+
+    /// Like [`Self::read`], and takes a run that does not open from `fallback`.
+    pub fn read_with_fallback(
+        directory: &DataDirectory,
+        fallback: Option<&DataDirectory>,
+    ) -> Result<Option<Self>> {
         retry_read(|| {
             let (checkpoint, run_names) = match read_version_1(directory)? {
                 Some((_, history)) => (history, RUN_NAMES),
@@ -131,9 +161,11 @@ impl StoredHistory {
                     HISTORY_RUN_NAMES,
                 ),
             };
-            let run_directory = directory.with_run_names(run_names);
-            let runs = checkpoint.runs.iter();
-            let runs = runs.map(|run| Run::open(&run_directory, *run));
+            let runs = checkpoint.runs.iter().map(|run| {
+                open_in_either(directory, fallback, |it| {
+                    Run::open(&it.with_run_names(run_names), *run)
+                })
+            });
             Ok(Some(Self {
                 runs: Arc::new(runs.collect::<Result<_>>()?),
                 checkpoint,

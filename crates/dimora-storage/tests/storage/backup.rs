@@ -497,30 +497,48 @@ fn a_backup_opens_the_evidence_one_file_at_a_time() {
 
 /// The backup keeps its first checkpoint and history, which the node has pruned in part.
 #[test]
-fn a_kept_file_that_is_damaged_is_copied_again_while_the_node_has_it() {
-    let (script, disk) = (Script::generate(34, 40, 3600), SimulatedDisk::default());
+fn a_kept_file_that_is_damaged_is_replaced_or_refused() {
+    let (script, disk) = (Script::generate(50, 40, 3600), SimulatedDisk::default());
     script.write_certified_blocks(&disk, 30);
     prune_store(&script.open_store(&disk).unwrap().reader, 4);
     let backup = copy_disk(&script, &disk, BackupScope::Full);
-    prune_store(&script.open_store(&disk).unwrap().reader, 1);
-    script.write_certified_blocks(&disk, 31);
     let update_backup = || {
-        let report = write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
+        let report = write_backup(&script, &disk, &backup, BackupScope::Full)?;
         let (restored, _) = restore_disk(&script, &backup, true).unwrap();
         let reader = script.open_store(&restored).unwrap().reader;
-        (
-            report.checkpoint_height,
-            count_served_entries(&script, &reader),
-        )
+        let entry_count = count_served_entries(&script, &reader);
+        Ok::<_, StorageError>((report.checkpoint_height, entry_count))
     };
-    let expected = update_backup();
-    let mut names = [list_files(&backup, ".run"), list_files(&backup, ".pages")].concat();
-    names.retain(|name| disk.open_file(name).is_ok());
-    assert!(names.len() > 1);
-    for name in names {
-        flip_bit(&backup, &name, 70);
-        assert_eq!(update_backup(), expected, "{name}");
+    let mut refusal_count = 0;
+    for height in [31, 50] {
+        script.write_certified_blocks(&disk, height);
+        update_backup().unwrap();
+        prune_store(&script.open_store(&disk).unwrap().reader, 1);
+        let (expected, image) = (update_backup().unwrap(), backup.copy_image());
+        let mut names = [list_files(&backup, ".run"), list_files(&backup, ".pages")].concat();
+        names.extend(["checkpoint", "history"].map(String::from));
+        for (name, offset) in names.iter().flat_map(|name| [(name, 20), (name, 70)]) {
+            flip_bit(&backup, name, offset);
+            let (files, result) = (read_files(&backup), update_backup());
+            if disk.open_file(name).is_ok() {
+                assert_eq!(result.expect(name), expected, "{name}");
+            } else {
+                assert!(matches!(result, Err(StorageError::DamagedBackup(_))));
+                assert!(read_files(&backup) == files);
+                refusal_count += 1;
+            }
+            backup.restore_image(image.clone());
+        }
     }
+    assert!(refusal_count > 0);
+    // A backup of an earlier release has no second copy.
+    for name in ["history", "history.copy"] {
+        drop(backup.remove_file(name));
+    }
+    assert!(matches!(
+        update_backup(),
+        Err(StorageError::DamagedBackup(_))
+    ));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
-use dimora_types::encode;
+use dimora_types::{Height, encode};
 
 use crate::faulty_disk::FaultyDisk;
 use crate::script::{Script, create_options, list_files, read_file, read_files};
@@ -148,6 +148,45 @@ fn an_outage_behind_a_write_cache_is_no_damage() {
     });
 }
 
+/// btrfs also keeps the small files in its cached metadata.
+#[test]
+fn an_outage_that_spares_small_files_and_new_ones_is_no_damage() {
+    assert_outage_is_no_damage(|disk| {
+        let mut names = list_files(disk, "");
+        names.retain(|name| read_file(disk, name).len() >= 2048);
+        (names.iter()).for_each(|name| disk.fail_reads(name, usize::MAX));
+    });
+}
+
+/// No probe can tell every outage from a bad sector, and only a peer with block 1 could replace the state.
+#[test]
+fn a_pruning_node_takes_its_state_again_once_it_is_readable() {
+    let script = Script::generate(31, 40, 3600);
+    for restarts in [false, true] {
+        let disk = FaultyDisk::default();
+        script.write_certified_blocks(&disk.inner, 30);
+        crate::damage::prune_store(&script.open_store(&disk.inner).unwrap().reader, 1);
+        let names = list_files(&disk, ".pages");
+        (names.iter()).for_each(|name| disk.fail_reads(name, usize::MAX));
+        let mut store = open_store(&script, &disk).unwrap();
+        store.writer.commit(&script.build_group(31)).unwrap();
+        let result = script.execute_block(&mut store, 31);
+        assert!(matches!(result, Err(StorageError::AwaitingRepair(1))));
+        // A clean stop does that.
+        store.executor.write_checkpoint().unwrap();
+        (names.iter()).for_each(|name| disk.fail_reads(name, 0));
+        if restarts {
+            drop(store);
+            store = open_store(&script, &disk).unwrap();
+        } else {
+            script.execute_block(&mut store, 31).unwrap();
+        }
+        let expected_hash = script.get_step(31).certificate.header.state_hash;
+        assert_eq!(store.executor.ledger().state_hash(), expected_hash);
+        assert_eq!(store.reader.get_awaited_height(), None);
+    }
+}
+
 fn assert_outage_is_no_damage(start_outage: fn(&FaultyDisk)) {
     let script = Script::generate(30, 40, 3600);
     let disk = FaultyDisk::default();
@@ -209,7 +248,9 @@ fn a_read_error_in_a_backup_fails_the_command_and_changes_nothing() {
     prune(1);
     script.write_certified_blocks(&disk, 31);
     let (files, cluster) = (read_files(&backup), &script.cluster.file);
-    backup.fail_reads("history", usize::MAX);
+    let mut names = list_files(&backup, "");
+    names.retain(|name| name.starts_with("history"));
+    (names.iter()).for_each(|name| backup.fail_reads(name, usize::MAX));
     let shared_backup = Arc::new(backup.clone());
     let result = create_backup(
         Arc::new(disk),
@@ -220,6 +261,35 @@ fn a_read_error_in_a_backup_fails_the_command_and_changes_nothing() {
     assert!(result.is_err() && read_files(&backup.inner) == files);
     let target = Arc::new(SimulatedDisk::default());
     assert!(restore_backup(shared_backup, target, cluster, &Default::default()).is_err());
+}
+
+#[test]
+fn a_repeated_backup_replaces_a_file_with_a_bad_sector() {
+    let (script, disk) = (Script::generate(20, 40, 3600), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 20);
+    let backup = FaultyDisk::new(crate::backup::copy_disk(&script, &disk, BackupScope::Full));
+    let (source, target) = (Arc::new(disk), Arc::new(backup.clone()));
+    let cluster = &script.cluster.file;
+    for name in (list_files(&backup, "").iter()).filter(|name| *name != "manifest") {
+        for offset in [0, read_file(&backup, name).len() as u64 - 1] {
+            backup.mark_unreadable(name, offset);
+            create_backup(source.clone(), target.clone(), cluster, &Default::default())
+                .expect(name);
+            verify_ledger(target.clone(), cluster, Default::default(), |_, _| {}).expect(name);
+        }
+    }
+}
+
+#[test]
+fn a_repeated_backup_deletes_no_unreadable_evidence_that_the_node_lacks() {
+    let (script, name) = (Script::new(8), "evidence-000000000000.dat");
+    let disk = script.write_disk();
+    let backup = FaultyDisk::new(crate::backup::copy_disk(&script, &disk, BackupScope::Full));
+    disk.remove_file(name).unwrap();
+    backup.fail_reads(name, usize::MAX);
+    let (target, cluster) = (Arc::new(backup.clone()), &script.cluster.file);
+    create_backup(Arc::new(disk), target, cluster, &Default::default()).unwrap();
+    assert_eq!(list_files(&backup, ".dat.damaged").len(), 1);
 }
 
 #[test]
@@ -252,10 +322,25 @@ fn archive_segments(script: &Script, disk: &FaultyDisk, archive: &FaultyDisk) ->
     options
 }
 
-/// A known issue: the probe must write, so it takes a full disk for an outage.
+fn remove_archive_list(disk: &FaultyDisk) {
+    for name in ["archive-list", "archive-list.copy"] {
+        disk.remove_file(name).unwrap();
+    }
+}
+
+/// Runs the rest of a scrub pass without a peer, and returns false if a step fails.
+fn finish_scrub_pass(maintenance: &mut Maintenance) -> bool {
+    let mut steps = std::iter::repeat_with(|| maintenance.scrub_next_segment());
+    let is_last = |step: &Result<_, _>| matches!(step, Err(_) | Ok(ScrubStep::PassComplete));
+    steps.find(is_last).is_some_and(|step| step.is_ok())
+}
+
+fn has_block(reader: &Reader, height: Height) -> bool {
+    matches!(reader.read_block(height), Ok(Some(_)))
+}
+
 #[test]
-#[should_panic(expected = "the start is refused")]
-fn a_bad_sector_in_an_archive_that_takes_no_write_refuses_no_start() {
+fn a_bad_sector_in_a_full_archive_refuses_no_start() {
     let script = Script::new(30);
     let (disk, archive) = (FaultyDisk::new(script.write_disk()), FaultyDisk::default());
     let options = archive_segments(&script, &disk, &archive);
@@ -269,32 +354,68 @@ fn a_bad_sector_in_an_archive_that_takes_no_write_refuses_no_start() {
     };
     drop(open().expect("the control starts"));
     archive.set_sync_failure(true);
+    assert!(open().is_err(), "a failed write shows an outage");
+    archive.exhaust_space();
     assert!(open().is_ok(), "the start is refused");
 }
 
-/// A known issue: the scrub reports the whole range behind the local segment as damaged.
 #[test]
-#[should_panic(expected = "the moved archive is not adopted")]
 fn a_moved_archive_is_adopted_behind_an_unreadable_local_segment() {
     let script = Script::new(30);
     let (disk, archive) = (FaultyDisk::new(script.write_disk()), FaultyDisk::default());
     disk.mark_unreadable(&list_files(&disk, ".log")[0], 0);
     let options = archive_segments(&script, &disk, &archive);
     assert!(list_files(&archive, ".log").len() > 1);
-    for name in ["archive-list", "archive-list.copy"] {
-        disk.remove_file(name).unwrap();
-    }
+    remove_archive_list(&disk);
     let reader = Store::open(Arc::new(disk), &script.cluster.file, options)
         .unwrap()
         .reader;
     let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
-    while !matches!(
-        maintenance.scrub_next_segment().unwrap(),
-        ScrubStep::PassComplete
-    ) {}
-    let is_readable = |height| matches!(reader.read_block(height), Ok(Some(_)));
+    assert!(finish_scrub_pass(&mut maintenance));
     assert!(
-        (15..=30).all(is_readable),
+        (15..=30).all(|height| has_block(&reader, height)),
         "the moved archive is not adopted"
     );
+    assert_eq!(script.repair_store(&reader), 1);
+    assert!((1..=30).all(|height| has_block(&reader, height)));
+}
+
+/// The outage starts at each step of the adoption in turn. If it spares the probes, it passes for damage.
+#[test]
+fn a_moved_archive_is_adopted_after_an_outage() {
+    let script = Script::new(20);
+    for (operation_count, spares_probes) in (0..20).flat_map(|it| [(it, false), (it, true)]) {
+        let (disk, archive) = (FaultyDisk::new(script.write_disk()), FaultyDisk::default());
+        let options = archive_segments(&script, &disk, &archive);
+        remove_archive_list(&disk);
+        let store = Store::open(Arc::new(disk), &script.cluster.file, options).unwrap();
+        let mut names = list_files(&archive, if spares_probes { ".log" } else { "" });
+        names.drain(..if spares_probes { names.len() - 1 } else { 0 });
+        let failing_archive = archive.clone();
+        let fail_reads =
+            move |count| (names.iter()).for_each(|name| failing_archive.fail_reads(name, count));
+        let start_outage = fail_reads.clone();
+        archive.schedule_action(operation_count, move || start_outage(usize::MAX));
+        let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll).unwrap();
+        let is_pass_complete = finish_scrub_pass(&mut maintenance);
+        assert!(spares_probes || !is_pass_complete, "{operation_count}");
+        fail_reads(0);
+        assert!(finish_scrub_pass(&mut maintenance));
+        let is_adopted = (1..=20).all(|height| has_block(&store.reader, height));
+        assert!(is_adopted, "{operation_count}, {spares_probes}");
+    }
+}
+
+#[test]
+fn a_damaged_segment_does_not_displace_an_unchecked_one_in_the_archive() {
+    let script = Script::new(20);
+    let archive = FaultyDisk::default();
+    archive_segments(&script, &FaultyDisk::new(script.write_disk()), &archive);
+    let name = list_files(&archive, ".log").remove(0);
+    let expected_bytes = read_file(&archive, &name);
+    let disk = FaultyDisk::new(script.write_disk());
+    disk.mark_unreadable(&name, 1000);
+    archive_segments(&script, &disk, &archive);
+    assert_eq!(list_files(&archive, ".log")[0], name);
+    assert!(read_file(&archive, &name) == expected_bytes);
 }

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 const SECTOR_BYTES: u64 = 512;
 const EIO: i32 = 5;
+const ENOSPC: i32 = 28;
 
 /// Clones share the content and the faults.
 #[derive(Clone, Default)]
@@ -24,6 +25,7 @@ struct DiskState {
     files: BTreeMap<String, Arc<Mutex<FileState>>>,
     fails_syncs: bool,
     fails_large_reads: bool,
+    is_full: bool,
     listing_count: usize,
     max_open_file_count: usize,
     /// Each open file holds a clone.
@@ -56,6 +58,11 @@ impl FaultyDisk {
 
     pub fn set_sync_failure(&self, fails_syncs: bool) {
         self.state.lock().fails_syncs = fails_syncs;
+    }
+
+    /// No file can be created.
+    pub fn exhaust_space(&self) {
+        self.state.lock().is_full = true;
     }
 
     /// Only files under 2 KiB stay readable, which btrfs holds in its cached metadata.
@@ -126,6 +133,9 @@ impl FaultyDisk {
 
 impl Disk for FaultyDisk {
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        if self.state.lock().is_full {
+            return Err(io::Error::from_raw_os_error(ENOSPC));
+        }
         Ok(self.wrap_file(name, self.inner.create_file(name)?))
     }
 
