@@ -15,7 +15,13 @@ renewal starts the execution from block 1.
 **Not chosen.** Signing while unrevoked keys certify the header: before the revocation the stolen key counts, and this node's
 signature would outlast it.
 
-**Cost.** A node that prunes never renews a repaired block. Any other needs one execution from block 1 first. Certificates that an
-earlier release has stored still count, since nothing tells which ones it took on trust.
+**Earlier releases** have no such list, so the first start lists every height. A listed certificate still counts if its segment has the sequence
+numbers of a group commit, or a compaction's order of records, since no repair or restore writes either. Counting only certificates with the node's own reply
+was rejected: a certificate takes the f+1 lowest node numbers, so most nodes would renew nothing.
+
+**Cost.** A node needs one execution from block 1 before it renews such a block, also after a restore by an earlier release.
+
+**Open.** A snapshot that is forged while the stolen key counts has a valid certificate, and the nodes' answers can be forged in the same way. The restored node
+derives false headers until it meets f+1 replies and halts (`headers::a_snapshot_that_is_forged_under_a_stolen_key_gives_no_header`, expected to fail).
 
 **Test.** `headers::a_header_from_a_repair_*` and `a_header_from_before_a_restored_checkpoint_*`.

@@ -114,6 +114,16 @@ pub(crate) fn rewrite_commit(file: &RecordFile, offset: u64) -> Result<()> {
     file.sync()
 }
 
+/// Returns true if a group commit has appended to the segment in `file`. A rewritten segment has no
+/// sequence numbers, and one that a start has created may have none in its first commit.
+pub(crate) fn has_group_commit(file: &RecordFile) -> Result<bool> {
+    let read_header = |offset| file.read_value::<CommitHeader>(offset, RecordKind::CommitHeader);
+    let first = read_header(FILE_HEADER_BYTES)?;
+    let second_offset = FIRST_RECORD_OFFSET.saturating_add(first.body_bytes);
+    Ok(first.sequences.log > 0
+        || second_offset < file.get_size()? && read_header(second_offset)?.sequences.log > 0)
+}
+
 /// A commit whose records are all valid.
 pub(crate) struct Commit<'a> {
     pub offset: u64,

@@ -68,6 +68,11 @@ pub enum StorageError {
     UnknownOwnerKey(PublicKey),
     #[error("the data directory holds no ledger but the file {0}: correct the path")]
     ForeignFile(String),
+    #[error(
+        "the checkpoint at block {0} contradicts the log, so the data directory holds files of \
+         another one: move it away and run `dimora backup restore`"
+    )]
+    ForeignCheckpoint(Height),
     #[error("the data directory is an archive directory: correct the path")]
     ArchiveAsDataDirectory,
     #[error(

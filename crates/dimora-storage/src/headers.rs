@@ -53,7 +53,7 @@ impl HeaderStore {
         })
     }
 
-    /// Returns true if the log's certificate of `height` may have a header that no execution has given.
+    /// Returns true if a repaired segment may have a certificate of `height` that no execution has confirmed.
     pub fn is_unconfirmed(&self, height: Height) -> bool {
         self.unconfirmed.lock().contains(height)
     }
@@ -71,7 +71,7 @@ impl HeaderStore {
         store_certificates()
     }
 
-    /// The log has no certificate after `last_height`.
+    /// The log has no unconfirmed certificate after `last_height`.
     pub fn bound_unconfirmed(&self, last_height: Height) -> Result<()> {
         let _save_guard = self.save_lock.lock();
         let mut unconfirmed = self.unconfirmed.lock().clone();

@@ -1,16 +1,17 @@
 //! Refuses a key that the directory's own ledger does not list, before a start has written anything.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use dimora_ledger::Ledger;
-use dimora_types::{AdminAction, Block, ClusterFile, Directory, NodeId, Operation};
+use dimora_ledger::{Ledger, LedgerStore, PageRecords, Posting, RecordLocation, TransferSource};
+use dimora_types::{
+    AdminAction, Batch, Block, ClusterFile, Directory, Evidence, NodeId, Operation, Signed,
+    SignedRequest, Submitter, TransferKey, TransferRecord, View,
+};
 
-use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
-use crate::identity::{Origin, Owner};
+use crate::identity::Owner;
 use crate::log::LogReader;
-use crate::state::{StoredState, read_checkpoint};
-use crate::verify::{Replay, VerifyError, VerifyOptions};
 
 impl Owner {
     /// The newer of `cluster` and the ledger's `members` must list the key as the current one.
@@ -22,64 +23,82 @@ impl Owner {
         Ok(())
     }
 
-    /// Like [`Self::check_key`], with the ledger in `directory`. If that is damaged, only recovery
-    /// can tell, and the key passes.
+    /// Like [`Self::check_key`], with the members that a recovery from `ledger` will reach. If `log`
+    /// starts later, an archive may hold the blocks in between, and the key passes.
     pub(crate) fn check_stored_key(
         &self,
-        directory: &DataDirectory,
-        origin: Origin,
+        log: &LogReader,
+        mut ledger: Ledger,
         cluster: &ClusterFile,
     ) -> Result<()> {
-        let ledger = match tolerate_damage(read_checkpoint(directory))? {
-            None => return Ok(()),
-            Some(None) => Ledger::new(cluster),
-            Some(Some(checkpoint)) => Ledger::decode_snapshot(cluster, &checkpoint.ledger)?,
-        };
-        let result = self.check_key(cluster, ledger.directory());
-        // From format 2 on, a node that executes the replacement of its key writes a checkpoint.
-        if result.is_ok() && origin == Origin::Own {
+        if ledger.height() + 1 < log.get_first_height() {
             return Ok(());
         }
-        match replay_key_changes(directory, cluster, &ledger, self.node) {
-            Ok(members) => self.check_key(cluster, &members),
-            Err(error) => {
-                tracing::warn!(%error, "the node's key can be checked only after recovery");
-                Ok(())
+        let mut command_height = 0;
+        for height in ledger.height() + 1..=log.get_last_height() {
+            match tolerate_damage(log.read_block(height))? {
+                Some(block) if has_key_command(&block, self.node) => command_height = height,
+                Some(_) => {}
+                None => break,
             }
         }
+        // Only execution shows whether a command succeeds, and no bank's request can change that.
+        for height in ledger.height() + 1..=command_height {
+            let block = select_operator_requests(log.read_block(height)?);
+            let result = ledger.execute_block(&mut EmptyStore, &block);
+            result.map_err(|_| StorageError::MissingBlock(height))?;
+        }
+        self.check_key(cluster, ledger.directory())
     }
 }
 
-/// Returns the members after the last logged command that sets the key of `node`. Only execution
-/// shows whether such a command succeeds, so it runs in a scratch directory.
-fn replay_key_changes(
-    directory: &DataDirectory,
-    cluster: &ClusterFile,
-    ledger: &Ledger,
-    node: NodeId,
-) -> Result<Arc<Directory>, VerifyError> {
-    let log = Arc::new(LogReader::open(directory.clone(), None)?);
-    log.activate_last_segment()?;
-    for height in (ledger.height() + 1..=log.get_last_height()).rev() {
-        if has_key_command(&log.read_block(height)?, node) {
-            let state = StoredState::read(directory, cluster)?;
-            let mut replay =
-                Replay::start(&log, state.as_ref(), cluster, &VerifyOptions::default())?;
-            if !replay.executor.execute_log(height)? {
-                return Err(
-                    StorageError::MissingBlock(replay.executor.ledger().height() + 1).into(),
-                );
-            }
-            return Ok(replay.executor.ledger().directory().clone());
-        }
-    }
-    Ok(ledger.directory().clone())
+fn is_operator_request(request: &SignedRequest) -> bool {
+    matches!(request.submitter(), Submitter::Operator(_))
 }
 
 fn has_key_command(block: &Block, owner: NodeId) -> bool {
-    let mut requests = block.requests().filter(|it| it.transfer_count() == 0);
+    let mut requests = block.requests().filter(|it| is_operator_request(it));
     requests.any(|request| {
         matches!(request.decode_operation(), Operation::Admin(command)
             if matches!(command.action, AdminAction::SetNodeKey { node, .. } if node == owner))
     })
+}
+
+fn select_operator_requests(mut block: Block) -> Block {
+    for batch in &mut block.batches {
+        let mut requests = batch.requests().to_vec();
+        requests.retain(|request| is_operator_request(request));
+        let content = Batch::new(batch.lane(), batch.parent(), batch.timestamp(), requests);
+        *batch = Arc::new(Signed::from_parts(
+            batch.signer(),
+            content,
+            *batch.signature(),
+        ));
+    }
+    block
+}
+
+/// Has no record, and keeps none.
+struct EmptyStore;
+
+impl LedgerStore for EmptyStore {
+    type Error = Infallible;
+
+    fn get_record(
+        &mut self,
+        _: &TransferKey,
+        _: Option<TransferSource>,
+    ) -> Result<Option<TransferRecord>, Infallible> {
+        Ok(None)
+    }
+
+    fn read_id_page(&mut self, _: u64) -> Result<PageRecords, Infallible> {
+        Ok(PageRecords::new())
+    }
+
+    fn put_record(&mut self, _: TransferKey, _: TransferRecord, _: RecordLocation<'_>) {}
+
+    fn append_posting(&mut self, _: &Posting<'_>) {}
+
+    fn put_evidence(&mut self, _: View, _: &Evidence) {}
 }

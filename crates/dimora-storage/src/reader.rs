@@ -175,8 +175,12 @@ impl Reader {
     /// it has the header derived, by an execution from block 1.
     pub fn read_header(&self, height: Height) -> Result<Option<BlockHeader>> {
         let read_confirmed = || -> Result<_> {
-            let header = self.read_certificate(height)?.map(|it| it.header);
-            Ok(header.filter(|_| !self.headers.is_unconfirmed(height)))
+            // A repair lists a height before it stores the certificate.
+            let mut certificate = self.read_certificate(height)?;
+            if self.headers.is_unconfirmed(height) {
+                certificate = self.log.read_committed_certificate(height)?;
+            }
+            Ok(certificate.map(|it| it.header))
         };
         if let Some(header) = read_confirmed()? {
             return Ok(Some(header));

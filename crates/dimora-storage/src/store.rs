@@ -19,7 +19,7 @@ use crate::options::StoreOptions;
 use crate::reader::{Reader, StoreSettings};
 use crate::recovery::recover;
 use crate::staging::{Staging, open_committed};
-use crate::state::StateSource;
+use crate::state::{StateSource, read_checked_ledger};
 use crate::verify::VerifyError;
 use crate::writer::LogWriter;
 
@@ -113,9 +113,14 @@ fn claim_directories(
     let committed = open_committed(directory)?;
     check_journal_is_readable(&committed)?;
     let origin = inspect_directory(&committed, cluster, owner)?;
-    // The restore of a copy checks the key against the ledger that it has proved.
-    if let Some(owner) = owner.filter(|_| origin != Origin::Copy) {
-        owner.check_stored_key(&committed, origin, cluster)?;
+    // The restore of a copy proves the state, and checks the key against that.
+    if origin != Origin::Copy {
+        let log = LogReader::open(committed.clone(), None)?;
+        log.activate_last_segment()?;
+        let ledger = read_checked_ledger(&log, cluster)?;
+        if let Some(owner) = owner {
+            owner.check_stored_key(&log, ledger, cluster)?;
+        }
     }
     if let (Origin::Own, Some(archive)) = (origin, &archive) {
         ArchiveList::check_archive(&committed, archive)?;

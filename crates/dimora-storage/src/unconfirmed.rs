@@ -2,7 +2,8 @@
 //! an archive, or before the checkpoint of a restore. Such a header rests on its signers alone, who may
 //! include a stolen key, so the node never signs it (T2).
 //!
-//! The file lists the ranges, and is durable before the certificates are.
+//! The file lists the ranges, and is durable before the certificates are. A directory of format 2 has no list,
+//! so all its heights are listed at first, and the form of each segment tells where a repair has been.
 
 use std::ops::Range;
 
@@ -18,16 +19,15 @@ pub(crate) const UNCONFIRMED_NAME: &str = "unconfirmed-heights";
 pub(crate) struct UnconfirmedHeights(Vec<Range<Height>>);
 
 impl UnconfirmedHeights {
-    /// If both copies of the file are damaged, every height is unconfirmed.
+    /// If both copies of the file are damaged or absent, every height is listed.
     pub fn read(directory: &DataDirectory) -> Result<Self> {
-        let mut heights = Self::default();
+        let mut ranges = None;
         if directory.contains_value(UNCONFIRMED_NAME)? {
-            match tolerate_damage(directory.repair_value(UNCONFIRMED_NAME))? {
-                Some(ranges) => heights.0 = ranges,
-                None => heights.insert(1..Height::MAX),
-            }
+            ranges = tolerate_damage(directory.repair_value(UNCONFIRMED_NAME))?;
         }
-        Ok(heights)
+        Ok(Self(
+            ranges.unwrap_or_else(|| Vec::from_iter(Some(1..Height::MAX))),
+        ))
     }
 
     pub fn write(&self, directory: &DataDirectory) -> Result<()> {

@@ -19,6 +19,7 @@ struct State {
     /// The number of modifying operations that still succeed, if a failure is scheduled.
     remaining_operation_count: Option<u64>,
     has_failed: bool,
+    creation_id: Option<u128>,
 }
 
 /// A handle to one disk. Clones share the content.
@@ -49,6 +50,11 @@ impl SimulatedDisk {
 
     pub fn flip_bit(&self, random: &mut Random) {
         self.lock_state().image.flip_bit(random);
+    }
+
+    /// Sets the creation id of every file. A new value makes the files look like copies.
+    pub fn set_creation_id(&self, creation_id: Option<u128>) {
+        self.lock_state().creation_id = creation_id;
     }
 
     pub fn copy_image(&self) -> DiskImage {
@@ -213,5 +219,9 @@ impl DiskFile for SimulatedFile {
 
     fn sync(&self) -> io::Result<()> {
         self.modify_inode(Inode::sync_content)
+    }
+
+    fn get_creation_id(&self) -> io::Result<Option<u128>> {
+        Ok(self.disk.lock_state().creation_id)
     }
 }

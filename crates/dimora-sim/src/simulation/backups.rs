@@ -84,6 +84,7 @@ impl Simulation {
             seed: self.random.draw_u64().into(),
             ..BackupOptions::default()
         };
+        backup.set_creation_id(Some(1));
         create_backup(
             Arc::new(source),
             Arc::new(backup.clone()),
@@ -97,6 +98,7 @@ impl Simulation {
             Some(BackupForgery::Tail) | None => {}
         }
         if restore.is_in_place {
+            self.get_disk(node).set_creation_id(Some(2));
             self.get_disk(node).restore_image(backup.copy_image());
             return Ok(());
         }

@@ -71,8 +71,8 @@ impl Manifest {
     }
 }
 
-/// Returns true if `directory` is the one that `backup create` wrote, and not a copy of it. Version 1
-/// cannot tell, and counts as the original.
+/// Returns true if `directory` may be the one that `backup create` wrote. Only two creation ids show
+/// a copy, and version 1 and some file systems have none.
 pub(crate) fn is_original_backup(directory: &DataDirectory) -> Result<bool> {
     if !directory.contains_file(MANIFEST_NAME)? {
         return Ok(false);
@@ -81,7 +81,8 @@ pub(crate) fn is_original_backup(directory: &DataDirectory) -> Result<bool> {
         return Ok(false);
     };
     let creation_id = directory.open_file(MANIFEST_NAME)?.get_creation_id()?;
-    Ok(manifest.version == 1 || creation_id.is_some() && creation_id == manifest.creation_id)
+    let ids = creation_id.zip(manifest.creation_id);
+    Ok(ids.is_none_or(|(found, recorded)| found == recorded))
 }
 
 /// Whether a directory holds all that was meant to be copied into it.

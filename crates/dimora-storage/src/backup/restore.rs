@@ -279,8 +279,6 @@ fn copy_blocks(
         return Err(VerifyError::WrongResult(last_height));
     }
     appender.publish(target, Sequences::default())?;
-    let unconfirmed = Vec::from_iter(execution.last_unconfirmed_height.map(|last| 1..last + 1));
-    Ok(headers
-        .add_unconfirmed(&unconfirmed, || Ok(()))
-        .and_then(|()| headers.save(None))?)
+    headers.bound_unconfirmed(execution.last_unconfirmed_height.unwrap_or(0))?;
+    Ok(headers.save(None)?)
 }

@@ -14,6 +14,7 @@ use super::archive_list::{ARCHIVE_LIST_NAME, ArchiveList};
 use super::segment::{
     SEGMENT_NAMES, Segment, SegmentScan, SegmentTable, StoredBlock, TABLE_NAMES, read_start,
 };
+use crate::commit::has_group_commit;
 use crate::directory::DataDirectory;
 use crate::disk::Disk;
 use crate::error::{Result, StorageError, tolerate_damage};
@@ -309,6 +310,26 @@ impl LogReader {
 
     pub fn has_durable_certificate(&self, height: Height) -> Result<bool> {
         Ok(self.locate_certificate(height)?.is_some())
+    }
+
+    /// Returns the durable certificate of `height` if its segment shows that a group commit has written
+    /// it, and so that this node's execution had given the same header.
+    pub fn read_committed_certificate(
+        &self,
+        height: Height,
+    ) -> Result<Option<Arc<BlockCertificate>>> {
+        let Some((file, offset)) = self.locate_certificate(height)? else {
+            return Ok(None);
+        };
+        let is_compacted = || {
+            let first_height = SEGMENT_NAMES.parse_name(&file.name);
+            let segment = first_height.and_then(|it| self.get_sealed_segment(it).ok());
+            segment.is_some_and(|it| it.file.salt == file.salt && it.table.is_compacted())
+        };
+        if tolerate_damage(has_group_commit(&file))? != Some(true) && !is_compacted() {
+            return Ok(None);
+        }
+        tolerate_damage(file.read_value(offset, RecordKind::Certificate))
     }
 
     fn locate_certificate(&self, height: Height) -> Result<Option<(RecordFile, u64)>> {

@@ -49,6 +49,19 @@ pub(crate) struct SegmentTable {
     pub certificates: BTreeMap<Height, u64>,
 }
 
+impl SegmentTable {
+    /// A compaction puts the certificates after all blocks. A repair or a restore puts each one
+    /// before the next block.
+    pub fn is_compacted(&self) -> bool {
+        self.blocks
+            .last_key_value()
+            .is_some_and(|(height, offset)| {
+                let mut earlier_certificates = self.certificates.range(..height);
+                earlier_certificates.any(|(_, other_offset)| other_offset > offset)
+            })
+    }
+}
+
 /// An open segment.
 #[derive(Clone)]
 pub(crate) struct Segment {

@@ -30,7 +30,7 @@ use history_queue::{HistoryQueue, QueuedEntry};
 use parking_lot::Mutex;
 pub(crate) use readable::ReadableState;
 pub(crate) use restore::StateSource;
-pub(crate) use stored::{StoredHistory, StoredState, read_checkpoint, retry_read};
+pub(crate) use stored::{StoredHistory, StoredState, read_checked_ledger, retry_read};
 
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};

@@ -16,6 +16,7 @@ use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::ids::{IdCheckpoint, PageFile};
 use crate::index::{RUN_NAMES, Run, RunDescriptor};
+use crate::log::LogReader;
 
 #[derive(BorshDeserialize)]
 struct CheckpointVersion1 {
@@ -98,7 +99,7 @@ pub(crate) fn migrate_checkpoint(directory: &DataDirectory) -> Result<()> {
 }
 
 /// Returns `None` if there is no checkpoint.
-pub(crate) fn read_checkpoint(directory: &DataDirectory) -> Result<Option<Checkpoint>> {
+fn read_checkpoint(directory: &DataDirectory) -> Result<Option<Checkpoint>> {
     if !directory.contains_value(CHECKPOINT_NAME)? {
         return Ok(None);
     }
@@ -106,6 +107,26 @@ pub(crate) fn read_checkpoint(directory: &DataDirectory) -> Result<Option<Checkp
         Some((checkpoint, _)) => Ok(Some(checkpoint)),
         None => directory.read_value_or_copy(CHECKPOINT_NAME).map(Some),
     }
+}
+
+/// Returns the ledger of the checkpoint beside `log`, or else the genesis ledger. Fails if the log's block
+/// or certificate of that height contradicts it, which no crash and no damage can cause.
+pub(crate) fn read_checked_ledger(log: &LogReader, cluster: &ClusterFile) -> Result<Ledger> {
+    let Some(checkpoint) = tolerate_damage(read_checkpoint(&log.directory))?.flatten() else {
+        return Ok(Ledger::new(cluster));
+    };
+    let ledger = Ledger::decode_snapshot(cluster, &checkpoint.ledger)?;
+    let (height, tip) = (ledger.height(), checkpoint.last_proposal.map(|it| it.tip()));
+    let is_other_chain =
+        (log.find_block(height)).is_ok_and(|block| Some(block.record.proposal.tip()) != tip);
+    let is_other_state = log.read_certificate(height)?.is_some_and(|certificate| {
+        certificate.header.state_hash != ledger.state_hash()
+            && certificate.verify(cluster.committee()).is_ok()
+    });
+    if is_other_chain || is_other_state {
+        return Err(StorageError::ForeignCheckpoint(height));
+    }
+    Ok(ledger)
 }
 
 impl StoredState {

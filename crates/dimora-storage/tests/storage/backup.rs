@@ -14,6 +14,7 @@ use crate::script::{
     Script, create_options, flip_bit, forge_value, list_files, read_file, read_files,
 };
 
+/// Afterwards `target` passes for a copy of the backup, which a start restores in place.
 pub fn write_backup(
     script: &Script,
     source: &SimulatedDisk,
@@ -25,7 +26,10 @@ pub fn write_backup(
         ..BackupOptions::default()
     };
     let (source, target) = (Arc::new(source.clone()), Arc::new(target.clone()));
-    create_backup(source, target, &script.cluster.file, &options)
+    target.set_creation_id(Some(1));
+    let result = create_backup(source, target.clone(), &script.cluster.file, &options);
+    target.set_creation_id(Some(2));
+    result
 }
 
 pub fn copy_disk(script: &Script, source: &SimulatedDisk, scope: BackupScope) -> SimulatedDisk {
@@ -407,9 +411,11 @@ fn a_snapshot_gets_the_certificate_that_its_source_lacks_or_is_refused() {
         let target = Arc::new(snapshot.clone());
         create_backup(disk.clone(), target, &script.cluster.file, &options)
     };
+    snapshot.set_creation_id(Some(1));
     let result = create_snapshot(&fork);
     assert!(matches!(result, Err(StorageError::UncertifiedBackup(30))));
     assert_eq!(create_snapshot(&script).unwrap().certified_height, 30);
+    snapshot.set_creation_id(Some(2));
     let store = script.open_store(&snapshot).unwrap();
     assert_eq!(store.executor.ledger().height(), 30);
 }
@@ -428,18 +434,14 @@ fn a_start_refuses_a_backup_and_restores_a_copy_of_it() {
     for (name, bytes) in &files {
         std::fs::write(copy.path().join(name), bytes).unwrap();
     }
-    let store = Store::open_directory(copy.path(), cluster, create_options()).unwrap();
-    assert_eq!(store.reader.get_last_height(), 8);
-    // A file system without birth times cannot tell the two apart.
-    if std::fs::metadata(original.path())
-        .unwrap()
-        .created()
-        .is_ok()
-    {
-        let result = Store::open_directory(original.path(), cluster, create_options());
-        assert!(matches!(result, Err(StorageError::BackupAsDataDirectory)));
-        assert!(read_files(&*backup) == files);
-    }
+    let result = Store::open_directory(original.path(), cluster, create_options());
+    assert!(matches!(result, Err(StorageError::BackupAsDataDirectory)));
+    assert!(read_files(&*backup) == files);
+    // A file system without birth times cannot tell the two apart, and refuses both.
+    let has_birth_times = copy.path().metadata().unwrap().created().is_ok();
+    let store = Store::open_directory(copy.path(), cluster, create_options());
+    let height = store.ok().map(|store| store.reader.get_last_height());
+    assert_eq!(height, has_birth_times.then_some(8));
 }
 
 /// The node records evidence, seals segments, writes checkpoints and may prune, all at one step of the tool.
@@ -554,9 +556,9 @@ fn a_node_that_is_restored_from_its_snapshot_can_repeat_it() {
 fn a_start_refuses_a_backup_whose_manifest_has_no_creation_id() {
     let script = Script::new(8);
     let backup = copy_disk(&script, &script.write_disk(), BackupScope::Full);
-    // Version 1 ends before the last byte, which says that there is no id.
+    // Version 1 ends before the id and its tag.
     let mut bytes = read_file(&backup, "manifest");
-    bytes.pop();
+    bytes.truncate(bytes.len() - 17);
     let length = bytes.len() as u32 - 65;
     bytes[8] = 1;
     bytes[60..64].copy_from_slice(&length.to_le_bytes());
@@ -574,4 +576,20 @@ fn a_start_refuses_a_backup_whose_manifest_has_no_creation_id() {
         Err(StorageError::BackupAsDataDirectory)
     ));
     restore_disk(&script, &backup, true).unwrap();
+}
+
+#[test]
+fn a_start_refuses_a_backup_on_a_file_system_without_birth_times() {
+    let script = Script::new(4);
+    let source = script.write_disk();
+    // A network file system may hide them from the command, from the node, or from both.
+    for (creation_id, later_id) in [(None, None), (Some(1), None), (None, Some(1))] {
+        let backup = SimulatedDisk::default();
+        backup.set_creation_id(creation_id);
+        let (source, target) = (Arc::new(source.clone()), Arc::new(backup.clone()));
+        create_backup(source, target, &script.cluster.file, &Default::default()).unwrap();
+        backup.set_creation_id(later_id);
+        let result = script.open_store(&backup);
+        assert!(matches!(result, Err(StorageError::BackupAsDataDirectory)));
+    }
 }

@@ -103,11 +103,15 @@ fn compaction_shrinks_the_log_and_keeps_blocks_certificates_and_history() {
 
     drop((store, maintenance));
     disk.lose_power(&mut Random::new(1));
+    // In format 2, only the form of a segment tells a compaction from a repair.
+    crate::headers::remove_unconfirmed_heights(&disk);
     let store = open();
     assert!(!store.recovered.is_damaged);
     assert_eq!(read_ledger(&store.reader), expected);
     for certificate in &certificates[..certificates.len() - 1] {
         let stored = store.reader.read_certificate(certificate.header.height);
         assert_eq!(stored.unwrap().as_ref(), Some(certificate));
+        let header = store.reader.read_header(certificate.header.height);
+        assert_eq!(header.unwrap(), Some(certificate.header));
     }
 }

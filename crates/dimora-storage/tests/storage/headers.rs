@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
-use dimora_types::{BlockCertificate, Digest, Height, SignedBatch, SignedProposal};
+use dimora_types::{BlockCertificate, Digest, GroupCommit, Height, SignedBatch, SignedProposal};
 
 use crate::identity::{create_owner, open_as};
 use crate::restore::restore_disk;
@@ -237,24 +237,58 @@ fn a_header_from_before_a_restored_checkpoint_counts_only_once_the_node_has_deri
     check_header_is_derived(&script, &restore_disk(&script, &copy, false).unwrap().0);
 }
 
-/// A known issue: format 2 has no list of the unconfirmed heights.
+/// Format 2 has no list of the unconfirmed heights.
 #[test]
-#[should_panic(expected = "the node would sign a false header")]
 fn a_header_from_a_repair_in_format_2_does_not_count() {
     let script = Script::new(12);
     let disk = repair_with_false_headers(&script);
+    remove_unconfirmed_heights(&disk);
+    check_header_is_derived(&script, &disk);
+}
+
+pub fn remove_unconfirmed_heights(disk: &SimulatedDisk) {
     for name in ["unconfirmed-heights", "unconfirmed-heights.copy"] {
-        disk.remove_file(name).unwrap();
+        drop(disk.remove_file(name));
     }
-    let header = script
-        .open_store(&disk)
-        .unwrap()
-        .reader
-        .read_header(1)
-        .unwrap();
-    let expected = script.get_step(1).certificate.header;
+}
+
+#[test]
+fn the_headers_that_a_node_has_logged_in_format_2_need_no_execution() {
+    let script = Script::new(20);
+    let disk = script.write_disk();
+    remove_unconfirmed_heights(&disk);
+    let reader = script.open_store(&disk).unwrap().reader;
+    assert_eq!(list_unknown_heights(&script, &reader), [0; 0]);
+}
+
+/// A known issue: while the stolen key counts, nothing tells its certificate from a true one.
+#[test]
+#[should_panic(expected = "the node would sign a false header")]
+fn a_snapshot_that_is_forged_under_a_stolen_key_gives_no_header() {
+    let script = Script::new(13);
+    let copy = SimulatedDisk::default();
+    script.advance_store(&mut script.open_store(&copy).unwrap(), 12);
+    crate::damage::prune_store(&script.open_store(&copy).unwrap().reader, 1);
+    crate::restore::forge_node_table(&copy);
+    let mut forger = script.open_store(&copy).unwrap();
+    let mut header = script.get_step(12).certificate.header;
+    header.state_hash = forger.executor.ledger().state_hash();
+    let group = GroupCommit {
+        certificates: vec![certify_header(&script.cluster, header)],
+        ..GroupCommit::default()
+    };
+    forger.writer.commit(&group).unwrap();
+    forger.writer.close().unwrap();
+
+    let Ok((disk, _)) = restore_disk(&script, &copy, true) else {
+        return;
+    };
+    let (mut store, step) = (script.open_store(&disk).unwrap(), script.get_step(13));
+    store.writer.commit(&script.build_group(13)).unwrap();
+    store.executor.execute(&step.block).unwrap();
+    let header = store.reader.read_header(13).unwrap();
     assert!(
-        header.is_none_or(|it| it == expected),
+        header.is_none_or(|it| it == step.certificate.header),
         "the node would sign a false header"
     );
 }

@@ -190,3 +190,37 @@ fn segments_that_are_put_into_the_archive_count_only_if_they_fit_the_chain() {
         }
     }
 }
+
+#[test]
+fn a_state_that_is_copied_over_a_data_directory_is_refused() {
+    let (script, fork) = (Script::new(12), Script::generate(12, 3, 3600));
+    let write_state = |script: &Script| {
+        let disk = SimulatedDisk::default();
+        drop(open_as(script, create_owner(1), &disk, None));
+        script.write_certified_blocks(&disk, 12);
+        let mut store = script.open_store(&disk).unwrap();
+        store.executor.write_checkpoint().unwrap();
+        disk
+    };
+    // The first has no certificate of block 12, and so only the hash chain shows the difference.
+    let (forked, forged) = (SimulatedDisk::default(), write_state(&script));
+    script.advance_store(
+        &mut open_as(&script, create_owner(1), &forked, None).unwrap(),
+        12,
+    );
+    for (name, bytes) in read_files(&write_state(&fork)) {
+        if (["checkpoint", "ids-", "index-"].iter()).any(|it| name.starts_with(it)) {
+            drop(forked.remove_file(&name));
+            let file = forked.create_file(&name).unwrap();
+            file.write_at(0, &bytes).unwrap();
+        }
+    }
+    crate::restore::forge_node_table(&forged);
+    for disk in [forked, forged] {
+        let files = read_files(&disk);
+        let error = open_as(&script, create_owner(1), &disk, None).err();
+        let message = error.expect("the node runs on a foreign state").to_string();
+        assert!(message.contains("checkpoint at block 12"), "{message}");
+        assert!(read_files(&disk) == files);
+    }
+}

@@ -7,39 +7,20 @@ use dimora_types::{NodeId, View};
 use crate::damage::prune_store;
 use crate::format::load_fixture;
 use crate::identity::{create_owner, open_as};
-use crate::owner_key::log_key_change;
-use crate::script::{Script, ScriptSource, flip_bit, list_files, read_files};
+use crate::restore::forge_node_table;
+use crate::script::{Script, ScriptSource, flip_bit, list_files};
 
+/// A node's own checkpoint can be ahead of its certificates too.
 #[test]
 #[should_panic(expected = "the node runs on a state that it has never derived")]
-fn files_that_are_copied_over_a_data_directory_are_checked() {
-    let (script, fork) = (Script::new(12), Script::generate(12, 3, 3600));
-    let disk = SimulatedDisk::default();
-    let open = || open_as(&script, create_owner(1), &disk, None);
-    script.advance_store(&mut open().unwrap(), 12);
-    let forged = fork.write_disk();
-    fork.open_store(&forged)
-        .unwrap()
-        .executor
-        .write_checkpoint()
-        .unwrap();
-    for (name, bytes) in read_files(&forged) {
-        if ["checkpoint", "ids-", "index-"]
-            .iter()
-            .any(|it| name.starts_with(it))
-        {
-            drop(disk.remove_file(&name));
-            disk.create_file(&name)
-                .unwrap()
-                .write_at(0, &bytes)
-                .unwrap();
-        }
-    }
+fn a_forged_state_after_the_last_certificate_is_refused() {
+    let (script, disk) = (Script::new(12), SimulatedDisk::default());
+    script.advance_store(&mut script.open_store(&disk).unwrap(), 12);
+    forge_node_table(&disk);
     let expected_hash = script.get_step(12).certificate.header.state_hash;
+    let store = script.open_store(&disk).ok();
     assert!(
-        open()
-            .ok()
-            .is_none_or(|store| store.executor.ledger().state_hash() == expected_hash),
+        store.is_none_or(|store| store.executor.ledger().state_hash() == expected_hash),
         "the node runs on a state that it has never derived"
     );
 }
@@ -99,30 +80,4 @@ fn a_start_on_another_nodes_directory_of_format_1_can_be_undone() {
     };
     drop(open(2));
     assert!(open(1).is_ok(), "the directory stays with the wrong node");
-}
-
-#[test]
-#[should_panic(expected = "the refused start has recovered the directory")]
-fn a_start_with_a_key_that_is_replaced_after_the_checkpoint_changes_nothing() {
-    let (script, disk) = (Script::new(6), SimulatedDisk::default());
-    log_key_change(&script, &disk, 2);
-    // Any recovery removes it.
-    disk.create_file("checkpoint.tmp").unwrap();
-    let files = read_files(&disk);
-    let result = open_as(&script, create_owner(1), &disk, None);
-    assert!(matches!(result, Err(StorageError::UnlistedKey(_))));
-    assert!(
-        read_files(&disk) == files,
-        "the refused start has recovered the directory"
-    );
-}
-
-/// The simulated disk has no birth times.
-#[test]
-#[should_panic(expected = "the backup has become a data directory")]
-fn a_start_refuses_a_backup_on_a_file_system_without_birth_times() {
-    let script = Script::new(4);
-    let backup = crate::backup::copy_disk(&script, &script.write_disk(), BackupScope::Full);
-    let result = open_as(&script, create_owner(1), &backup, None);
-    assert!(result.is_err(), "the backup has become a data directory");
 }

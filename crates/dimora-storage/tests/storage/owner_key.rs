@@ -9,7 +9,7 @@ use dimora_types::{AdminAction, GroupCommit, NodeId, SecretKey, Timestamp};
 use crate::backup::copy_disk;
 use crate::format::load_fixture;
 use crate::identity::{create_owner, open_as};
-use crate::script::{Script, read_files};
+use crate::script::{Script, flip_bit, read_files};
 
 fn create_new_owner() -> Owner {
     Owner {
@@ -27,7 +27,7 @@ fn check_refusal(script: &Script, owner: Owner, disk: &SimulatedDisk) {
 }
 
 /// Logs a command with `sequence` that gives node 1 the new key, and does not execute it.
-pub fn log_key_change(script: &Script, disk: &SimulatedDisk, sequence: u64) {
+fn log_key_change(script: &Script, disk: &SimulatedDisk, sequence: u64) {
     let mut store = open_as(script, create_owner(1), disk, None).unwrap();
     script.advance_store(&mut store, script.last_height());
     let action = AdminAction::SetNodeKey {
@@ -75,4 +75,31 @@ fn a_key_that_only_the_ledger_has_replaced_changes_nothing() {
     // Any recovery would remove it.
     disk.create_file("checkpoint.tmp").unwrap();
     check_refusal(&script, create_owner(1), &disk);
+}
+
+#[test]
+fn a_key_that_is_replaced_after_the_last_intact_checkpoint_changes_nothing() {
+    for script in [Script::new(6), Script::generate(30, 4, 5)] {
+        for damaged_names in [&[][..], &["checkpoint", "checkpoint.copy"]] {
+            let disk = SimulatedDisk::default();
+            log_key_change(&script, &disk, 2);
+            (damaged_names.iter()).for_each(|name| flip_bit(&disk, name, 100));
+            // Any recovery would remove it.
+            disk.create_file("checkpoint.tmp").unwrap();
+            check_refusal(&script, create_owner(1), &disk);
+            open_as(&script, create_new_owner(), &disk, None).unwrap();
+        }
+    }
+}
+
+/// Recovery would stop at the damaged block too.
+#[test]
+fn a_key_whose_command_is_behind_a_damaged_block_changes_nothing() {
+    let (script, disk) = (Script::new(6), SimulatedDisk::default());
+    log_key_change(&script, &disk, 2);
+    flip_bit(&disk, "segment-000000000001.log", 1000);
+    for name in ["checkpoint", "checkpoint.copy"] {
+        flip_bit(&disk, name, 100);
+    }
+    check_refusal(&script, create_new_owner(), &disk);
 }

@@ -143,15 +143,20 @@ fn blocks_without_a_certificate_are_cut_also_from_a_copy_that_is_put_in_place() 
     assert!(!list_files(&backup, ".log.damaged").is_empty());
 }
 
+/// Gives node 2 another key in the checkpoint on `disk`.
+pub fn forge_node_table(disk: &SimulatedDisk) {
+    let key = derive_test_key(Submitter::Node(NodeId(2))).public_key().0;
+    forge_value(disk, "checkpoint", |bytes| {
+        let offset = bytes.windows(32).position(|it| it == key).unwrap();
+        bytes[offset..][..32].copy_from_slice(&SecretKey::from_seed([9; 32]).public_key().0);
+    });
+}
+
 #[test]
 fn a_snapshot_with_another_node_table_is_refused() {
     let script = Script::new(30);
     let snapshot = create_copy(&script, 30, BackupScope::Snapshot);
-    let key = derive_test_key(Submitter::Node(NodeId(2))).public_key().0;
-    forge_value(&snapshot, "checkpoint", |bytes| {
-        let offset = bytes.windows(32).position(|it| it == key).unwrap();
-        bytes[offset..][..32].copy_from_slice(&SecretKey::from_seed([9; 32]).public_key().0);
-    });
+    forge_node_table(&snapshot);
     let files = read_files(&snapshot);
     assert!(script.verify_disk(&snapshot).is_err());
     assert!(restore_disk(&script, &snapshot, true).is_err());
@@ -253,6 +258,7 @@ fn a_restore_that_is_killed_at_any_step_is_whole_or_refused() {
         };
         if is_in_place {
             disk.restore_image(backup.copy_image());
+            disk.set_creation_id(Some(2));
         }
         disk.schedule_failure(operation_count);
         let is_done = if is_in_place {

@@ -1,0 +1,13 @@
+# A start with a replaced key recovered the directory before it refused
+
+**Found by** a model that reviewed the storage (`review-storage-2.md`), by reading.
+
+**How it showed.** After a kill between the block that replaces the key and its checkpoint, or with a damaged checkpoint, the refused start had changed files.
+
+**Cause.** Only execution shows whether a command succeeds, and the early check executed in a scratch copy of the whole id log. So it ran only in rare cases.
+
+**Fix.** No bank's request can change a command's effect on the members. The check executes only the operators' requests, in memory, and runs at every start.
+
+**Cost.** A start reads the blocks after its checkpoint twice.
+
+**Tests.** `owner_key::a_key_that_is_replaced_after_the_last_intact_checkpoint_changes_nothing` and `a_key_whose_command_is_behind_a_damaged_block_changes_nothing`.
