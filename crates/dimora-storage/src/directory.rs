@@ -106,15 +106,14 @@ impl DataDirectory {
     /// Returns the total size of the files whose names pass `is_counted`.
     pub fn measure_files(&self, is_counted: impl Fn(&str) -> bool) -> Result<u64> {
         let names = self.list_files()?;
-        let measure = |name: &String| {
-            let size = self.disk.open_file(name).and_then(|file| file.get_size());
-            size.add_context("read the size of", name)
-        };
-        names
-            .iter()
-            .filter(|name| is_counted(name))
-            .map(measure)
-            .sum()
+        let counted_names = names.iter().filter(|name| is_counted(name));
+        counted_names.map(|name| self.measure_file(name)).sum()
+    }
+
+    /// It reads no content, so the file may be damaged.
+    pub fn measure_file(&self, name: &str) -> Result<u64> {
+        let size = self.disk.open_file(name).and_then(|file| file.get_size());
+        size.add_context("read the size of", name)
     }
 
     /// Returns the numbers of the files that match `pattern`, in ascending order.

@@ -37,7 +37,7 @@ const MIN_CACHED_SEGMENT_BLOCK_COUNT: u64 = 1024;
 pub(crate) const PRUNED_MARKER_NAME: &str = "pruned";
 
 /// What happens to sealed segments, oldest first, once more than `local_segment_count` are in
-/// the data directory.
+/// the data directory. One that is smaller than the segment size counts as that fraction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Retention {
     #[default]
@@ -139,7 +139,16 @@ impl Maintenance {
         let is_local =
             |heights: &&Range<Height>| local_heights.binary_search(&heights.start).is_ok();
         let local_ranges: Vec<_> = ranges.iter().filter(is_local).collect();
-        let excess_count = local_ranges.len().saturating_sub(local_segment_count);
+        let segment_bytes = self.reader.settings.options.segment_bytes;
+        let mut remaining_bytes = segment_bytes.saturating_mul(local_segment_count as u64);
+        let mut excess_count = local_ranges.len();
+        while excess_count > 0 && remaining_bytes > 0 {
+            excess_count -= 1;
+            let name = SEGMENT_NAMES.format_name(local_ranges[excess_count].start);
+            // An error here must not keep the retention from freeing space.
+            let size_bytes = log.directory.measure_file(&name).unwrap_or(0);
+            remaining_bytes = remaining_bytes.saturating_sub(size_bytes.min(segment_bytes));
+        }
         for &heights in &local_ranges[..excess_count] {
             // A start replays the blocks after the checkpoint, and the archive may not be usable then.
             if heights.end > self.reader.state.lock().checkpoint_height {

@@ -210,3 +210,25 @@ fn a_forged_chain_cannot_fill_the_disk() {
     assert!(list_files(&disk, ".tmp").is_empty());
     (maintenance.repair_blocks(heights, committee, &mut ScriptSource(&script))).unwrap();
 }
+
+/// A backfill, a compaction and a lower segment size of the past all leave small segments.
+#[test]
+fn the_retention_counts_a_small_segment_by_its_size() {
+    let script = Script::new(40);
+    let disk = script.write_disk();
+    let measure_sealed_segments = || -> u64 {
+        let names = list_files(&disk, ".log");
+        let measure = |name: &String| disk.open_file(name).unwrap().get_size().unwrap();
+        names[..names.len() - 1].iter().map(measure).sum()
+    };
+    let segment_bytes = measure_sealed_segments() / 4;
+    let options = StoreOptions {
+        segment_bytes,
+        ..create_options()
+    };
+    let store = Store::open(Arc::new(disk.clone()), &script.cluster.file, options).unwrap();
+    crate::damage::prune_store(&store.reader, 2);
+    let kept_bytes = measure_sealed_segments();
+    let expected_bytes = 2 * segment_bytes..3 * segment_bytes;
+    assert!(expected_bytes.contains(&kept_bytes), "{kept_bytes}");
+}
