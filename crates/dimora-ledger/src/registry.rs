@@ -8,6 +8,7 @@ use dimora_types::{
     AdminError, Currency, Digest, Directory, Height, NodeId, PublicKey, Submitter, Timestamp, View,
 };
 
+use crate::ledger::Ledger;
 use crate::limits::MAX_FAILED_COMMAND_COUNT;
 
 /// The result of an executed command, kept so that a repeated submission gets the same answer.
@@ -33,6 +34,13 @@ pub(crate) struct Registry {
 impl Registry {
     pub fn next_sequence(&self) -> u64 {
         self.commands.len() as u64 + 1
+    }
+}
+
+impl Ledger {
+    /// Returns the views whose evidence execution has given to the store.
+    pub fn list_evidence_views(&self) -> impl Iterator<Item = View> {
+        self.registry.evidence_views.iter().copied()
     }
 }
 

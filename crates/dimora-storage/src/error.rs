@@ -133,6 +133,16 @@ pub enum StorageError {
          one, so the backup could not be restored: repeat the command while the nodes run"
     )]
     UncertifiedBackup(Height),
+    #[error(
+        "the previous data directory has lost its votes, or is no data directory: there is no \
+         journal to carry over"
+    )]
+    LostVotes,
+    #[error(
+        "the backup ends before block {0}, which is pruned, damaged or of another chain in the \
+         previous data directory: use a newer backup"
+    )]
+    OutdatedBackup(Height),
     #[error("a snapshot and a full backup cannot replace each other: use a new directory")]
     OtherScope,
     #[error(

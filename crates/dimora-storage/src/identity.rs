@@ -271,6 +271,12 @@ fn is_proved(
     Ok(identity.creation_id.is_some() && identity.creation_id == read_creation_id(directory)?)
 }
 
+/// Gives `target` the claim of `source`, if that has one, so that no other node takes its votes.
+pub(crate) fn copy_identity(source: &DataDirectory, target: &DataDirectory) -> Result<()> {
+    let identity = read_identity(source, Purpose::Data, None)?;
+    identity.map_or(Ok(()), |it| target.write_value(IDENTITY_NAME, &it))
+}
+
 /// Names the directory, unless both copies of its identity are current. Without an `owner` an
 /// existing claim stays.
 pub(crate) fn write_identity(

@@ -38,7 +38,7 @@ pub(crate) struct JournalContent {
     orphan_offset: Option<u64>,
     /// Of the last commit that counts.
     pub sequences: Sequences,
-    file: RecordFile,
+    pub file: RecordFile,
     last_commit_offset: Option<u64>,
     end: u64,
 }

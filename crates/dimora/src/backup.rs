@@ -75,6 +75,9 @@ pub struct RestoreOptions {
     /// Execute from the checkpoint and skip the banks' signatures. The certificate is still checked
     #[arg(long)]
     skip_verification: bool,
+    /// The data directory on which the node last voted: carry over its votes and its later blocks
+    #[arg(long, value_name = "DIR")]
+    previous: Option<PathBuf>,
 }
 
 impl Command {
@@ -221,6 +224,7 @@ impl RestoreOptions {
             ));
         }
         let (source, cluster) = (open_source(&self.backup_dir)?, client.cluster());
+        let previous = self.previous.as_deref().map(lock_source).transpose()?;
         let (runtime, progress) = (Handle::current(), create_progress_bar("blocks restored")?);
         let job = move |target, is_cancelled| {
             let fetch_certificate = |height| {
@@ -234,6 +238,7 @@ impl RestoreOptions {
                 checks_every_block: !self.skip_verification,
                 fetch_certificate: &fetch_certificate,
                 report_height: &|height| progress.set_position(height),
+                previous,
                 is_cancelled,
                 ..Default::default()
             };
@@ -248,6 +253,14 @@ impl RestoreOptions {
         output.print(&report, format_restore(&report, &self.data_dir)?)?;
         Ok(ExitStatus::Success)
     }
+}
+
+/// Fails while a node runs on `path`, since its journal would be outdated at once.
+fn lock_source(path: &Path) -> Result<Arc<dyn Disk>> {
+    open_source(path)?;
+    let disk = FileDisk::open_exclusive(path)
+        .with_context(|| format!("cannot open directory {}", path.display()))?;
+    Ok(Arc::new(disk))
 }
 
 /// Runs `job` on the locked directory `path`, with a flag that SIGINT and SIGTERM set. If the job
@@ -293,6 +306,13 @@ fn format_restore(report: &RestoreReport, target: &Path) -> Result<String> {
              covers. They stay in the backup, and the node fetches the genuine ones from its peers.",
             last_height + 1,
             last_height + report.cut_block_count
+        )?;
+    }
+    if let Some(count) = report.carried_block_count {
+        write!(
+            text,
+            "\nCarried over the votes and {count} later blocks. Never start the node on the previous \
+             directory again."
         )?;
     }
     if report.checkpoint_height > 0 {

@@ -83,6 +83,8 @@ pub fn report_failure(
         | VerifyError::Storage(
             StorageError::UnknownVersion { .. }
             | StorageError::NonEmptyTarget(_)
+            | StorageError::LostVotes
+            | StorageError::OutdatedBackup(_)
             | StorageError::NoSpace { .. }
             | StorageError::Cancelled,
         ) => ExitStatus::BadInput,

@@ -31,6 +31,8 @@ const RETENTION_INTERVAL: Duration = Duration::from_secs(1);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// How long the history's rebuild works before the other tasks get a turn.
 const REBUILD_TURN: Duration = Duration::from_millis(200);
+/// The same for its pruned blocks, whose requests grow during a turn.
+const PRUNED_BLOCKS_TURN: Duration = Duration::from_secs(2);
 
 /// The delay after a scrub pass. It is the shorter one while damage remains, doubling each time.
 const MIN_PASS_DELAY: Duration = Duration::from_secs(1);
@@ -102,12 +104,13 @@ pub fn wait_for_repair<T>(
 
 impl MaintenanceThread {
     fn run_tasks(mut self) {
-        let tasks: [Task; 5] = [
+        let tasks: [Task; 6] = [
             Self::check_space,
             Self::apply_retention,
             Self::scrub_segment,
             Self::repair_awaited_block,
             Self::rebuild_history,
+            Self::execute_pruned_blocks,
         ];
         let mut schedule = tasks.map(|task| (task, Instant::now()));
         let mut damage_count = 0;
@@ -183,6 +186,41 @@ impl MaintenanceThread {
             }
         }
         Ok(RETENTION_INTERVAL)
+    }
+
+    /// It takes at most half of the time, so that slow peers cannot keep the retention from its work.
+    fn execute_pruned_blocks(&mut self) -> Result<Duration, StorageError> {
+        let heights = self.maintenance.list_pruned_blocks()?;
+        if heights.is_empty() {
+            return Ok(RETENTION_INTERVAL);
+        }
+        if heights.start == 1 {
+            // The peer in front may have forged the blocks of an earlier attempt.
+            self.plan.peers.shuffle(&mut rand::rng());
+        }
+        let committee = &self.context.current_nodes.borrow().committee().clone();
+        let send = |envelope: &_| self.outbound.send(envelope);
+        let mut source = PeerSource::new(
+            &self.context.repair_inbox,
+            &send,
+            &self.stop_signal,
+            self.plan.clone(),
+            heights.end,
+        );
+        let start = Instant::now();
+        let result = heights
+            .take_while(|_| start.elapsed() < PRUNED_BLOCKS_TURN)
+            .try_for_each(|_| (self.maintenance).execute_pruned_block(committee, &mut source));
+        self.plan.peers = source.list_peers();
+        match result {
+            Ok(()) => Ok(start.elapsed()),
+            Err(RepairError::Storage(error)) => Err(error),
+            Err(error) => {
+                tracing::warn!(%error, "the rebuild waits for a block that this node has pruned");
+                self.plan.peers.shuffle(&mut rand::rng());
+                Ok(start.elapsed() + RETENTION_INTERVAL)
+            }
+        }
     }
 
     fn scrub_segment(&mut self) -> Result<Duration, StorageError> {

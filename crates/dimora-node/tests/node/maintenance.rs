@@ -304,3 +304,38 @@ async fn a_gap_in_the_log_is_a_problem_raises_the_disk_alert_and_is_not_called_p
         "{error}"
     );
 }
+
+#[tokio::test]
+async fn pruning_node_rebuilds_its_history_from_the_blocks_of_its_peers() {
+    let mut cluster = start_with_history().await;
+    cluster.stop_node(1);
+    cluster.start_node_with(1, prune_storage);
+    let path = cluster.build_config(1).data_directory;
+    wait_until("node 1 prunes", async || {
+        !path.join(FIRST_SEGMENT_NAME).exists()
+    })
+    .await;
+    (0..4).for_each(|index| cluster.stop_node(index));
+    for name in ["history", "history.copy"] {
+        std::fs::write(path.join(name), [0; 100]).unwrap();
+    }
+    // It prunes no further block, which would end the problem too.
+    cluster.start_node_with(1, |config, _| {
+        config.retention = Retention::Prune {
+            local_segment_count: 1000,
+        };
+    });
+    let is_incomplete = |cluster: &Cluster| {
+        let status = cluster.get_node(1).get_status();
+        status.problems.contains(&Problem::IncompleteHistory)
+    };
+    wait_until("the status names the loss", async || {
+        is_incomplete(&cluster)
+    })
+    .await;
+    for index in [0, 2, 3] {
+        cluster.start_node(index);
+    }
+    wait_until("the history is rebuilt", async || !is_incomplete(&cluster)).await;
+    assert!(!path.join(FIRST_SEGMENT_NAME).exists());
+}

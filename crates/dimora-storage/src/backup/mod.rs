@@ -4,6 +4,7 @@ mod create;
 mod earlier;
 mod execution;
 mod manifest;
+mod previous;
 mod restore;
 mod segments;
 mod source;

@@ -14,6 +14,7 @@ use dimora_types::{
 use super::create::check_cancellation;
 use super::execution::CheckedExecution;
 use super::manifest::{Completeness, MANIFEST_NAME, check_completeness};
+use super::previous::PreviousDirectory;
 use super::space::check_space;
 use crate::commit::Sequences;
 use crate::directory::DataDirectory;
@@ -39,6 +40,9 @@ pub struct RestoreOptions<'a> {
     /// Asks the nodes for a certificate of a block. It is called only if the copy's do not suffice.
     pub fetch_certificate: &'a dyn Fn(Height) -> Option<BlockCertificate>,
     pub report_height: &'a dyn Fn(Height),
+    /// The data directory on which the node last voted. Its journal, its later blocks and its pending
+    /// batches are carried over, so that the node votes at once.
+    pub previous: Option<Arc<dyn Disk>>,
     /// Setting it ends the work with [`StorageError::Cancelled`].
     pub is_cancelled: Arc<AtomicBool>,
 }
@@ -50,6 +54,7 @@ impl Default for RestoreOptions<'_> {
             checks_every_block: true,
             fetch_certificate: &|_| None,
             report_height: &|_| {},
+            previous: None,
             is_cancelled: Arc::default(),
         }
     }
@@ -62,6 +67,8 @@ pub struct RestoreReport {
     pub last_height: Height,
     /// The later blocks of the copy, which no certificate under unrevoked keys covers.
     pub cut_block_count: u64,
+    /// The blocks after `last_height` from the previous data directory, or `None` without one.
+    pub carried_block_count: Option<u64>,
     /// The height of the copy's checkpoint if execution started there, and otherwise 0.
     pub checkpoint_height: Height,
     pub is_certificate_from_peers: bool,
@@ -133,6 +140,10 @@ fn build_directory(
     options: &RestoreOptions<'_>,
 ) -> Result<RestoreReport, VerifyError> {
     let (completeness, manifest) = check_completeness(source)?;
+    let add_retries = |disk| RetryingDisk::wrap_disk(disk, options.store.read_error_timeout);
+    let previous = options.previous.clone().map(add_retries);
+    let previous = previous.map(|disk| PreviousDirectory::open(target.with_disk(disk)));
+    let previous = previous.transpose()?;
     let log = LogReader::open(source.clone(), None)?;
     let first_height = log.get_first_height();
     let mut state = match StoredState::read(source, cluster) {
@@ -143,7 +154,6 @@ fn build_directory(
     for heights in log.list_sealed_ranges() {
         log.scan_segment(heights.start)?.check_damage()?;
     }
-    check_space(target, source.measure_files(is_store_file)?, None)?;
 
     let required_height = match &state {
         _ if first_height == 1 => 0,
@@ -155,6 +165,9 @@ fn build_directory(
     if last_height < required_height {
         return Err(VerifyError::UncertifiedCheckpoint(required_height));
     }
+    let carried_bytes = previous.as_ref().map(|it| it.measure_blocks(last_height));
+    let required_bytes = source.measure_files(is_store_file)? + carried_bytes.unwrap_or(Ok(0))?;
+    check_space(target, required_bytes, None)?;
     state.take_if(|state| state.ledger.height() > last_height);
     let mut report = RestoreReport {
         first_height,
@@ -189,11 +202,15 @@ fn build_directory(
         owner.check_key(cluster, executor.ledger().directory())?;
     }
     executor.write_checkpoint()?;
-    LogAppender::create(target, executor.last_proposal().cloned())?
-        .publish(target, Sequences::default())?;
+    let last_proposal = executor.last_proposal().cloned();
     drop(executor);
+    if let Some(previous) = previous {
+        report.carried_block_count = Some(previous.carry_over(target, last_proposal, options)?);
+    } else {
+        LogAppender::create(target, last_proposal)?.publish(target, Sequences::default())?;
+        target.write_value(DAMAGE_MARKER_NAME, &last_height)?;
+    }
     target.remove_temporary_files()?;
-    target.write_value(DAMAGE_MARKER_NAME, &last_height)?;
     write_identity(target, Purpose::Data, cluster, None)?;
     report.segment_count = target.list_numbers(SEGMENT_NAMES)?.len() as u64;
     report.copied_bytes = target.measure_files(is_store_file)?;

@@ -3,14 +3,19 @@
 //!
 //! The running history keeps serving what it has, and is replaced once the second execution has
 //! reached the end of the log. A restart begins again.
+//!
+//! A node that prunes executes the older blocks as a peer supplies them, and stores none. They prove
+//! nothing until their hash chain has reached the log, so the execution gives no header before that.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use dimora_types::{Height, View};
+use dimora_types::{ChainError, Committee, Height, Tip, View};
 use parking_lot::Mutex;
 
-use super::Maintenance;
+use super::repair::fetch_block;
+use super::{Maintenance, RepairError, RepairSource, Retention};
 use crate::backup::check_space;
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
@@ -30,27 +35,37 @@ pub(super) struct HistoryRebuild {
 }
 
 impl Maintenance {
-    /// Does one step of a rebuild if any of those is incomplete and the log starts at block 1.
+    /// Does one step of a rebuild if any of those is incomplete and block 1 is available.
     /// Returns true if the next step can follow at once.
     pub fn rebuild_history(&mut self) -> Result<bool> {
         let reader = &self.reader;
         let is_incomplete = reader.is_history_incomplete()
+            || reader.state.lock().lacks_evidence
             || reader.is_id_log_damaged() && !self.has_id_log_repair_failed
             || reader.headers.has_lost_headers.load(Ordering::Relaxed);
         // After an error the rebuild is dropped, and the next call starts another.
         let mut rebuild = match self.history_rebuild.take() {
             Some(rebuild) => rebuild,
-            None if is_incomplete && reader.get_first_height() == 1 => {
-                HistoryRebuild::start(reader)?
-            }
+            None if is_incomplete && self.is_block_available(1) => HistoryRebuild::start(reader)?,
             None => return Ok(false),
         };
         let height = rebuild.executor.ledger().height();
-        if height + 1 < reader.get_first_height() {
+        if !self.is_block_available(height + 1) {
             rebuild.remove_files()?;
             return Ok(false);
         }
-        if height % SPACE_CHECK_BLOCK_COUNT < STEP_BLOCK_COUNT && !rebuild.has_space()? {
+        let is_linked = match height + 1 < reader.get_first_height() {
+            true => None,
+            false => rebuild.link_to_log(reader)?,
+        };
+        if is_linked == Some(false) {
+            tracing::warn!("a peer has supplied forged blocks, so the rebuild starts again");
+            rebuild.remove_files()?;
+            return Ok(false);
+        }
+        if is_linked.is_none()
+            || height % SPACE_CHECK_BLOCK_COUNT < STEP_BLOCK_COUNT && !rebuild.has_space()?
+        {
             self.history_rebuild = Some(rebuild);
             return Ok(false);
         }
@@ -71,6 +86,55 @@ impl Maintenance {
         self.history_rebuild = Some(rebuild);
         Ok(has_advanced)
     }
+
+    /// A node that keeps its history waits until its scrub has fetched the block.
+    fn is_block_available(&self, height: Height) -> bool {
+        let oldest_peer_height = self.reader.state.lock().oldest_peer_height;
+        height >= self.reader.get_first_height()
+            || matches!(self.retention, Retention::Prune { .. })
+                && oldest_peer_height.is_some_and(|oldest_height| oldest_height <= height)
+    }
+
+    /// Returns the pruned blocks for which the rebuild needs [`Self::execute_pruned_block`] next.
+    pub fn list_pruned_blocks(&self) -> Result<Range<Height>> {
+        let Some(rebuild) = &self.history_rebuild else {
+            return Ok(0..0);
+        };
+        let start = rebuild.executor.ledger().height() + 1;
+        let end = (self.reader.get_first_height()).min(start + SPACE_CHECK_BLOCK_COUNT);
+        Ok(if start < end && rebuild.has_space()? {
+            start..end
+        } else {
+            0..0
+        })
+    }
+
+    /// Executes the rebuild's next block from `source`. The rebuild ends if that contradicts the
+    /// previous one, since either may be forged.
+    pub fn execute_pruned_block(
+        &mut self,
+        committee: &Committee,
+        source: &mut dyn RepairSource,
+    ) -> Result<(), RepairError> {
+        let Some(mut rebuild) = self.history_rebuild.take() else {
+            return Ok(());
+        };
+        let executor = &mut rebuild.executor;
+        executor.headers = None;
+        executor.readable_state().lock().pruned_below = self.reader.get_first_height();
+        let (height, parent) = (executor.ledger().height() + 1, executor.last_proposal());
+        let result = fetch_block(height, parent.map(Arc::as_ref), committee, source);
+        match &result {
+            Ok((block, _)) => drop(executor.execute(block)?),
+            Err(RepairError::Chain { cause, .. }) if *cause == ChainError::WrongParent => {
+                rebuild.remove_files()?;
+                return result.map(drop);
+            }
+            Err(_) => {}
+        }
+        self.history_rebuild = Some(rebuild);
+        result.map(drop)
+    }
 }
 
 impl HistoryRebuild {
@@ -87,12 +151,25 @@ impl HistoryRebuild {
             cluster: reader.settings.cluster.clone(),
             options: reader.settings.options.clone(),
         };
-        let mut executor = Executor::open(reader.log.clone(), source)?;
-        executor.headers = Some(reader.headers.clone());
         Ok(Self {
-            executor,
+            executor: Executor::open(reader.log.clone(), source)?,
             directory,
         })
+    }
+
+    /// Returns whether the log's next block follows the executed ones, or `None` while it is damaged.
+    fn link_to_log(&mut self, reader: &Reader) -> Result<Option<bool>> {
+        let executor = &mut self.executor;
+        if executor.headers.is_none() {
+            let tip = executor.last_proposal().map_or(Tip::GENESIS, |it| it.tip());
+            match reader.log.find_block(tip.height + 1) {
+                Ok(block) if block.record.proposal.parent != tip => return Ok(Some(false)),
+                Ok(_) => executor.headers = Some(reader.headers.clone()),
+                Err(error) if error.is_damage() => return Ok(None),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Some(true))
     }
 
     /// The rebuild pauses before it takes the space that the node needs.
@@ -122,6 +199,7 @@ impl HistoryRebuild {
             let evidence = load_evidence(&self.directory, view, unsaved)?;
             state.evidence.insert(view, evidence);
         }
+        state.lacks_evidence = false;
         drop((state, flush_guard));
         reader.headers.save(Some(&reader.log))?;
         reader

@@ -195,7 +195,7 @@ fn build_fork_error(height: Height) -> RepairError {
     RepairError::Chain { height, cause }
 }
 
-fn fetch_block(
+pub(super) fn fetch_block(
     height: Height,
     parent: Option<&SignedProposal>,
     committee: &Committee,

@@ -64,6 +64,10 @@ impl EvidenceSet {
         self.0.values().filter(|it| it.is_none()).count() as u64
     }
 
+    pub(super) fn contains(&self, view: View) -> bool {
+        self.0.contains_key(&view)
+    }
+
     pub fn insert(&mut self, view: View, evidence: Evidence) {
         self.0.insert(view, Some(Box::new(evidence)));
     }

@@ -80,6 +80,8 @@ impl State {
         readable.page_files = ids.page_files().to_vec();
         readable.damaged_page_numbers.clear();
         readable.history.skip_to_ledger(&ledger);
+        readable.lacks_evidence =
+            (ledger.list_evidence_views()).any(|view| !readable.evidence.contains(view));
         Ok(Self {
             ids,
             ledger,

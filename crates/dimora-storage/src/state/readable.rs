@@ -24,6 +24,8 @@ pub(crate) struct ReadableState {
     pub directory: DataDirectory,
     pub history: History,
     pub evidence: EvidenceSet,
+    /// True if the ledger has recorded evidence that `evidence` lacks, even in a pruned block.
+    pub lacks_evidence: bool,
     /// The height of the durable checkpoint. A restart needs no block up to it.
     pub checkpoint_height: Height,
     /// The blocks below this height are pruned, so history that points at them can go too.
@@ -53,6 +55,7 @@ impl ReadableState {
             directory: directory.clone(),
             history,
             evidence: EvidenceSet::default(),
+            lacks_evidence: false,
             checkpoint_height: 0,
             pruned_below: 0,
             has_pruned: false,

@@ -19,6 +19,7 @@ mod known_issues;
 mod maintenance;
 mod mutation;
 mod owner_key;
+mod pruned_rebuild;
 mod request_index;
 mod restore;
 mod script;

@@ -9,6 +9,7 @@ use dimora_types::*;
 
 use crate::backup::{copy_disk, write_backup};
 use crate::damage::prune_store;
+use crate::identity::{create_owner, open_as};
 use crate::script::{Script, create_options, forge_value, list_files, read_files, sign_as_node};
 
 fn restore_with(
@@ -401,5 +402,81 @@ fn a_repeated_restore_refuses_only_a_finished_target() {
             assert!(error.to_string().contains("must be empty"), "{error}");
         }
         assert_eq!(list_files(&target, ""), expected_names, "{operation_count}");
+    }
+}
+
+fn restore_with_votes(
+    script: &Script,
+    backup: &SimulatedDisk,
+    previous: &SimulatedDisk,
+) -> Result<SimulatedDisk, VerifyError> {
+    let options = RestoreOptions {
+        previous: Some(Arc::new(previous.clone())),
+        ..RestoreOptions::default()
+    };
+    let target = SimulatedDisk::default();
+    let result = restore_with(&script.cluster.file, backup, &target, options);
+    assert!(result.is_ok() || list_files(&target, "").is_empty());
+    target.lose_power(&mut Random::new(1));
+    result.map(|_| target)
+}
+
+#[test]
+fn a_restore_carries_the_votes_with_the_later_blocks_and_the_pending_batches() {
+    let script = Script::new(31);
+    let open = |index, disk: &SimulatedDisk| open_as(&script, create_owner(index), disk, None);
+    for (backup_height, scope) in [10, 24, 30]
+        .into_iter()
+        .flat_map(|height| [BackupScope::Full, BackupScope::Snapshot].map(|scope| (height, scope)))
+    {
+        let previous = SimulatedDisk::default();
+        script.advance_store(&mut open(1, &previous).unwrap(), 24);
+        let expected_records = open(1, &previous).unwrap().recovered.journal_records;
+        let backup = create_copy(&script, backup_height, scope);
+        let disk = restore_with_votes(&script, &backup, &previous).unwrap();
+        assert!(matches!(
+            open(2, &disk),
+            Err(StorageError::ForeignNode { .. })
+        ));
+        let mut store = open(1, &disk).unwrap();
+        assert!(!store.recovered.is_damaged);
+        assert_eq!(store.recovered.journal_records, expected_records);
+        assert_eq!(store.executor.ledger().height(), backup_height.max(24));
+        if backup_height <= 24 {
+            assert_eq!(
+                store.recovered.pending_batches,
+                script.get_step(25).block.batches
+            );
+            assert!(store.reader.read_certificate(23).unwrap().is_some());
+        }
+        script.advance_store(&mut store, 31);
+        script.repair_store(&store.reader);
+        script.check_reads(&store.reader);
+    }
+}
+
+#[test]
+fn a_restore_refuses_to_carry_votes_without_their_blocks() {
+    let script = Script::new(24);
+    let backup = create_copy(&script, 10, BackupScope::Full);
+    let [pruned, damaged] = [0; 2].map(|_| script.write_disk());
+    prune_store(&script.open_store(&pruned).unwrap().reader, 0);
+    let names = list_files(&damaged, ".log");
+    damaged.remove_file(&names[names.len() - 2]).unwrap();
+    let (fork, recovering) = (
+        Script::generate(24, 3, 3600).write_disk(),
+        restore_disk(&script, &backup, true).unwrap().0,
+    );
+    script.open_store(&recovering).unwrap();
+    for (previous, expected) in [
+        (&pruned, "use a newer backup"),
+        (&damaged, "use a newer backup"),
+        (&fork, "use a newer backup"),
+        (&recovering, "has lost its votes"),
+        (&backup, "has lost its votes"),
+    ] {
+        let error = restore_with_votes(&script, &backup, previous).err();
+        let message = error.expect(expected).to_string();
+        assert!(message.contains(expected), "{message}");
     }
 }

@@ -180,9 +180,8 @@ fn founder_with_an_updated_cluster_file_waits_for_a_block_and_then_completes_a_q
     assert_eq!(cluster.get_status()["voting_node_count"], 0);
 }
 
-/// Follows "Restore while the ledger is stalled" of the operator's guide on every node.
-#[test]
-fn replaced_directories_with_the_newer_journals_end_a_stall_without_the_later_blocks() {
+/// Returns a stopped cluster with two transfers, and a backup with only the first.
+fn create_outdated_backup() -> Fixture {
     let cluster = Fixture::start_cluster(4);
     send_transfer(&cluster);
     cluster.run("local stop --dir .").expect_code(0);
@@ -192,6 +191,37 @@ fn replaced_directories_with_the_newer_journals_end_a_stall_without_the_later_bl
     cluster.run("local start --dir .").expect_code(0);
     send_transfer(&cluster);
     cluster.run("local stop --dir .").expect_code(0);
+    cluster
+}
+
+#[test]
+fn restores_that_carry_the_votes_on_every_node_keep_the_later_blocks() {
+    let cluster = create_outdated_backup();
+    let restore = |node| {
+        cluster.run(&format!(
+            "backup restore backup node-{node}/data.new --previous node-{node}/data \
+             --cluster cluster.toml"
+        ))
+    };
+    for node in 0..4 {
+        restore(node).expect_code(0);
+        fs::remove_dir_all(cluster.get_path(&format!("node-{node}/data"))).unwrap();
+        rename_directory(&cluster, node, "data.new", "data");
+    }
+    let _processes = start_nodes(&cluster, 0..4);
+    wait_until("every node votes", || {
+        let status = cluster.get_status();
+        status["state"] == "flowing" && status["voting_node_count"] == 4
+    });
+    send_transfer(&cluster);
+    assert_eq!(cluster.get_balance(2), "1000003.00");
+    restore(0).expect_error(2, "in use by another process");
+}
+
+/// Every owner copies the journal by hand, and nothing else.
+#[test]
+fn replaced_directories_with_the_newer_journals_end_a_stall_without_the_later_blocks() {
+    let cluster = create_outdated_backup();
     let install_with_journal = |node| {
         let get_path = |name| cluster.get_path(&format!("node-{node}/{name}"));
         fs::copy(get_path("data/journal"), get_path("data.new/journal")).unwrap();

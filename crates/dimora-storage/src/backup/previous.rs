@@ -1,0 +1,87 @@
+//! Carries a node's votes over a restore, together with everything that they promise.
+//!
+//! The journal names blocks and batches that the backup may lack, and that no other node may hold. So
+//! a restore takes it only with all of them.
+
+use std::sync::Arc;
+
+use dimora_types::{Height, SignedProposal, Tip};
+
+use super::RestoreOptions;
+use super::create::check_cancellation;
+use crate::commit::Sequences;
+use crate::directory::DataDirectory;
+use crate::error::{Result, StorageError, tolerate_damage};
+use crate::headers::HeaderStore;
+use crate::identity::copy_identity;
+use crate::journal::{JOURNAL_NAME, Journal, JournalContent};
+use crate::log::{LogAppender, LogReader, SEGMENT_NAMES, SegmentScan};
+use crate::recovery::DAMAGE_MARKER_NAME;
+
+pub(super) struct PreviousDirectory {
+    log: LogReader,
+    last_segment: Option<SegmentScan>,
+    journal: JournalContent,
+}
+
+impl PreviousDirectory {
+    pub fn open(directory: DataDirectory) -> Result<Self> {
+        let log = LogReader::open(directory, None)?;
+        let last_segment = log.activate_last_segment()?;
+        let sequences = last_segment.as_ref().map(|scan| scan.sequences);
+        let journal = Journal::read(&log.directory, sequences.unwrap_or_default(), false);
+        match tolerate_damage(journal)? {
+            Some(journal) if !log.directory.contains_file(DAMAGE_MARKER_NAME)? => Ok(Self {
+                log,
+                last_segment,
+                journal,
+            }),
+            _ => Err(StorageError::LostVotes),
+        }
+    }
+
+    /// Returns the size of the segments with blocks after `height`.
+    pub fn measure_blocks(&self, height: Height) -> Result<u64> {
+        let heights = self.log.list_segments();
+        let count = heights.partition_point(|first_height| *first_height <= height + 1);
+        let measure =
+            |it: &Height| (self.log.directory).measure_file(&SEGMENT_NAMES.format_name(*it));
+        heights[count.saturating_sub(1)..].iter().map(measure).sum()
+    }
+
+    /// Continues the log of `target` after `last_proposal`, and returns the number of added blocks.
+    pub fn carry_over(
+        self,
+        target: &DataDirectory,
+        last_proposal: Option<Arc<SignedProposal>>,
+        options: &RestoreOptions<'_>,
+    ) -> Result<u64> {
+        let mut appender = LogAppender::create(target, last_proposal)?;
+        let heights = appender.last_height() + 1..self.log.get_last_height() + 1;
+        for height in heights.clone() {
+            check_cancellation(&options.is_cancelled)?;
+            let parent = appender.last_proposal().map_or(Tip::GENESIS, |it| it.tip());
+            let block = tolerate_damage(self.log.read_block(height))?;
+            let block = block.filter(|block| block.proposal.parent == parent);
+            appender.add_compact_block(&block.ok_or(StorageError::OutdatedBackup(height))?)?;
+            (self.log.read_certificate(height)?).inspect(|it| appender.add_certificate(it));
+            appender.sync_large_commit()?;
+            if height + 1 == heights.end || appender.is_full(options.store.segment_bytes) {
+                appender.publish(target, Sequences::default())?;
+                appender = appender.create_successor(target)?;
+            }
+        }
+        if !heights.is_empty() {
+            let headers = HeaderStore::open(target.clone())?;
+            headers.add_unconfirmed(std::slice::from_ref(&heights), || Ok(()))?;
+        }
+        if let Some(scan) = &self.last_segment {
+            let batches = scan.read_pending_batches()?;
+            (batches.iter()).for_each(|(_, batch)| appender.add_batch(batch));
+        }
+        appender.publish(target, Sequences::default())?;
+        target.copy_file_as(&self.journal.file, JOURNAL_NAME)?;
+        copy_identity(&self.log.directory, target)?;
+        Ok(heights.end.saturating_sub(heights.start))
+    }
+}

@@ -1,0 +1,175 @@
+//! A node that prunes derives what it has lost from the older blocks of a peer, and stores none of them.
+
+use dimora_sim::SimulatedDisk;
+use dimora_storage::*;
+use dimora_types::{BankId, Currency, HistoryRange, View};
+
+use crate::damage::prune_store;
+use crate::script::{Script, ScriptSource, flip_bit, list_files};
+
+const RETENTION: Retention = Retention::Prune {
+    local_segment_count: 2,
+};
+
+struct PruningNode<'a> {
+    script: &'a Script,
+    store: Store,
+    maintenance: Maintenance,
+}
+
+/// Returns the disk of a node that has pruned most of the first 20 blocks.
+fn write_pruned_disk(script: &Script) -> SimulatedDisk {
+    let disk = SimulatedDisk::default();
+    script.write_certified_blocks(&disk, 20);
+    prune_store(&script.open_store(&disk).unwrap().reader, 2);
+    disk
+}
+
+impl<'a> PruningNode<'a> {
+    /// Runs one scrub pass. A peer claims to hold every block.
+    fn start(script: &'a Script, disk: &SimulatedDisk) -> Self {
+        let store = script.open_store(disk).unwrap();
+        store.reader.set_oldest_peer_height(Some(1));
+        let mut maintenance = Maintenance::new(store.reader.clone(), RETENTION).unwrap();
+        let (committee, mut source) = (script.cluster.file.committee(), ScriptSource(script));
+        loop {
+            match maintenance.scrub_next_segment().unwrap() {
+                ScrubStep::Damaged(heights) => {
+                    (maintenance.repair_blocks(heights, committee, &mut source)).unwrap()
+                }
+                ScrubStep::PassComplete => break,
+                _ => {}
+            }
+        }
+        Self {
+            script,
+            store,
+            maintenance,
+        }
+    }
+
+    /// Executes up to `max_count` pruned blocks of `peer`, and returns their number.
+    fn fetch_blocks(&mut self, peer: &Script, max_count: usize) -> Result<usize, RepairError> {
+        self.maintenance.rebuild_history()?;
+        let count = (self.maintenance.list_pruned_blocks()?.count()).min(max_count);
+        for _ in 0..count {
+            let committee = self.script.cluster.file.committee();
+            (self.maintenance).execute_pruned_block(committee, &mut ScriptSource(peer))?;
+        }
+        Ok(count)
+    }
+
+    fn run_rebuild(&mut self, peer: &Script) {
+        self.fetch_blocks(peer, usize::MAX).unwrap();
+        while self.maintenance.rebuild_history().unwrap() {}
+    }
+
+    fn count_evidence(&self) -> usize {
+        self.store.reader.read_evidence(View(0), 1).unwrap().len()
+    }
+
+    fn advance_and_prune(&mut self, height: u64) {
+        self.script.advance_store(&mut self.store, height);
+        while self.maintenance.process_sealed_segments().unwrap() {}
+    }
+}
+
+#[test]
+fn a_pruning_node_regains_damaged_evidence() {
+    // The upgrade would drop the evidence from the ledger, since its view has not ended.
+    let script = Script::generate_with_upgrade(40, 4, 3600, 41);
+    let disk = write_pruned_disk(&script);
+    flip_bit(&disk, "evidence-000000000000.dat", 20);
+    // It stops only after it has pruned every block that it held at the loss.
+    PruningNode::start(&script, &disk).advance_and_prune(40);
+    let (mut node, names) = (
+        PruningNode::start(&script, &disk),
+        list_files(&disk, ".log"),
+    );
+    assert!(!node.store.reader.is_history_incomplete());
+    node.run_rebuild(&script);
+    assert_eq!(node.count_evidence(), 1, "the evidence stays lost");
+    assert_eq!(list_files(&disk, ".log"), names);
+    assert_eq!(node.fetch_blocks(&script, 1).unwrap(), 0);
+    drop(node);
+    let mut node = PruningNode::start(&script, &disk);
+    assert_eq!(node.fetch_blocks(&script, 1).unwrap(), 0);
+}
+
+#[test]
+fn a_pruning_node_renews_the_receipts_of_a_repaired_block() {
+    let script = Script::new(20);
+    let disk = write_pruned_disk(&script);
+    flip_bit(&disk, &list_files(&disk, ".log")[0], 20);
+    let mut node = PruningNode::start(&script, &disk);
+    let reader = node.store.reader.clone();
+    let height = reader.get_first_height();
+    assert_eq!(reader.read_header(height).unwrap(), None);
+    node.run_rebuild(&script);
+    let expected = script.get_step(height).certificate.header;
+    assert_eq!(reader.read_header(height).unwrap(), Some(expected));
+}
+
+#[test]
+fn a_pruning_node_regains_its_history_and_its_id_log_while_it_prunes() {
+    let script = Script::generate(30, 40, 3600);
+    let disk = write_pruned_disk(&script);
+    for name in ["history", "history.copy"] {
+        flip_bit(&disk, name, 100);
+    }
+    let mut node = PruningNode::start(&script, &disk);
+    assert_eq!(node.fetch_blocks(&script, 5).unwrap(), 5);
+    node.advance_and_prune(30);
+    flip_bit(&disk, &list_files(&disk, ".pages")[0], 70);
+    while node.maintenance.scrub_next_segment().unwrap() != ScrubStep::PassComplete {}
+    let reader = node.store.reader.clone();
+    assert!(reader.is_id_log_damaged());
+    node.run_rebuild(&script);
+    assert!(!reader.is_id_log_damaged() && !reader.is_history_incomplete());
+    let (bank, currency) = (BankId(1), Currency::EUR);
+    let mut entries = script.model.entries[&(bank, currency)].clone();
+    entries.retain(|entry| entry.height >= reader.get_first_height());
+    let range = HistoryRange {
+        bank,
+        currency,
+        first_sequence: entries[0].sequence,
+        entry_count: entries.len() as u32,
+    };
+    let page = reader.read_history(&range).unwrap();
+    assert_eq!(page, HistoryPage::Entries(entries));
+    script.verify_disk(&disk).unwrap();
+}
+
+#[test]
+fn forged_blocks_give_a_pruning_node_nothing_and_a_later_peer_heals_it() {
+    let (script, fork) = (Script::new(20), Script::generate(20, 3, 3600));
+    let disk = write_pruned_disk(&script);
+    flip_bit(&disk, "evidence-000000000000.dat", 20);
+    let mut node = PruningNode::start(&script, &disk);
+    node.run_rebuild(&fork);
+    assert_eq!(node.count_evidence(), 0);
+    let reader = node.store.reader.clone();
+    for height in 1..=20 {
+        let expected = script.get_step(height).certificate.header;
+        assert!((reader.read_header(height).unwrap()).is_none_or(|it| it == expected));
+    }
+    // The forger may also stop halfway.
+    assert_eq!(node.fetch_blocks(&fork, 5).unwrap(), 5);
+    assert!(node.fetch_blocks(&script, 1).is_err());
+    node.run_rebuild(&script);
+    assert_eq!(node.count_evidence(), 1);
+}
+
+#[test]
+fn a_rebuild_ends_once_no_peer_holds_its_next_block() {
+    let script = Script::new(20);
+    let disk = write_pruned_disk(&script);
+    flip_bit(&disk, "evidence-000000000000.dat", 20);
+    let mut node = PruningNode::start(&script, &disk);
+    let has_rebuild_files = || (list_files(&disk, "").iter()).any(|it| it.starts_with("rebuild-"));
+    assert_eq!(node.fetch_blocks(&script, 8).unwrap(), 8);
+    assert!(has_rebuild_files());
+    node.store.reader.set_oldest_peer_height(Some(10));
+    assert_eq!(node.fetch_blocks(&script, 8).unwrap(), 0);
+    assert!(!has_rebuild_files());
+}
