@@ -10,3 +10,6 @@
 | A damaged local segment displaced the intact unchecked one of its name | The archiver renamed that file before it read its own | It checks its own first | `a_damaged_segment_does_not_displace_an_unchecked_one_in_the_archive` |
 
 **Cost.** Each pass reads a segment that does not fit again.
+
+**Open.** The segments of a moved archive before a block that no node can read stay unread (`a_moved_archive_is_adopted_before_a_segment_that_no_node_can_read`,
+expected to fail). Only a certificate could prove them, and a stolen key could then put forged blocks into the log.

@@ -102,6 +102,24 @@ fn a_group_commit_lists_no_directory() {
     assert_eq!(disk.get_listing_count(), listing_count);
 }
 
+/// Every vote waits for them, and a node stops voting if a commit takes much longer than the last one.
+#[test]
+fn a_group_commit_that_replaces_the_journal_takes_three_syncs() {
+    let (script, disk) = (Script::new(16), FaultyDisk::default());
+    let options = StoreOptions {
+        segment_bytes: 1 << 20,
+        ..create_options()
+    };
+    let store = Store::open(Arc::new(disk.clone()), &script.cluster.file, options);
+    let mut writer = store.unwrap().writer;
+    for height in 1..=16 {
+        let (group, previous_count) = (script.build_group(height), disk.get_sync_count());
+        writer.commit(&group).unwrap();
+        let expected_count = 2 + usize::from(group.replaces_journal);
+        assert_eq!(disk.get_sync_count() - previous_count, expected_count);
+    }
+}
+
 #[test]
 fn a_node_prunes_although_it_cannot_write_a_table() {
     let (script, disk) = (Script::new(20), FaultyDisk::default());
@@ -378,6 +396,24 @@ fn a_moved_archive_is_adopted_behind_an_unreadable_local_segment() {
     );
     assert_eq!(script.repair_store(&reader), 1);
     assert!((1..=30).all(|height| has_block(&reader, height)));
+}
+
+/// A known issue: only the hash chain proves an unchecked segment, and it ends at the lost block.
+#[test]
+#[should_panic(expected = "the blocks before the lost segment are not adopted")]
+fn a_moved_archive_is_adopted_before_a_segment_that_no_node_can_read() {
+    let script = Script::new(30);
+    let (disk, archive) = (FaultyDisk::new(script.write_disk()), FaultyDisk::default());
+    disk.mark_unreadable(&list_files(&disk, ".log")[2], 0);
+    let options = archive_segments(&script, &disk, &archive);
+    remove_archive_list(&disk);
+    let store = Store::open(Arc::new(disk), &script.cluster.file, options).unwrap();
+    let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll).unwrap();
+    assert!(finish_scrub_pass(&mut maintenance));
+    assert!(
+        has_block(&store.reader, 1),
+        "the blocks before the lost segment are not adopted"
+    );
 }
 
 /// The outage starts at each step of the adoption in turn. If it spares the probes, it passes for damage.

@@ -27,6 +27,8 @@ struct DiskState {
     fails_large_reads: bool,
     is_full: bool,
     listing_count: usize,
+    /// Of files and of the directory.
+    sync_count: usize,
     max_open_file_count: usize,
     /// Each open file holds a clone.
     open_files: Arc<()>,
@@ -93,6 +95,10 @@ impl FaultyDisk {
 
     pub fn get_listing_count(&self) -> usize {
         self.state.lock().listing_count
+    }
+
+    pub fn get_sync_count(&self) -> usize {
+        self.state.lock().sync_count
     }
 
     pub fn get_max_open_file_count(&self) -> usize {
@@ -164,6 +170,7 @@ impl Disk for FaultyDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
+        self.state.lock().sync_count += 1;
         self.inner.sync_directory()
     }
 }
@@ -206,6 +213,7 @@ impl DiskFile for FaultyFile {
 
     fn sync(&self) -> io::Result<()> {
         self.inner.sync()?;
+        self.disk.lock().sync_count += 1;
         let mut state = self.state.lock();
         let mut dirty_offsets = std::mem::take(&mut state.dirty_offsets);
         if dirty_offsets.is_empty() || !self.disk.lock().fails_syncs {
