@@ -162,7 +162,9 @@ impl Reader {
     pub fn read_block(&self, height: Height) -> Result<Option<Block>> {
         match self.log.read_block(height) {
             Err(StorageError::MissingBlock(_)) => Ok(None),
-            result => tolerate_damage(result),
+            result => {
+                tolerate_damage(result.inspect_err(|it| self.log.report_read_error(height, it)))
+            }
         }
     }
 

@@ -19,7 +19,7 @@ use crate::options::StoreOptions;
 use crate::reader::{Reader, StoreSettings};
 use crate::recovery::recover;
 use crate::staging::{Staging, open_committed};
-use crate::state::{StateSource, read_checked_ledger};
+use crate::state::{StateSource, read_checked_ledger, write_history_checkpoint};
 use crate::verify::VerifyError;
 use crate::writer::LogWriter;
 
@@ -58,7 +58,11 @@ impl Store {
         executor.headers = Some(headers.clone());
         let (files, recovered) = recover(&log, &mut executor)?;
         let (first_height, last_height) = (log.get_first_height(), log.get_last_height());
-        (executor.readable_state().lock()).bound_loss(first_height, last_height);
+        let has_new_loss =
+            (executor.readable_state().lock()).bound_loss(first_height, last_height)?;
+        if has_new_loss {
+            write_history_checkpoint(executor.readable_state())?;
+        }
         headers.bound_unconfirmed(last_height)?;
         if let Some(owner) = &options.owner {
             owner.check_key(cluster, executor.ledger().directory())?;

@@ -172,7 +172,7 @@ impl MaintenanceThread {
             }
             tracing::warn!(
                 ?heights,
-                "execution waits for these blocks; if no node has them, restore a backup"
+                "execution or a query waits for these blocks; if no node has them, restore a backup"
             );
         }
         Ok(RETENTION_INTERVAL)

@@ -31,6 +31,8 @@ pub(crate) struct LogReader {
     pub archive: Option<DataDirectory>,
     /// Set by the scrub, which can repair only a sealed segment, and cleared by the writer.
     pub is_seal_requested: AtomicBool,
+    /// A block in which a read has met damage, until the scrub takes it.
+    pub suspect_height: Mutex<Option<Height>>,
     state: Mutex<LogState>,
 }
 
@@ -83,6 +85,7 @@ impl LogReader {
             directory,
             archive,
             is_seal_requested: AtomicBool::new(false),
+            suspect_height: Mutex::default(),
             state: Mutex::new(state),
         }
     }
@@ -257,6 +260,13 @@ impl LogReader {
             }
             Ok(Some(self.find_block(height - 1)?.record.proposal))
         })
+    }
+
+    /// Has the scrub check block `height` next if `error` shows damage.
+    pub fn report_read_error(&self, height: Height, error: &StorageError) {
+        if error.is_damage() {
+            *self.suspect_height.lock() = Some(height);
+        }
     }
 
     pub fn find_block(&self, height: Height) -> Result<StoredBlock> {

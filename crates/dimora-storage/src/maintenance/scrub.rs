@@ -30,15 +30,22 @@ pub enum ScrubStep {
 }
 
 impl Maintenance {
-    /// If execution waits for a block, makes its segment the next to be scrubbed, and returns true.
+    /// If execution waits for a block, or a read has met new damage in one, makes its segment the next
+    /// to be scrubbed, and returns true.
     pub fn prioritize_awaited_block(&mut self) -> bool {
         let ranges = self.reader.log.list_sealed_ranges();
-        let Some(height) = self.reader.get_awaited_height() else {
+        let find_range = |height| ranges.iter().find(|range| range.contains(&height));
+        let first_height = self.reader.get_first_height();
+        let is_known = |range: &Range<Height>| {
+            (self.reader.state.lock().damaged_ranges).contains_key(&range.end)
+        };
+        let suspect_height = self.reader.log.suspect_height.lock().take();
+        let suspect_height = suspect_height
+            .filter(|it| *it >= first_height && !find_range(*it).is_some_and(is_known));
+        let Some(height) = self.reader.get_awaited_height().or(suspect_height) else {
             return false;
         };
-        let range = ranges.iter().find(|range| range.contains(&height));
-        let first_height = self.reader.get_first_height();
-        self.scrubbed_from = match range {
+        self.scrubbed_from = match find_range(height) {
             Some(range) => range.end,
             None if height < first_height => first_height,
             None => Height::MAX,

@@ -65,7 +65,8 @@ impl<'a> EntryResolver<'a> {
             time,
             balance,
         } = content;
-        let found = self.read_transfer(height, source)?;
+        let found = (self.read_transfer(height, source))
+            .inspect_err(|error| self.log.report_read_error(height, error))?;
         let (payer, transfer) = found.ok_or(StorageError::MissingBlock(height))?;
         let counterparty = Some(if direction == Direction::Debit {
             transfer.payee

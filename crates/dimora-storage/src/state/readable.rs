@@ -69,8 +69,9 @@ impl ReadableState {
         }
     }
 
-    /// Records the losses that the start has found, given the blocks of the log.
-    pub fn bound_loss(&mut self, first_height: Height, last_height: Height) {
+    /// Records the losses that the start has found, given the blocks of the log. Returns true if one
+    /// must be made durable, because no later start would find it.
+    pub fn bound_loss(&mut self, first_height: Height, last_height: Height) -> Result<bool> {
         if self.history.lost_height == UNKNOWN_HEIGHT {
             self.history.lost_height = last_height;
         }
@@ -81,6 +82,14 @@ impl ReadableState {
                 _ => first_height - 1,
             });
         }
+        let has_hole = !self.has_pruned
+            && (1..first_height).contains(&self.history.lost_height)
+            && tolerate_damage(self.history.has_hole())? != Some(false);
+        if has_hole {
+            self.history.record_loss(last_height);
+            self.damage_count += 1;
+        }
+        Ok(has_hole)
     }
 
     /// Keeps whatever is readable. Files that are not get the suffix `.damaged`.

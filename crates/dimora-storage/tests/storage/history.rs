@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
-use dimora_types::{BankId, Currency};
+use dimora_types::{BankId, Currency, HistoryRange};
 
 use crate::damage::prune_store;
 use crate::script::{Script, ScriptSource, create_options, flip_bit, forge_value, list_files};
@@ -164,4 +164,62 @@ fn a_restored_node_fetches_what_its_peers_hold_and_then_counts_the_rest_as_prune
     let (committee, mut source) = (script.cluster.file.committee(), ScriptSource(&script));
     (maintenance.repair_blocks(heights, committee, &mut source)).unwrap();
     assert!(reader.has_pruned());
+}
+
+/// An earlier release recorded neither the pruning nor the loss.
+#[test]
+fn a_hole_that_format_2_has_left_in_a_pruned_history_does_not_pass_for_pruned() {
+    let script = Script::generate(60, 40, 3600);
+    for has_hole in [false, true] {
+        let disk = SimulatedDisk::default();
+        let mut store = script.open_store(&disk).unwrap();
+        script.advance_store(&mut store, 30);
+        prune_store(&store.reader, 1);
+        script.advance_store(&mut store, 36);
+        if has_hole {
+            flip_bit(&disk, &list_history_runs(&disk).pop().unwrap(), 70);
+        }
+        script.advance_store(&mut store, 60);
+        drop(store);
+        disk.remove_file("pruned").unwrap();
+        for name in ["history", "history.copy"] {
+            forge_value(&disk, name, |bytes| {
+                *bytes.last_chunk_mut().unwrap() = [0; 8]
+            });
+        }
+        // The second start follows a kill, and finds the marker.
+        for _ in 0..2 {
+            let reader = script.open_store(&disk).unwrap().reader;
+            prune_store(&reader, 100);
+            assert_eq!(reader.is_history_incomplete(), has_hole);
+            assert!(has_hole || count_pruned_entries(&script, &reader) > 0);
+        }
+    }
+}
+
+#[test]
+fn damage_that_a_query_meets_is_repaired_next() {
+    let script = Script::generate(20, 40, 3600);
+    let disk = script.write_disk();
+    let reader = script.open_store(&disk).unwrap().reader;
+    let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    let name = "segment-000000000001.log";
+    disk.open_file(name).unwrap().set_size(200).unwrap();
+    let range = HistoryRange {
+        bank: BankId(1),
+        currency: Currency::EUR,
+        first_sequence: 1,
+        entry_count: 1,
+    };
+    assert!(!maintenance.prioritize_awaited_block());
+    assert_eq!(
+        reader.read_history(&range).unwrap(),
+        HistoryPage::Unavailable
+    );
+    assert!(maintenance.prioritize_awaited_block());
+    let step = maintenance.scrub_next_segment().unwrap();
+    assert!(matches!(step, ScrubStep::Damaged(heights) if heights.start == 1));
+    // If no peer has the blocks, queries must not keep the scrub from its pass.
+    reader.read_history(&range).unwrap();
+    assert!(!maintenance.prioritize_awaited_block());
 }
