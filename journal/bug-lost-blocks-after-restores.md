@@ -7,7 +7,7 @@ followed. The guide said that `data.old` had the only copy of the blocks and an 
 
 **Cause.** A node votes without the blocks that its journal names, and the diagnosis knew only pruned blocks. The guide had no way back.
 
-**Fix.** `backup restore --previous` carries the journal together with the later blocks and the pending batches, and refuses if one of those blocks is missing.
+**Fix.** `backup restore --previous` carries the journal together with the later blocks and the pending batches, and refuses if one of those blocks is damaged.
 After a journal that was copied by hand, a node reports `block_unavailable` when a committed block stays out of its log and those of 2f peers. The way back is then
 `data.old` with the newer journal, which a start treats like a log that has lost its last commits.
 

@@ -139,7 +139,7 @@ pub enum StorageError {
     )]
     LostVotes,
     #[error(
-        "the backup ends before block {0}, which is pruned, damaged or of another chain in the \
+        "the backup ends before block {0}, which is damaged or of another chain in the \
          previous data directory: use a newer backup"
     )]
     OutdatedBackup(Height),

@@ -143,7 +143,8 @@ async fn sealed_segments_move_to_the_archive() {
         cluster.build_config(1).data_directory,
         tempfile::tempdir().unwrap(),
     );
-    cluster.start_node_with(1, |config, _| {
+    cluster.start_node_with(1, |config, hooks| {
+        shrink_storage(config, hooks);
         config.archive_directory = Some(archive.path().to_owned());
         config.retention = Retention::Archive {
             local_segment_count: 1,

@@ -1,7 +1,7 @@
 //! Carries a node's votes over a restore, together with everything that they promise.
 //!
 //! The journal names blocks and batches that the backup may lack, and that no other node may hold. So
-//! a restore takes it only with all of them.
+//! a restore takes it only with all that the directory has of them.
 
 use std::sync::Arc;
 
@@ -49,13 +49,19 @@ impl PreviousDirectory {
         heights[count.saturating_sub(1)..].iter().map(measure).sum()
     }
 
-    /// Continues the log of `target` after `last_proposal`, and returns the number of added blocks.
+    /// Continues the log of `target` after `last_proposal`, and returns the number of added blocks. The
+    /// node's scrub fetches those in between that the directory has pruned or archived.
     pub fn carry_over(
         self,
         target: &DataDirectory,
-        last_proposal: Option<Arc<SignedProposal>>,
+        mut last_proposal: Option<Arc<SignedProposal>>,
         options: &RestoreOptions<'_>,
     ) -> Result<u64> {
+        let first_height = self.log.get_first_height();
+        if last_proposal.as_ref().map_or(0, |it| it.height()) + 1 < first_height {
+            let start = tolerate_damage(self.log.read_segment_start(first_height))?;
+            last_proposal = start.ok_or(StorageError::OutdatedBackup(first_height))?;
+        }
         let mut appender = LogAppender::create(target, last_proposal)?;
         let heights = appender.last_height() + 1..self.log.get_last_height() + 1;
         for height in heights.clone() {

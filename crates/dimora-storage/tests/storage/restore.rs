@@ -456,11 +456,25 @@ fn a_restore_carries_the_votes_with_the_later_blocks_and_the_pending_batches() {
 }
 
 #[test]
+fn a_restore_carries_the_blocks_behind_a_pruned_gap() {
+    let script = Script::new(25);
+    let previous = SimulatedDisk::default();
+    script.write_certified_blocks(&previous, 24);
+    prune_store(&script.open_store(&previous).unwrap().reader, 1);
+    let backup = create_copy(&script, 10, BackupScope::Full);
+    let disk = restore_with_votes(&script, &backup, &previous).unwrap();
+    let mut store = script.open_store(&disk).unwrap();
+    assert!(!store.recovered.is_damaged && store.reader.read_block(24).unwrap().is_some());
+    assert_eq!(store.reader.get_awaited_height(), Some(11));
+    script.advance_store(&mut store, 25);
+    script.check_reads(&store.reader);
+}
+
+#[test]
 fn a_restore_refuses_to_carry_votes_without_their_blocks() {
     let script = Script::new(24);
     let backup = create_copy(&script, 10, BackupScope::Full);
-    let [pruned, damaged] = [0; 2].map(|_| script.write_disk());
-    prune_store(&script.open_store(&pruned).unwrap().reader, 0);
+    let damaged = script.write_disk();
     let names = list_files(&damaged, ".log");
     damaged.remove_file(&names[names.len() - 2]).unwrap();
     let (fork, recovering) = (
@@ -469,7 +483,6 @@ fn a_restore_refuses_to_carry_votes_without_their_blocks() {
     );
     script.open_store(&recovering).unwrap();
     for (previous, expected) in [
-        (&pruned, "use a newer backup"),
         (&damaged, "use a newer backup"),
         (&fork, "use a newer backup"),
         (&recovering, "has lost its votes"),

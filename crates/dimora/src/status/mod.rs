@@ -38,6 +38,9 @@ pub struct Command {
     /// First wait this long for every node to vote, and exit with 3 if one still does not
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     wait: Option<Duration>,
+    /// Also wait until no node lacks blocks or history that it should hold
+    #[arg(long, requires = "wait")]
+    history: bool,
 }
 
 impl Command {
@@ -48,7 +51,8 @@ impl Command {
             // A new client each time, so that no back-off delays the answer.
             let client = create_observer(context.clone(), self.timeout);
             let report = fetch_status(&client).await;
-            if report.is_complete() || self.wait.is_none_or(|wait| started_at.elapsed() >= wait) {
+            let is_complete = report.is_complete() && (!self.history || report.has_all_history());
+            if is_complete || self.wait.is_none_or(|wait| started_at.elapsed() >= wait) {
                 break report;
             }
             tokio::time::sleep(WAIT_POLL_INTERVAL).await;
@@ -60,6 +64,10 @@ impl Command {
         if let Some(wait) = self.wait.filter(|_| !report.is_complete()) {
             let message = format!("not every node is voting after {wait:?}");
             return Err(ExitStatus::Unknown.into_error(message));
+        }
+        if self.history && !report.has_all_history() {
+            let message = "a node still lacks blocks or history, so keep every old data directory";
+            return Err(ExitStatus::Unknown.into_error(message.to_owned()));
         }
         Ok(ExitStatus::Success)
     }

@@ -107,6 +107,12 @@ impl StatusReport {
             && (self.nodes.iter()).all(|node| node.is_voting && node.recovering_lanes.is_empty())
     }
 
+    /// Returns false while a node fetches or rebuilds old data, as after a restore from a snapshot.
+    pub fn has_all_history(&self) -> bool {
+        let kinds = ["incomplete_history", "damaged_log", "awaiting_repair"];
+        !(self.problems.iter()).any(|problem| kinds.contains(&problem.kind))
+    }
+
     /// `answers` has one element per node.
     pub fn new(cluster: &ClusterFile, answers: &[Answer]) -> Self {
         let (committee, quorum) = (cluster.committee(), cluster.committee().quorum());

@@ -247,3 +247,41 @@ fn blocks_without_a_certificate_count_only_as_uncertified() {
         assert_ne!(report[name], whole[name]);
     }
 }
+
+#[test]
+fn status_waits_for_the_history_of_a_restored_node() {
+    let fixture = Fixture::start_cluster(4);
+    let run = |arguments: &str| run_with_cluster(&fixture, arguments);
+    let restart_after = |change: &dyn Fn()| {
+        fixture.run("local stop --dir .").expect_code(0);
+        change();
+        fixture.run("local start --dir .").expect_code(0);
+    };
+    restart_after(&|| {
+        for name in (0..4).map(|node| format!("node-{node}/node.toml")) {
+            let settings = "\n[storage]\nsegment_kib = 1\ncheckpoint_operation_count = 1\n";
+            fixture.write_file(&name, &(fixture.read_file(&name) + settings));
+        }
+    });
+    let get_path = |node| format!("node-{node}/data/segment-000000000001.log");
+    wait_until("the snapshot lacks block 1", || {
+        let send = "transfer send --to bank-2 --amount 1 --timeout 60s";
+        fixture.run_as_bank(1, send).expect_code(0);
+        let create = run("backup create node-0/data snapshot --snapshot --json");
+        create.code == 0 && create.expect_json(0)["first_height"].as_u64() > Some(20)
+    });
+    restart_after(&|| {
+        move_directory(&fixture, "node-0/data", "node-0/data.old");
+        run("backup restore snapshot node-0/data").expect_code(0);
+        (1..4).for_each(|node| move_directory(&fixture, &get_path(node), &format!("{node}.log")));
+    });
+    run("status --wait 300s").expect_code(0);
+    wait_until("the status names the missing history", || {
+        let status = run("status --wait 1s --history");
+        assert_eq!(status.code, 3);
+        status.stderr.contains("keep every old data directory")
+    });
+    restart_after(&|| move_directory(&fixture, "1.log", &get_path(1)));
+    run("status --wait 300s --history").expect_code(0);
+    assert!(fixture.get_path(&get_path(0)).exists());
+}

@@ -180,7 +180,7 @@ fn restore_with_votes(site: &Site, node: usize) {
     let (runner, owner) = (&site.runner, &site.owners[node]);
     let mut commands = runner.pages.use_block("Restore", 0).list_commands();
     let block = (runner.pages).use_block("Restore while the ledger is stalled", 0);
-    commands.splice(2..2, block.list_commands());
+    commands.splice(1..2, block.list_commands());
     commands.pop();
     for command in commands {
         runner.run_step(owner, owner, &command);

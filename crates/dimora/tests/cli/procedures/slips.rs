@@ -121,9 +121,11 @@ fn two_nodes_on_a_mistyped_data_directory_resume_on_their_own() {
 fn the_journal_step_names_a_directory_without_votes() {
     let site = Site::new(Runner::new(false));
     let (pages, owner) = (&site.runner.pages, &site.owners[0]);
-    fs::create_dir_all(owner.get_path("/var/lib/dimora/data")).unwrap();
+    found_cluster(&site);
+    site.runner.run_block(owner, "Back up", 0);
+    owner.run("systemctl stop dimora").expect_code(0);
     fs::write(owner.get_path("/var/lib/dimora/data/recovering"), "").unwrap();
     let block = pages.use_block("Restore while the ledger is stalled", 0);
     let run = owner.run(&block.list_commands()[0]);
-    run.expect_error(1, "has lost its votes");
+    run.expect_error(2, "has lost its votes");
 }
