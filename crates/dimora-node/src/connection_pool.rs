@@ -69,4 +69,28 @@ mod tests {
         assert_eq!(first.run_until_evicted(async { 1 }).await, None);
         assert_eq!(third.run_until_evicted(async { 3 }).await, Some(3));
     }
+
+    /// Returns true if a connection outlasts one from each of `addresses` in a pool of four.
+    fn outlasts_flood(addresses: impl Iterator<Item = IpAddr>) -> bool {
+        let pool = ConnectionPool::new(Limits::default().create("test", 4));
+        let slot = pool.insert_from(Some([192, 0, 2, 0].into()));
+        let _flood: Vec<_> = addresses.map(|it| pool.insert_from(Some(it))).collect();
+        !slot.eviction_signal.is_cancelled()
+    }
+
+    #[test]
+    fn flood_from_one_ipv6_network_evicts_no_other_source() {
+        let addresses = (1..100).map(|host| [0x2001, 0xdb8, 0, 0, 0, 0, 0, host].into());
+        assert!(outlasts_flood(addresses));
+    }
+
+    #[test]
+    #[should_panic(expected = "the flood has evicted the connection")]
+    fn flood_from_more_addresses_than_slots_evicts_no_other_source() {
+        let addresses = (1..100).map(|host| [192, 0, 2, host].into());
+        assert!(
+            outlasts_flood(addresses),
+            "the flood has evicted the connection"
+        );
+    }
 }

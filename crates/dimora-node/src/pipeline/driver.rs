@@ -111,7 +111,10 @@ impl Driver {
             .submit_request(submission.request, submission.is_resend, now)
         {
             Admission::Accepted | Admission::AlreadyCertified => Ok(()),
-            Admission::Overloaded => Err(Refusal::Overloaded),
+            Admission::Overloaded => {
+                self.context.metrics.certification_delay_ms.record_hit();
+                Err(Refusal::Overloaded)
+            }
             Admission::Unavailable {
                 role,
                 voting_node_count,
