@@ -139,7 +139,7 @@ impl AdmissionWindow {
                 self.raised_target = delay.mul_f64(RAISE_FACTOR);
             }
             None if delay > target => {
-                let byte_count = MIN_LIMIT_BYTES.max(self.uncertified_bytes / 2);
+                let byte_count = get_min_limit(delay).max(self.uncertified_bytes / 2);
                 self.limit = Some(Limit {
                     byte_count,
                     timely_byte_count: byte_count,
@@ -161,7 +161,7 @@ impl AdmissionWindow {
         let bytes_per_s = round.certified_bytes as f64 / (uptime - round.started_at).as_secs_f64();
         limit.peak_bytes_per_s = bytes_per_s.max(limit.peak_bytes_per_s * PEAK_DECAY);
         if delay > target {
-            limit.byte_count = MIN_LIMIT_BYTES.max(limit.byte_count / 2);
+            limit.byte_count = get_min_limit(delay).max(limit.byte_count / 2);
             limit.late_round_count += u32::from(round.has_refusal);
         } else {
             limit.late_round_count = 0;
@@ -187,6 +187,11 @@ impl AdmissionWindow {
         }
         self.limit.take_if(|limit| uptime >= limit.expires_at);
     }
+}
+
+/// The least limit admits `MIN_LIMIT_BYTES` per second, since a lane with less causes no queue.
+fn get_min_limit(delay: Duration) -> usize {
+    (MIN_LIMIT_BYTES as f64 * delay.as_secs_f64().max(1.0)) as usize
 }
 
 impl Round {
