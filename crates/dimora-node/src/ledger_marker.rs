@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
 
+use dimora_storage::inherit_owner;
 use dimora_types::{ClusterFile, RecoveredState, Timestamp};
 
 use crate::config::NodeConfig;
@@ -31,8 +32,12 @@ impl LedgerMarker {
         })
     }
 
+    /// A marker that cannot be read counts as set, since only an executed block creates one.
     fn is_set(&self) -> bool {
-        fs::read_to_string(&self.path).is_ok_and(|text| text == self.text)
+        match fs::read_to_string(&self.path) {
+            Ok(text) => text == self.text,
+            Err(error) => error.kind() != io::ErrorKind::NotFound,
+        }
     }
 
     /// Returns true if `recovered` is empty although this node has executed a block.
@@ -56,8 +61,10 @@ impl LedgerMarker {
 }
 
 fn write_durably(path: &Path, text: &str) -> io::Result<()> {
+    let directory = File::open(std::path::absolute(path)?.with_file_name(""))?;
     let mut file = File::create(path)?;
+    inherit_owner(&file, &directory)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
-    File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
+    directory.sync_all()
 }

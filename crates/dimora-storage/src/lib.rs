@@ -37,7 +37,7 @@ pub use backup::{
     BackupOptions, BackupReport, BackupScope, Completeness, LOW_SPACE_PERCENT, RestoreOptions,
     RestoreReport, create_backup, record_backup_time, restore_backup,
 };
-pub use disk::{Disk, DiskFile, DiskSpace, FileDisk};
+pub use disk::{Disk, DiskFile, DiskSpace, FileDisk, inherit_owner};
 pub use error::StorageError;
 pub use executed_block::{ExecutedBlock, RequestOutcome};
 pub use executor::Executor;

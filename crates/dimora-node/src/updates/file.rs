@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Write as _};
 use std::path::Path;
 
+use dimora_storage::inherit_owner;
 use dimora_types::{ClusterFile, ClusterUpdate, decode, encode};
 
 const FILE_NAME: &str = "cluster-updates";
@@ -39,9 +40,10 @@ fn extend_from_file(cluster: &ClusterFile, path: &Path) -> io::Result<ClusterFil
 pub fn store_updates(cluster: &ClusterFile, directory: &Path) -> io::Result<()> {
     let path = directory.join(FILE_NAME);
     let temporary_path = path.with_extension("tmp");
-    let mut file = File::create(&temporary_path)?;
+    let (mut file, directory) = (File::create(&temporary_path)?, File::open(directory)?);
+    inherit_owner(&file, &directory)?;
     file.write_all(&encode(&(FORMAT_VERSION, cluster.updates())))?;
     file.sync_all()?;
     fs::rename(temporary_path, path)?;
-    File::open(directory)?.sync_all()
+    directory.sync_all()
 }

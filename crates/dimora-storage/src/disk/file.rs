@@ -81,7 +81,7 @@ fn create_directory(directory: &Path) -> io::Result<()> {
 }
 
 /// Gives a file that root has just created to the owner of its `directory`, who could not read it otherwise.
-fn inherit_owner(file: &File, directory: &File) -> io::Result<()> {
+pub fn inherit_owner(file: &File, directory: &File) -> io::Result<()> {
     let expected = directory.metadata()?;
     if expected.uid() != 0 && file.metadata()?.uid() == 0 {
         fchown(file, Some(expected.uid()), Some(expected.gid()))?;

@@ -11,7 +11,7 @@ mod retrying;
 use std::io;
 use std::sync::Arc;
 
-pub use file::FileDisk;
+pub use file::{FileDisk, inherit_owner};
 pub(crate) use prefixed::PrefixedDisk;
 pub(crate) use retrying::{PROBE_NAME, RetryingDisk};
 

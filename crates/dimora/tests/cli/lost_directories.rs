@@ -1,6 +1,8 @@
 //! More than f nodes start on the wrong data directories, and go back to the right ones.
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::path::Path;
 use std::process::{Child, Stdio};
 use std::time::UNIX_EPOCH;
 
@@ -138,6 +140,19 @@ fn quorum_of_empty_directories_starts_no_second_ledger() {
     assert_eq!(cluster.get_balance(2), "1000001.00");
 }
 
+/// A directory in its place fails the read for any user, as a marker that belongs to root does.
+#[test]
+fn unreadable_marker_starts_no_second_ledger() {
+    let cluster = lose_directories();
+    for node in 0..3 {
+        let path = cluster.get_path(&format!("node-{node}/node.started"));
+        fs::remove_file(&path).unwrap();
+        fs::create_dir(path).unwrap();
+    }
+    let _processes = start_nodes(&cluster, 0..3);
+    assert_eq!(wait_for_roles(&cluster), ["recovering"; 3]);
+}
+
 /// An update shows that the ledger has started, but not that this node has taken part.
 #[test]
 fn founder_with_an_updated_cluster_file_waits_for_a_block_and_then_completes_a_quorum() {
@@ -250,4 +265,26 @@ fn replaced_directories_with_the_newer_journals_end_a_stall_without_the_later_bl
     });
     send_transfer(&cluster);
     assert_eq!(cluster.get_balance(2), "1000003.00");
+}
+
+#[test]
+fn files_of_a_start_as_root_get_the_owner_of_their_directory() {
+    let cluster = Fixture::start_cluster(4);
+    cluster.run("local stop --dir .").expect_code(0);
+    let paths =
+        ["node-0/node.started", "node-0/data/cluster-updates"].map(|it| cluster.get_path(it));
+    for path in &paths {
+        let _ = fs::remove_file(path);
+        // Only root may give a directory away.
+        let _ = chown(path.parent().unwrap(), Some(65534), None);
+    }
+    let _processes = start_nodes(&cluster, 0..4);
+    wait_until("the ledger resumes", || {
+        cluster.get_status()["state"] == "flowing"
+    });
+    execute_command(&cluster, "suspend-bank --bank bank-3").expect_code(0);
+    let get_owner = |path: &Path| fs::metadata(path).map(|it| it.uid()).ok();
+    wait_until("both files have their directory's owner", || {
+        (paths.iter()).all(|path| get_owner(path) == get_owner(path.parent().unwrap()))
+    });
 }
