@@ -3,14 +3,16 @@
 **Found by** a model that tested the operator's tools (`operator2`).
 
 **How it showed.** A merge of b6509b0 had dropped damaged history on pruning nodes. After the upgrade, a statement by date exited with 0 and had 16,384 of 20,480 rows.
+It also had 9,866 of 18,830 without any damage, on nodes that had pruned, fetched the blocks again and pruned less.
 
 **Cause.** Format 2 recorded neither pruning nor such a loss, and the first start took every absent chunk of a pruned log for pruned.
 
 **Fix.** Pruning takes each account's oldest chunks. The first start finds each account's oldest stored chunk by a binary search, and records a loss unless the index holds
-exactly the chunks from there on.
+exactly the chunks from there on. The absent entries are also older than the first completion of a stored chunk, and that height is recorded as lost.
 
 **Not chosen.** Recording a loss on every upgraded pruning node: each would download the whole ledger, and refuse searches by date for days.
 
-**Cost.** A few lookups per account, once. A loss of nothing but oldest chunks still looks like pruning; nothing on the disk tells them apart.
+**Cost.** A few lookups per account, once. A node with little traffic can report `incomplete_history` without a loss, until it has pruned a few more blocks.
+A damaged bucket that held nothing but oldest chunks still looks like pruning; nothing on the disk tells them apart.
 
-**Test.** `history::a_hole_that_format_2_has_left_in_a_pruned_history_does_not_pass_for_pruned`.
+**Tests.** `history::a_hole_that_format_2_has_left_*` and `blocks_that_format_2_has_pruned_and_fetched_again_*`.

@@ -136,10 +136,10 @@ impl Reader {
         let bytes = self.record_damage(lookup.read_value())?.flatten();
         let chunk = bytes.and_then(|bytes| decode_chunk(&bytes).ok());
         let entries = chunk.unwrap_or_default().entries;
-        Ok(match entries.get((index % CHUNK_ENTRY_COUNT) as usize) {
-            Some(ChunkEntry::Whole(entry)) => entry.height < self.get_first_height(),
-            Some(ChunkEntry::Pointer(content, _)) => content.height < self.get_first_height(),
-            Some(ChunkEntry::Missing) | None => !self.is_history_incomplete(),
+        let entry = entries.get((index % CHUNK_ENTRY_COUNT) as usize);
+        Ok(match entry.and_then(ChunkEntry::get_height) {
+            Some(height) => height < self.get_first_height(),
+            None => !self.is_history_incomplete(),
         })
     }
 

@@ -114,37 +114,6 @@ impl History {
         self.index.count_entries() < tails.map(|tail| tail.entry_count / CHUNK_ENTRY_COUNT).sum()
     }
 
-    /// Returns true if a chunk is absent although an older one of its account is stored. Pruning
-    /// takes the oldest first, so it leaves no such hole.
-    pub(super) fn has_hole(&self) -> Result<bool> {
-        let mut expected_count = 0;
-        for (bank, tails) in (0..).map(BankId).zip(&self.tails) {
-            for tail in tails {
-                let is_stored = |number| -> Result<bool> {
-                    let lookup = self.start_chunk_lookup(bank, tail.currency, number);
-                    Ok(lookup.read_value()?.is_some())
-                };
-                let chunk_count = tail.entry_count / CHUNK_ENTRY_COUNT;
-                let (mut first_number, mut end_number) = (0, chunk_count);
-                while first_number < end_number {
-                    let number = first_number.midpoint(end_number);
-                    match is_stored(number)? {
-                        true => end_number = number,
-                        false => first_number = number + 1,
-                    }
-                }
-                // The search may have ended at a hole, and the count could then fit by chance.
-                for number in (1..).map_while(|power| first_number.checked_sub(1 << power)) {
-                    if is_stored(number)? {
-                        return Ok(true);
-                    }
-                }
-                expected_count += chunk_count - first_number;
-            }
-        }
-        Ok(self.index.count_entries() != expected_count)
-    }
-
     pub fn stop_merges(&mut self) {
         self.index.run_set.stop_merges();
     }

@@ -69,6 +69,16 @@ pub(crate) enum ChunkEntry {
     Pointer(EntryContent, TransferSource),
 }
 
+impl ChunkEntry {
+    pub fn get_height(&self) -> Option<Height> {
+        match self {
+            Self::Missing => None,
+            Self::Whole(entry) => Some(entry.height),
+            Self::Pointer(content, _) => Some(content.height),
+        }
+    }
+}
+
 /// The fields of an entry that its transfer does not hold.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct EntryContent {

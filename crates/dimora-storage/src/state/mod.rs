@@ -7,6 +7,7 @@ mod history;
 mod history_check;
 mod history_checkpoint;
 mod history_chunk;
+mod history_gaps;
 mod history_queue;
 mod readable;
 mod restore;

@@ -82,14 +82,13 @@ impl ReadableState {
                 _ => first_height - 1,
             });
         }
-        let has_hole = !self.has_pruned
-            && (1..first_height).contains(&self.history.lost_height)
-            && tolerate_damage(self.history.has_hole())? != Some(false);
-        if has_hole {
-            self.history.record_loss(last_height);
-            self.damage_count += 1;
+        // Only the first start after an upgrade, or a node that fetches older blocks, lacks the marker.
+        if self.has_pruned || !(1..first_height).contains(&self.history.lost_height) {
+            return Ok(false);
         }
-        Ok(has_hole)
+        let height = tolerate_damage(self.history.bound_absent_entries())?;
+        (self.history).record_loss(height.unwrap_or(Height::MAX).min(last_height));
+        Ok(self.history.lost_height >= first_height)
     }
 
     /// Keeps whatever is readable. Files that are not get the suffix `.damaged`.

@@ -15,6 +15,15 @@ fn list_history_runs(disk: &SimulatedDisk) -> Vec<String> {
     names
 }
 
+/// An earlier release did not record it. It is the last field of the history's checkpoint.
+fn forget_lost_height(disk: &SimulatedDisk) {
+    for name in ["history", "history.copy"] {
+        forge_value(disk, name, |bytes| {
+            *bytes.last_chunk_mut().unwrap() = [0; 8]
+        });
+    }
+}
+
 /// Checks that only entries before the first block count as pruned, and returns their number.
 fn count_pruned_entries(script: &Script, reader: &Reader) -> usize {
     let entries = script.model.entries[&(BankId(1), Currency::EUR)].iter();
@@ -45,12 +54,7 @@ fn a_merge_that_drops_damaged_entries_has_them_rebuilt() {
     assert_eq!(count_pruned_entries(&script, &store.reader), 0);
     drop(store);
 
-    // An earlier release did not record the loss, which is the checkpoint's last field.
-    for name in ["history", "history.copy"] {
-        forge_value(&disk, name, |bytes| {
-            *bytes.last_chunk_mut().unwrap() = [0; 8]
-        });
-    }
+    forget_lost_height(&disk);
     let result = script.verify_disk(&disk);
     assert!(matches!(result, Err(VerifyError::WrongHistory { .. })));
     let reader = script.open_store(&disk).unwrap().reader;
@@ -182,11 +186,7 @@ fn a_hole_that_format_2_has_left_in_a_pruned_history_does_not_pass_for_pruned() 
         script.advance_store(&mut store, 60);
         drop(store);
         disk.remove_file("pruned").unwrap();
-        for name in ["history", "history.copy"] {
-            forge_value(&disk, name, |bytes| {
-                *bytes.last_chunk_mut().unwrap() = [0; 8]
-            });
-        }
+        forget_lost_height(&disk);
         // The second start follows a kill, and finds the marker.
         for _ in 0..2 {
             let reader = script.open_store(&disk).unwrap().reader;
@@ -195,6 +195,27 @@ fn a_hole_that_format_2_has_left_in_a_pruned_history_does_not_pass_for_pruned() 
             assert!(has_hole || count_pruned_entries(&script, &reader) > 0);
         }
     }
+}
+
+/// An earlier release did not rebuild the history of the blocks that it fetched again.
+#[test]
+fn blocks_that_format_2_has_pruned_and_fetched_again_do_not_pass_for_pruned() {
+    let (script, disk) = (Script::generate(60, 40, 3600), SimulatedDisk::default());
+    let mut store = script.open_store(&disk).unwrap();
+    script.advance_store(&mut store, 50);
+    prune_store(&store.reader, 0);
+    script.advance_store(&mut store, 60);
+    let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll).unwrap();
+    let (committee, mut source) = (script.cluster.file.committee(), ScriptSource(&script));
+    let heights = 10..store.reader.get_first_height();
+    (maintenance.repair_blocks(heights, committee, &mut source)).unwrap();
+    drop((store, maintenance));
+    disk.remove_file("pruned").unwrap();
+    forget_lost_height(&disk);
+    let reader = script.open_store(&disk).unwrap().reader;
+    prune_store(&reader, 100);
+    count_pruned_entries(&script, &reader);
+    assert!(reader.is_history_incomplete());
 }
 
 #[test]
