@@ -88,7 +88,8 @@ impl Replica {
         } else {
             Role::Voting
         });
-        if std::mem::replace(&mut self.role, role) != role {
+        let previous_role = std::mem::replace(&mut self.role, role);
+        if previous_role != role {
             self.outbox.report(Event::RoleChanged(role));
             self.announcements.next_progress_at = uptime;
         }
@@ -99,6 +100,14 @@ impl Replica {
                 has_quorum,
                 voting_node_count,
             });
+        }
+        // It proposes nothing from now on, so a primary whose execution lags would be replaced (P4).
+        if (previous_role, role) == (Role::Voting, Role::CatchingUp)
+            && self.block_sync.is_far_behind
+            && self.is_execution_busy()
+            && has_quorum
+        {
+            self.resign();
         }
         // A recovery needs a number of group commits, so a tick without one costs the peer nothing.
         let sequence = self.commits.sequence;

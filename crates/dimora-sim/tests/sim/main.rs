@@ -6,6 +6,7 @@ mod bounded_state;
 mod carried_journal;
 mod catch_up;
 mod coalition;
+mod cold_executors;
 mod collusion;
 mod complaints;
 mod diagnosis;
