@@ -11,3 +11,7 @@
 **Cost.** A start reads the blocks after its checkpoint twice.
 
 **Tests.** `owner_key::a_key_that_is_replaced_after_the_last_intact_checkpoint_changes_nothing` and `a_key_whose_command_is_behind_a_damaged_block_changes_nothing`.
+
+**Open.** A journal of 96ac404 that ends at a consensus checkpoint names no writer, so the first node that starts on it keeps it. Of 16 directories of that release, 3 ended so,
+all of nodes that had stopped 11 s after the quorum was lost. Two other signs were measured on them. The signers that its last 15 certificates share named the writer of 9 directories,
+but of none of those 3. `journal.spare` exists only after a kill, and the upgrade stops the nodes cleanly (`known_issues::a_start_on_another_nodes_directory_of_format_1_can_be_undone`).
