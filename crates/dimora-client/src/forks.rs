@@ -44,10 +44,13 @@ async fn compare_with_node(session: &Session, node: NodeId) -> Option<()> {
     let (mut updates, mut verified) = (Vec::new(), ClusterFile::clone(initial));
     loop {
         let page = source.fetch_page(sequence, false).await.ok()?;
-        let Some(last) = page.last() else {
-            return Some(());
-        };
-        sequence = Some(last.command.sequence).filter(|last| *last > sequence)?;
+        if page.is_empty() {
+            break;
+        }
+        // An update with an earlier number would be compared, but never verified.
+        for update in &page {
+            sequence = Some(update.command.sequence).filter(|next| *next > sequence)?;
+        }
         updates.extend(page);
         let is_adopted = context.adopt_updates(&updates).is_ok();
         let current = context.cluster();
@@ -62,6 +65,20 @@ async fn compare_with_node(session: &Session, node: NodeId) -> Option<()> {
             return Some(());
         }
     }
+    // A receipt names only the previous command, so true updates can follow a false one that changes a
+    // bank or the operators. True lists that differ still lead to the same members.
+    let current = context.cluster();
+    let own_updates = &current.updates()[initial.updates().len()..];
+    let get_digest = |update: &ClusterUpdate| update.command.compute_digest();
+    let own_digests = own_updates.iter().take(updates.len()).map(get_digest);
+    if !own_digests.eq(updates.iter().map(get_digest)) {
+        verified = (verified.extend(verified.skip_known_updates(&updates))).ok()?;
+        let completed = verified.extend(verified.skip_known_updates(own_updates));
+        if completed.is_ok_and(|it| it.directory() != current.directory()) {
+            context.record_fork(node);
+        }
+    }
+    Some(())
 }
 
 /// Returns true if `updates` start with the permanent changes of `prefix`. Two true lists can differ in

@@ -34,6 +34,10 @@ pub enum Lie {
     RevokedSigner,
     /// Like `RevokedSigner`, but with an update under this number that those two keys have signed.
     ForkedUpdate(u64),
+    /// In place of the first update, one that changes a bank's key, and then the second, under the first keys.
+    ForkedBankKey,
+    /// The true updates, after an invalid one with a number that every file has passed.
+    PrefixedUpdates,
     /// No lie, but every connection is closed.
     Unreachable,
     /// `NotReady` for every history query.
@@ -184,6 +188,25 @@ impl MockCluster {
         if state.lies[node.index()] == Some(Lie::ForgedUpdate) {
             let action = AdminAction::SuspendBank { bank: BankId(2) };
             return vec![self.build_update(None, 1, action, [node, node])];
+        }
+        if state.lies[node.index()] == Some(Lie::ForkedBankKey) {
+            let (bank, public_key) = (BankId(1), SecretKey::from_seed([7; 32]).public_key());
+            let (action, signers) = (
+                AdminAction::SetBankKey { bank, public_key },
+                [node, NodeId(1)],
+            );
+            let first = self.build_update(None, 1, action, signers);
+            let action = state.updates[1].command.action.clone();
+            let second = self.build_update(Some(&first), 2, action, signers);
+            return [first, second]
+                .into_iter()
+                .skip(after_sequence as usize)
+                .collect();
+        }
+        if state.lies[node.index()] == Some(Lie::PrefixedUpdates) && after_sequence == 0 {
+            let action = state.updates[1].command.action.clone();
+            let prefix = self.build_update(None, 0, action, [node, node]);
+            return [prefix].into_iter().chain(state.updates.clone()).collect();
         }
         if let Some(Lie::ForkedUpdate(sequence)) = state.lies[node.index()] {
             let address = "127.0.0.1:1".parse().unwrap();

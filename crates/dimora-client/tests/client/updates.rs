@@ -212,15 +212,38 @@ async fn former_keys_cannot_fork_a_file_that_reaches_a_correct_node() {
 }
 
 #[tokio::test]
-async fn invalid_continuation_is_no_fork() {
+async fn false_change_of_a_bank_before_the_true_updates_is_a_fork() {
     let mock = MockCluster::start().await;
+    mock.add_update(AdminAction::SuspendBank { bank: BankId(3) });
     revoke_key(&mock, NodeId(1), 0);
-    // Node 1 has only its own key, so its update has one signer.
-    mock.set_lie(1, Lie::ForkedUpdate(1));
+    mock.set_lie(0, Lie::ForkedBankKey);
     let (client, stored_sequence) = create_storing_client(&mock);
-    let result = client.send_transfer(create_transfer(1, 2, 1)).await;
-    assert_eq!(result.unwrap().value.status, TransferStatus::Settled);
-    assert_eq!(stored_sequence.load(Ordering::SeqCst), 2);
+    let _ = client.get_status(NodeId(0)).await;
+    let result = client.update_cluster().await;
+    let error = result.expect_err("the client has kept the false key");
+    assert!(
+        error.to_string().contains("two valid continuations"),
+        "{error}"
+    );
+    assert_eq!(stored_sequence.load(Ordering::SeqCst), 0);
+}
+
+#[tokio::test]
+async fn invalid_continuation_is_no_fork() {
+    // Node 1 has only its own key, so its updates have one signer.
+    for lie in [Lie::ForkedUpdate(1), Lie::PrefixedUpdates] {
+        let mock = MockCluster::start().await;
+        mock.add_update(AdminAction::SuspendBank { bank: BankId(3) });
+        let (node, address) = (NodeId(3), "127.0.0.1:1".parse().unwrap());
+        mock.add_update(AdminAction::SetNodeAddress { node, address });
+        mock.set_lie(1, lie);
+        // The comparison then needs the answer of node 1.
+        mock.set_lie(3, Lie::Unreachable);
+        let (client, stored_sequence) = create_storing_client(&mock);
+        let result = client.send_transfer(create_transfer(1, 2, 1)).await;
+        assert_eq!(result.unwrap().value.status, TransferStatus::Settled);
+        assert_eq!(stored_sequence.load(Ordering::SeqCst), 2, "{lie:?}");
+    }
 }
 
 /// Known issue: nothing in a file says that its keys have been replaced since.
