@@ -3,7 +3,7 @@
 //! The ledger cannot check that, since a block shows no votes. A hostile node that orders the command
 //! all the same gains nothing: it could also vote until the command has executed, and then stop.
 
-use dimora_types::{AdminAction, Operation, Refusal, Role, SignedRequest, Submitter};
+use dimora_types::{AdminAction, NodeId, Operation, Refusal, Role, SignedRequest, Submitter};
 
 use crate::context::Context;
 
@@ -27,10 +27,11 @@ pub(super) fn check_key_change(context: &Context, request: &SignedRequest) -> Re
         return Err(Refusal::NotReady);
     }
     let status = context.build_operator_status();
-    let voters = (status.nodes.iter().enumerate())
-        .filter(|(index, other)| *index != node.index() && other.role == Some(Role::Voting));
-    let heights: Vec<_> = voters.map(|(_, other)| other.block_height).collect();
-    let (count, quorum) = (heights.len(), status.quorum as usize);
+    let is_voter =
+        |other: &NodeId| *other != node && status.nodes[other.index()].role == Some(Role::Voting);
+    let mut voters: Vec<_> = context.cluster.committee().nodes().collect();
+    voters.retain(is_voter);
+    let (count, quorum) = (voters.len(), status.quorum as usize);
     if count < quorum {
         return Err(Refusal::Malformed(format!(
             "node {node} stops when its key changes, and only {count} other nodes vote, where the \
@@ -38,8 +39,14 @@ pub(super) fn check_key_change(context: &Context, request: &SignedRequest) -> Re
         )));
     }
     // A node that the previous command has stopped still looks responsive, but never reports that block.
-    let current_count = heights.iter().filter(|it| **it >= next.height).count();
-    (current_count >= quorum)
+    voters.retain(|other| status.nodes[other.index()].block_height >= next.height);
+    // A quorum must also hear a quorum without `node`. This node hears all of `voters`.
+    let hears_quorum = |peer: &&NodeId| {
+        let is_heard =
+            |other: &&NodeId| other == peer || context.metrics.service.is_heard_by(**other, **peer);
+        **peer == context.node || voters.iter().filter(is_heard).count() >= quorum
+    };
+    (voters.iter().filter(hears_quorum).count() >= quorum)
         .then_some(())
         .ok_or(Refusal::NotReady)
 }

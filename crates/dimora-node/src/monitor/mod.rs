@@ -9,6 +9,7 @@ pub mod limit;
 pub mod logging;
 pub mod metrics;
 mod page_data;
+mod peer_echoes;
 mod reporters;
 mod scrape;
 mod service;

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use super::activity::{Activity, TransferCounts};
 use super::execution_lag::ExecutionLag;
 use super::page_data::find_vouched_height;
+use super::peer_echoes::PeerEchoes;
 use crate::context::Context;
 
 /// A peer sends its service status each second.
@@ -54,6 +55,7 @@ struct State {
     outdated_disk_found_at: Option<Instant>,
     voting_period: Option<VotingPeriod>,
     execution_lag: ExecutionLag,
+    peer_echoes: PeerEchoes,
     peer_reports: BTreeMap<NodeId, (Instant, Arc<ServiceStatus>)>,
 }
 
@@ -90,6 +92,7 @@ impl ServiceMonitor {
             outdated_disk_found_at: None,
             voting_period: None,
             execution_lag: ExecutionLag::default(),
+            peer_echoes: PeerEchoes::default(),
             peer_reports: BTreeMap::new(),
         })))
     }
@@ -110,12 +113,20 @@ impl ServiceMonitor {
         self.0.lock().activity.record_wait(wait, Instant::now());
     }
 
-    /// Keeps `message` if it is a service status.
+    /// Keeps `message` if it is a service status, or the echoes of an announcement.
     pub fn offer_message(&self, peer: NodeId, message: &PeerMessage) {
         if let PeerMessage::Service(service) = message {
             let report = (Instant::now(), service.clone());
             self.0.lock().peer_reports.insert(peer, report);
+        } else if let PeerMessage::Progress(progress) = message {
+            let echoes = &mut self.0.lock().peer_echoes;
+            echoes.record_echoes(peer, &progress.echoed_uptimes_ms, Instant::now());
         }
+    }
+
+    /// Returns true if `peer` has just received an announcement of `node`.
+    pub fn is_heard_by(&self, node: NodeId, peer: NodeId) -> bool {
+        (self.0.lock().peer_echoes).is_heard_by(node, peer, Instant::now())
     }
 
     /// Returns true unless the node has executed the ledger's height of 3 s ago.

@@ -1,6 +1,11 @@
 //! A node orders `set-node-key` only if the ledger keeps a quorum, whichever program sends it.
 
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
 use dimora_ledger::testing::derive_test_key;
+use dimora_transport::{Channel, ConnectFuture, Connector, Endpoint};
 use dimora_types::{AdminAction, NodeId, Outcome, Refusal, SecretKey, Submitter};
 
 use crate::fixture::{Cluster, wait_until};
@@ -54,4 +59,43 @@ async fn node_key_change_under_a_later_number_is_not_ordered() {
         submit_key_change(&cluster, 2, 3).await,
         Err(Refusal::NotReady)
     );
+}
+
+/// Opens no connection to one node.
+struct BrokenLink(Arc<dyn Connector>, NodeId);
+
+impl Connector for BrokenLink {
+    fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {
+        match endpoint.node == self.1 {
+            true => Box::pin(async { Err(io::ErrorKind::ConnectionRefused.into()) }),
+            false => self.0.connect(endpoint, channel),
+        }
+    }
+}
+
+/// Node 0 hears all nodes, but nodes 1 and 2 have a quorum only with node 3.
+#[tokio::test]
+async fn node_key_change_is_not_ordered_while_a_link_between_two_others_is_broken() {
+    let mut cluster = Cluster::create();
+    for (index, unreachable) in [(0, None), (1, Some(2)), (2, Some(1)), (3, None)] {
+        cluster.start_node_with(index, |_, hooks| {
+            if let Some(peer) = unreachable {
+                hooks.connector = Arc::new(BrokenLink(hooks.connector.clone(), NodeId(peer)));
+            }
+        });
+    }
+    wait_until("node 0 sees all nodes vote", async || {
+        cluster.get_node(0).get_status().voting_node_count == 4
+    })
+    .await;
+    for _ in 0..10 {
+        let result = submit_key_change(&cluster, 1, 3).await;
+        assert!(result.is_err(), "{result:?}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    wait_until("the change of node 2 executes", async || {
+        let result = submit_key_change(&cluster, 1, 2).await;
+        matches!(result, Ok(Outcome::Admin(Ok(_))))
+    })
+    .await;
 }
