@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
-use dimora_client::{Client, ClusterContext};
+use dimora_client::{Client, ClusterContext, Verified};
 use dimora_types::{
     AdminAction, AdminError, ClusterFile, Height, MAX_OPERATOR_COUNT, Operation, OperatorSet,
     Outcome, ReceiptFile, SignedCommand, Submitter,
@@ -47,10 +48,11 @@ impl SubmitOptions {
             false => self.client.cluster.create_context()?,
         };
         let copies = read_copies(&self.files, &context.cluster())?;
-        let client = self.client.create_current_client(context.clone()).await;
-        let client = match (client, find_executed_height(&copies[0], &context.cluster())) {
-            (Ok(client), _) => client,
-            // The command may have removed its submitter, or stopped a node of the quorum.
+        let start = self.read_next_sequence(&context, &copies[0]).await;
+        let height = find_executed_height(&copies[0], &context.cluster());
+        let (client, next_sequence) = match (start, height) {
+            (Ok(start), _) => start,
+            // The command may have removed or renumbered its submitter, or stopped a node of the quorum.
             (Err(error), Some(height)) => {
                 if self.receipt.is_some() {
                     print_diagnostic(format_args!("warning: no receipt was written: {error:#}"));
@@ -64,13 +66,6 @@ impl SubmitOptions {
             }
             (Err(error), None) => return Err(error),
         };
-        let is_operator = matches!(client.submitter(), Some(Submitter::Operator(_)));
-        ensure!(
-            is_operator,
-            "{} is not the key of an operator",
-            self.client.key.display()
-        );
-        let next_sequence = fetch_next_sequence(&client).await?;
         let cluster = &client.cluster();
         let command = merge_copies(&copies, cluster);
         // An earlier number is decided, and the ledger only returns its result.
@@ -121,6 +116,27 @@ impl SubmitOptions {
             );
         }
         Ok(status)
+    }
+
+    async fn read_next_sequence(
+        &self,
+        context: &Arc<ClusterContext>,
+        command: &SignedCommand,
+    ) -> Result<(Client, Verified<u64>)> {
+        let client = self.client.create_current_client(context.clone()).await?;
+        ensure!(
+            matches!(client.submitter(), Some(Submitter::Operator(_))),
+            "{} is not the key of an operator",
+            self.client.key.display()
+        );
+        let result = fetch_next_sequence(&client).await;
+        if matches!(command.action, AdminAction::SetOperators(_))
+            && result.as_ref().is_err_and(|error| !error.is_retryable())
+        {
+            // An earlier attempt may have just executed. Otherwise the error stands.
+            let _ = client.wait_for_update(command.sequence).await;
+        }
+        Ok((client, result?))
     }
 
     /// Stores all updates that the nodes have supplied, so the file can have no gap.

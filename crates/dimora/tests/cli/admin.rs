@@ -1,5 +1,6 @@
 use std::process::Stdio;
 
+use dimora_types::ClusterSpec;
 use serde_json::Value;
 
 use crate::fixture::{Fixture, Run};
@@ -248,4 +249,32 @@ fn repeated_change_of_operators_returns_its_result_to_new_and_removed_ones() {
     for operator in [4, 1] {
         assert_eq!(submit(operator).expect_json(0), result);
     }
+}
+
+/// The repeat reads its key from a pipe, which holds it between its update of the file and its first request.
+#[test]
+fn repeat_exits_with_0_if_the_change_of_operators_executes_during_it() {
+    let cluster = Fixture::start_cluster(4);
+    let spec: ClusterSpec = toml::from_str(&cluster.read_file("cluster.toml")).unwrap();
+    let keys = spec.operators.keys;
+    let operators = format!("--operator {} --operator {}", keys[1], keys[0]);
+    let name = create_signed_command(
+        &cluster,
+        &format!("set-operators --threshold 2 {operators}"),
+    );
+    let path = cluster.get_path("pipe.key");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, 0o600.into()).unwrap();
+    std::thread::scope(|scope| {
+        let arguments = format!("admin submit {name} {CLUSTER} --key pipe.key --timeout 60s");
+        let (cluster, path) = (&cluster, &path);
+        // If the repeat ends early, this second reader keeps the writer from blocking.
+        let open_pipe = move || std::fs::File::options().read(true).write(true).open(path);
+        let repeat = scope.spawn(move || (cluster.run(&arguments), open_pipe()));
+        let mut pipe = std::fs::File::options().write(true).open(path).unwrap();
+        run_as_operator(cluster, 1, &format!("submit {name} --timeout 60s")).expect_code(0);
+        let key = cluster.read_file("operators/operator-1.key");
+        std::io::Write::write_all(&mut pipe, key.as_bytes()).unwrap();
+        drop(pipe);
+        repeat.join().unwrap().0.expect_code(0);
+    });
 }
