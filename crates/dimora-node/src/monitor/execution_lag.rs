@@ -15,6 +15,8 @@ pub(super) struct ExecutionLag {
     /// The ledger's recent heights. The first is the one that a voting node must have executed.
     ledger_heights: VecDeque<(Instant, Height)>,
     executed_height: Height,
+    /// When the node last knew the ledger's height.
+    reported_at: Option<Instant>,
     /// The end of the last period of at least `MAX_LAG` without a ledger height.
     resumed_at: Option<Instant>,
 }
@@ -34,6 +36,7 @@ impl ExecutionLag {
         if self.is_outdated(now) {
             self.resumed_at = Some(now);
         }
+        self.reported_at = Some(now);
         let heights = &mut self.ledger_heights;
         heights.retain(|(time, _)| now - *time < MAX_LAG);
         if self.resumed_at.is_none_or(|it| now - it >= DRAIN_DURATION) {
@@ -48,7 +51,7 @@ impl ExecutionLag {
     }
 
     fn is_outdated(&self, now: Instant) -> bool {
-        (self.ledger_heights.back()).is_some_and(|(time, _)| now - *time >= MAX_LAG)
+        self.reported_at.is_some_and(|it| now - it >= MAX_LAG)
     }
 }
 
@@ -74,6 +77,16 @@ mod tests {
             let now = get_time(elapsed_ms);
             lag.record_heights(executed_height, Some(ledger_height), now);
             assert_eq!(lag.is_behind(now), expected, "at {elapsed_ms} ms");
+        }
+    }
+
+    #[test]
+    fn node_is_behind_after_a_second_pause_that_closely_follows_the_first() {
+        let (mut lag, start) = (ExecutionLag::default(), Instant::now());
+        for elapsed_s in [0, 20, 40] {
+            let now = start + Duration::from_secs(elapsed_s);
+            lag.record_heights(10, Some(10), now);
+            assert_eq!(lag.is_behind(now), elapsed_s > 0, "at {elapsed_s} s");
         }
     }
 }
