@@ -23,6 +23,8 @@ From 2.5 s on views still ended, every 45 s in the simulator, for three reasons:
 
 With syncs of 2.5 to 9 s, at 4 and 7 nodes, at most one view now ends in 350 s, by a resignation at the sudden onset, and transfers settle in about 12 syncs. A primary at 0.75x was replaced as fast as before (23 s at syncs of 2.5 s). Above 10 s a node stops voting, as it does on a stalled disk.
 
+Real processes then showed a fourth reason, which the simulator lacked: a checkpoint takes three syncs and was due every 10 s. From syncs of 3.3 s on every group commit was one, so nothing was proposed. With syncs of over 500 ms a checkpoint is now due every 300 group commits, so the peers' statements that a node saves are that much older.
+
 **Cost.** 112 bytes per announcement at 13 nodes, and peer wire version 3. In a slow cluster a hostile primary can add twice the excess latency unnoticed. After a crashed primary's replacement, the cooldown's limits apply for 10 minutes.
 
 **Tests.** `slow_clusters::slow_disks_replace_no_primary_and_no_successor`, `censoring_primary_on_slow_disks_is_replaced_once`, `disks_with_syncs_of_six_seconds_end_at_most_one_view`, `successor_on_very_slow_disks_stays_also_when_they_recover`, `liveness::limits_grow_with_the_latency_of_the_quorum_but_not_beyond_those_of_p3`.

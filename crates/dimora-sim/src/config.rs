@@ -18,6 +18,8 @@ pub struct SimulationConfig {
     pub store: StoreOptions,
     /// A group commit takes from half to one and a half times this long.
     pub disk_latency: Duration,
+    /// How many times a checkpoint of the journal waits for a slow disk. A real one takes three syncs.
+    pub checkpoint_sync_count: u32,
     /// Added to a group commit for each byte of its batches.
     pub disk_time_per_byte: Duration,
     /// Verifying a batch, or executing a block, takes up to this long.
@@ -46,6 +48,7 @@ impl SimulationConfig {
                 ..StoreOptions::default()
             },
             disk_latency: Duration::from_millis(1),
+            checkpoint_sync_count: 1,
             disk_time_per_byte: Duration::ZERO,
             processing_latency: Duration::from_millis(1),
             execution_time_per_transfer: Duration::ZERO,

@@ -206,7 +206,7 @@ impl Replica {
     }
 
     fn build_proposal(&mut self, id: InstanceId) -> Option<Proposal> {
-        let time = self.date_proposal()?;
+        let time = self.date_proposal(id)?;
         let instance = &self.instances[id.index()];
         let (parent, parent_cut) = instance.get_proposal_parent()?;
         let required_heights = instance.get_required_heights(parent.height);

@@ -21,6 +21,10 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 
 const SLOW_COMMIT_DURATION: Duration = Duration::from_millis(500);
 
+/// On a slow disk the interval is as long as this many group commits. A checkpoint takes three syncs
+/// and carries no proposal, so from syncs of 3.3 s on a primary would never propose.
+const SLOW_CHECKPOINT_COMMIT_COUNT: u32 = 300;
+
 #[derive(Debug, Default)]
 pub struct CommitState {
     /// Set when an ack or a vote has changed since the last statement.
@@ -123,9 +127,12 @@ impl Replica {
     }
 
     fn is_checkpoint_due(&self) -> bool {
+        let interval = match self.commits.last_duration {
+            duration if duration > SLOW_COMMIT_DURATION => duration * SLOW_CHECKPOINT_COMMIT_COUNT,
+            _ => CHECKPOINT_INTERVAL,
+        };
         self.commits.journal_bytes > self.config.checkpoint_bytes
-            || (self.commits.checkpoint_at)
-                .is_none_or(|at| self.now.uptime > at + CHECKPOINT_INTERVAL)
+            || (self.commits.checkpoint_at).is_none_or(|at| self.now.uptime > at + interval)
     }
 
     pub(super) fn start_group_commit(&mut self) {

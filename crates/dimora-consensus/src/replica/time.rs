@@ -33,8 +33,11 @@ impl Replica {
     }
 
     /// Returns the time for this node's next proposal. It does not fall when the disk becomes faster.
-    pub(super) fn date_proposal(&mut self) -> Option<Timestamp> {
+    pub(super) fn date_proposal(&mut self, id: InstanceId) -> Option<Timestamp> {
         let time = self.read_clocks(self.now).choose_proposal_time()?;
+        if !id.is_master() {
+            return Some(time);
+        }
         let lead = (self.commits.get_lasting_duration()).saturating_sub(MAX_DEPARTURE_AGE);
         let dated_at = &mut self.proposer.dated_at;
         *dated_at = (self.now.uptime + lead.min(MAX_SYNC_LEAD)).max(*dated_at);

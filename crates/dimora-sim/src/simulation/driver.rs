@@ -143,7 +143,11 @@ impl Simulation {
                 let byte_count: usize = writes.batches.iter().map(|it| it.payload_bytes()).sum();
                 let transfer_time = self.config.disk_time_per_byte * byte_count as u32;
                 let delay = latency / 2 + self.random.draw_up_to(latency) + transfer_time;
-                let time = self.now + delay + self.hosts[host].conditions.disk_delay;
+                let sync_count = match writes.replaces_journal {
+                    true => self.config.checkpoint_sync_count,
+                    false => 1,
+                };
+                let time = self.now + delay + self.hosts[host].conditions.disk_delay * sync_count;
                 self.schedule_task(
                     host,
                     time,

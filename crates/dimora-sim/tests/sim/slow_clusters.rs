@@ -324,6 +324,7 @@ fn false_latencies_of_f_nodes_neither_slow_the_cluster_nor_keep_a_primary() -> T
 fn start_coarse_cluster(node_count: usize, requests_per_s: f64) -> Result<Simulation, Violation> {
     let mut config = SimulationConfig::new(1, node_count).with_interval(from_ms(40));
     config.consensus.proposal_window = 128;
+    config.checkpoint_sync_count = 3;
     let mut simulation = Simulation::new(config);
     simulation.check_progress(from_s(5))?;
     simulation.start_load(Load::new(requests_per_s));
@@ -350,9 +351,12 @@ fn successor_on_very_slow_disks_stays_also_when_they_recover() -> TestResult {
         let mut simulation = start_coarse_cluster(4, 2.0)?;
         slow_all_disks(&mut simulation, delay_ms);
         simulation.run_for(from_s(60))?;
-        let earlier_count = list_rules(&simulation).len();
+        let (earlier_count, started_at) = (list_rules(&simulation).len(), simulation.now());
         simulation.resign_primary(simulation.get_master_primary());
-        simulation.run_for(from_ms(25 * delay_ms))?;
+        simulation.run_for(from_ms(40 * delay_ms))?;
+        let last_completion = simulation.record().completions.last();
+        let is_settling = last_completion.is_some_and(|it| it.submitted_at > started_at);
+        assert!(is_settling, "delay_ms {delay_ms}");
         simulation.heal_benign_faults();
         simulation.check_progress(from_s(40))?;
         simulation.run_for(from_s(10))?;
