@@ -149,7 +149,22 @@ impl Watchdog {
         }
     }
 
+    /// Records a commit in the current view.
     pub fn record_commit(&mut self, instance: InstanceId, heights: &[Height], now: Duration) {
+        // A node that catches up learns of commits whose proposals it never saw.
+        if instance.is_master() && self.liveness_rules.is_takeover_pending() {
+            self.record_proposal(heights, now);
+        }
+        self.record_committed_cut(instance, heights, now);
+    }
+
+    /// Records a commit without crediting it to the current primary, as one of an earlier view.
+    pub fn record_committed_cut(
+        &mut self,
+        instance: InstanceId,
+        heights: &[Height],
+        now: Duration,
+    ) {
         self.record_certified(heights, now);
         let time = self.clock.get_time(now);
         if !instance.is_master() {
@@ -176,7 +191,7 @@ impl Watchdog {
         self.throughput_rule
             .record_commit(instance, heights, transfer_count);
         if instance.is_master() {
-            self.record_master_commit(heights, now);
+            self.record_master_commit(now);
         }
     }
 
@@ -320,11 +335,7 @@ impl Watchdog {
         }
     }
 
-    fn record_master_commit(&mut self, heights: &[Height], now: Duration) {
-        // A node that catches up learns of commits whose proposals it never saw.
-        if self.liveness_rules.is_takeover_pending() {
-            self.record_proposal(heights, now);
-        }
+    fn record_master_commit(&mut self, now: Duration) {
         self.liveness_rules
             .record_master_commit(self.clock.get_time(now));
         for (index, lane) in self.lanes.iter_mut().enumerate() {

@@ -24,8 +24,11 @@ impl Replica {
             return self.halt(reason);
         }
         self.report_certified_heights();
-        self.watchdog
-            .record_commit(InstanceId::MASTER, &proposal.cut.heights(), self.now.uptime);
+        let (id, heights, uptime) = (InstanceId::MASTER, proposal.cut.heights(), self.now.uptime);
+        match proposal.view < self.master().view() {
+            true => self.watchdog.record_committed_cut(id, &heights, uptime),
+            false => self.watchdog.record_commit(id, &heights, uptime),
+        }
         self.prune_master_proposals();
     }
 

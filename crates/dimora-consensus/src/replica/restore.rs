@@ -189,9 +189,10 @@ impl Replica {
         for statement in self.peers.get_statements().cloned().collect::<Vec<_>>() {
             self.record_statement(statement);
         }
-        if self.master().is_awaiting_new_view() {
-            self.watchdog
-                .record_view(self.master().view().master, self.now.uptime);
+        // R3: a successor has the new-view timeout until this node has accepted one of its proposals.
+        let (view, accepted) = (self.master().view(), self.master().get_accepted());
+        if view > accepted.map(|proposal| proposal.view).unwrap_or_default() {
+            self.watchdog.record_view(view.master, self.now.uptime);
         }
     }
 }

@@ -6,7 +6,7 @@ use dimora_sim::adversary::coalition::{
     Lie, Ordering, Receivers, Step, Strategy, Tactic, Term, Voting,
 };
 use dimora_sim::adversary::{Behavior, Context, Verdict};
-use dimora_sim::{Fault, Load, Simulation, SimulationConfig, Violation};
+use dimora_sim::{CrashKind, Fault, Load, Simulation, SimulationConfig, Violation};
 use dimora_types::{NodeId, PeerMessage, Rule, View};
 
 use crate::support::*;
@@ -110,4 +110,39 @@ fn node_that_has_accepted_proposals_under_a_replaced_key_is_no_veto() -> TestRes
     let (wait, _) = replace_key_of_primary(true)?;
     assert!(wait < from_s(5), "{wait:?}");
     Ok(())
+}
+
+/// The hostile successor sends its new-view message and no proposal, and every correct node must complain.
+#[test]
+fn node_that_restarts_during_a_takeover_grants_the_successor_no_lag_budget() -> TestResult {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
+    simulation.start_load(Load::new(50.0));
+    simulation.run_for(from_s(2))?;
+    let successor = simulation.committee().get_master_primary(View(1));
+    simulation.mark_faulty(successor);
+    add_behavior(&simulation, successor, WithholdProposals);
+    let node = simulation.get_master_primary();
+    let pause = simulation.start_fault(Fault::Pause { node });
+    assert!(simulation.run_until(from_s(3), |it| it.get_view() == View(1))?);
+    simulation.stop_fault(pause);
+    let entered_at = simulation.now();
+    simulation.run_for(from_ms(300))?;
+    simulation.restart_node(NodeId(3), CrashKind::Kill, Duration::ZERO);
+    simulation.run_until(from_s(20), |it| it.get_view() > View(1))?;
+    let duration = simulation.now() - entered_at;
+    assert!(duration < from_ms(1200), "{duration:?}");
+    Ok(())
+}
+
+/// Sends no proposal in the master, and no complaint about its own view.
+struct WithholdProposals;
+
+impl Behavior for WithholdProposals {
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
+        match message {
+            PeerMessage::Proposal(proposal) if proposal.instance.is_master() => Verdict::Drop,
+            PeerMessage::Complaint { complaint, .. } if complaint.view == View(1) => Verdict::Drop,
+            _ => Verdict::Pass,
+        }
+    }
 }
