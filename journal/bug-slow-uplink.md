@@ -16,5 +16,5 @@ A model that tested the fix found that paused nodes got that time too, one after
 **Tests.** `dispatch::tests::uploads` in `dimora-client`.
 
 **Second find**, by a model that tested this fix. At 2 Mbit/s every run of an import still stopped at the same row: it submitted 8 requests at once, and the timeout of the last
-included its wait behind the others. The window now starts at one request and follows the measured latency. That costs up to three more round trips per import, and one request
-at a time if each takes over a quarter of the timeout. Tests: `window_fills_a_fast_link_and_never_exceeds_the_timeout_on_a_slow_one`, `import_without_a_cluster_is_unknown_and_stops_sending`.
+included its wait behind the others. The window now starts at one request and follows the measured latency, in bytes: a window of requests failed again once long references followed short ones. That costs up to three more round trips per import, and one request
+at a time if each takes over a third of the timeout. Tests: `window_fills_a_fast_link_and_never_exceeds_the_timeout_on_a_slow_one`, `import_without_a_cluster_is_unknown_and_stops_sending`.

@@ -91,7 +91,9 @@ impl Client {
             .zip(flags)
             .zip(&mut answer.value);
         for ((id, is_first), result) in items {
-            if is_first && has_ended(result) && heights.get(&id) == Some(&height) {
+            // One that was rejected at once has no reservation.
+            let first_height = heights.get(&id).copied().unwrap_or(result.height);
+            if is_first && has_ended(result) && first_height == height {
                 result.is_duplicate = false;
             }
         }

@@ -300,8 +300,15 @@ async fn two_phase_transfer_that_ends_before_its_resend_is_no_duplicate() {
             (mock.cluster).sign_request(Submitter::Bank(BankId(bank)), &operation)
         });
         mock.lose_next_receipt_between(Vec::new(), later.into());
-        let first = client.send_transfer(transfer.clone()).await.unwrap().value;
-        assert!(first.status != TransferStatus::Pending && !first.is_duplicate);
+        let rejected = Transfer {
+            is_two_phase: true,
+            ..create_transfer(1500, 2, 0)
+        };
+        let results = client.send_transfers(vec![transfer.clone(), rejected]);
+        let results = results.await.unwrap().value;
+        let first = results[0];
+        assert!(first.status != TransferStatus::Pending);
+        assert!(results.iter().all(|it| !it.is_duplicate), "{results:?}");
         mock.lose_next_receipt();
         let repeat = client.send_transfer(transfer).await.unwrap().value;
         assert!(repeat.status == first.status && repeat.is_duplicate);

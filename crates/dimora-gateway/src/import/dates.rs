@@ -21,7 +21,7 @@ const MAX_CLOCK_LEAD: Duration = Duration::from_mins(5);
 /// The generator of an id may have the wrong day, month or year. A later time is random bits.
 const MAX_UUID_TIME_LEAD: Duration = Duration::from_hours(367 * 24);
 /// The start of 2022, in which the layout of version 7 was first published.
-const MIN_COMPACT_ID_TIME: Timestamp = Timestamp(1_640_995_200_000);
+const MIN_GENERATION_TIME: Timestamp = Timestamp(1_640_995_200_000);
 
 /// How an id is written, which decides how likely its bits are a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -103,14 +103,17 @@ pub fn generate_dated_id(now: Timestamp) -> TransferId {
 }
 
 /// Returns the `created_at` of a transfer: the earlier of `stated_time` and the time in a version 7
-/// `id`, or `now` if there is neither.
+/// `id`, or `now` if there is neither. An id's time from before version 7 existed is that of no
+/// attempt, so it only keeps an undated transfer from being paid.
 pub fn choose_creation_time(
     id: TransferId,
     id_form: IdForm,
     stated_time: Option<Timestamp>,
     now: Timestamp,
 ) -> Timestamp {
-    let times = stated_time.into_iter().chain(get_id_time(id, id_form, now));
+    let id_time = get_id_time(id, id_form, now)
+        .filter(|time| *time >= MIN_GENERATION_TIME || stated_time.is_none());
+    let times = stated_time.into_iter().chain(id_time);
     times.min().unwrap_or(now)
 }
 
@@ -122,7 +125,7 @@ pub(super) fn get_id_time(id: TransferId, id_form: IdForm, now: Timestamp) -> Op
     let time = Timestamp(uuid.as_u64_pair().0 >> 16);
     let plausible_times = match id_form {
         IdForm::Hyphenated => Timestamp(0)..=now.saturating_add(MAX_UUID_TIME_LEAD),
-        IdForm::Compact => MIN_COMPACT_ID_TIME..=now.saturating_add(DAY),
+        IdForm::Compact => MIN_GENERATION_TIME..=now.saturating_add(DAY),
     };
     (is_version_7 && plausible_times.contains(&time)).then_some(time)
 }

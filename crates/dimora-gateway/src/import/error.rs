@@ -202,7 +202,8 @@ pub enum Problem {
     InstructionInTitle(String),
     #[error(
         "the title states a total of {stated}, but the total of the rows is {actual}; look for \
-         missing rows, or delete the title if that number is no total"
+         missing rows. If that number is no total, delete the title or name its label in \
+         --ignore-column"
     )]
     TitleTotal { stated: String, actual: String },
     #[error(
@@ -212,7 +213,7 @@ pub enum Problem {
     UnreadableTotal { label: String, text: String },
     #[error(
         "the id {0:?} has paid the same amount to the same payee, so this file may be a repeat \
-         whose ids have other leading zeros or another encoding; restore all its ids, or give \
+         whose ids have other leading zeros, a date format or another encoding; restore all its ids, or give \
          this row a new id if it is another payment"
     )]
     PaidVariant(String),

@@ -1,7 +1,8 @@
 //! Finds a CSV file that was paid under other spellings of its ids, which no row can show.
 //!
-//! A spreadsheet drops the leading zeros of a whole column, and an encoding applies to a whole
-//! file. So a few rows stand for all, and the ledger is asked for each other spelling of their ids.
+//! A spreadsheet drops the leading zeros of a whole column, or reformats it as dates, and an
+//! encoding applies to a whole file. So a few rows stand for all, and the ledger is asked for each
+//! other spelling of their ids.
 
 use std::collections::BTreeSet;
 
@@ -9,8 +10,10 @@ use dimora_client::{Client, ClientError};
 use dimora_types::{BankId, TransferId, TransferKey, TransferRecord};
 use encoding_rs::Encoding;
 use futures::future::try_join_all;
+use jiff::civil::Date;
 
 use super::instruction::{Instruction, derive_text_id};
+use super::text_id::split_date_parts;
 
 /// The digits of a 64-bit number.
 const MAX_PADDED_LENGTH: usize = 20;
@@ -25,6 +28,7 @@ pub(super) struct SampleRows {
     first_numeric: Option<Instruction>,
     /// The first row may have had no zeros to lose.
     shortest_numeric: Option<Instruction>,
+    first_date: Option<Instruction>,
     first_non_ascii: Option<Instruction>,
 }
 
@@ -37,6 +41,8 @@ impl SampleRows {
             if self.shortest_numeric.as_ref().is_none_or(is_longer) {
                 self.shortest_numeric = Some(row.clone());
             }
+        } else if self.first_date.is_none() && !list_date_origins(text).is_empty() {
+            self.first_date = Some(row.clone());
         } else if !text.is_ascii() {
             self.first_non_ascii.get_or_insert_with(|| row.clone());
         }
@@ -46,6 +52,7 @@ impl SampleRows {
         let rows = [
             self.first_numeric,
             self.shortest_numeric,
+            self.first_date,
             self.first_non_ascii,
         ];
         let mut rows: Vec<_> = rows.into_iter().flatten().collect();
@@ -58,9 +65,65 @@ fn is_numeric(text: &str) -> bool {
     text.len() <= MAX_PADDED_LENGTH && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-/// Returns `text` with each other number of leading zeros, or its bytes in each other encoding.
+/// Returns the texts that a spreadsheet may have saved as the date `text`. It makes `1/5/27` of
+/// `2027-01-05`, and `03-févr` of `3-2`.
+fn list_date_origins(text: &str) -> Vec<String> {
+    let mut parts = split_date_parts(text);
+    parts.truncate(
+        parts
+            .iter()
+            .position(|part| part.contains(':'))
+            .unwrap_or(parts.len()),
+    );
+    let is_word =
+        |part: &str| part.contains(char::is_lowercase) && part.chars().all(char::is_alphabetic);
+    let parse_day = |part: &str| part.parse::<i8>().ok().filter(|day| (1..=31).contains(day));
+    // The name of a month may be in any language.
+    let list_months = |part: &str| match is_word(part) {
+        true => (1..=12).collect(),
+        false => Vec::from_iter(part.parse::<i8>()),
+    };
+    let parse_year = |part: &str| match part.len() {
+        2 | 4 => part
+            .parse::<i16>()
+            .ok()
+            .map(|year| if year < 100 { 2000 + year } else { year }),
+        _ => None,
+    };
+    let mut origins = Vec::new();
+    match parts[..] {
+        [day, month]
+            if is_word(month)
+                && let Some(day) = parse_day(day) =>
+        {
+            origins.extend((1..=12).flat_map(|it| [format!("{day}-{it}"), format!("{it}-{day}")]));
+        }
+        [first, second, third] if !(text.contains('-') && first.len() == 4) => {
+            for (year, month, day) in [
+                (third, second, first),
+                (third, first, second),
+                (first, second, third),
+            ] {
+                let (Some(year), Some(day)) = (parse_year(year), parse_day(day)) else {
+                    continue;
+                };
+                for date in list_months(month)
+                    .into_iter()
+                    .flat_map(|it| Date::new(year, it, day))
+                {
+                    origins.extend([date.to_string(), format!("{year}-{}-{day}", date.month())]);
+                }
+            }
+        }
+        _ => {}
+    }
+    origins
+}
+
+/// Returns `text` with each other number of leading zeros, as it was before it became a date, or
+/// with its bytes in each other encoding.
 fn list_variants(text: &str, encoding: Option<&'static Encoding>) -> BTreeSet<String> {
-    let mut variants = BTreeSet::new();
+    let mut variants = BTreeSet::from_iter(list_date_origins(text));
     if is_numeric(text) {
         let digits = text.trim_start_matches('0');
         variants.extend((1..=MAX_PADDED_LENGTH).map(|width| format!("{digits:0>width$}")));

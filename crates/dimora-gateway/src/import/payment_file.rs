@@ -63,6 +63,7 @@ pub struct PaymentFile {
     transfer_count: u64,
     first_id: TransferId,
     has_undated_transfer: bool,
+    has_all_dates: bool,
     /// The dates that end last, and the position of their first transfer.
     pub(super) latest_dates: Option<(TimeRange, u64)>,
     pub(super) sample_rows: Vec<Instruction>,
@@ -86,6 +87,7 @@ impl PaymentFile {
         let mut agents = Agents::new();
         let mut transfer_count = 0;
         let mut first_id = None;
+        let mut has_all_dates = true;
         let mut sample_rows = SampleRows::default();
         let mut latest_dates: Option<(TimeRange, u64)> = None;
         let (now, mut has_undated_transfer) = (read_wall_clock(), false);
@@ -106,6 +108,7 @@ impl PaymentFile {
             if instruction.dates.map(|it| it.end) > latest_dates.map(|it| it.0.end) {
                 latest_dates = instruction.dates.map(|dates| (dates, instruction.position));
             }
+            has_all_dates &= instruction.dates.is_some();
             has_undated_transfer |= instruction.dates.is_none()
                 && get_id_time(instruction.id, instruction.id_form, now).is_none();
             check_limit("transfers", transfer_count, MAX_FILE_TRANSFER_COUNT)?;
@@ -145,6 +148,7 @@ impl PaymentFile {
             transfer_count,
             first_id,
             has_undated_transfer,
+            has_all_dates,
             latest_dates,
             sample_rows: sample_rows.into_rows(),
             ignored_columns,
@@ -171,6 +175,12 @@ impl PaymentFile {
     /// Returns true if some transfer has neither a date nor a version 7 id.
     pub fn has_undated_transfer(&self) -> bool {
         self.has_undated_transfer
+    }
+
+    /// Returns true if the file states a date for every transfer. Whether an id dates its transfer
+    /// can change with the current time.
+    pub fn has_all_dates(&self) -> bool {
+        self.has_all_dates
     }
 
     /// The names of the CSV columns that have no effect.

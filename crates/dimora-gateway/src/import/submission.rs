@@ -27,6 +27,8 @@ use crate::report::{StatusCounts, TransferReport};
 /// This many fit in a request, even with the longest references and their customer records.
 const REQUEST_TRANSFER_COUNT: usize = 1000;
 const MAX_PENDING_REQUEST_COUNT: usize = 8;
+/// About the size of a transfer without its reference.
+const TRANSFER_BYTES: usize = 48;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SubmissionError {
@@ -38,8 +40,9 @@ pub enum SubmissionError {
 
 struct PendingRequest {
     instructions: Vec<Instruction>,
-    /// The requests that were unanswered when it was sent, itself included.
-    concurrent_count: usize,
+    byte_count: usize,
+    /// The bytes of the requests that were unanswered when it was sent, itself included.
+    concurrent_bytes: usize,
     /// The task returns the reports, and the time that they took.
     task: JoinHandle<(Vec<TransferReport>, Duration)>,
 }
@@ -52,8 +55,8 @@ pub struct Submission {
     default_time: Timestamp,
     id_window: Duration,
     pending_requests: VecDeque<PendingRequest>,
-    /// The current limit on `pending_requests`.
-    window_size: usize,
+    /// Another request is sent while `pending_requests` have no more bytes than this.
+    window_bytes: usize,
     /// Once it is set, the rest of the file is reported as not sent, with this message.
     stop_message: Option<Arc<str>>,
     counts: StatusCounts,
@@ -98,7 +101,7 @@ impl Submission {
             default_time,
             id_window,
             pending_requests: VecDeque::new(),
-            window_size: 1,
+            window_bytes: 0,
             stop_message: None,
             counts: StatusCounts::default(),
         };
@@ -123,15 +126,16 @@ impl Submission {
         &mut self,
     ) -> io::Result<Option<Vec<(Instruction, TransferReport)>>> {
         while self.stop_message.is_none()
-            && self.pending_requests.len() < self.window_size
+            && self.pending_requests.len() < MAX_PENDING_REQUEST_COUNT
+            && count_bytes(self.pending_requests.iter()) <= self.window_bytes
             && let Some(instructions) = self.read_instructions()?
         {
             self.send_request(instructions);
         }
         let (instructions, reports) = if let Some(request) = self.pending_requests.pop_front() {
             let (reports, latency) = request.task.await?;
-            self.window_size =
-                compute_window_size(request.concurrent_count, latency, self.client.timeout());
+            self.window_bytes =
+                compute_window_bytes(request.concurrent_bytes, latency, self.client.timeout());
             if reports.iter().any(|report| report.failure.is_some()) {
                 self.stop_sending("an earlier request got no receipt");
             }
@@ -199,6 +203,8 @@ impl Submission {
             .map(|(transfer, _)| transfer.created_at)
             .collect();
         let ids: Vec<_> = instructions.iter().map(|item| item.id).collect();
+        let sizes = (transfers.iter()).map(|it| TRANSFER_BYTES + it.reference.as_str().len());
+        let byte_count = sizes.sum();
         let client = self.client.clone();
         let send = async move {
             // Past the record limit, a time in the future would block the bank until then.
@@ -221,21 +227,27 @@ impl Submission {
         };
         let unanswered_requests =
             (self.pending_requests.iter()).filter(|it| !it.task.is_finished());
-        let (concurrent_count, sent_at) = (unanswered_requests.count() + 1, Instant::now());
+        let concurrent_bytes = count_bytes(unanswered_requests) + byte_count;
+        let sent_at = Instant::now();
         let task = tokio::spawn(async move { (send.await, sent_at.elapsed()) });
         self.pending_requests.push_back(PendingRequest {
             instructions,
-            concurrent_count,
+            byte_count,
+            concurrent_bytes,
             task,
         });
     }
 }
 
+fn count_bytes<'a>(requests: impl Iterator<Item = &'a PendingRequest>) -> usize {
+    requests.map(|request| request.byte_count).sum()
+}
+
 /// A request's timeout includes its wait behind the others on the bank's link. So this returns how
-/// many fit in half of `timeout`, if `concurrent_count` took `latency`, and at most twice as many.
-fn compute_window_size(concurrent_count: usize, latency: Duration, timeout: Duration) -> usize {
-    let factor = (timeout / 2).div_duration_f64(latency).min(2.0);
-    ((concurrent_count as f64 * factor) as usize).clamp(1, MAX_PENDING_REQUEST_COUNT)
+/// many bytes fit in a third of `timeout`, if `concurrent_bytes` took `latency`, and at most twice
+/// as many. The rest of the timeout is for the request that exceeds the window, and for resends.
+fn compute_window_bytes(concurrent_bytes: usize, latency: Duration, timeout: Duration) -> usize {
+    (concurrent_bytes as f64 * (timeout / 3).div_duration_f64(latency).min(2.0)) as usize
 }
 
 /// Returns the report for transfers that are not sent, unless the bank is known not to be suspended.
@@ -276,14 +288,23 @@ mod tests {
     #[test]
     fn window_fills_a_fast_link_and_never_exceeds_the_timeout_on_a_slow_one() {
         let timeout = Duration::from_secs(10);
-        for (upload_ms, expected) in [(0, 8), (100, 8), (1300, 3), (2400, 2), (9000, 1)] {
-            let mut size = 1;
-            for _ in 0..10 {
-                let latency = Duration::from_millis(upload_ms * size as u64);
-                assert!(latency < timeout, "{size} requests of {upload_ms} ms");
-                size = compute_window_size(size, latency, timeout);
+        for (bytes_per_ms, expected_counts) in [(125, [8, 1]), (250, [8, 2]), (100_000, [8, 8])] {
+            let mut window_bytes = 0;
+            // The longest references follow short ones.
+            for (request_bytes, expected) in [54_000, 608_000].into_iter().zip(expected_counts) {
+                let mut count = 0;
+                for _ in 0..10 {
+                    count = MAX_PENDING_REQUEST_COUNT.min(window_bytes / request_bytes + 1);
+                    let byte_count = count * request_bytes;
+                    let latency = Duration::from_millis((byte_count / bytes_per_ms) as u64);
+                    assert!(
+                        latency < timeout,
+                        "{count} requests of {request_bytes} bytes"
+                    );
+                    window_bytes = compute_window_bytes(byte_count, latency, timeout);
+                }
+                assert_eq!(count, expected, "{bytes_per_ms} bytes/ms");
             }
-            assert_eq!(size, expected, "{upload_ms} ms");
         }
     }
 }

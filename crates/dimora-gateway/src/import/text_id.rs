@@ -3,7 +3,6 @@
 
 use dimora_types::{TransferId, is_blank};
 use encoding_rs::{MACINTOSH, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252};
-use jiff::civil::Date;
 use jiff::fmt::strtime;
 use unicode_normalization::is_nfc;
 use uuid::fmt::Hyphenated;
@@ -110,8 +109,7 @@ fn is_formatted_integer(text: &str) -> bool {
                 .any(is_integer))
 }
 
-/// Recognises `01-Feb`, `Jan 27` and `1/5/2027`, which a spreadsheet makes of `1-2`, `2027-01` and
-/// `2027-01-05`.
+/// Recognises `01-Feb` and `Jan 27`, which a spreadsheet makes of `1-2` and `2027-01`.
 fn is_formatted_date(text: &str) -> bool {
     let is_month = |name: &str| {
         name.len() == 3
@@ -120,20 +118,15 @@ fn is_formatted_date(text: &str) -> bool {
             && strtime::parse("%b", name).is_ok()
     };
     let is_number = |text: &str| text.len() <= 2 && is_digits(text);
-    let is_local_date = |format| Date::strptime(format, text).is_ok_and(|it| it.year() >= 1900);
-    match text
-        .split(['-', '.', ' ', '/'])
-        .filter(|it| !it.is_empty())
-        .collect::<Vec<_>>()[..]
-    {
-        [first, second] => {
-            (is_number(first) && is_month(second)) || (is_month(first) && is_number(second))
-        }
-        [_, _, _] => ["%d.%m.%Y", "%d/%m/%Y", "%m/%d/%Y"]
-            .into_iter()
-            .any(is_local_date),
-        _ => false,
-    }
+    let [first, second] = split_date_parts(text)[..] else {
+        return false;
+    };
+    (is_number(first) && is_month(second)) || (is_month(first) && is_number(second))
+}
+
+pub(super) fn split_date_parts(text: &str) -> Vec<&str> {
+    let parts = text.split(['-', '.', ' ', '/']);
+    parts.filter(|part| !part.is_empty()).collect()
 }
 
 /// Recognises `#REF!`, `Err:502`, and `#N/A` with its translations, such as `#NV` and `#Н/Д`.

@@ -209,6 +209,8 @@ fn stray_quotes_do_not_merge_rows_or_cells() {
         "id\tpayee\treference\tamount\nA\tb\t\"\t10.00\nB\tc\t\"\t9000.00\n",
         "id,payee,reference,amount\nA,b,\"Spring sale,10.00\nB,c,Monitor 27\",9000.00\n",
         "id,payee,reference,amount,currency\nA,b,\"Smith, J,10.00,EUR\nB,c,Monitor 27\",9000.00,EUR\n",
+        "id,payee,reference,amount,currency,note\nA,b,\"Smith, J,10.00,EUR\nB,c,Monitor 27\",9000.00,EUR\n",
+        "id,payee,reference,amount,date,note\nA,b,\"Smith, J,10.00,2021-01-09\nB,c,27\",9000.00,2021-01-09\n",
         "id,payee,reference,amount\nA,b,\"Rent, May, hall,10.00\nB,c,Rent, June\",9000.00\n",
         "id,payee,reference,amount,note\nA,b,\"Rent, May,10.00,a, b\nB,c,Rent, June\",9000.00,c\n",
         "id,payee,reference,note,amount,invoice\nA,b,\",\",10.00,4711\n",
@@ -360,6 +362,7 @@ fn row_that_may_mean_another_payment_is_refused() {
         "A,b,0.50,EUR,2021-01-09T15:00-05:00[America/New_York]",
     )
     .unwrap();
+    import_in_euros("id,payee,reference,amount,note\nEUR-TOTAL,b,Rent,500,PO 4711\n").unwrap();
     import("reference", "EUR,b,1.00,EUR,do not pay").unwrap();
 }
 
@@ -375,7 +378,7 @@ fn amount_in_a_title_must_be_a_total_whatever_its_label() {
         (";", "Total;7;{}", "1400", "12"),
         (";", "Total;7;{} EUR", "1.400,00", "12,00"),
         (",", "Number of payments,7,{}", "1400.00", "1400.01"),
-        (",", "Totaal,{}", "1400.00", "12.00"),
+        (",", "Totaal,{}", "1400.00", "1600.00"),
         (",", "Totaal: {}", "1,400.00", "2,400.00"),
         (";", "Yhteensä: {} €", "1 400,00", "1 500,00"),
         (";", "Payroll of {} EUR for January", "1 400,00", "1 500,00"),
@@ -384,6 +387,7 @@ fn amount_in_a_title_must_be_a_total_whatever_its_label() {
         (",", "Total rows: {}", "7", "8"),
         (",", "Total: {} (7 payments)", "1400.00", "60.00"),
         (",", "Total: {} (7 payments)", "1400", "60"),
+        (",", "Total: EUR {} (7 payments)", "1,400.00", "2,400.00"),
         (";", "Total: {} in 7 payments", "1,400.00", "2,400.00"),
         (";", "Sum of all payments {}", "1.400,00", "60,00"),
     ] {
@@ -393,6 +397,11 @@ fn amount_in_a_title_must_be_a_total_whatever_its_label() {
     }
     for title in [
         "Batch;4711",
+        "Exchange rate: 1.08",
+        "Fees: 0.00",
+        "Total bank-2;400.00\nTotal bank-3;1000.00\nTotal;1400.00",
+        "Total pages: 1",
+        "TotalEnergies SE;542051180",
         "Account: 12345678",
         "Period;01.27",
         "Payroll 12.26",
@@ -405,6 +414,11 @@ fn amount_in_a_title_must_be_a_total_whatever_its_label() {
     ] {
         assert_eq!(import_file(build(title, ";")).len(), 7, "{title}");
     }
+    let input = build("Available balance: 50000.00 EUR", ";");
+    assert_refused(&input, "--ignore-column");
+    let mut options = build_euro_options();
+    options.ignored_columns.push("available balance".to_owned());
+    assert_eq!(import_with_options(input, &options).unwrap().len(), 7);
 }
 
 #[test]

@@ -107,6 +107,12 @@ fn version_7_id_dates_its_transfer_unless_it_is_probably_a_hash() {
             assert_eq!(actual, if is_dated { time } else { now }, "{text}");
         }
     }
+    // A stated date protects a repeat too, and lets a hyphenated hash pay.
+    let hash = generate_dated_id(parse_time("1987-09-01").unwrap());
+    assert_eq!(
+        choose_creation_time(hash, IdForm::Hyphenated, Some(now), now),
+        now
+    );
 }
 
 #[test]

@@ -23,15 +23,7 @@ fn altered_id_is_refused() {
         "9,661.00 kr",
         "966100%",
     ];
-    let dates = [
-        "01-Feb",
-        "Jan-27",
-        "01. Feb",
-        "Jan 27",
-        "1/5/2027",
-        "31/01/2027",
-        "06.01.2027",
-    ];
+    let dates = ["01-Feb", "Jan-27", "01. Feb", "Jan 27"];
     let encodings = [
         "Op?ata-811",
         "OpÅ‚ata-811",
@@ -77,8 +69,8 @@ fn ordinary_id_keeps_its_derivation() {
         "JAN-27",
         "Inv 27",
         "2027-01-05",
-        "45/13/2027",
-        "2027/01/05",
+        "7/01/2027",
+        "06.01.2027",
         "20270109-1030-0001-01",
         "SPÓŁKA-1",
         "VÝŠE-1",
@@ -106,14 +98,4 @@ fn altered_identifier_derives_no_id() {
         assert_refused(build(""), "PmtId/EndToEndId");
         assert_eq!(import_file(build(&format!("<UETR>{UETR}</UETR>"))).len(), 1);
     }
-}
-
-#[test]
-#[should_panic(expected = "an id that became a French date is a new id")]
-fn id_that_became_a_date_in_another_language_is_refused() {
-    let result = parse_text_id("03-févr");
-    assert!(
-        result.is_err(),
-        "an id that became a French date is a new id"
-    );
 }

@@ -21,7 +21,7 @@ use crate::exit::{CommandResult, ExitStatus};
 use crate::files::OutputFile;
 use crate::options::{ClientOptions, DryRunClientOptions};
 use crate::output::{Output, format_time, print_diagnostic};
-use crate::signals::wait_for_interruption;
+use crate::signals::{force_exit_after_interruption, wait_for_interruption};
 
 /// Pay a CSV, pacs.008 or pacs.009 file; running it again pays only what is missing
 #[derive(Args)]
@@ -124,6 +124,7 @@ impl Command {
             transfer_count,
             "Paying {wide_bar} {human_pos}/{human_len}, {eta} left",
         )?;
+        force_exit_after_interruption(ExitStatus::Unknown)?;
         let send_all = async {
             while let Some(results) = submission.send_next_requests().await? {
                 progress.inc(results.len() as u64);
@@ -162,7 +163,7 @@ impl Command {
         file: &PaymentFile,
         id_window: Duration,
     ) -> Result<Option<Timestamp>> {
-        if self.allow_old_file || !metadata.is_file() || !file.has_undated_transfer() {
+        if self.allow_old_file || !metadata.is_file() || file.has_all_dates() {
             return Ok(None);
         }
         let since_epoch = metadata.modified()?.duration_since(SystemTime::UNIX_EPOCH);
@@ -179,7 +180,7 @@ impl Command {
             return Ok(Some(modified_at));
         }
         ensure!(
-            self.created_at.is_some(),
+            self.created_at.is_some() || !file.has_undated_transfer(),
             "its modification time {} is in the future, so it cannot date the transfers; \
              pass --created-at with the time when the file was first sent",
             format_time(modified_at)

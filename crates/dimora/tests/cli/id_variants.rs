@@ -35,6 +35,28 @@ fn file_that_has_lost_its_leading_zeros_is_not_paid_again() {
 }
 
 #[test]
+fn file_whose_ids_have_become_dates_is_not_paid_again() {
+    let fixture = Fixture::start_cluster(4);
+    let dates = [
+        "1/5/2027",
+        "05.01.27",
+        "5-Jan-27",
+        "2027/1/5",
+        "1/5/2027 0:00",
+    ];
+    for (original, forms) in [("2027-01-05", &dates[..]), ("3-2", &["03-févr"])] {
+        import_rows(&fixture, &[(original, 1)]).expect_code(0);
+        for id in forms {
+            import_rows(&fixture, &[(id, 1)]).expect_error(2, &format!("{original:?} has paid"));
+        }
+    }
+    for invoice_number in ["1/02/2027", "2/01/2027"] {
+        import_rows(&fixture, &[(invoice_number, 10)]).expect_code(0);
+    }
+    assert_eq!(fixture.get_balance(2), "1000022.00");
+}
+
+#[test]
 fn file_is_not_paid_again_in_another_encoding() {
     let fixture = Fixture::start_cluster(4);
     let content = b"id,payee,amount,currency\nOp\xb3ata-1,bank-2,1.00,EUR\n";

@@ -261,3 +261,20 @@ fn import_is_unknown_after_a_hangup_or_a_closed_pipe() {
     child.stdout = None;
     Run::from(child.wait_with_output().unwrap()).expect_error(3, "same command again");
 }
+
+#[test]
+fn signal_ends_an_import_whose_standard_error_is_blocked_too() {
+    let fixture = Fixture::start_cluster(4);
+    fixture.write_file("payments.csv", &build_cent_payments(20_000));
+    let (mut reader, writer) = std::io::pipe().unwrap();
+    let arguments = format!("transfer import payments.csv --json --timeout 60s {BANK_1}");
+    let mut command = fixture.build_command(&arguments);
+    let command = command.stdout(writer.try_clone().unwrap()).stderr(writer);
+    let mut child = command.spawn().unwrap();
+    reader.read_exact(&mut [0]).unwrap();
+    // The first results exceed the pipe's buffer, which is full by the end of this command.
+    fixture.get_balance(2);
+    kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+    wait_until("the import ends", || child.try_wait().unwrap().is_some());
+    assert_eq!(child.wait().unwrap().code(), Some(3));
+}

@@ -143,6 +143,11 @@ fn old_file_is_paid_if_every_row_has_a_current_date() {
         set_modification_time(&fixture, "rows.csv", SystemTime::now() - 8 * 24 * HOUR);
         (fixture.run_as_bank(1, "transfer import rows.csv --timeout 60s")).expect_code(code);
     }
+    // This id was too far ahead to date its transfer when the file was new.
+    let id = (generate_dated_id(read_wall_clock()).to_string()).replace('-', "");
+    fixture.write_file("rows.csv", &format!("{HEADER}{id},bank-2,1.00,EUR,\n"));
+    set_modification_time(&fixture, "rows.csv", SystemTime::now() - 8 * 24 * HOUR);
+    (fixture.run_as_bank(1, "transfer import rows.csv")).expect_error(2, "last modified");
     assert_eq!(fixture.get_balance(2), "1000002.00");
 }
 

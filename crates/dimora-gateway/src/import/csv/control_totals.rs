@@ -10,6 +10,7 @@ use super::columns::{is_listed, split_words};
 use super::damage::is_year;
 use super::rows::Row;
 use super::title::{is_amount_unit, is_currency_name};
+use crate::import::ImportOptions;
 use crate::import::error::{ImportError, Location, Problem};
 use crate::import::number::{
     DecimalSeparator, convert_to_sum_units, format_sum, normalize_cell_number,
@@ -45,8 +46,13 @@ enum TotalKind {
     Sum,
     /// A common word. It labels a count or a sum only if a number follows it.
     Unspecified,
-    /// A number without a listed label directly before it. It may be any total of the rows.
-    Unlabelled,
+    /// A further number after such a word. It may be any total of the rows.
+    Any,
+    /// An amount without such a word. It may also be a rate or a subtotal, so only one above the
+    /// sum shows that rows are missing.
+    PossibleSum,
+    /// Likewise a whole number after a phrase with such a word, as in `Total pages: 1`.
+    PossibleCount,
 }
 
 struct StatedTotal {
@@ -69,7 +75,12 @@ pub struct ControlTotals {
 
 impl ControlTotals {
     /// Returns true if `row` labels a count or a sum. A label without a readable value is refused.
-    pub fn add_title(&mut self, row: &Row<'_>, delimiter: u8) -> Result<bool, Problem> {
+    pub fn add_title(
+        &mut self,
+        row: &Row<'_>,
+        delimiter: u8,
+        options: &ImportOptions,
+    ) -> Result<bool, Problem> {
         let previous_count = self.stated_totals.len();
         let parts = row.iter_cells().flat_map(split_cell);
         let mut tokens = Vec::new();
@@ -80,7 +91,13 @@ impl ControlTotals {
             let values = tokens[index + 1..].iter().take_while(|it| it.0.is_none());
             let texts = list_value_texts(values.map(|it| it.1), delimiter);
             let parse = |(offset, text): (usize, &String)| {
-                Some((offset, StatedTotal::parse(row.number, kind, text)?))
+                // A remark may follow, as in `60.00 (2 payments)`.
+                let start = text.split(" (").next().unwrap_or_default();
+                let mut totals = [text, start].into_iter();
+                Some((
+                    offset,
+                    totals.find_map(|it| StatedTotal::parse(row.number, kind, it))?,
+                ))
             };
             match texts.iter().enumerate().rev().find_map(parse) {
                 Some((offset, total)) => {
@@ -96,7 +113,9 @@ impl ControlTotals {
             }
         }
         let has_total = self.stated_totals.len() > previous_count;
-        self.add_unlabelled_totals(row.number, &tokens, &is_labelled, delimiter);
+        if !tokens.iter().any(|token| options.is_ignored(token.1)) {
+            self.add_unlabelled_totals(row.number, &tokens, &is_labelled, delimiter);
+        }
         Ok(has_total)
     }
 
@@ -108,21 +127,32 @@ impl ControlTotals {
         is_labelled: &[bool],
         delimiter: u8,
     ) {
-        let mut follows_label = false;
+        // The kind of a whole number, while the last text was a label.
+        let mut whole_kind = None;
         for (index, &(kind, text)) in tokens.iter().enumerate() {
             let number = strip_currency_unit(text);
             let is_number = !list_values(number).is_empty();
-            let has_label = follows_label || has_unspecified_label(text);
+            let has_label = whole_kind.is_some() || (!is_number && has_unspecified_label(text));
             if !is_number && !is_currency_code(text) && !text.starts_with(is_digit) {
-                follows_label = kind.is_none_or(|it| it == TotalKind::Unspecified)
-                    && !text.contains(is_digit)
-                    && has_unspecified_label(text);
+                whole_kind = match kind {
+                    Some(TotalKind::Unspecified) => Some(TotalKind::Any),
+                    None if !text.contains(is_digit) && has_unspecified_label(text) => {
+                        Some(TotalKind::PossibleCount)
+                    }
+                    _ => None,
+                };
             }
-            let numbers = match is_number {
+            let amount_kind = if has_label {
+                TotalKind::Any
+            } else {
+                TotalKind::PossibleSum
+            };
+            let (kind, numbers) = match whole_kind {
                 _ if is_labelled[index] => continue,
-                true if has_cents(number) || (follows_label && !is_year(number)) => vec![number],
-                true => continue,
-                false => list_amounts(text, has_label),
+                _ if !is_number => (amount_kind, list_amounts(text, has_label)),
+                _ if has_cents(number) => (amount_kind, vec![number]),
+                Some(kind) if !is_year(number) => (kind, vec![number]),
+                _ => continue,
             };
             let free_count = MAX_UNLABELLED_TOTAL_COUNT.saturating_sub(self.stated_totals.len());
             for number in numbers.into_iter().take(free_count) {
@@ -133,7 +163,7 @@ impl ControlTotals {
                 }
                 self.stated_totals.push(StatedTotal {
                     row_number,
-                    kind: TotalKind::Unlabelled,
+                    kind,
                     text: number.to_owned(),
                     unit: String::new(),
                     values,
@@ -145,6 +175,28 @@ impl ControlTotals {
     pub fn add_transfer(&mut self, amount: Amount, currency: Currency) {
         self.transfer_count += 1;
         *self.sums.entry(currency).or_default() += convert_to_sum_units(amount, currency);
+    }
+
+    fn is_consistent_with_other_total(&self, total: &StatedTotal) -> bool {
+        let sums: Vec<_> = self.sums.values().map(|sum| format_sum(*sum)).collect();
+        let count = self.transfer_count.to_string();
+        let is_at_most = |limit: &String| {
+            let parse = |text: &String| text.parse::<f64>().ok();
+            total
+                .values
+                .iter()
+                .all(|value| parse(value) <= parse(limit))
+        };
+        let is_total = sums
+            .iter()
+            .chain([&count])
+            .any(|it| total.values.contains(it));
+        match total.kind {
+            TotalKind::Any => is_total,
+            TotalKind::PossibleSum => is_total || sums.iter().all(is_at_most),
+            TotalKind::PossibleCount => is_total || is_at_most(&count),
+            TotalKind::Count | TotalKind::Sum | TotalKind::Unspecified => false,
+        }
     }
 
     /// A sum with a currency covers the rows in that currency, and one without covers all rows.
@@ -162,11 +214,7 @@ impl ControlTotals {
                     && total.unit.is_empty()
                     && total.values.contains(&count));
             let actual = if is_count { &count } else { &sum };
-            let mut other_totals =
-                (self.sums.values().map(|sum| format_sum(*sum))).chain([count.clone()]);
-            let is_other_total = total.kind == TotalKind::Unlabelled
-                && other_totals.any(|it| total.values.contains(&it));
-            if !total.values.contains(actual) && !is_other_total {
+            if !total.values.contains(actual) && !self.is_consistent_with_other_total(total) {
                 let (stated, actual) = (total.text.clone(), actual.clone());
                 let location = Location::Row(total.row_number);
                 return Err(Problem::TitleTotal { stated, actual }.at(location));
@@ -236,11 +284,14 @@ fn has_cents(number: &str) -> bool {
 
 fn has_unspecified_label(text: &str) -> bool {
     let mut lists = LABELS.iter().filter(|it| it.0 == TotalKind::Unspecified);
-    lists.any(|(_, list)| split_words(text).iter().any(|word| is_listed(list, word)))
+    lists.any(|(_, list)| {
+        text.split_whitespace()
+            .any(|word| is_listed(list, &split_words(word).concat()))
+    })
 }
 
 /// Returns each number in running text that has two decimals and a currency beside it. With
-/// `has_label` it needs no currency, and a first number before a remark in brackets no decimals.
+/// `has_label` it needs no currency.
 fn list_amounts(text: &str, has_label: bool) -> Vec<&str> {
     let is_number_part = |it: char| is_digit(it) || it.is_whitespace() || ".,'’".contains(it);
     let is_unit = |word: Option<&str>| {
@@ -257,11 +308,7 @@ fn list_amounts(text: &str, has_label: bool) -> Vec<&str> {
             .trim_start()
             .split(is_number_part);
         let has_unit = is_unit(words_before.next()) || is_unit(words_after.next());
-        let is_first =
-            has_label && start == 0 && text[position..].starts_with(BRACKETS) && !is_year(number);
-        if (is_first || ((has_unit || has_label) && has_cents(number)))
-            && !list_values(number).is_empty()
-        {
+        if (has_unit || has_label) && has_cents(number) && !list_values(number).is_empty() {
             amounts.push(number);
         }
     }

@@ -5,10 +5,11 @@ use dimora_types::Currency;
 
 use super::amount::{is_currency_unit, split_unit};
 use super::columns::{ColumnKind, is_listed, split_words};
-use super::header::Header;
+use super::header::{Column, Header};
 use super::rows::Row;
 use super::stop_phrases::is_note;
 use super::title::is_amount_unit;
+use crate::import::date_text::parse_date;
 use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::number::{NumberError, normalize_cell_number};
 
@@ -132,7 +133,7 @@ pub fn check_split_amount(
             && (is_whole || (header.delimiter == b',' && is_digit_group))
             && is_number(next)
             && (next.contains(['.', ','])
-                || (header.delimiter == b',' && is_whole && is_before_note()))
+                || (header.delimiter == b',' && is_whole && is_digits(next) && is_before_note()))
     });
     if is_split || is_displaced {
         let (amount, next) = (amount.to_owned(), next.to_owned());
@@ -157,8 +158,8 @@ pub fn check_comment(row: &Row<'_>) -> Result<(), Problem> {
 pub fn check_total_label(row: &Row<'_>, header: &Header) -> Result<(), Problem> {
     let (id, payee) = (row.get_cell(header.id), row.get_cell(header.payee));
     let label = id.strip_prefix(payee).or(id.strip_suffix(payee));
-    let words = split_words(label.unwrap_or(id)).into_iter();
-    let label: String = words.filter(|word| !is_currency(word)).collect();
+    let words = (label.unwrap_or(id).split_whitespace()).filter(|word| !is_currency(word));
+    let label: String = words.flat_map(split_words).collect();
     if is_listed(TOTAL_WORDS, label.trim_matches('*')) {
         let (text, cause) = (id.to_owned(), "labels a totals row; remove that row");
         return name_field("id", Err(Problem::AlteredText { text, cause }));
@@ -302,13 +303,19 @@ fn is_currency(cell: &str) -> bool {
 /// Returns true if `line`, with its quotes read as text, has the cells of a transfer.
 fn is_transfer_row(line: &str, header: &Header) -> bool {
     let cells: Vec<_> = line.split(char::from(header.delimiter)).collect();
-    let has_all_cells = cells.len() >= header.columns.len();
     // A delimiter in the text that the quotes were to enclose moves the later cells.
-    (0..=cells.len().saturating_sub(header.columns.len())).any(|shift| {
+    (0..cells.len()).any(|shift| {
         let get_cell = |index: usize| cells.get(index + shift).map_or("", |cell| cell.trim());
-        let has_currency = header.currency.map(|index| is_currency(get_cell(index)));
-        let has_payee = get_cell(header.payee).contains(char::is_alphabetic);
-        is_number(get_cell(header.amount)) && (has_all_cells || has_currency.unwrap_or(has_payee))
+        let has_all_cells = cells.len() >= header.columns.len() + shift;
+        let is_valid = |(index, column): (usize, &Column)| match column.kind {
+            ColumnKind::Currency => is_currency(get_cell(index)),
+            ColumnKind::Date(_) => parse_date(get_cell(index)).is_ok(),
+            _ => false,
+        };
+        let has_payee = (shift, header.currency) == (0, None)
+            && get_cell(header.payee).contains(char::is_alphabetic);
+        is_number(get_cell(header.amount))
+            && (has_all_cells || has_payee || header.columns.iter().enumerate().any(is_valid))
     })
 }
 

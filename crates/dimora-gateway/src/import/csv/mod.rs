@@ -108,7 +108,7 @@ fn check_title(
     totals: &mut ControlTotals,
 ) -> Result<bool, Problem> {
     check_enclosed_rows(row, header)?;
-    let has_total = totals.add_title(row, header.delimiter)?;
+    let has_total = totals.add_title(row, header.delimiter, options)?;
     // Sorting a sheet together with its header moves transfers above it.
     if parse_payment(row, header, options).is_ok()
         || (!has_total && is_defective_transfer(row, header))
