@@ -111,11 +111,12 @@ impl Reader {
     }
 
     /// Returns true if the unavailable page that starts at `sequence` needs pruned blocks: its own, or
-    /// those from which its lost entries could be rebuilt.
+    /// those from which its lost entries could be rebuilt, if every peer has pruned them too.
     pub fn is_page_pruned(&self, bank: BankId, currency: Currency, sequence: u64) -> Result<bool> {
+        let can_rebuild = (self.state.lock().oldest_peer_height).is_none_or(|height| height <= 1);
         // Pruning takes the oldest entries first.
         Ok(self.is_entry_pruned(bank, currency, sequence)?
-            || self.has_pruned() && self.is_history_incomplete())
+            || self.has_pruned() && self.is_history_incomplete() && !can_rebuild)
     }
 
     /// Returns true if the account's entry `sequence`, which exists, is known to belong to a pruned

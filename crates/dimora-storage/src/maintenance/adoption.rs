@@ -7,7 +7,7 @@ use dimora_types::{Block, BlockCertificate, Digest, Height, SignedBatch, SignedP
 
 use super::{Maintenance, RepairError, RepairSource};
 use crate::error::{Result, StorageError, tolerate_damage};
-use crate::log::{LogReader, SEGMENT_NAMES, UncheckedSegments};
+use crate::log::{LogReader, SEGMENT_NAMES};
 
 struct ArchiveSource {
     archive: LogReader,
@@ -46,11 +46,12 @@ impl RepairSource for ArchiveSource {
 }
 
 impl Maintenance {
-    /// Fills the end of the gap before `heights.end` from a segment that starts in `heights`. Returns
-    /// the size of the new segment, or `None` if the blocks must come from a peer.
+    /// Takes the last blocks of `heights` from a segment that holds them. `heights.start` is that of
+    /// the log's own segment, or 0 before the first. Returns the size of the new segment, or `None`
+    /// if the blocks must come from a peer.
     pub(super) fn adopt_segment(&mut self, heights: Range<Height>) -> Result<Option<u64>> {
         let (log, settings) = (self.reader.log.clone(), self.reader.settings.clone());
-        let candidates = log.list_unchecked_segments(heights.clone());
+        let candidates = log.list_unchecked_segments(0..heights.end);
         let (Some(directory), false) = (&log.archive, candidates.is_empty()) else {
             return Ok(None);
         };
@@ -66,18 +67,20 @@ impl Maintenance {
                 block: None,
                 error: None,
             };
-            segments.reject_segment(first_height);
             let committee = settings.cluster.committee();
-            let result =
-                self.write_segment(directory, first_height..heights.end, committee, &mut source);
+            // A segment that starts no later than the log's own can only complete that one.
+            let start = first_height.max(heights.start);
+            let result = match start == heights.start {
+                true => self.repair_blocks(heights.clone(), committee, &mut source),
+                false => self.write_segment(directory, start..heights.end, committee, &mut source),
+            };
             match result.map_err(|error| source.error.map_or(error, RepairError::Storage)) {
-                Ok(()) => return Ok(Some(log.open_segment_file(first_height)?.1.get_size()?)),
-                Err(RepairError::Storage(error)) if !error.is_damage() => {
-                    self.unchecked_segments = Some(UncheckedSegments::new(directory.clone()));
-                    return Err(error);
-                }
+                Ok(()) => return Ok(Some(log.open_segment_file(start)?.1.get_size()?)),
+                Err(RepairError::Storage(error)) if !error.is_damage() => return Err(error),
                 Err(error) => {
                     tracing::warn!(first_height, %error, "an archived segment does not fit the log");
+                    (self.unchecked_segments.iter_mut())
+                        .for_each(|segments| segments.reject_segment(first_height));
                 }
             }
         }

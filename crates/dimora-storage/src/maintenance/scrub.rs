@@ -85,7 +85,7 @@ impl Maintenance {
                 && first_height > 1
                 && self.scrubbed_from >= first_height
             {
-                return self.report_gap(1, 1..first_height);
+                return self.report_gap(0, 1..first_height);
             }
             if let Some(size_bytes) = self.scrub_next_state_file()? {
                 return Ok(ScrubStep::Intact { size_bytes });
@@ -101,11 +101,11 @@ impl Maintenance {
             return Ok(ScrubStep::PassComplete);
         };
         self.scrubbed_from = heights.start;
-        let later_heights = heights.start + 1..heights.end;
-        let has_unchecked_segments = !log.list_unchecked_segments(later_heights).is_empty();
+        let has_unchecked_segments = !log.list_unchecked_segments(0..heights.end).is_empty();
         let Some(scan) = scan_from_device(log, heights.start)? else {
             if has_unchecked_segments {
-                return self.report_gap(heights.start + 1, heights);
+                self.record_damage(&heights);
+                return self.report_gap(heights.start, heights);
             }
             return Ok(self.report_damage(heights));
         };
@@ -117,7 +117,7 @@ impl Maintenance {
         if gap.end - gap.start > MAX_FETCHED_BLOCK_COUNT
             || !gap.is_empty() && has_unchecked_segments
         {
-            return self.report_gap(heights.start + 1, gap);
+            return self.report_gap(heights.start, gap);
         }
         if scan.damage_offset.is_some()
             || scan.valid_bytes != size_bytes
@@ -175,10 +175,10 @@ impl Maintenance {
         })
     }
 
-    /// Reports the end of `gap`, unless an archived segment that starts at `min_first_height` or later
-    /// holds it. The pass returns to the rest only if the repair succeeds.
-    fn report_gap(&mut self, min_first_height: Height, gap: Range<Height>) -> Result<ScrubStep> {
-        if let Some(size_bytes) = self.adopt_segment(min_first_height..gap.end)? {
+    /// Reports the end of `gap`, which is in the segment at `first_height` or else 0, unless an archived
+    /// segment holds it. The pass returns to the rest only if the repair succeeds.
+    fn report_gap(&mut self, first_height: Height, gap: Range<Height>) -> Result<ScrubStep> {
+        if let Some(size_bytes) = self.adopt_segment(first_height..gap.end)? {
             return Ok(ScrubStep::Intact { size_bytes });
         }
         let mut start = gap
@@ -190,7 +190,7 @@ impl Maintenance {
             start = start.max(height + 1);
         }
         // The peers may have pruned the blocks that the archive holds.
-        let candidates = (self.reader.log).list_unchecked_segments(min_first_height..gap.end);
+        let candidates = (self.reader.log).list_unchecked_segments(0..gap.end);
         if let Some(segments) = &mut self.unchecked_segments {
             for first_height in candidates {
                 let end_height = segments.read_last_height(first_height)? + 1;

@@ -191,6 +191,28 @@ fn a_gap_is_fetched_only_from_where_the_archive_ends() {
     );
 }
 
+/// The backup ends inside a segment that the node has archived since, and no peer serves its rest.
+#[test]
+fn a_gap_is_filled_from_an_archived_segment_that_starts_before_it() {
+    let script = Script::new(30);
+    for (backup_height, segment_bytes) in (5..16).flat_map(|it| [(it, 4000), (it, 9000)]) {
+        let (mut node, peer) = (Node::default(), SimulatedDisk::default());
+        let options = StoreOptions {
+            segment_bytes,
+            ..create_options()
+        };
+        node.write_blocks(&script, 30, options);
+        script.write_certified_blocks(&peer, backup_height);
+        let backup = crate::backup::copy_disk(&script, &peer, BackupScope::Full);
+        node.data = crate::restore::restore_with_votes(&script, &backup, &node.data).unwrap();
+        let mut store = node.open_store(&script, create_options());
+        assert_eq!(script.repair_store(&store.reader), 0, "no peer is needed");
+        assert!(store.executor.execute_log(30).unwrap());
+        script.check_reads(&store.reader);
+        node.check_tools(&script);
+    }
+}
+
 #[test]
 fn a_node_that_prunes_has_no_archived_blocks() {
     let (script, node) = (Script::new(30), Node::default());

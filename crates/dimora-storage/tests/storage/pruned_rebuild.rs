@@ -173,3 +173,20 @@ fn a_rebuild_ends_once_no_peer_holds_its_next_block() {
     assert_eq!(node.fetch_blocks(&script, 8).unwrap(), 0);
     assert!(!has_rebuild_files());
 }
+
+#[test]
+fn lost_history_counts_as_pruned_only_if_no_peer_holds_block_1() {
+    let script = Script::generate(20, 40, 3600);
+    let disk = write_pruned_disk(&script);
+    for name in ["history", "history.copy"] {
+        flip_bit(&disk, name, 100);
+    }
+    let reader = PruningNode::start(&script, &disk).store.reader;
+    let (bank, currency) = (BankId(1), Currency::EUR);
+    let sequence = script.model.entries[&(bank, currency)].len() as u64;
+    for (height, is_pruned) in [(None, false), (Some(1), false), (Some(2), true)] {
+        reader.set_oldest_peer_height(height);
+        let result = reader.is_page_pruned(bank, currency, sequence);
+        assert_eq!(result.unwrap(), is_pruned, "{height:?}");
+    }
+}

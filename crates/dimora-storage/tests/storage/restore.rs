@@ -405,7 +405,7 @@ fn a_repeated_restore_refuses_only_a_finished_target() {
     }
 }
 
-fn restore_with_votes(
+pub fn restore_with_votes(
     script: &Script,
     backup: &SimulatedDisk,
     previous: &SimulatedDisk,
