@@ -17,6 +17,9 @@ So a cold node executes an eighth to a third of the peak. The 70 s of the restar
 | the primary | 10% | one replacement under `lag` | 1.3 s |
 | 2, 3 or 4 | 10% or 50% | none | 38 to 59 s |
 
+Real nodes whose filter reads took 200 ms showed the same, in one run each: a cold primary was replaced under `lag` with a wait of 1.4 s, and with the fix handed over with one of 0.6 s.
+With its successor cold too, both handed over, and some requests got HTTP 504 within 5 s.
+
 **Cause.** A node whose log is 1,024 blocks behind stops proposing, and its log waits for its executor.
 
 **Fix.** A primary that reaches that limit while its executor is busy hands over, if the others have a quorum. That starts no cooldown and accuses nobody.

@@ -5,6 +5,8 @@
 **How it showed.** btrfs serves small files from its cached metadata, and a write-back cache serves new ones. Together they pass both probes, so an outage counted
 as damage. Pruning nodes then set their intact checkpoint aside, and waited for a block 1 that no node had.
 
+It repeated on real nodes, on btrfs over an emulated cache.
+
 **Cause.** An irreversible step rested on a guess.
 
 **Fix.** A node that cannot rebuild its state leaves the files in place, waits on an empty placeholder, and tries them again until block 1 has arrived.

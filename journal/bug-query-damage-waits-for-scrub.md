@@ -8,6 +8,8 @@
 
 **Fix.** A query or a peer's request that meets damage does so too, unless the scrub already knows that segment.
 
+A tester (`storage3`) found that one failed repair then waited for an hour, since the pass ended without counting it. A pass now repeats while any damage is known.
+
 **Cost.** The running pass continues from that segment.
 
-**Test.** `history::damage_that_a_query_meets_is_repaired_next`.
+**Tests.** `history::damage_that_a_query_meets_is_repaired_next`, and `pruned_history::repair_that_a_query_starts_*` in `dimora-node`.

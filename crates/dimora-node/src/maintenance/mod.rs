@@ -237,7 +237,9 @@ impl MaintenanceThread {
             }
             ScrubStep::AwaitingSeal => Ok(MIN_PASS_DELAY),
             ScrubStep::PassComplete => {
-                let unrepaired_count = std::mem::take(&mut self.unrepaired_count);
+                // A repair that a query has started may have failed outside the pass.
+                let unrepaired_count = std::mem::take(&mut self.unrepaired_count)
+                    .max(self.reader.get_damaged_height().is_some().into());
                 self.context.metrics.damaged_segments.set(unrepaired_count);
                 if unrepaired_count == 0 {
                     (self.retry_delay, self.plan.timeout_factor) = (MIN_PASS_DELAY, 1);

@@ -84,42 +84,68 @@ async fn search_by_date_needs_only_the_entries_of_its_period() {
     assert_eq!(count.unwrap(), 8);
 }
 
-#[tokio::test]
-async fn damaged_history_is_not_reported_as_pruned() {
-    const REFERENCE: &str = "a reference that occurs once in the log";
+const REFERENCE: &str = "a reference that occurs once in the log";
+
+const FIRST_ENTRY_QUERY: NodeQuery = NodeQuery::History(HistoryRange {
+    bank: BankId(1),
+    currency: Currency::EUR,
+    first_sequence: 1,
+    entry_count: 1,
+});
+
+/// Overwrites the first byte of [`REFERENCE`] in the log of node `index`.
+fn overwrite_reference(cluster: &Cluster, index: u8, byte: u8) {
+    let directory = cluster.build_config(index).data_directory;
+    let path = directory.join("segment-000000000001.log");
+    let bytes = std::fs::read(&path).unwrap();
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    for (offset, window) in (0..).zip(bytes.windows(REFERENCE.len())) {
+        if window[1..] == REFERENCE.as_bytes()[1..] {
+            file.write_all_at(&[byte], offset).unwrap();
+        }
+    }
+}
+
+/// Every copy of the first entry is damaged, so no repair can end the damage.
+async fn start_with_damaged_entry() -> Cluster {
     let cluster = Cluster::start().await;
     let transfer = Transfer {
         reference: REFERENCE.parse().unwrap(),
         ..create_transfer(2, 1)
     };
-    cluster
-        .create_client(1)
-        .send_transfer(transfer)
-        .await
-        .unwrap();
-    let query = NodeQuery::History(HistoryRange {
-        bank: BankId(1),
-        currency: Currency::EUR,
-        first_sequence: 1,
-        entry_count: 1,
-    });
-    // Every copy is damaged, so no repair can end the damage.
+    let client = cluster.create_client(1);
+    client.send_transfer(transfer).await.unwrap();
     for index in 0..4 {
         let mut bank = cluster.connect(index, get_bank_key(1)).await;
         wait_until("the node serves the entry", async || {
-            bank.query(query.clone()).await.is_ok()
+            bank.query(FIRST_ENTRY_QUERY).await.is_ok()
         })
         .await;
-        let directory = cluster.build_config(index).data_directory;
-        let path = directory.join("segment-000000000001.log");
-        let bytes = std::fs::read(&path).unwrap();
-        let file = std::fs::File::options().write(true).open(path).unwrap();
-        for (offset, window) in (0..).zip(bytes.windows(REFERENCE.len())) {
-            if window == REFERENCE.as_bytes() {
-                file.write_all_at(b"A", offset).unwrap();
-            }
-        }
     }
+    (0..4).for_each(|index| overwrite_reference(&cluster, index, b'A'));
+    cluster
+}
+
+#[tokio::test]
+async fn damaged_history_is_not_reported_as_pruned() {
+    let cluster = start_with_damaged_entry().await;
     let mut bank = cluster.connect(3, get_bank_key(1)).await;
-    assert_eq!(bank.query(query).await.err(), Some(Refusal::NotReady));
+    let refusal = bank.query(FIRST_ENTRY_QUERY).await.err();
+    assert_eq!(refusal, Some(Refusal::NotReady));
+}
+
+#[tokio::test]
+async fn repair_that_a_query_starts_is_repeated_until_a_peer_has_the_block() {
+    let cluster = start_with_damaged_entry().await;
+    let mut bank = cluster.connect(0, get_bank_key(1)).await;
+    wait_until("the failed repair is counted", async || {
+        assert!(bank.query(FIRST_ENTRY_QUERY).await.is_err());
+        read_metric(&cluster, 0, "dimora_damaged_segments").await > 0.0
+    })
+    .await;
+    overwrite_reference(&cluster, 1, b'a');
+    wait_until("the segment is repaired", async || {
+        read_metric(&cluster, 0, "dimora_repaired_segments_total").await > 0.0
+    })
+    .await;
 }
