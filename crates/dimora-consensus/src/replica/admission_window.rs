@@ -48,6 +48,7 @@ struct Round {
     /// What each member was admitted.
     member_bytes: foldhash::HashMap<Submitter, usize>,
     has_refusal: bool,
+    is_first: bool,
     /// Of all lanes.
     certified_bytes: usize,
 }
@@ -134,22 +135,33 @@ impl AdmissionWindow {
         self.raised_target = self.raised_target.min(delay.mul_f64(RAISE_FACTOR));
         let least_target = self.expected_time * 2 + MAX_QUEUE_DELAY;
         let target = least_target.max(self.raised_target);
-        match &self.limit {
+        match &mut self.limit {
             None if delay > target && target == least_target => {
                 self.raised_target = delay.mul_f64(RAISE_FACTOR);
             }
             None if delay > target => {
-                let byte_count = get_min_limit(delay).max(self.uncertified_bytes / 2);
+                // The batches in flight see one direction of a longer route, so it comes in two steps.
+                self.raised_target = delay.mul_f64(RAISE_FACTOR);
+                let byte_count = get_min_limit(delay).max(self.uncertified_bytes);
                 self.limit = Some(Limit {
                     byte_count,
                     timely_byte_count: byte_count,
                     expires_at: uptime + LIMIT_DURATION,
-                    round: Round::new(uptime),
+                    round: Round {
+                        is_first: true,
+                        ..Round::new(uptime)
+                    },
                     ..Limit::default()
                 });
             }
             Some(limit) if batch.sealed_at > limit.round.started_at => {
                 self.finish_round(delay, target, uptime);
+            }
+            // The first round has the whole backlog ahead of it, so its end would come too late.
+            Some(limit) if delay > target && limit.round.is_first => {
+                limit.round = Round::new(uptime);
+                limit.expires_at = uptime + LIMIT_DURATION;
+                limit.halve_bytes(delay);
             }
             _ => {}
         }
@@ -161,7 +173,7 @@ impl AdmissionWindow {
         let bytes_per_s = round.certified_bytes as f64 / (uptime - round.started_at).as_secs_f64();
         limit.peak_bytes_per_s = bytes_per_s.max(limit.peak_bytes_per_s * PEAK_DECAY);
         if delay > target {
-            limit.byte_count = get_min_limit(delay).max(limit.byte_count / 2);
+            limit.halve_bytes(delay);
             limit.late_round_count += u32::from(round.has_refusal);
         } else {
             limit.late_round_count = 0;
@@ -192,6 +204,12 @@ impl AdmissionWindow {
 /// The least limit admits `MIN_LIMIT_BYTES` per second, since a lane with less causes no queue.
 fn get_min_limit(delay: Duration) -> usize {
     (MIN_LIMIT_BYTES as f64 * delay.as_secs_f64().max(1.0)) as usize
+}
+
+impl Limit {
+    fn halve_bytes(&mut self, delay: Duration) {
+        self.byte_count = get_min_limit(delay).max(self.byte_count / 2);
+    }
 }
 
 impl Round {

@@ -123,15 +123,32 @@ fn longer_route_or_pause_refuses_nothing() {
     }
 }
 
-/// The second step looks like a growing queue. Hostile lanes can hide that the limit costs throughput.
+#[test]
+fn route_whose_directions_grow_in_turn_loses_less_than_one_round_of_load() {
+    for delay_ms in (300..2000).step_by(100) {
+        let mut model = create_model();
+        model.route_delay += Duration::from_millis(delay_ms);
+        model.run(2);
+        model.route_delay += Duration::from_millis(delay_ms + 200);
+        let refusal_count = model.run(30).refusal_counts[0];
+        let round_count = model.route_delay.div_duration_f64(STEP) as usize * BUSY_REQUEST_COUNT;
+        assert!(
+            refusal_count < round_count,
+            "delay_ms {delay_ms}: {refusal_count} of {round_count}"
+        );
+    }
+}
+
+/// A route that grows gradually looks like a queue. Hostile lanes can hide that the limit costs throughput.
 #[test]
 fn limit_that_does_not_shorten_the_delay_ends() {
-    for (other_lane_bytes, duration_s) in [(0, 20), (100_000, 60)] {
+    for (other_lane_bytes, duration_s) in [(0, 60), (100_000, 120)] {
         let mut model = create_model();
         model.other_lane_bytes = other_lane_bytes;
-        model.route_delay = Duration::from_millis(800);
-        model.run(2);
-        model.route_delay = Duration::from_millis(1600);
+        for _ in 0..16 {
+            model.route_delay = model.route_delay.mul_f64(1.28);
+            model.run(1);
+        }
         assert!(model.run(duration_s).refusal_counts[0] > 0);
         let refusal_counts = model.run(30).refusal_counts;
         assert_eq!(
