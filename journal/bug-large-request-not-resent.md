@@ -9,8 +9,10 @@
 **Fix.** Large requests are resent like any other. Only f+1 late uploads, one of which goes to a correct node, show a slow uplink. The client then resets the connections of the copies, and grants that time for 60 s.
 A report of progress by the node was rejected: a hostile node can feign it, and older clients take it for misbehaviour.
 
+A model that tested this found a half-used uplink that collapsed, as it had before: a small request behind an upload was overtaken by its copy, and all requests of that node were uploaded again. Large ones now stay during those 60 s.
+
 **Cost.** A slow uplink loses about 1 s per minute to the copies: 1.3 MB took 3.6 s at 4 Mbit/s and 6.1 s at 2. A proxy that buffers megabytes before the slow link still sends the cancelled copies.
 
 **What remains.** During those 60 s a slow reader gets the old time (`large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink`, expected to fail).
 
-**Tests.** `large_request_is_resent_by_500_ms` and `faulty_entry_nodes_hold_large_requests_for_a_bounded_time`.
+**Tests.** `large_request_is_resent_by_500_ms`, `small_requests_between_large_ones_do_not_fill_a_half_used_uplink` and `faulty_entry_nodes_hold_large_requests_for_a_bounded_time`.

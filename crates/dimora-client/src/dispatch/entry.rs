@@ -115,7 +115,7 @@ impl Dispatcher {
                 if is_prompt {
                     self.move_requests(holder.node, now);
                 } else if lead >= self.estimate_queue_difference(carrier.sent_at, now) {
-                    self.release_requests(holder.node, now);
+                    self.release_movable_requests(holder.node, now);
                 }
             } else if holder.node == lane && lane != sender {
                 let missing = MissingReceipt {
@@ -234,7 +234,7 @@ impl Dispatcher {
     /// open for a moment, since it may only be late with their receipts.
     pub(super) fn demote(&mut self, node: NodeId, reason: &str, now: Duration) {
         self.avoid_node(node, reason, now);
-        self.release_requests(node, now);
+        self.release_movable_requests(node, now);
     }
 
     pub(super) fn avoid_node(&mut self, node: NodeId, reason: &str, now: Duration) {

@@ -23,11 +23,30 @@ pub(super) struct OrderCheck {
 }
 
 impl Dispatcher {
+    /// Returns the requests that leave `node` if it is late. A slow uplink makes any node late, and
+    /// uploading its large requests again would keep that full. They are resent one at a time instead.
+    fn list_movable_requests(&self, node: NodeId, now: Duration) -> Vec<u64> {
+        let movable = self.pending.iter().filter(|(_, pending)| {
+            pending.holders.iter().any(|it| it.node == node) && !self.waits_for_uplink(pending, now)
+        });
+        movable.map(|(sequence, _)| *sequence).collect()
+    }
+
+    pub(super) fn release_movable_requests(&mut self, node: NodeId, now: Duration) {
+        if self.router.health(node).outstanding_count > 0 {
+            for sequence in self.list_movable_requests(node, now) {
+                self.remove_holder(sequence, node, now);
+            }
+        }
+    }
+
     /// Moves the requests that only `node` holds. The cluster must have answered promptly just now.
     pub(super) fn move_requests(&mut self, node: NodeId, now: Duration) {
         let mut repeatedly_held = Vec::new();
-        for (&sequence, pending) in &mut self.pending {
-            if matches!(pending.holders[..], [holder] if holder.node == node) {
+        for sequence in self.list_movable_requests(node, now) {
+            if let Some(pending) = self.pending.get_mut(&sequence)
+                && pending.holders.len() == 1
+            {
                 // As a sample it would take a slot, and show nothing about its next holder.
                 pending.held_since = now;
                 pending.move_count += 1;
@@ -36,7 +55,7 @@ impl Dispatcher {
                 }
             }
         }
-        self.release_requests(node, now);
+        self.release_movable_requests(node, now);
         let weak_quorum = self.router.weak_quorum;
         for sequence in repeatedly_held {
             self.add_holders_while(sequence, now, |it| it.recipients.count() < weak_quorum);
@@ -58,7 +77,7 @@ impl Dispatcher {
             && is_near(sample.holders[0].node)
             && !is_near(carrier.node)
         {
-            self.release_requests(entry_node, now);
+            self.release_movable_requests(entry_node, now);
         }
     }
 

@@ -83,7 +83,7 @@ impl Dispatcher {
     }
 
     /// A request near its timeout is resent anyway, or nodes could hold it by reading slowly.
-    fn waits_for_uplink(&self, pending: &PendingRequest, now: Duration) -> bool {
+    pub(super) fn waits_for_uplink(&self, pending: &PendingRequest, now: Duration) -> bool {
         now < self.slow_uplink_until
             && pending.request.encoded_len() > LARGE_REQUEST_BYTES
             && now.saturating_sub(pending.submitted_at) < self.config.timeout / 4 * 3

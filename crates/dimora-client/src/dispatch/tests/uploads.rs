@@ -111,3 +111,17 @@ fn large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink() {
     let submit_count = count_submits_after_500_ms(&mut model, Mode::StallingUploads);
     assert!(submit_count > 1, "the request is not resent");
 }
+
+/// Small requests wait behind the uploads, so their copies overtake them.
+#[test]
+fn small_requests_between_large_ones_do_not_fill_a_half_used_uplink() {
+    let mut model = create_default_model();
+    model.uplink_bytes_per_s = Some(500_000);
+    for _ in 0..40 {
+        let request = model.create_bulk_request(2048);
+        model.submit(request);
+        model.run(1200, 3);
+    }
+    model.run(11_000, 0);
+    assert_eq!(model.count_receipts(), 40 * 4);
+}
