@@ -45,6 +45,8 @@ pub(crate) struct NodeHealth {
     /// A node that answered a query late is asked last before this time.
     pub slow_query_until: Duration,
     window: usize,
+    /// Until this time the window outlasts other failures and their end.
+    overloaded_until: Duration,
     failure: Option<(NodeFailure, Duration)>,
     /// Set if the client lacked CPU at the time of `failure`.
     pub was_client_late: bool,
@@ -66,6 +68,7 @@ impl NodeHealth {
             demoted_until: Duration::ZERO,
             slow_query_until: Duration::ZERO,
             window: usize::MAX,
+            overloaded_until: Duration::ZERO,
             failure: None,
             was_client_late: false,
             failure_count: 0,
@@ -81,7 +84,8 @@ impl NodeHealth {
 
     pub fn has_capacity(&self, now: Duration) -> bool {
         !self.is_blocked(now)
-            && (self.outstanding_count < self.window || self.get_failure(now).is_none())
+            && (self.outstanding_count < self.window
+                || (self.get_failure(now).is_none() && now >= self.overloaded_until))
     }
 
     /// A node that is too busy to finish handshakes in time only gets busier if they are restarted,
@@ -157,6 +161,9 @@ impl NodeHealth {
             self.failure_count = self.failure_count.saturating_add(1);
         }
         self.window = self.outstanding_count.max(1);
+        if failure == NodeFailure::Refused(Refusal::Overloaded) {
+            self.overloaded_until = now + FAILURE_LIFETIME;
+        }
         self.failure = Some((failure, now));
     }
 
@@ -205,7 +212,6 @@ impl NodeHealth {
 
     pub fn clear_failure(&mut self) {
         self.failure = None;
-        self.window = usize::MAX;
         self.blocked_until = Duration::ZERO;
     }
 }

@@ -108,7 +108,7 @@ impl Dispatcher {
             return self.restart_timers(node, upload, now);
         }
         match refusal {
-            None => self.router.health_mut(node).clear_failure(),
+            None => self.router.health_mut(node).record_progress(now),
             Some(refusal) => {
                 // A node without a quorum keeps what it has admitted, and answers once it can.
                 if !matches!(refusal, Refusal::NoQuorum { .. }) {

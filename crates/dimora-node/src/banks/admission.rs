@@ -19,6 +19,7 @@ impl BankService {
         request: Arc<SignedRequest>,
         is_resend: bool,
         client_sequence: Option<u64>,
+        is_session_behind: bool,
     ) -> Result<(), Refusal> {
         let now = Instant::now();
         let directory = &self.context.directory;
@@ -58,6 +59,9 @@ impl BankService {
             return Ok(());
         }
         check_key_change(&self.context, &request)?;
+        if is_session_behind && self.pending.lock().has_member(submitter) {
+            return Err(Refusal::Overloaded);
+        }
         if self.pending.lock().register(&request, outbox, now)? == Registration::New {
             let is_suspect = member.is_suspect(now);
             self.verifier.push_submission(Submission {

@@ -16,6 +16,7 @@ mod receipts;
 mod recent_receipts;
 mod session;
 mod share;
+mod turn;
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -70,6 +71,7 @@ pub struct BankService {
     connections: Quota,
     buffers: Quota,
     outbox_limit: Limit,
+    turn_delay_ms: Limit,
 }
 
 impl BankService {
@@ -100,6 +102,7 @@ impl BankService {
             connections: Quota::new(limits.create("client_connections", connection_count)),
             buffers: Quota::new(limits.create("client_buffer_bytes", MAX_BUFFER_BYTES)),
             outbox_limit: limits.create("client_outbox_messages", outbox::MAX_MESSAGE_COUNT),
+            turn_delay_ms: limits.create("session_delay_ms", turn::MAX_TURN_DELAY_MS),
         })
     }
 

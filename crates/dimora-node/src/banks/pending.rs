@@ -67,6 +67,10 @@ impl PendingTable {
         self.requests.is_empty()
     }
 
+    pub fn has_member(&self, submitter: Submitter) -> bool {
+        self.member_bytes.contains_key(&submitter)
+    }
+
     /// The caller has authenticated `waiter` as the owner of the request's key, so an unverified
     /// request can displace only a request of the same member.
     pub fn register(

@@ -18,6 +18,7 @@ use super::buffers::{BufferAccount, ChargedReader};
 use super::member::Member;
 use super::outbox::Outbox;
 use super::queries::QuerySession;
+use super::turn::{TARGET_TURN_BYTES, Turn};
 use crate::token_bucket::TokenBucket;
 use crate::updates::KnownUpdates;
 
@@ -32,9 +33,6 @@ const MIN_CHARGED_BYTES: usize = 512;
 
 /// An answer is charged for its bytes beyond this, which a status does not reach.
 const MAX_FREE_ANSWER_BYTES: usize = 8 << 10;
-
-/// The charged bytes after which the thread's other sessions get a turn.
-const TARGET_TURN_BYTES: usize = 64 * MIN_CHARGED_BYTES;
 
 /// A connection without traffic in either direction is closed, since its client may be gone.
 /// Each draws its timeout from this range, so that standby connections do not all reopen together.
@@ -81,6 +79,7 @@ struct Session<'a> {
     queries: QuerySession,
     writer: FrameWriter,
     buffers: BufferAccount,
+    turn: Turn,
     /// Only for an unregistered key.
     own_allowance: Option<TokenBucket>,
     updates: watch::Receiver<KnownUpdates>,
@@ -119,6 +118,7 @@ pub async fn run(
         queries,
         writer,
         buffers,
+        turn: Turn::new(service.turn_delay_ms.clone()),
         own_allowance: (!is_registered).then(|| {
             TokenBucket::new(
                 ANONYMOUS_MESSAGES_PER_S,
@@ -134,6 +134,7 @@ pub async fn run(
     let idle_timeout = rand::random_range(IDLE_TIMEOUT);
     let mut idle_timer = pin!(sleep(idle_timeout));
     loop {
+        let mut byte_count = 0;
         tokio::select! {
             // Nothing is read while responses wait, which is what bounds the outbox.
             biased;
@@ -142,7 +143,7 @@ pub async fn run(
             }
             Some(response) = responses.recv() => session.queue_paced_response(response).await,
             first_message = read_message(&mut reader, resume_at) => {
-                let byte_count = session.handle_messages(first_message, &mut reader).await?;
+                byte_count = session.handle_messages(first_message, &mut reader).await?;
                 resume_at = session.charge_bytes(byte_count);
             }
             () = &mut idle_timer => return Err(SessionError::Idle(idle_timeout)),
@@ -159,9 +160,7 @@ pub async fn run(
         idle_timer
             .as_mut()
             .reset(tokio::time::Instant::now() + idle_timeout);
-        if reader.has_buffered_frame() {
-            tokio::task::yield_now().await;
-        }
+        session.turn.charge_bytes(byte_count).await;
     }
 }
 
@@ -257,6 +256,7 @@ impl Session<'_> {
                     request,
                     is_resend,
                     self.update_sequence,
+                    self.turn.is_behind(),
                 ) else {
                     return 0;
                 };

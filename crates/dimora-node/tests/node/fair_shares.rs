@@ -361,3 +361,34 @@ async fn flood_of_unregistered_keys_evicts_no_observer_at_another_address() {
     assert!(read_limit(&cluster, "hits_total", "anonymous_connections").await > 0.0);
     observer.query(NodeQuery::Status).await.unwrap();
 }
+
+/// Each pong takes the sessions' thread for longer than a session may wait for its turn.
+#[tokio::test]
+async fn backlog_in_a_socket_is_refused_while_the_sessions_lack_processor_time() {
+    let cluster = Cluster::start_with(|_, _, hooks| {
+        hooks.response_filter = Arc::new(|response| {
+            if matches!(response, NodeMessage::Pong { .. }) {
+                std::thread::sleep(std::time::Duration::from_millis(300));
+            }
+            Some(response)
+        });
+    })
+    .await;
+    let mut bank = cluster.connect(0, get_bank_key(1)).await;
+    let mut pings = tokio::task::JoinSet::new();
+    for _ in 0..2 {
+        let mut client = cluster.connect(0, get_bank_key(2)).await;
+        pings.spawn(async move {
+            let ping = ClientMessage::Ping;
+            while client.0.writer.write_message(&ping).await.is_ok()
+                && client.receive().await.is_ok()
+            {}
+        });
+    }
+    wait_until("the node refuses a part of the backlog", async || {
+        let requests = (0..100).map(|_| cluster.sign_transfer(1, 2)).collect();
+        count_overloaded(&mut bank, requests).await > 0
+    })
+    .await;
+    assert!(read_limit(&cluster, "hits_total", "session_delay_ms").await > 0.0);
+}

@@ -10,9 +10,10 @@ use std::time::Duration;
 use dimora_types::{NodeId, Refusal};
 
 use self::model::{LATENCY, Mode, Model};
+use super::Dispatcher;
 use super::resend::RESEND_WINDOW;
 use crate::config::ClientConfig;
-use crate::error::ClientError;
+use crate::error::{ClientError, NodeFailure};
 
 const NO_QUORUM: Refusal = Refusal::NoQuorum {
     voting_node_count: 8,
@@ -364,4 +365,29 @@ fn backlog_beyond_the_timeout_wastes_no_capacity() {
 #[test]
 fn backlog_beyond_the_timeout_wastes_no_capacity_of_a_slow_cluster() {
     check_backlog_wastes_no_capacity(100, Duration::from_secs(4), 90);
+}
+
+/// Returns the requests that a client with a backlog sends within 2 s of `reopen_node`, while all nodes refuse.
+fn count_submits_to_overloaded_nodes(reopen_node: fn(&mut Dispatcher, Duration)) -> usize {
+    let mut model = create_default_model();
+    model.modes.fill(Mode::Refusing(Refusal::Overloaded));
+    model.run(4000, 4000);
+    model.submit_count = 0;
+    reopen_node(&mut model.dispatcher, Duration::from_secs(4));
+    model.run(2000, 0);
+    model.submit_count
+}
+
+#[test]
+fn pong_or_new_connection_sends_no_backlog_to_an_overloaded_node() {
+    let pong_count =
+        count_submits_to_overloaded_nodes(|it, now| it.handle_pong(NodeId(0), None, now));
+    let connection_count = count_submits_to_overloaded_nodes(|it, now| {
+        it.handle_disconnected(NodeId(0), NodeFailure::Unreachable("silent".into()), now);
+        it.router.connect(NodeId(0), now);
+    });
+    assert!(
+        pong_count.max(connection_count) < 100,
+        "{pong_count}, {connection_count}"
+    );
 }
