@@ -48,8 +48,8 @@ enum TotalKind {
     Unspecified,
     /// A further number after such a word. It may be any total of the rows.
     Any,
-    /// An amount without such a word. It may also be a rate or a subtotal, so only one above the
-    /// sum shows that rows are missing.
+    /// An amount after a phrase with such a word, or after another label's value. It may also be a
+    /// subtotal, so only one above the sum shows that rows are missing.
     PossibleSum,
     /// Likewise a whole number after a phrase with such a word, as in `Total pages: 1`.
     PossibleCount,
@@ -119,7 +119,7 @@ impl ControlTotals {
         Ok(has_total)
     }
 
-    /// Adds each amount, and each whole number in the run of numbers after a word such as `Total`.
+    /// Adds the numbers that follow a label, or a phrase such as `Grand total`, and are not its value.
     fn add_unlabelled_totals(
         &mut self,
         row_number: u64,
@@ -127,31 +127,30 @@ impl ControlTotals {
         is_labelled: &[bool],
         delimiter: u8,
     ) {
-        // The kind of a whole number, while the last text was a label.
-        let mut whole_kind = None;
+        // The kinds of an amount and of a whole number, which the last text has determined.
+        let (mut amount_kind, mut whole_kind) = (None, None);
         for (index, &(kind, text)) in tokens.iter().enumerate() {
             let number = strip_currency_unit(text);
             let is_number = !list_values(number).is_empty();
-            let has_label = whole_kind.is_some() || (!is_number && has_unspecified_label(text));
-            if !is_number && !is_currency_code(text) && !text.starts_with(is_digit) {
-                whole_kind = match kind {
-                    Some(TotalKind::Unspecified) => Some(TotalKind::Any),
-                    None if !text.contains(is_digit) && has_unspecified_label(text) => {
-                        Some(TotalKind::PossibleCount)
+            let is_text = !is_number && !is_currency_code(text) && !text.starts_with(is_digit);
+            if is_text && !is_labelled[index] {
+                (amount_kind, whole_kind) = match kind {
+                    Some(TotalKind::Unspecified) => (Some(TotalKind::Any), Some(TotalKind::Any)),
+                    Some(_) => (Some(TotalKind::PossibleSum), None),
+                    None if has_unspecified_label(text) && !text.contains(is_digit) => {
+                        (Some(TotalKind::PossibleSum), Some(TotalKind::PossibleCount))
                     }
-                    _ => None,
+                    None => (None, None),
                 };
             }
-            let amount_kind = if has_label {
-                TotalKind::Any
-            } else {
-                TotalKind::PossibleSum
-            };
-            let (kind, numbers) = match whole_kind {
+            let (kind, numbers) = match (amount_kind, whole_kind) {
                 _ if is_labelled[index] => continue,
-                _ if !is_number => (amount_kind, list_amounts(text, has_label)),
-                _ if has_cents(number) => (amount_kind, vec![number]),
-                Some(kind) if !is_year(number) => (kind, vec![number]),
+                _ if is_text && has_unspecified_label(text) => {
+                    (TotalKind::PossibleSum, list_amounts(text))
+                }
+                (Some(kind), _) if !is_number => (kind, list_amounts(text)),
+                (Some(kind), _) if has_cents(number) => (kind, vec![number]),
+                (_, Some(kind)) if is_number && !is_year(number) => (kind, vec![number]),
                 _ => continue,
             };
             let free_count = MAX_UNLABELLED_TOTAL_COUNT.saturating_sub(self.stated_totals.len());
@@ -267,7 +266,7 @@ fn list_joined_values(tokens: &[(Option<TotalKind>, &str)], index: usize) -> Vec
     runs.flat_map(|run| {
         let parts: Vec<_> = run.iter().map(|token| token.1).collect();
         let text = parts.join(",");
-        let numbers = list_amounts(&text, true)
+        let numbers = list_amounts(&text)
             .into_iter()
             .chain([strip_currency_unit(&text)]);
         numbers.flat_map(list_values).collect::<Vec<_>>()
@@ -290,29 +289,13 @@ fn has_unspecified_label(text: &str) -> bool {
     })
 }
 
-/// Returns each number in running text that has two decimals and a currency beside it. With
-/// `has_label` it needs no currency.
-fn list_amounts(text: &str, has_label: bool) -> Vec<&str> {
+/// Returns each number in running text that has two decimals.
+fn list_amounts(text: &str) -> Vec<&str> {
     let is_number_part = |it: char| is_digit(it) || it.is_whitespace() || ".,'’".contains(it);
-    let is_unit = |word: Option<&str>| {
-        let word = word.unwrap_or_default().trim_matches(BRACKETS);
-        is_currency_code(word) || is_amount_unit(word)
-    };
-    let (mut amounts, mut position) = (Vec::new(), 0);
-    while let Some(start) = text[position..].find(is_digit).map(|it| it + position) {
-        let length = text[start..].find(|it| !is_number_part(it));
-        position = length.map_or(text.len(), |length| start + length);
-        let number = text[start..position].trim_end_matches(|it| !is_digit(it));
-        let mut words_before = text[..start].trim_end().rsplit(is_number_part);
-        let mut words_after = text[start + number.len()..]
-            .trim_start()
-            .split(is_number_part);
-        let has_unit = is_unit(words_before.next()) || is_unit(words_after.next());
-        if (has_unit || has_label) && has_cents(number) && !list_values(number).is_empty() {
-            amounts.push(number);
-        }
-    }
-    amounts
+    let runs = text.split(|it| !is_number_part(it));
+    runs.map(|run| run.trim_matches(|it| !is_digit(it)))
+        .filter(|number| has_cents(number) && !list_values(number).is_empty())
+        .collect()
 }
 
 /// Splits `cell` at each `=` and `:`, except inside a time such as `10:30:15.25`.
