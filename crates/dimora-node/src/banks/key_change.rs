@@ -31,13 +31,7 @@ pub(super) fn check_key_change(context: &Context, request: &SignedRequest) -> Re
         |other: &NodeId| *other != node && status.nodes[other.index()].role == Some(Role::Voting);
     let mut voters: Vec<_> = context.cluster.committee().nodes().collect();
     voters.retain(is_voter);
-    let (count, quorum) = (voters.len(), status.quorum as usize);
-    if count < quorum {
-        return Err(Refusal::Malformed(format!(
-            "node {node} stops when its key changes, and only {count} other nodes vote, where the \
-             ledger needs {quorum}"
-        )));
-    }
+    let quorum = status.quorum as usize;
     // A node that the previous command has stopped still looks responsive, but never reports that block.
     voters.retain(|other| status.nodes[other.index()].block_height >= next.height);
     // A quorum must also hear a quorum without `node`. This node hears all of `voters`.
@@ -46,7 +40,19 @@ pub(super) fn check_key_change(context: &Context, request: &SignedRequest) -> Re
             |other: &&NodeId| other == peer || context.metrics.service.is_heard_by(**other, **peer);
         **peer == context.node || voters.iter().filter(is_heard).count() >= quorum
     };
-    (voters.iter().filter(hears_quorum).count() >= quorum)
-        .then_some(())
-        .ok_or(Refusal::NotReady)
+    let count = voters.iter().filter(hears_quorum).count();
+    if count >= quorum {
+        return Ok(());
+    }
+    tracing::warn!(
+        %node,
+        count,
+        quorum,
+        "refusing set-node-key, since too few other nodes vote and hear each other"
+    );
+    // The shortage may pass, so the refusal is not final.
+    Err(Refusal::NoQuorum {
+        voting_node_count: count as u32,
+        quorum: status.quorum,
+    })
 }

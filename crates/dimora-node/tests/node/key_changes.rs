@@ -10,6 +10,7 @@ use dimora_types::{AdminAction, NodeId, Outcome, Refusal, SecretKey, Submitter};
 
 use crate::fixture::{Cluster, wait_until};
 
+/// Sends the command once to node 0. `RawClient::submit` would repeat it after `NoQuorum`.
 async fn submit_key_change(cluster: &Cluster, sequence: u64, node: u8) -> Result<Outcome, Refusal> {
     let action = AdminAction::SetNodeKey {
         node: NodeId(node),
@@ -17,26 +18,22 @@ async fn submit_key_change(cluster: &Cluster, sequence: u64, node: u8) -> Result
     };
     let key = derive_test_key(Submitter::Operator(0));
     let mut operator = cluster.connect(0, key).await;
-    let receipt = operator.submit(cluster.spec.sign_command(sequence, action));
-    Ok(receipt.await?.outcome().clone())
+    (operator.send_request(cluster.spec.sign_command(sequence, action))).await;
+    Ok(operator.receive_receipt().await?.outcome().clone())
 }
 
 #[tokio::test]
 async fn node_key_change_without_a_margin_is_refused() {
     let mut cluster = Cluster::start().await;
     cluster.stop_node(2);
-    cluster.wait_until_ready().await;
-    let mut result = Err(Refusal::NotReady);
-    wait_until("node 0 gives a final answer", async || {
-        result = submit_key_change(&cluster, 1, 3).await;
-        !result.as_ref().is_err_and(Refusal::is_transient)
+    wait_until("node 0 has noticed the stop", async || {
+        cluster.get_node(0).get_status().nodes[2].role.is_none()
     })
     .await;
+    cluster.wait_until_ready().await;
+    let result = submit_key_change(&cluster, 1, 3).await;
     let refusal = result.expect_err("a key change has left fewer than 2f+1 nodes");
-    assert!(
-        refusal.to_string().contains("other nodes vote"),
-        "{refusal}"
-    );
+    assert!(refusal.is_transient(), "{refusal}");
 
     // The key of the node that is down costs no vote, and the number is still free.
     wait_until("the change of node 2 executes", async || {
@@ -55,9 +52,10 @@ async fn node_key_change_without_a_margin_is_refused() {
 #[tokio::test]
 async fn node_key_change_under_a_later_number_is_not_ordered() {
     let cluster = Cluster::start().await;
-    assert_eq!(
-        submit_key_change(&cluster, 2, 3).await,
-        Err(Refusal::NotReady)
+    let result = submit_key_change(&cluster, 2, 3).await;
+    assert!(
+        result.as_ref().is_err_and(Refusal::is_transient),
+        "{result:?}"
     );
 }
 
