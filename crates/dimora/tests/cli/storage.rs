@@ -257,20 +257,36 @@ fn status_waits_for_the_history_of_a_restored_node() {
         change();
         fixture.run("local start --dir .").expect_code(0);
     };
-    restart_after(&|| {
-        for name in (0..4).map(|node| format!("node-{node}/node.toml")) {
-            let settings = "\n[storage]\nsegment_kib = 1\ncheckpoint_operation_count = 1\n";
-            fixture.write_file(&name, &(fixture.read_file(&name) + settings));
+    let names = [0, 1, 2, 3].map(|node| format!("node-{node}/node.toml"));
+    let defaults = names.each_ref().map(|name| fixture.read_file(name));
+    let configure_nodes = |settings: &str| {
+        for (name, text) in names.iter().zip(&defaults) {
+            fixture.write_file(name, &format!("{text}\n{settings}"));
         }
+    };
+    restart_after(&|| {
+        configure_nodes("[storage]\nsegment_kib = 1\ncheckpoint_operation_count = 1")
     });
     let get_path = |node| format!("node-{node}/data/segment-000000000001.log");
     wait_until("the snapshot lacks block 1", || {
         let send = "transfer send --to bank-2 --amount 1 --timeout 60s";
         fixture.run_as_bank(1, send).expect_code(0);
         let create = run("backup create node-0/data snapshot --snapshot --json");
-        create.code == 0 && create.expect_json(0)["first_height"].as_u64() > Some(20)
+        let is_sealed = |node| {
+            let entries = fs::read_dir(fixture.get_path(&format!("node-{node}/data"))).unwrap();
+            let names = entries.map(|entry| entry.unwrap().file_name());
+            names
+                .filter(|it| it.to_string_lossy().ends_with(".log"))
+                .count()
+                > 2
+        };
+        create.code == 0
+            && create.expect_json(0)["first_height"].as_u64() > Some(1)
+            && (1..4).all(is_sealed)
     });
     restart_after(&|| {
+        // The recovery takes about 1,000 blocks, and each would seal a segment.
+        configure_nodes("");
         move_directory(&fixture, "node-0/data", "node-0/data.old");
         run("backup restore snapshot node-0/data").expect_code(0);
         (1..4).for_each(|node| move_directory(&fixture, &get_path(node), &format!("{node}.log")));
