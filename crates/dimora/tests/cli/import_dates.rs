@@ -1,7 +1,7 @@
 //! The creation time of an imported transfer makes a repeat safe, and never blocks its payment.
 
 use std::fs::{self, File};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use dimora_client::read_wall_clock;
 use dimora_gateway::import::generate_dated_id;
@@ -107,9 +107,12 @@ fn retry_that_is_dated_inside_the_id_window_pays_nothing_after_it() {
     };
     let window_end = read_wall_clock().saturating_add(Duration::from_secs(25));
     run_until_settled(|| send(""));
-    wait_until("the id is dropped", || {
-        (fixture.run_as_bank(1, "transfer show A").stdout).contains("not_found")
-    });
+    // That takes 40 s, and each gap of over 10 s between blocks can add a window.
+    let deadline = Instant::now() + Duration::from_mins(10);
+    while !(fixture.run_as_bank(1, "transfer show A").stdout).contains("not_found") {
+        assert!(Instant::now() < deadline, "the id is never dropped");
+        std::thread::sleep(Duration::from_millis(500));
+    }
     // On a slow machine the retry can itself be too old, which pays nothing either.
     let run = send(&format!("--created-at {}", format_time(window_end)));
     assert!(matches!(run.code, 0 | 3), "{run:?}");
