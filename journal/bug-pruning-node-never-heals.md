@@ -14,6 +14,7 @@ A tester (`storage3`) found that the node still refused such history as pruned w
 **Not chosen.** The scrub's backfill, which needs space for the whole ledger and a pause of the pruning. A node prunes because it lacks that space.
 
 **Cost.** Such a node downloads and executes the whole ledger once, in at most half of the maintenance thread's time, and needs space for a second id window.
+It gets at most 32 blocks per round trip: with its only full peer 160 to 250 ms away, a tester's rebuild barely outran a ledger of 30 to 50 blocks/s.
 A hostile peer that is asked can make it start again. If all nodes prune, nothing can derive the loss.
 
 **Tests.** `pruned_rebuild::*`, and `maintenance::pruning_node_rebuilds_its_history_from_the_blocks_of_its_peers` in `dimora-node`.
