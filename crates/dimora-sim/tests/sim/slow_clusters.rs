@@ -371,33 +371,48 @@ fn successor_on_very_slow_disks_stays_also_when_they_recover() -> TestResult {
     Ok(())
 }
 
+/// Hides the hostile node's master votes, and delays a correct node's messages by `delay_s`.
+fn check_late_voter(delay_s: u64, tactic: Tactic) -> Result<Simulation, Violation> {
+    let mut simulation = start_coarse_cluster(4, 30.0)?;
+    let nodes = list_nodes(&simulation);
+    simulation.start_fault(Fault::Coalition {
+        members: vec![NodeId(2)],
+        strategy: Strategy {
+            tactics: vec![Tactic::Accuse, Tactic::HideMasterVotes, tactic],
+            terms: Vec::new(),
+        },
+    });
+    for _ in 0..2 * delay_s {
+        simulation.start_fault(build_link_delay(&[NodeId(3)], &nodes, 500));
+        simulation.run_for(from_s(1))?;
+    }
+    simulation.run_for(from_s(100))?;
+    let rules = list_rules(&simulation);
+    assert!(
+        rules.len() <= 1,
+        "a late voter ends views: {tactic:?}, {rules:?}"
+    );
+    Ok(simulation)
+}
+
 /// A commit takes up to 18 s. With `Starve`, each successor also needs the slow node's view change.
 #[test]
 fn hidden_votes_and_a_voter_nine_seconds_late_replace_at_most_one_primary() -> TestResult {
     for tactic in [Tactic::HideBackupVotes, Tactic::Starve { node_count: 3 }] {
-        let mut simulation = start_coarse_cluster(4, 30.0)?;
-        let nodes = list_nodes(&simulation);
-        simulation.start_fault(Fault::Coalition {
-            members: vec![NodeId(2)],
-            strategy: Strategy {
-                tactics: vec![Tactic::Accuse, Tactic::HideMasterVotes, tactic],
-                terms: Vec::new(),
-            },
-        });
-        for delay_ms in [500; 18] {
-            simulation.start_fault(build_link_delay(&[NodeId(3)], &nodes, delay_ms));
-            simulation.run_for(from_s(1))?;
-        }
-        simulation.run_for(from_s(100))?;
-        let rules = list_rules(&simulation);
-        assert!(rules.len() <= 1, "{tactic:?}: {rules:?}");
-        let wait = simulation.get_longest_wait();
+        let wait = check_late_voter(9, tactic)?.get_longest_wait();
         assert!(
             (from_s(9)..from_s(45)).contains(&wait),
             "{tactic:?}: {wait:?}"
         );
     }
     Ok(())
+}
+
+/// The late node loses its lease on the keys, so the master has no quorum without the hostile node.
+#[test]
+#[should_panic(expected = "a late voter ends views")]
+fn hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary() {
+    check_late_voter(12, Tactic::HideBackupVotes).unwrap();
 }
 
 /// The distant follower has no fast rule in effect, and the primary does not complain.
@@ -502,4 +517,19 @@ fn slow_primary_that_delays_the_backups_is_replaced() -> TestResult {
 #[should_panic(expected = "a slow primary stays")]
 fn slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced() {
     check_throttling_beside_distant_follower(4000, InstanceId(1)).unwrap();
+}
+
+/// A proposal that was dated before the disks turned slow is stale when it leaves.
+#[test]
+#[should_panic(expected = "each onset ends a view")]
+fn syncs_that_suddenly_take_six_seconds_end_at_most_one_view() {
+    let mut simulation = start_steady_load(4).unwrap();
+    for _ in 0..10 {
+        slow_all_disks(&mut simulation, 6000);
+        simulation.run_for(from_s(15)).unwrap();
+        simulation.heal_benign_faults();
+        simulation.run_for(from_s(7)).unwrap();
+    }
+    let rules = list_rules(&simulation);
+    assert!(rules.len() <= 1, "each onset ends a view: {rules:?}");
 }
