@@ -19,4 +19,4 @@ A lead said that a primary which always keeps a proposal in flight escapes both 
 
 **Still open.** A node with a round trip of over 10 s loses its lease on the keys and stops voting. Beside f hostile nodes that is f+1 faults, and a view ends about once a minute; a limit without a cap would let a hostile claim prolong a real stall. Hidden backup votes beside a round trip of 8 s keep a primary at 0.78x for 62 s, since it is ahead of the backups. Judging the age since the certificate instead was rejected on paper: on slow disks that age grows for 10 s under a correct primary.
 
-**Tests.** In `slow_clusters`: `hidden_votes_and_a_voter_over_five_seconds_late_replace_at_most_one_primary`, `hidden_votes_and_a_voter_nine_seconds_late_replace_at_most_one_primary`, and the three `slow_primary_that_*`, of which one is expected to fail.
+**Tests.** In `slow_clusters`: `hidden_votes_and_a_voter_over_five_seconds_late_replace_at_most_one_primary`, `hidden_votes_and_a_voter_nine_seconds_late_replace_at_most_one_primary`, and the three `slow_primary_that_*`. One of those is expected to fail, and so is the test of a voter twelve seconds late.

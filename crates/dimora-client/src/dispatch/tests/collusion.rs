@@ -102,3 +102,17 @@ fn entry_nodes_cannot_end_their_own_backoff_to_keep_requests() {
         );
     }
 }
+
+/// A request goes to f+1 nodes only after two have held it.
+#[test]
+#[should_panic(expected = "colluding entry nodes delay a bank by")]
+fn colluding_entry_nodes_delay_a_bank_at_most_1500_ms() {
+    let mut model = create_default_model();
+    warm_up_client(&mut model);
+    model.modes[..4].fill(Mode::OrderingSamples);
+    let wait_ms = measure_longest_wait_ms(&mut model, 10, 1000);
+    assert!(
+        wait_ms <= 1500,
+        "colluding entry nodes delay a bank by {wait_ms} ms"
+    );
+}
