@@ -7,4 +7,4 @@
 - **Tried and dropped:** refusing every quote in an unquoted cell, which refuses company names in exports that quote nothing.
 - **Cost:** an unquoted `Monitor 27"` is refused.
 - **Test:** `csv_damage::stray_quotes_do_not_merge_rows_or_cells`, and the property in `csv_mutations.rs`, which found that a moved quote leaves a pair, as in `b"ank-2"`.
-- **Second find**, by a model that tested this fix: with a comma in the quoted text, as in `"Smith, J`, the amount was no longer at its index, and the rows still merged. A line is now tried at every shift; without surplus cells, as when a row also omits its last one, it needs a currency or a date.
+- **Second find**, by a model that tested this fix: with a comma in the quoted text, as in `"Smith, J`, the amount was no longer at its index, and the rows still merged. A line is now tried at every shift, and for the first line any number from the index of the amount on suffices, since a row may also omit its last cell.

@@ -69,12 +69,8 @@ fn is_numeric(text: &str) -> bool {
 /// `2027-01-05`, and `03-févr` of `3-2`.
 fn list_date_origins(text: &str) -> Vec<String> {
     let mut parts = split_date_parts(text);
-    parts.truncate(
-        parts
-            .iter()
-            .position(|part| part.contains(':'))
-            .unwrap_or(parts.len()),
-    );
+    let time_index = parts.iter().position(|part| part.contains(':'));
+    let time = parts.split_off(time_index.unwrap_or(parts.len())).join(" ");
     let is_word =
         |part: &str| part.contains(char::is_lowercase) && part.chars().all(char::is_alphabetic);
     let parse_day = |part: &str| part.parse::<i8>().ok().filter(|day| (1..=31).contains(day));
@@ -111,11 +107,35 @@ fn list_date_origins(text: &str) -> Vec<String> {
                     .into_iter()
                     .flat_map(|it| Date::new(year, it, day))
                 {
-                    origins.extend([date.to_string(), format!("{year}-{}-{day}", date.month())]);
+                    origins.extend(
+                        ["%Y-%m-%d", "%Y-%-m-%-d", "%Y/%m/%d"]
+                            .map(|it| date.strftime(it).to_string()),
+                    );
+                }
+            }
+            // Day and month keep their order, since `1/02/2027` and `2/01/2027` can be two invoices.
+            if !origins.is_empty()
+                && let (Some(first), Some(second), Some(year)) =
+                    (parse_day(first), parse_day(second), parse_year(third))
+            {
+                for (separator, width) in ['/', '.', '-']
+                    .into_iter()
+                    .flat_map(|it| [(it, 1), (it, 2)])
+                {
+                    let prefix = format!("{first:0width$}{separator}{second:0width$}{separator}");
+                    origins.extend([year, year % 100].map(|year| format!("{prefix}{year:02}")));
                 }
             }
         }
         _ => {}
+    }
+    if !time.is_empty() {
+        origins.extend(
+            origins
+                .clone()
+                .into_iter()
+                .map(|date| format!("{date} {time}")),
+        );
     }
     origins
 }

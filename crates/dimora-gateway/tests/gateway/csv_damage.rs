@@ -211,6 +211,7 @@ fn stray_quotes_do_not_merge_rows_or_cells() {
         "id,payee,reference,amount,currency\nA,b,\"Smith, J,10.00,EUR\nB,c,Monitor 27\",9000.00,EUR\n",
         "id,payee,reference,amount,currency,note\nA,b,\"Smith, J,10.00,EUR\nB,c,Monitor 27\",9000.00,EUR\n",
         "id,payee,reference,amount,date,note\nA,b,\"Smith, J,10.00,2021-01-09\nB,c,27\",9000.00,2021-01-09\n",
+        "id,payee,reference,amount,note\nA,b,\"Smith, J,10.00\nB,c,Monitor 27\",9000.00,office\n",
         "id,payee,reference,amount\nA,b,\"Rent, May, hall,10.00\nB,c,Rent, June\",9000.00\n",
         "id,payee,reference,amount,note\nA,b,\"Rent, May,10.00,a, b\nB,c,Rent, June\",9000.00,c\n",
         "id,payee,reference,note,amount,invoice\nA,b,\",\",10.00,4711\n",
@@ -232,6 +233,7 @@ fn short_row_is_refused_if_a_missing_cell_could_change_its_payment() {
         "id,payee,currency,reference,amount,note\nB,c,EUR,Fee for 1,250.00,25.00\n",
         "id,payee,currency,reference,amount,note\nA,b,EUR,Inv,4711,12.5\n",
         "id,payee,currency,reference,amount,note\nA,b,JPY,Inv,4711,1250\n",
+        "id,payee,currency,reference,amount,note\nA,b,EUR,Inv,4711,1250 EUR\n",
         "id,payee,amount,reference\nA,b,200,Rent\nB,b,1004711\n",
     ] {
         let error = import_in_euros(input).unwrap_err();
@@ -379,6 +381,8 @@ fn every_number_after_a_total_label_is_compared() {
         (",", "Number of payments,7,{}", "1400.00", "1400.01"),
         (",", "Grand total: {}", "1,400.00", "2,400.00"),
         (";", "Grand total: {} €", "1 400,00", "1 500,00"),
+        (",", "Total January 2021,{}", "1400.00", "1600.00"),
+        (",", "BatchTotal,{}", "1400.00", "1600.00"),
         (";", "Grand total;{}", "1400", "1500"),
         (",", "Total rows: {}", "7", "8"),
         (",", "Total: {} (7 payments)", "1400.00", "60.00"),

@@ -44,7 +44,12 @@ fn file_whose_ids_have_become_dates_is_not_paid_again() {
         "2027/1/5",
         "1/5/2027 0:00",
     ];
-    for (original, forms) in [("2027-01-05", &dates[..]), ("3-2", &["03-févr"])] {
+    for (original, forms) in [
+        ("2027-01-05", &dates[..]),
+        ("3-2", &["03-févr"]),
+        ("06.01.27", &["6/1/2027"]),
+        ("2027/01/07 10:30", &["1/7/2027 10:30"]),
+    ] {
         import_rows(&fixture, &[(original, 1)]).expect_code(0);
         for id in forms {
             import_rows(&fixture, &[(id, 1)]).expect_error(2, &format!("{original:?} has paid"));
@@ -53,7 +58,7 @@ fn file_whose_ids_have_become_dates_is_not_paid_again() {
     for invoice_number in ["1/02/2027", "2/01/2027"] {
         import_rows(&fixture, &[(invoice_number, 10)]).expect_code(0);
     }
-    assert_eq!(fixture.get_balance(2), "1000022.00");
+    assert_eq!(fixture.get_balance(2), "1000024.00");
 }
 
 #[test]

@@ -137,8 +137,17 @@ impl ControlTotals {
                 (amount_kind, whole_kind) = match kind {
                     Some(TotalKind::Unspecified) => (Some(TotalKind::Any), Some(TotalKind::Any)),
                     Some(_) => (Some(TotalKind::PossibleSum), None),
-                    None if has_unspecified_label(text) && !text.contains(is_digit) => {
-                        (Some(TotalKind::PossibleSum), Some(TotalKind::PossibleCount))
+                    None if has_unspecified_label(text) => {
+                        // A whole number after `TotalEnergies` or `Total Q1` is rarely a count.
+                        let is_word = |word: &str| {
+                            split_words(word).len() == 1 && has_unspecified_label(word)
+                        };
+                        let may_count =
+                            !text.contains(is_digit) && text.split_whitespace().any(is_word);
+                        (
+                            Some(TotalKind::PossibleSum),
+                            may_count.then_some(TotalKind::PossibleCount),
+                        )
                     }
                     None => (None, None),
                 };
@@ -265,11 +274,7 @@ fn list_joined_values(tokens: &[(Option<TotalKind>, &str)], index: usize) -> Vec
         runs.filter(|run| run.iter().map(|it| it.1.len()).sum::<usize>() <= MAX_JOINED_BYTES);
     runs.flat_map(|run| {
         let parts: Vec<_> = run.iter().map(|token| token.1).collect();
-        let text = parts.join(",");
-        let numbers = list_amounts(&text)
-            .into_iter()
-            .chain([strip_currency_unit(&text)]);
-        numbers.flat_map(list_values).collect::<Vec<_>>()
+        list_values(strip_currency_unit(&parts.join(",")))
     })
     .collect()
 }
@@ -283,10 +288,7 @@ fn has_cents(number: &str) -> bool {
 
 fn has_unspecified_label(text: &str) -> bool {
     let mut lists = LABELS.iter().filter(|it| it.0 == TotalKind::Unspecified);
-    lists.any(|(_, list)| {
-        text.split_whitespace()
-            .any(|word| is_listed(list, &split_words(word).concat()))
-    })
+    lists.any(|(_, list)| split_words(text).iter().any(|word| is_listed(list, word)))
 }
 
 /// Returns each number in running text that has two decimals.

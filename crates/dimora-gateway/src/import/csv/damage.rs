@@ -3,7 +3,7 @@
 
 use dimora_types::Currency;
 
-use super::amount::{is_currency_unit, split_unit};
+use super::amount::{is_currency_unit, split_unit, strip_currency_unit};
 use super::columns::{ColumnKind, is_listed, split_words};
 use super::header::{Column, Header};
 use super::rows::Row;
@@ -133,7 +133,10 @@ pub fn check_split_amount(
             && (is_whole || (header.delimiter == b',' && is_digit_group))
             && is_number(next)
             && (next.contains(['.', ','])
-                || (header.delimiter == b',' && is_whole && is_digits(next) && is_before_note()))
+                || (header.delimiter == b','
+                    && is_whole
+                    && is_digits(strip_currency_unit(next))
+                    && is_before_note()))
     });
     if is_split || is_displaced {
         let (amount, next) = (amount.to_owned(), next.to_owned());
@@ -269,8 +272,11 @@ fn has_enclosed_row(row: &Row<'_>, index: usize, header: &Header) -> bool {
         [&[last_line.to_owned()], &cells[index + 1..]].concat(),
     ];
     let delimiter = delimiter.to_string();
-    let [is_first_transfer, is_last_transfer] =
-        outer_rows.map(|cells| is_transfer_row(&cells.join(&delimiter), header));
+    let [first_row, last_row] = outer_rows.map(|cells| cells.join(&delimiter));
+    // The first row may both have surplus delimiters and omit its last cells.
+    let mut later_cells = first_row.split(&delimiter).skip(header.amount);
+    let is_first_transfer = later_cells.any(|cell| is_number(cell.trim()));
+    let is_last_transfer = is_transfer_row(&last_row, header);
     starts_with_ditto
         || lines.any(|line| is_transfer_row(line, header))
         || (is_last_transfer && (is_first_transfer || row.number <= header.row_number))
