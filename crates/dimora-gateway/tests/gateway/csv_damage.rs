@@ -382,6 +382,7 @@ fn every_number_after_a_total_label_is_compared() {
         (",", "Grand total: {}", "1,400.00", "2,400.00"),
         (";", "Grand total: {} €", "1 400,00", "1 500,00"),
         (",", "Total January 2021,{}", "1400.00", "1600.00"),
+        (",", "Total Q1,{}", "1400.00", "1600.00"),
         (",", "BatchTotal,{}", "1400.00", "1600.00"),
         (";", "Grand total;{}", "1400", "1500"),
         (",", "Total rows: {}", "7", "8"),

@@ -149,6 +149,10 @@ impl ControlTotals {
                             may_count.then_some(TotalKind::PossibleCount),
                         )
                     }
+                    // In `Total Q1`, the text continues the label.
+                    None if index > 0 && tokens[index - 1].0.is_some() => {
+                        (Some(TotalKind::PossibleSum), None)
+                    }
                     None => (None, None),
                 };
             }
