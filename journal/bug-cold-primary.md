@@ -22,7 +22,8 @@ With its successor cold too, both handed over, and some requests got HTTP 504 wi
 
 **Cause.** A node whose log is 1,024 blocks behind stops proposing, and its log waits for its executor.
 
-**Fix.** A primary that reaches that limit while its executor is busy hands over, if the others have a quorum. That starts no cooldown and accuses nobody.
+**Fix.** A primary that reaches that limit while its executor is busy hands over, if 2f+1 others are 512 blocks ahead of it. That starts no cooldown and accuses nobody.
+The first fix asked only for a quorum of voters. A model that tested it made all nodes slow: their roles alternated at the limit, and the lead went round, five times in 72 s.
 
 **Open.** With more than f cold nodes, every quorum waits for a cold node's acks, and the load exceeds the capacity. No view ends and the backlog drains once they are warm, but
 banks wait meanwhile. Reading the filters ahead would only shorten the period, and does not help a machine that lacks the memory.

@@ -80,6 +80,15 @@ impl Replica {
         self.commits.get_wait(self.now.uptime) > DISK_TIMEOUT + allowance
     }
 
+    /// Returns true if 2f+1 voting peers are at least a window ahead of this node's log.
+    fn is_quorum_ahead(&self) -> bool {
+        let min_height = self.get_durable_height() + self.config.proposal_window;
+        let peers = self.peers.iter();
+        let announcements = peers.filter_map(|(_, peer)| peer.get_progress(self.now.uptime));
+        let is_ahead = |it: &&Progress| it.role == Role::Voting && it.block_height >= min_height;
+        announcements.filter(is_ahead).count() >= self.committee.quorum()
+    }
+
     pub(super) fn update_role(&mut self) {
         let uptime = self.now.uptime;
         let is_behind = self.block_sync.is_far_behind || self.is_disk_stalled();
@@ -102,10 +111,11 @@ impl Replica {
             });
         }
         // It proposes nothing from now on, so a primary whose execution lags would be replaced (P4).
+        // Peers that are about as far behind would only pass the role on.
         if (previous_role, role) == (Role::Voting, Role::CatchingUp)
             && self.block_sync.is_far_behind
             && self.is_execution_busy()
-            && has_quorum
+            && self.is_quorum_ahead()
         {
             self.resign();
         }

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use dimora_consensus::{Effect, Input};
+use dimora_consensus::{Effect, Event, Input};
 use dimora_sim::adversary::{Behavior, Context};
 use dimora_sim::{Load, Simulation, SimulationConfig, Violation};
-use dimora_types::{BlockHeader, NodeId, Rule};
+use dimora_types::{BlockHeader, NodeId, Role, Rule};
 
 use crate::support::*;
 
@@ -57,7 +57,14 @@ impl Behavior for ColdExecutor {
 
 /// Runs 4 nodes until [`COLD_PERIOD`] has ended. Node 0 is the master's primary.
 fn run_cold_nodes(cold_indexes: &[u8], percent: u32) -> Result<Simulation, Violation> {
-    let mut config = SimulationConfig::new(1, 4);
+    run_cold_cluster(SimulationConfig::new(1, 4), cold_indexes, percent)
+}
+
+fn run_cold_cluster(
+    mut config: SimulationConfig,
+    cold_indexes: &[u8],
+    percent: u32,
+) -> Result<Simulation, Violation> {
     config.consensus.lane_budget_bytes /= SCALE as usize;
     let mut simulation = Simulation::new(config);
     for &index in cold_indexes {
@@ -90,6 +97,20 @@ fn cold_quorum_ends_no_view_and_answers_every_request_once_it_is_warm() -> TestR
         let mut simulation = run_cold_nodes(cold_indexes, 50)?;
         let has_no_backlog = |it: &Simulation| it.pending_request_count() < 100;
         assert!(simulation.run_until(from_s(40), has_no_backlog)?);
+        assert_eq!(list_rules(&simulation), []);
+    }
+    Ok(())
+}
+
+/// With a small window the nodes reach its end within the period, and their roles then alternate.
+#[test]
+fn cold_primary_does_not_hand_over_to_equally_cold_nodes() -> TestResult {
+    for percent in [10, 25] {
+        let mut config = SimulationConfig::new(1, 4);
+        config.consensus.proposal_window = 32;
+        let simulation = run_cold_cluster(config, &[0, 1, 2, 3], percent)?;
+        let mut events = simulation.record().events.iter();
+        assert!(events.any(|(_, _, event)| matches!(event, Event::RoleChanged(Role::CatchingUp))));
         assert_eq!(list_rules(&simulation), []);
     }
     Ok(())
