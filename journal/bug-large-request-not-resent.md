@@ -9,7 +9,7 @@
 **Fix.** Large requests are resent like any other. Only f+1 late uploads, one of which goes to a correct node, show a slow uplink. The client then resets the connections of the copies, and grants that time for 60 s.
 A report of progress by the node was rejected: a hostile node can feign it, and older clients take it for misbehaviour.
 
-A model that tested this found a half-used uplink that collapsed, as it had before: a small request behind an upload was overtaken by its copy, and all requests of that node were uploaded again. Large ones now stay during those 60 s.
+A model that tested this found a half-used uplink that collapsed, as it had before: a small request behind an upload was overtaken by its copy, and all requests of that node were uploaded again. During those 60 s a large request now moves only 500 ms after its node has read it. Never moving it let one node hold a burst until its timeout, as the next model found, and moving all but the uploads within their time brought the collapse back.
 
 **Cost.** A slow uplink loses about 1 s per minute to the copies: 1.3 MB took 3.6 s at 4 Mbit/s and 6.1 s at 2. A proxy that buffers megabytes before the slow link still sends the cancelled copies.
 

@@ -2,6 +2,7 @@
 //!
 //! Every move follows a receipt, so a stalled cluster causes none.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use dimora_types::NodeId;
@@ -24,10 +25,17 @@ pub(super) struct OrderCheck {
 
 impl Dispatcher {
     /// Returns the requests that leave `node` if it is late. A slow uplink makes any node late, and
-    /// uploading its large requests again would keep that full. They are resent one at a time instead.
+    /// repeated uploads would keep that full. So a large request leaves only once it is read and overdue.
     fn list_movable_requests(&self, node: NodeId, now: Duration) -> Vec<u64> {
-        let movable = self.pending.iter().filter(|(_, pending)| {
-            pending.holders.iter().any(|it| it.node == node) && !self.waits_for_uplink(pending, now)
+        let unconfirmed: BTreeSet<_> = self.router.health(node).pings.list_sequences().collect();
+        let movable = self.pending.iter().filter(|(sequence, pending)| {
+            let holder = pending.holders.iter().find(|it| it.node == node);
+            // On a slow uplink `sent_at` is the time of the confirmation.
+            holder.is_some_and(|holder| {
+                !self.waits_for_uplink(pending, now)
+                    || (!unconfirmed.contains(sequence)
+                        && now >= holder.sent_at + self.config.resend_delay)
+            })
         });
         movable.map(|(sequence, _)| *sequence).collect()
     }

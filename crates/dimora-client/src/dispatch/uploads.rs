@@ -59,6 +59,11 @@ impl Pings {
         self.uploads.pop_front().flatten()
     }
 
+    /// Returns the requests that the node has not confirmed.
+    pub fn list_sequences(&self) -> impl Iterator<Item = u64> {
+        self.uploads.iter().flatten().map(|upload| upload.sequence)
+    }
+
     fn find_late_upload(&self, now: Duration) -> Option<&Upload> {
         let oldest = self.uploads.iter().flatten().next();
         oldest.filter(|upload| now >= upload.sent_at + LATE_UPLOAD_AGE)

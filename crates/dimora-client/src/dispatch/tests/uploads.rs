@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::create_default_model;
 use super::model::{Mode, Model};
+use super::{RESEND_WINDOW, create_default_model};
 
 fn run_bulk_requests(model: &mut Model, request_count: usize, transfer_count: usize) {
     for _ in 0..request_count {
@@ -26,6 +26,13 @@ fn large_requests_cross_an_uplink_that_is_known_to_be_slow_once() {
         let wait = model.get_longest_wait();
         let max_wait = upload_time + Duration::from_millis(1600);
         assert!(wait <= max_wait, "{mbit_s} Mbit/s: {wait:?}");
+        // Only the samples have copies, and at most f+1 each.
+        let max_submit_count = request_count + 5 * request_count.min(RESEND_WINDOW);
+        assert!(
+            model.submit_count <= max_submit_count,
+            "{mbit_s} Mbit/s: {}",
+            model.submit_count
+        );
         (model.submit_count, model.results) = (0, Vec::new());
         run_bulk_requests(&mut model, request_count, transfer_count);
         let counts = (model.count_receipts(), model.submit_count);
@@ -124,4 +131,17 @@ fn small_requests_between_large_ones_do_not_fill_a_half_used_uplink() {
     }
     model.run(11_000, 0);
     assert_eq!(model.count_receipts(), 40 * 4);
+}
+
+#[test]
+fn large_requests_that_a_node_has_read_leave_it_although_the_uplink_was_slow() {
+    let mut model = create_default_model();
+    model.uplink_bytes_per_s = Some(375_000);
+    run_bulk_requests(&mut model, 1, 8192);
+    (model.uplink_bytes_per_s, model.results) = (None, Vec::new());
+    model.modes[model.dispatcher.get_statistics().entry_node.index()] = Mode::Censoring;
+    run_bulk_requests(&mut model, 200, 120);
+    assert_eq!(model.count_receipts(), 200);
+    let wait = model.get_longest_wait();
+    assert!(wait <= Duration::from_millis(1500), "{wait:?}");
 }
