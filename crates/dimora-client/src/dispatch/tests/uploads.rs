@@ -145,3 +145,20 @@ fn large_requests_that_a_node_has_read_leave_it_although_the_uplink_was_slow() {
     let wait = model.get_longest_wait();
     assert!(wait <= Duration::from_millis(1500), "{wait:?}");
 }
+
+/// Requests of 11 kB have no pings, so a burst of them is moved and uploaded again.
+#[test]
+#[should_panic(expected = "small requests time out")]
+fn burst_of_small_requests_does_not_fill_a_half_used_uplink() {
+    let mut model = create_default_model();
+    model.uplink_bytes_per_s = Some(500_000);
+    for request_count in std::iter::once(100).chain([1; 300]) {
+        for _ in 0..request_count {
+            let request = model.create_bulk_request(70);
+            model.submit(request);
+        }
+        model.run(50, 0);
+    }
+    model.run(11_000, 0);
+    assert_eq!(model.count_receipts(), 400, "small requests time out");
+}
