@@ -107,6 +107,19 @@ class StatusPageTest(BrowserTestCase):
             self.check_layout(page, "stale")
         expect(page.locator("main")).to_have_css("opacity", "1")
 
+    def test_stale_plot_stays_whole_in_a_narrower_window(self) -> None:
+        page = self.open_status_page(DESKTOP)
+        plot = page.locator("#rate-plot")
+        expect(plot.locator("line.grid").first).to_be_attached()
+        with self.pause_nodes(OBSERVER):
+            expect(page.locator("#state")).to_contain_text("does not answer")
+            page.set_viewport_size(PHONE)
+            overflow_px = plot.evaluate(
+                """svg => svg.querySelector("line.grid").getBoundingClientRect().right
+                    - svg.getBoundingClientRect().right"""
+            )
+            self.assertLessEqual(overflow_px, 0)
+
     def test_update_keeps_focus_and_selection(self) -> None:
         page = self.open_status_page(DESKTOP)
         entry = page.locator("details").nth(2)

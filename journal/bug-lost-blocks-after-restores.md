@@ -11,7 +11,7 @@ followed. The guide said that `data.old` had the only copy of the blocks and an 
 After a journal that was copied by hand, a node reports `block_unavailable` when a committed block stays out of its log and those of 2f peers. The way back is then
 `data.old` with the newer journal, which a start treats like a log that has lost its last commits.
 
-A tester (`storage3`) then stalled a cluster of archiving nodes with it. The backup ended inside a segment that was archived since, and the scrub took only archived segments
+A model that tested it then stalled a cluster of archiving nodes with it. The backup ended inside a segment that was archived since, and the scrub took only archived segments
 that start after its own. It now completes its own from one that starts earlier (`archive::a_gap_is_filled_from_an_archived_segment_that_starts_before_it`).
 
 **Not taken.** Signing nothing until the log has reached the journal would keep `data.old` current. But a node with a damaged log must vote at once,

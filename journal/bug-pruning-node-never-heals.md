@@ -9,7 +9,7 @@
 **Fix.** That execution takes the pruned blocks from a peer, one at a time, and stores none. Its results count only once its hash chain has reached the log.
 The ledger lists the views with evidence, so a loss is still known after the node has pruned past it.
 
-A tester (`storage3`) found that the node still refused such history as pruned while it rebuilt it. It now does so only if no peer claims block 1.
+A model that tested it found that the node still refused such history as pruned while it rebuilt it. It now does so only if no peer claims block 1.
 
 **Not chosen.** The scrub's backfill, which needs space for the whole ledger and a pause of the pruning. A node prunes because it lacks that space.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A query or a peer's request that meets damage does so too, unless the scrub already knows that segment.
 
-A tester (`storage3`) found that one failed repair then waited for an hour, since the pass ended without counting it. A pass now repeats while any damage is known.
+A model that tested it found that one failed repair then waited for an hour, since the pass ended without counting it. A pass now repeats while any damage is known.
 
 **Cost.** The running pass continues from that segment.
 

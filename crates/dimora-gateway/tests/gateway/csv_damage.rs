@@ -453,6 +453,22 @@ fn total_after_an_unknown_label_is_compared() {
     assert!(result.is_err(), "a file was paid against its total");
 }
 
+/// It has the form of `Batch: 2`.
+#[test]
+#[should_panic(expected = "a file was paid against its count")]
+fn count_after_an_unknown_label_is_compared() {
+    let result = import_in_euros("Aantal: 2\nid,payee,amount\nA,b,7.00\n");
+    assert!(result.is_err(), "a file was paid against its count");
+}
+
+/// It has the form of a subtotal.
+#[test]
+#[should_panic(expected = "a file was paid against a lower total")]
+fn lower_total_after_a_phrase_is_compared() {
+    let result = import_in_euros("Sum of all payments 5.00\nid,payee,amount\nA,b,7.00\n");
+    assert!(result.is_err(), "a file was paid against a lower total");
+}
+
 #[test]
 fn transfer_in_or_above_the_header_is_refused() {
     let header = "id,payee,amount,currency,reference";

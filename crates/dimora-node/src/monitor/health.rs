@@ -57,10 +57,11 @@ impl Health {
             return create(HealthState::Stalled, "Payments are stalled", detail);
         }
         if own_service.is_some_and(|service| !service.is_voting()) {
-            let detail = "It executes older blocks than the other nodes.".to_owned();
+            let detail =
+                "It executes older blocks than the other nodes, or has just resumed.".to_owned();
             return create(
                 HealthState::NotVoting,
-                "This node is behind the ledger",
+                "This node may be behind the ledger",
                 detail,
             );
         }

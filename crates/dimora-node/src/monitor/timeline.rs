@@ -9,6 +9,8 @@ use serde::Serialize;
 
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_SAMPLE_COUNT: usize = 600;
+/// After a longer interval between samples the process has paused, and its rates cover that pause.
+const MAX_SAMPLE_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Serialize)]
 pub struct Sample {
@@ -37,6 +39,9 @@ impl Timeline {
         }
         let worst_bank_delays = status.watchdog.worst_banks.iter().map(|bank| bank.delay_ms);
         let service = status.get_own_service();
+        let has_paused =
+            (self.0.back()).is_some_and(|last| time > last.time.saturating_add(MAX_SAMPLE_GAP));
+        let rates = service.and_then(|it| it.rates).filter(|_| !has_paused);
         self.0.push_back(Sample {
             sequence,
             time,
@@ -47,7 +52,7 @@ impl Timeline {
                 Vec::new()
             },
             worst_bank_delay_ms: worst_bank_delays.max().unwrap_or(0),
-            settled_per_s: service.and_then(|it| it.rates).map(|it| it.settled_per_s),
+            settled_per_s: rates.map(|it| it.settled_per_s),
             refused_per_s: service.map_or(0, |it| it.refused_per_s),
             max_wait_ms: service.and_then(|it| it.rates.map(|_| it.max_wait_ms)),
         });

@@ -31,9 +31,16 @@ async fn node_key_change_without_a_margin_is_refused() {
     })
     .await;
     cluster.wait_until_ready().await;
-    let result = submit_key_change(&cluster, 1, 3).await;
-    let refusal = result.expect_err("a key change has left fewer than 2f+1 nodes");
-    assert!(refusal.is_transient(), "{refusal}");
+    wait_until("the node counts only itself", async || {
+        let result = submit_key_change(&cluster, 1, 3).await;
+        let refusal = result.expect_err("a key change has left fewer than 2f+1 nodes");
+        refusal
+            == Refusal::NoQuorum {
+                voting_node_count: 1,
+                quorum: 3,
+            }
+    })
+    .await;
 
     // The key of the node that is down costs no vote, and the number is still free.
     wait_until("the change of node 2 executes", async || {
@@ -52,11 +59,14 @@ async fn node_key_change_without_a_margin_is_refused() {
 #[tokio::test]
 async fn node_key_change_under_a_later_number_is_not_ordered() {
     let cluster = Cluster::start().await;
-    let result = submit_key_change(&cluster, 2, 3).await;
-    assert!(
-        result.as_ref().is_err_and(Refusal::is_transient),
-        "{result:?}"
-    );
+    wait_until(
+        "the node refuses the number for the time being",
+        async || {
+            let result = submit_key_change(&cluster, 2, 3).await;
+            result.expect_err("a later number was ordered") == Refusal::NotReady
+        },
+    )
+    .await;
 }
 
 /// Opens no connection to one node.

@@ -1,8 +1,12 @@
 //! The HTTP endpoints.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use dimora_client::read_wall_clock;
 use dimora_ledger::testing::TestCluster;
 use dimora_transport::Channel;
-use dimora_types::{BatchFilter, Fetch, FetchId, PeerMessage, Refusal};
+use dimora_types::{BatchFilter, Fetch, FetchId, PeerMessage, Refusal, Timestamp};
 use dimora_watchdog::EvidenceFile;
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -163,4 +167,35 @@ async fn page_data_shows_a_replacement_with_verifiable_evidence() {
         fetch_json("/api/overview").await["samples"][0]["sequence"],
         1
     );
+}
+
+/// A step of the clocks leaves the same gap between samples as a pause of the process.
+#[tokio::test]
+async fn sample_after_a_pause_has_no_settled_rate() {
+    let offset_ms = Arc::new(AtomicU64::new(0));
+    let cluster = Cluster::start_with(|_, _, hooks| {
+        let offset_ms = offset_ms.clone();
+        hooks.wall_clock =
+            Arc::new(move || Timestamp(read_wall_clock().0 + offset_ms.load(Ordering::Relaxed)));
+    })
+    .await;
+    let fetch_samples = async || -> Vec<Value> {
+        let overview = fetch_path(&cluster, 1, "/api/overview").await.1;
+        let overview: Value = serde_json::from_str(&overview).unwrap();
+        overview["samples"].as_array().unwrap().clone()
+    };
+    wait_until("the node measures the rate", async || {
+        (fetch_samples().await.last()).is_some_and(|sample| sample["settled_per_s"].is_u64())
+    })
+    .await;
+    offset_ms.store(2000, Ordering::Relaxed);
+    wait_until("a sample follows a gap", async || {
+        let samples = fetch_samples().await;
+        let get_time = |sample: &Value| sample["time"].as_u64().unwrap();
+        let is_gap = |pair: &&[Value]| get_time(&pair[1]) > get_time(&pair[0]) + 1000;
+        let gaps: Vec<_> = samples.windows(2).filter(is_gap).collect();
+        assert!(gaps.iter().all(|pair| pair[1]["settled_per_s"].is_null()));
+        !gaps.is_empty()
+    })
+    .await;
 }

@@ -52,7 +52,7 @@ fn check_overload(mut simulation: Simulation, capacity_per_s: u32) -> TestResult
         *count = simulation.record().completions.len() - start_count;
     }
     assert!(
-        counts[0] + counts[1] >= 2 * min_count && counts[1] >= min_count,
+        counts.iter().all(|count| *count >= min_count),
         "the halves settle {counts:?} requests, expected {min_count} each"
     );
     simulation.stop_load(load);

@@ -45,6 +45,14 @@ fn seeds_that_have_failed_pass() {
     check_seeds(FAILED_SEEDS.iter().copied());
 }
 
+/// A known issue: near the lanes' capacity, a few old requests get only `overloaded` for over a minute.
+/// If a change to the core shifts this seed, find another before moving it to [`FAILED_SEEDS`].
+#[test]
+#[should_panic(expected = "fails: Progress")]
+fn backlog_near_the_capacity_drains_in_time() {
+    check_seeds([231_423]);
+}
+
 #[test]
 fn seed_replays_step_for_step() {
     let get_fingerprint = |seed| run_seed(seed, false).simulation.record().fingerprint;

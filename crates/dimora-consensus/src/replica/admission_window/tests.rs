@@ -139,6 +139,23 @@ fn route_whose_directions_grow_in_turn_loses_less_than_one_round_of_load() {
     }
 }
 
+#[test]
+fn refusals_end_after_a_route_has_grown_in_two_steps() {
+    for (other_lane_bytes, duration_s) in [(0, 20), (100_000, 60)] {
+        let mut model = create_model();
+        model.other_lane_bytes = other_lane_bytes;
+        model.route_delay = Duration::from_millis(800);
+        model.run(2);
+        model.route_delay = Duration::from_millis(1600);
+        model.run(duration_s);
+        let refusal_counts = model.run(30).refusal_counts;
+        assert!(
+            refusal_counts.iter().all(|count| *count == 0),
+            "{refusal_counts:?}"
+        );
+    }
+}
+
 /// A route that grows gradually looks like a queue. Hostile lanes can hide that the limit costs throughput.
 #[test]
 fn limit_that_does_not_shorten_the_delay_ends() {

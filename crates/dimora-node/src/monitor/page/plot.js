@@ -47,6 +47,8 @@ function roundUpStep(value) {
  */
 function drawPlot(svg, series, markers, minTop, [startTime, endTime]) {
   svg.replaceChildren();
+  // The plot then scales with the window, also while no answer redraws it.
+  svg.setAttribute("viewBox", `0 0 ${svg.clientWidth} ${svg.clientHeight}`);
   const points = series.flatMap((line) => line.points);
   const spanMs = Math.max(MIN_SPAN_MS, endTime - startTime);
   const maxValue = Math.max(minTop, ...points.map(([, value]) => value));
