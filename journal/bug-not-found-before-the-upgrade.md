@@ -1,17 +1,21 @@
 # A final `not_found` from before the upgrade settled
 
-**Found by** a model that read [the fix for later reads](bug-final-not-found-settles.md). Shown in a ledger test only.
+**Found by** a model that read [the fix for later reads](bug-final-not-found-settles.md). Shown in ledger tests only.
 
-**Symptom.** Under rule version 2 and fast clocks, a payer reads `not_found` after its attempt's expiry. After the upgrade and the clocks' correction, the delayed attempt settles.
+**Symptom.** Under rule version 2, a payer reads `not_found` after its attempt's expiry. After the upgrade ledger time falls, because fast clocks are corrected or right ones become slow. The delayed attempt settles.
 
 **Cause.** Version 2 recorded no read.
 
-**Fix** (rule version 3). The ledger assumes that every attempt from before the upgrade was read at the upgrade's ledger time. If time fell under
-version 2, its peak is lost, so every expiring attempt from before that fall counts as read.
+**Fix** (rule version 3). The ledger assumes that every attempt was read at the upgrade's ledger time. That ends after two id windows of running time: time can fall below the upgrade only in the first, and an error that lasts the second is confirmed.
+If time fell under version 2, its peak is lost, so every expiring attempt from before that fall counts as read.
 
-**Rejected** (argued). Applying the upgrade's time to later attempts too would refuse all expiring payments for the size of the error.
+**Tried and dropped.** The first fix exempted an attempt that was created over 5 minutes after the upgrade, by the present clocks. Clocks that were 10 minutes slow then let a read attempt settle.
+An outage with later slow clocks gives the same stamps and the same attempt as corrected fast clocks, so no rule serves both. The side that never pays twice wins.
 
-**Cost.** Such an attempt can be `expired` before its expiry. That takes a clock error under version 2, and a creation time of at most 5 minutes after its fall or after the upgrade.
-Slow clocks of over 5 minutes just after the upgrade look like that correction, so an attempt from the last minutes before it is not covered while they last.
+**Cost.** After an upgrade under fast clocks, a new transfer with `expires_at` is `expired` until time is back at the upgrade's, for at most those two windows. Transfers without an expiry are paid.
+An expiring attempt from up to 5 minutes after a fall under version 2 can be `expired` early too.
 
-**Tests.** `a_not_found_from_before_the_upgrade_stays_final`, `the_upgrade_expires_no_attempt_under_right_clocks`.
+**Open.** If the clocks are already slow at the upgrade, neither the read nor the peak is known, and the attempt settles as it did under version 2.
+
+**Tests.** `a_not_found_from_before_the_upgrade_stays_final`, `a_not_found_from_before_the_upgrade_stays_final_under_slow_clocks`, `the_upgrade_expires_no_attempt_under_right_clocks`, `early_expiry_after_an_upgrade_under_fast_clocks_ends`.
+Expected to fail: `a_not_found_stays_final_if_the_clocks_are_slow_at_the_upgrade`, `an_expiring_attempt_settles_after_an_upgrade_under_fast_clocks`.

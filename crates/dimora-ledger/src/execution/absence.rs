@@ -82,12 +82,16 @@ impl<S: LedgerStore> Execution<'_, S> {
     /// after the creation of an attempt in true time, and after its expiry in ledger time.
     fn may_have_unrecorded_read(&self, created_at: Timestamp, expires_at: Timestamp) -> bool {
         let (clock, upgrade) = (&self.ledger.clock, self.ledger.timeline.upgrade);
-        let may_precede = |time: Timestamp| created_at <= time.saturating_add(MAX_CLOCK_SKEW);
         let elapsed = Duration::from_millis(clock.running_ms().saturating_sub(upgrade.running_ms));
+        // Under slow clocks `created_at` does not show which attempts precede the upgrade. Time can
+        // fall below it for one id window, and an error that lasts another is confirmed.
+        let max_elapsed =
+            (self.ledger.cluster.id_window().saturating_mul(2)).saturating_add(MAX_CLOCK_SKEW);
+        let may_precede = |time: Timestamp| created_at <= time.saturating_add(MAX_CLOCK_SKEW);
         // Version 2 has not kept the time from which it fell, so there any expiry may have passed.
         let earlier_fall = clock.falls().as_slice().last();
         self.ledger.has_version_3_rules()
-            && ((expires_at <= upgrade.time && may_precede(clock.time().saturating_sub(elapsed)))
+            && ((expires_at <= upgrade.time && elapsed <= max_elapsed)
                 || earlier_fall.is_some_and(|(_, time)| may_precede(*time)))
     }
 

@@ -132,7 +132,7 @@ impl Model {
         };
         let created_at = transfer.created_at.0.saturating_sub(SKEW_MS);
         let may_be_read = self.upgrade.is_some_and(|(time, _, running_ms)| {
-            (expiry <= time && created_at + (self.running_ms - running_ms) <= self.time)
+            (expiry <= time && self.running_ms - running_ms <= 2 * WINDOW_MS + SKEW_MS)
                 || self.version_2_fall >= Some(created_at)
         });
         expiry <= self.time || may_be_read

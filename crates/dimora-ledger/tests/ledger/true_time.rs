@@ -347,8 +347,77 @@ fn a_not_found_from_before_the_upgrade_stays_final() {
         cluster.run_for(301);
         cluster.fixture.restart();
         assert_eq!(cluster.fixture.send_transfer(1, &attempt).status, EXPIRED);
-        let later = cluster.build_transfer(2, Some(20));
-        assert_eq!(cluster.fixture.send_transfer(1, &later).status, Settled);
+        if falls_before_upgrade {
+            let later = cluster.build_transfer(2, Some(20));
+            assert_eq!(cluster.fixture.send_transfer(1, &later).status, Settled);
+        }
+    }
+}
+
+/// An outage lets ledger time fall by 10 minutes, to before the attempt's creation.
+fn send_read_attempt_under_slow_clocks(falls_before_upgrade: bool) -> TransferStatus {
+    let mut cluster = Cluster::start_with_version(RuleVersion::V2);
+    cluster.resume(3600, 0);
+    let attempt = cluster.build_transfer(1, Some(30));
+    cluster.run_for(60);
+    assert_eq!(cluster.read_status(1), None);
+    if falls_before_upgrade {
+        cluster.resume(0, -600);
+    }
+    cluster.fixture.cluster.rule_version = RuleVersion::V3;
+    cluster.run_for(1);
+    cluster.resume(0, -600);
+    cluster.run_for(300);
+    cluster.fixture.restart();
+    cluster.fixture.send_transfer(1, &attempt).status
+}
+
+#[test]
+fn a_not_found_from_before_the_upgrade_stays_final_under_slow_clocks() {
+    assert_eq!(send_read_attempt_under_slow_clocks(false), EXPIRED);
+}
+
+/// Rule version 2 has kept neither the read nor the time from which it fell.
+#[test]
+#[should_panic(expected = "an attempt settles after a final not_found")]
+fn a_not_found_stays_final_if_the_clocks_are_slow_at_the_upgrade() {
+    let status = send_read_attempt_under_slow_clocks(true);
+    assert_eq!(
+        status, EXPIRED,
+        "an attempt settles after a final not_found"
+    );
+}
+
+/// Returns a cluster whose clocks were `error_s` ahead at the upgrade, and are now right.
+fn upgrade_under_fast_clocks(error_s: i64) -> Cluster {
+    let mut cluster = Cluster::start_with_version(RuleVersion::V2);
+    cluster.resume(0, error_s);
+    cluster.fixture.cluster.rule_version = RuleVersion::V3;
+    cluster.resume(30, 0);
+    cluster
+}
+
+/// The stamps are also those of an outage that is followed by slow clocks.
+#[test]
+#[should_panic(expected = "a new attempt expires early")]
+fn an_expiring_attempt_settles_after_an_upgrade_under_fast_clocks() {
+    let mut cluster = upgrade_under_fast_clocks(3600);
+    cluster.run_for(301);
+    let attempt = cluster.build_transfer(1, Some(20));
+    let status = cluster.fixture.send_transfer(1, &attempt).status;
+    assert_eq!(status, Settled, "a new attempt expires early");
+}
+
+#[test]
+fn early_expiry_after_an_upgrade_under_fast_clocks_ends() {
+    let max_duration_s = 2 * ID_WINDOW.as_secs() as i64 + 301;
+    for (error_s, duration_s) in [(3600, 3570), (100 * max_duration_s, max_duration_s)] {
+        let mut cluster = upgrade_under_fast_clocks(error_s);
+        let transfer = cluster.build_transfer(1, None);
+        assert_eq!(cluster.fixture.send_transfer(1, &transfer).status, Settled);
+        cluster.run_for(duration_s);
+        let attempt = cluster.build_transfer(2, Some(20));
+        assert_eq!(cluster.fixture.send_transfer(1, &attempt).status, Settled);
     }
 }
 
