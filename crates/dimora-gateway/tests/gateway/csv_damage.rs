@@ -1,5 +1,7 @@
 //! A damaged row is never read as another payment.
 
+use dimora_gateway::import::ImportOptions;
+
 use crate::support::*;
 
 #[test]
@@ -482,5 +484,34 @@ fn transfer_in_or_above_the_header_is_refused() {
         format!("A,b,500.00,EUR,{}\n{header}", "x".repeat(141)),
     ] {
         assert_refused(format!("{start}\nZ,c,7.00,EUR,\n"), "row 1: ");
+    }
+}
+
+#[test]
+fn totals_row_above_the_header_is_a_title_if_it_has_the_sum_and_no_payee() {
+    let build =
+        |title: &str| format!("{title}\nid,payee,amount,currency\nA,b,10.00,EUR\nB,b,20.00,EUR\n");
+    for title in [
+        "Grand total,EUR,{}",
+        "Grand total,,{},EUR",
+        "Total,EUR,{}",
+        "Totaal,EUR,{}",
+    ] {
+        for options in [ImportOptions::default(), build_euro_options()] {
+            let import =
+                |amount| import_with_options(build(&title.replace("{}", amount)), &options);
+            assert_eq!(import("30.00").unwrap().len(), 2, "{title}");
+            for amount in ["20.00", "40.00"] {
+                assert!(import(amount).is_err(), "{title}: {amount}");
+            }
+        }
+    }
+    assert_refused(build("Grand total,USD,30.00"), "USD");
+    for row in [
+        "C,EUR,30.00",
+        "total-7,EUR,30.00",
+        "Grand total,b,30.00,EUR",
+    ] {
+        assert_refused(build(row), "above the header");
     }
 }

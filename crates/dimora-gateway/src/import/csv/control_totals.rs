@@ -184,6 +184,12 @@ impl ControlTotals {
         }
     }
 
+    /// Requires `text` to be the sum of the rows. Returns false if it is no amount.
+    pub fn add_sum(&mut self, row_number: u64, text: &str) -> bool {
+        let total = StatedTotal::parse(row_number, TotalKind::Sum, text.trim());
+        total.map(|total| self.stated_totals.push(total)).is_some()
+    }
+
     pub fn add_transfer(&mut self, amount: Amount, currency: Currency) {
         self.transfer_count += 1;
         *self.sums.entry(currency).or_default() += convert_to_sum_units(amount, currency);

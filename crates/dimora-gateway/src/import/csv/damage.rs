@@ -157,14 +157,30 @@ pub fn check_comment(row: &Row<'_>) -> Result<(), Problem> {
     Ok(())
 }
 
-/// Refuses a totals row that has a payee, with an id such as `Total` or `bank-2 Total`.
-pub fn check_total_label(row: &Row<'_>, header: &Header) -> Result<(), Problem> {
+/// Returns true if the id of `row` is a label such as `Total` or `bank-2 Total`.
+fn has_total_label(row: &Row<'_>, header: &Header) -> bool {
     let (id, payee) = (row.get_cell(header.id), row.get_cell(header.payee));
     let label = id.strip_prefix(payee).or(id.strip_suffix(payee));
     let words = (label.unwrap_or(id).split_whitespace()).filter(|word| !is_currency(word));
     let label: String = words.flat_map(split_words).collect();
-    if is_listed(TOTAL_WORDS, label.trim_matches('*')) {
-        let (text, cause) = (id.to_owned(), "labels a totals row; remove that row");
+    is_listed(TOTAL_WORDS, label.trim_matches('*'))
+}
+
+/// Returns the amount of a totals row without a payee, as `30.00 EUR` for `Grand total,EUR,30.00`.
+pub fn read_total_row(row: &Row<'_>, header: &Header) -> Option<String> {
+    let (payee, amount) = (row.get_cell(header.payee), row.get_cell(header.amount));
+    let currency = match payee {
+        "" => header.currency.map_or("", |index| row.get_cell(index)),
+        _ => Some(payee).filter(|cell| is_currency(cell))?,
+    };
+    has_total_label(row, header).then(|| format!("{amount} {currency}"))
+}
+
+/// Refuses a totals row that has a payee.
+pub fn check_total_label(row: &Row<'_>, header: &Header) -> Result<(), Problem> {
+    if has_total_label(row, header) {
+        let text = row.get_cell(header.id).to_owned();
+        let cause = "labels a totals row; remove that row";
         return name_field("id", Err(Problem::AlteredText { text, cause }));
     }
     Ok(())

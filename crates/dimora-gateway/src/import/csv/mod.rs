@@ -25,7 +25,7 @@ use self::columns::{ColumnKind, is_listed};
 use self::control_totals::ControlTotals;
 use self::damage::{
     DamageDetector, check_comment, check_enclosed_rows, check_split_amount, check_total_label,
-    is_defective_transfer,
+    is_defective_transfer, read_total_row,
 };
 pub use self::header::{Header, find_header};
 use self::rows::{Row, RowReader};
@@ -110,8 +110,10 @@ fn check_title(
     check_enclosed_rows(row, header)?;
     let has_total = totals.add_title(row, header.delimiter, options)?;
     // Sorting a sheet together with its header moves transfers above it.
-    if parse_payment(row, header, options).is_ok()
-        || (!has_total && is_defective_transfer(row, header))
+    let resembles_transfer = parse_payment(row, header, options).is_ok()
+        || (!has_total && is_defective_transfer(row, header));
+    if resembles_transfer
+        && !read_total_row(row, header).is_some_and(|text| totals.add_sum(row.number, &text))
     {
         return Err(Problem::TransferAboveHeader);
     }
