@@ -279,6 +279,11 @@ pub enum Problem {
     TextTooLong { max_bytes: usize },
     #[error("control total {declared} does not match the transactions, which give {actual}")]
     ControlTotal { declared: String, actual: String },
+    #[error(
+        "the header declares {declared:?} messages, and {actual} follow it. If it does not count \
+         messages, name it in --ignore-column"
+    )]
+    MessageCount { declared: String, actual: u64 },
 }
 
 fn format_unknown_payees(first: &Label, others: &[(Location, Label)]) -> String {

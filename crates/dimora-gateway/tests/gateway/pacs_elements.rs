@@ -306,6 +306,44 @@ fn envelope_value_is_refused_unless_it_is_listed_or_ignored_by_name() {
 }
 
 #[test]
+fn message_count_of_a_business_file_header_is_compared() {
+    let build = |count: &str, message_ids: &[&str]| {
+        let payloads = message_ids.iter().map(|id| {
+            let header = nest("AppHdr/BizMsgIdr", id);
+            let message = build_message("", "").replace("M1", id);
+            nest("Pyld/BizData", &(header + &message))
+        });
+        format!(
+            "<Xchg xmlns='urn:iso:std:iso:20022:tech:xsd:head.002.001.01'>{}{}</Xchg>",
+            nest("PyldDesc/ApplSpcfcs/TtlNbOfDocs", count),
+            payloads.collect::<String>()
+        )
+    };
+    let (complete, cut) = (build(" 02 ", &["A", "B"]), build("2", &["C"]));
+    assert_eq!(import_file(&complete).len(), 2);
+    assert_eq!(import_file(complete.clone() + &build("1", &["C"])).len(), 3);
+    let separate_header = "</AppHdr></BizData></Pyld><Pyld><BizData>";
+    for count in ["1", "2"] {
+        let input = build(count, &["A"]).replace("</AppHdr>", separate_header);
+        assert_eq!(import_file(input).len(), 1);
+    }
+    for input in [
+        cut.clone(),
+        cut.clone() + &complete,
+        complete + &cut,
+        build("1", &["A", "B"]),
+        build("two", &["A", "B"]),
+    ] {
+        assert_refused(input, "TtlNbOfDocs");
+    }
+    let options = ImportOptions {
+        ignored_columns: vec!["TtlNbOfDocs".to_owned()],
+        ..ImportOptions::default()
+    };
+    assert_eq!(import_with_options(cut, &options).unwrap().len(), 1);
+}
+
+#[test]
 fn header_elements_may_be_in_their_own_namespace() {
     let header = "<AppHdr xmlns:h='urn:iso:std:iso:20022:tech:xsd:head.001.001.02'>\
                   <h:CpyDplct>COPY</h:CpyDplct></AppHdr>";

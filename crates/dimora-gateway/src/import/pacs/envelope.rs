@@ -11,7 +11,8 @@ use crate::import::csv::columns::{is_listed, split_words};
 use crate::import::csv::stop_phrases::is_stop_phrase;
 use crate::import::csv::title::SCALE_WORDS;
 use crate::import::dates::{DateKind, TimeRange};
-use crate::import::error::Problem;
+use crate::import::error::{Problem, name_field};
+use crate::import::number::normalize_xml_number;
 
 /// A value whose name ends in one of these words identifies, counts or routes a message.
 const HARMLESS_LAST_WORDS: &str = "id ident identifier idr ref reference uuid version revision \
@@ -30,6 +31,8 @@ const REVERSAL_WORDS: &str = "cancel cancellation cxl recall reversal rejection 
 /// A longer value is no identifier, and could be an encoded message.
 const MAX_VALUE_BYTES: usize = 256;
 const MAX_PARTY_ALIAS_COUNT: usize = 64;
+/// The number of messages in a business file header (head.002).
+const MESSAGE_COUNT_NAME: &str = "TtlNbOfDocs";
 
 /// How envelopes mark a copy or a repeat outside a business application header.
 const ENVELOPE_FLAGS: [&str; 8] = [
@@ -82,6 +85,12 @@ pub struct Envelope<'a> {
     scopes: Vec<Scope>,
     senders: PartyAliases,
     receivers: PartyAliases,
+    /// It counts the messages up to the next one.
+    declared_count: Option<String>,
+    /// The messages since `declared_count`.
+    message_count: u64,
+    /// Likewise the `Pyld` elements. An application header can have one of its own.
+    payload_count: u64,
 }
 
 impl<'a> Envelope<'a> {
@@ -92,6 +101,9 @@ impl<'a> Envelope<'a> {
             scopes: Vec::new(),
             senders: PartyAliases::default(),
             receivers: PartyAliases::default(),
+            declared_count: None,
+            message_count: 0,
+            payload_count: 0,
         }
     }
 
@@ -100,6 +112,7 @@ impl<'a> Envelope<'a> {
         name: &str,
         attributes: &[(String, String)],
     ) -> Result<(), Problem> {
+        self.payload_count += u64::from(name == "Pyld");
         self.push_scope(name);
         for (name, value) in attributes.iter().filter(|it| !it.0.starts_with("xml")) {
             let name = name.rsplit(':').next().unwrap_or_default();
@@ -117,6 +130,12 @@ impl<'a> Envelope<'a> {
         }
         check_envelope_value(name, text, self.now).map_err(Problem::RefusedElement)?;
         let aliases = match (scope, text) {
+            (Scope::Harmless, Some(text)) if name == MESSAGE_COUNT_NAME => {
+                self.check_message_count()?;
+                self.declared_count = Some(text.to_owned());
+                (self.message_count, self.payload_count) = (0, 0);
+                return Ok(());
+            }
             (Scope::Plain, _) if has_word(name, REVERSAL_WORDS) => {
                 return Err(Problem::RefusedElement("it concerns an earlier payment"));
             }
@@ -141,6 +160,7 @@ impl<'a> Envelope<'a> {
         if names.any(has_state_word) {
             return Err(Problem::RefusedElement(STATE_REASON));
         }
+        self.message_count += 1;
         for party in [&mut self.senders, &mut self.receivers] {
             if !party.unused.is_empty() {
                 party.of_message = std::mem::take(&mut party.unused);
@@ -167,6 +187,21 @@ impl<'a> Envelope<'a> {
             return Err(Problem::RefusedElement(reason));
         }
         Ok(())
+    }
+
+    pub fn check_message_count(&self) -> Result<(), Problem> {
+        let Some(declared) = self.declared_count.clone() else {
+            return Ok(());
+        };
+        let counts = [self.message_count, self.payload_count].map(|count| count.to_string());
+        if normalize_xml_number(&declared).is_ok_and(|count| counts.contains(&count)) {
+            return Ok(());
+        }
+        let actual = self.message_count;
+        name_field(
+            MESSAGE_COUNT_NAME,
+            Err(Problem::MessageCount { declared, actual }),
+        )
     }
 
     fn push_scope(&mut self, name: &str) {

@@ -66,7 +66,9 @@ pub fn read_pacs(
     if reader.transaction_count == 0 {
         return Err(Problem::UnsupportedMessage("none".to_owned()).at(Location::File));
     }
-    (reader.envelope.check_party_use()).map_err(|problem| problem.at(Location::File))?;
+    (reader.envelope.check_party_use())
+        .and_then(|()| reader.envelope.check_message_count())
+        .map_err(|problem| problem.at(Location::File))?;
     reader.check_header_use()
 }
 
