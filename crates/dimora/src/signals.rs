@@ -1,13 +1,18 @@
 //! The signals that ask a command to end.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
+use tokio::net::unix::pipe::Sender;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{sleep, timeout};
 
 use crate::exit::ExitStatus;
 
 const FORCED_EXIT_DELAY: Duration = Duration::from_secs(10);
+/// A stream that accepts no output for this long is blocked.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns on SIGTERM or SIGINT. From the first poll on, neither ends the process by itself.
 pub async fn wait_for_termination() -> io::Result<()> {
@@ -31,19 +36,38 @@ pub async fn wait_for_interruption() -> io::Result<()> {
     }
 }
 
-/// Ends the process with `status` if it outlasts an interruption by `FORCED_EXIT_DELAY`, as it does
-/// while a write to a full pipe or a stopped terminal blocks the main thread.
+/// A write to a full pipe or a stopped terminal blocks the main thread. So after an interruption,
+/// this ends the process with `status` once standard error is blocked, or after `FORCED_EXIT_DELAY`.
 pub fn force_exit_after_interruption(status: ExitStatus) -> io::Result<()> {
     std::thread::Builder::new().spawn(move || {
         let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_io()
+            .enable_all()
             .build();
-        if (runtime.and_then(|runtime| runtime.block_on(wait_for_interruption()))).is_ok() {
-            std::thread::sleep(FORCED_EXIT_DELAY);
+        let wait_for_exit = async {
+            wait_for_interruption().await?;
+            let _ = timeout(FORCED_EXIT_DELAY, wait_until_blocked(&io::stderr())).await;
+            Ok(())
+        };
+        if (runtime.and_then(|runtime| runtime.block_on(wait_for_exit))).is_ok() {
             std::process::exit(status as i32);
         }
     })?;
     Ok(())
+}
+
+async fn wait_until_blocked(stream: &impl AsFd) {
+    // The sender only polls, so the stream may be a terminal and stays in blocking mode. Readiness
+    // is edge-triggered, so each check registers it anew.
+    while let Ok(sender) =
+        (stream.as_fd().try_clone_to_owned()).and_then(Sender::from_owned_fd_unchecked)
+    {
+        if timeout(WRITE_TIMEOUT, sender.writable()).await.is_err() {
+            return;
+        }
+        sleep(WRITE_TIMEOUT / 10).await;
+    }
+    // A regular file cannot be registered, and never waits for a reader.
+    std::future::pending().await
 }
 
 fn is_hangup_ignored() -> bool {
@@ -51,4 +75,27 @@ fn is_hangup_ignored() -> bool {
     let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
     let mask = mask.and_then(|text| u128::from_str_radix(text.trim(), 16).ok());
     mask.is_some_and(|mask| mask >> (SignalKind::hangup().as_raw_value() - 1) & 1 == 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write as _;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_full_pipe_is_blocked() {
+        let (_reader, writer) = io::pipe().unwrap();
+        let file = tempfile::tempfile().unwrap();
+        let (pipe_result, file_result) = tokio::join!(
+            timeout(2 * WRITE_TIMEOUT, wait_until_blocked(&writer)),
+            timeout(2 * WRITE_TIMEOUT, wait_until_blocked(&file)),
+        );
+        assert!(pipe_result.is_err() && file_result.is_err());
+
+        let mut other_writer = writer.try_clone().unwrap();
+        std::thread::spawn(move || while other_writer.write_all(&[0; 4096]).is_ok() {});
+        let result = timeout(Duration::from_secs(60), wait_until_blocked(&writer)).await;
+        assert!(result.is_ok());
+    }
 }
