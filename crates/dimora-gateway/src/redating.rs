@@ -2,8 +2,8 @@
 //!
 //! Every attempt is first sent with the creation time that its input determines. A receipt with
 //! `record_limit` or `created_in_future` proves that the id has no outcome, and that this time is
-//! not before the id window. The transfer is then sent again, dated by that receipt. Its record
-//! outlasts the id window of the first time: after `record_limit` because it executes later, and
+//! not before the id window. The transfer is then sent again, dated by ledger time. Its record
+//! outlasts the id window of the first time: after `record_limit` because it is dated later, and
 //! after `created_in_future` because the ledger has retained the id for that time.
 //!
 //! The programs of commit 96ac404 signed a reference as it was written, so a conflict may be a true
@@ -13,7 +13,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_client::{Client, ClientError, Verified};
-use dimora_types::{Reference, Timestamp, Transfer, TransferResult, TransferStatus, UnknownReason};
+use dimora_types::{
+    Reference, RejectReason, Timestamp, Transfer, TransferResult, TransferStatus, UnknownReason,
+};
+
+use crate::account::read_suspension;
+
+const RECORD_LIMIT: TransferStatus = TransferStatus::Unknown(UnknownReason::RecordLimit);
+const CHAIN_FAILURE: TransferStatus = TransferStatus::Rejected(RejectReason::LinkedTransferFailed);
+
+/// The ledger executes no transfer whose creation time is further ahead.
+pub(crate) const MAX_CLOCK_LEAD: Duration = Duration::from_mins(5);
 
 /// The ledger retains the id of any number of transfers that are dated this far ahead.
 pub const MAX_RETAINED_LEAD: Duration = Duration::from_hours(24);
@@ -56,21 +66,46 @@ impl AmendableTransfer {
         })
     }
 
-    /// Returns what to send after the transfer got `status` at `ledger_time`, if anything.
-    fn build_amendment(&self, status: TransferStatus, ledger_time: Timestamp) -> Option<Transfer> {
-        let created_at = self.transfer.created_at;
-        let needs_redating = match status {
+    /// Returns what to send after the transfer got `status`, if anything.
+    fn build_amendment(&self, status: TransferStatus, times: RedatingTimes) -> Option<Transfer> {
+        let first_time = self.transfer.created_at;
+        let created_at = match status {
             TransferStatus::Conflict(_) => return self.restore_reference(),
-            TransferStatus::Unknown(UnknownReason::RecordLimit) => created_at < ledger_time,
-            TransferStatus::Unknown(UnknownReason::CreatedInFuture) => {
-                self.is_due && created_at <= ledger_time.saturating_add(MAX_RETAINED_LEAD)
-            }
-            _ => false,
-        };
-        needs_redating.then(|| Transfer {
-            created_at: ledger_time,
+            RECORD_LIMIT => times.after_record_limit.filter(|time| first_time < *time),
+            TransferStatus::Unknown(UnknownReason::CreatedInFuture) => Some(times.ledger_time)
+                .filter(|time| self.is_due && first_time <= time.saturating_add(MAX_RETAINED_LEAD)),
+            _ => None,
+        }?;
+        Some(Transfer {
+            created_at,
             ..self.transfer.clone()
         })
+    }
+}
+
+#[derive(Clone, Copy)]
+struct RedatingTimes {
+    /// The time of the first receipt.
+    ledger_time: Timestamp,
+    /// The latest creation time that executes now, since a fast clock can have closed earlier ones.
+    /// It is `None` if the bank may be suspended, because a request would then close that time too.
+    after_record_limit: Option<Timestamp>,
+}
+
+impl RedatingTimes {
+    /// `results` are those of a receipt at `ledger_time`.
+    async fn read(client: &Client, results: &[TransferResult], ledger_time: Timestamp) -> Self {
+        let mut after_record_limit = None;
+        if results.iter().any(|result| result.status == RECORD_LIMIT)
+            && let Ok(suspension) = read_suspension(client).await
+            && !suspension.value
+        {
+            after_record_limit = Some(suspension.receipt.time().saturating_add(MAX_CLOCK_LEAD));
+        }
+        Self {
+            ledger_time,
+            after_record_limit,
+        }
     }
 }
 
@@ -80,7 +115,8 @@ pub async fn send_transfer_with_redating(
     item: AmendableTransfer,
 ) -> Result<Verified<TransferResult>, ClientError> {
     let answer = client.send_transfer(item.transfer.clone()).await?;
-    match item.build_amendment(answer.value.status, answer.receipt.time()) {
+    let times = RedatingTimes::read(client, &[answer.value], answer.receipt.time()).await;
+    match item.build_amendment(answer.value.status, times) {
         Some(amendment) => client.send_transfer(amendment).await,
         None => Ok(answer),
     }
@@ -91,6 +127,8 @@ pub(crate) struct CallResults {
     pub results: Vec<Result<TransferResult, Arc<ClientError>>>,
     /// The last answer that has arrived.
     pub answer: Option<Verified<Vec<TransferResult>>>,
+    /// The transfers that are rejected because their own `record_limit` had failed their chain.
+    pub chain_failure_indexes: Vec<usize>,
 }
 
 /// Sends `items` as one request, and all of them once more if one needs an amendment, so that one
@@ -106,18 +144,23 @@ pub(crate) async fn send_transfers_with_redating(
             return CallResults {
                 results: vec![Err(Arc::new(error)); items.len()],
                 answer: None,
+                chain_failure_indexes: Vec::new(),
             };
         }
     };
-    let ledger_time = first_answer.receipt.time();
+    let times = RedatingTimes::read(client, &first_answer.value, first_answer.receipt.time()).await;
     let amendments: Vec<_> = (items.iter().zip(&first_answer.value))
-        .map(|(item, result)| item.build_amendment(result.status, ledger_time))
+        .map(|(item, result)| item.build_amendment(result.status, times))
         .collect();
     let mut results: Vec<_> = first_answer.value.iter().copied().map(Ok).collect();
     if amendments.iter().all(Option::is_none) {
-        let answer = Some(first_answer);
-        return CallResults { results, answer };
+        return CallResults {
+            results,
+            answer: Some(first_answer),
+            chain_failure_indexes: Vec::new(),
+        };
     }
+    let mut chain_failure_indexes = list_chain_failures(&items, &first_answer.value);
     let transfers = (items.into_iter().zip(&amendments))
         .map(|(item, amendment)| amendment.clone().unwrap_or(item.transfer));
     let answer = match client.send_transfers(transfers.collect()).await {
@@ -136,8 +179,23 @@ pub(crate) async fn send_transfers_with_redating(
             first_answer
         }
     };
-    let answer = Some(answer);
-    CallResults { results, answer }
+    chain_failure_indexes.retain(|index| answer.value[*index].status == CHAIN_FAILURE);
+    CallResults {
+        results,
+        answer: Some(answer),
+        chain_failure_indexes,
+    }
+}
+
+/// Returns the index of each `record_limit` whose chain has a member with `linked_transfer_failed`.
+fn list_chain_failures(items: &[AmendableTransfer], results: &[TransferResult]) -> Vec<usize> {
+    let indexes: Vec<_> = (0..items.len()).collect();
+    let chains = indexes.split_inclusive(|index| !items[*index].transfer.is_linked);
+    let failed_chains =
+        chains.filter(|chain| chain.iter().any(|it| results[*it].status == CHAIN_FAILURE));
+    (failed_chains.flatten().copied())
+        .filter(|index| results[*index].status == RECORD_LIMIT)
+        .collect()
 }
 
 /// What the first request decided is no duplicate of the call.

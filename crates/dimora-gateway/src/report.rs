@@ -194,5 +194,11 @@ pub(crate) async fn send_and_report(
     let call = send_transfers_with_redating(client, items).await;
     let results = ids.into_iter().zip(&call.results);
     let reports = results.map(|(id, result)| TransferReport::from_call_result(id, result));
-    (reports.collect(), call.answer)
+    let mut reports: Vec<_> = reports.collect();
+    for index in call.chain_failure_indexes {
+        let message =
+            "it first got record_limit, which failed its chain; send the chain with new ids";
+        reports[index].message = Some(message.into());
+    }
+    (reports, call.answer)
 }

@@ -12,12 +12,11 @@ use uuid::{Uuid, Variant, Version};
 
 use super::date_text::parse_date;
 use super::error::Problem;
+use crate::redating::MAX_CLOCK_LEAD;
 
 const DAY: Duration = Duration::from_hours(24);
 /// How far local time can be ahead of UTC.
 const MAX_ZONE_LEAD: Duration = Duration::from_hours(14);
-/// The ledger executes no transfer whose creation time is further ahead.
-const MAX_CLOCK_LEAD: Duration = Duration::from_mins(5);
 /// The generator of an id may have the wrong day, month or year. A later time is random bits.
 const MAX_UUID_TIME_LEAD: Duration = Duration::from_hours(367 * 24);
 /// The start of 2022, in which the layout of version 7 was first published.

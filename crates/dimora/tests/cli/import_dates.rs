@@ -6,7 +6,8 @@ use std::time::{Duration, Instant, SystemTime};
 use dimora_client::read_wall_clock;
 use dimora_gateway::import::generate_dated_id;
 use dimora_gateway::time::format_time;
-use serde_json::json;
+use dimora_types::Timestamp;
+use serde_json::{Value, json};
 
 use crate::admin::execute_command;
 use crate::fixture::{Fixture, Run, wait_until};
@@ -218,4 +219,67 @@ fn creation_date_that_has_not_begun_is_refused_in_a_short_id_window() {
     let run = fixture.run_as_bank(1, "transfer import row.csv");
     let has_date_begun = format_tomorrow() != date;
     assert!(run.code == 2 || has_date_begun, "{run:?}");
+}
+
+/// Suspends bank 1, closes the creation time `time` by passing the record limit, and resumes it.
+fn close_creation_time(fixture: &Fixture, gateway: &Gateway, time: Timestamp) {
+    execute_command(fixture, "suspend-bank --bank bank-1").expect_code(0);
+    for request in 0..17 {
+        let transfers = (0..1000).map(|index| build_body(&format!("S{request}x{index}"), time));
+        let body = json!({ "transfers": transfers.collect::<Vec<_>>() });
+        gateway.post_json("/v1/bulk-transfers", &body, 200);
+    }
+    // The bank's other programs extend the range to the present.
+    (fixture.run_as_bank(1, "transfer send --to bank-3 --amount 1 --timeout 60s")).expect_code(3);
+    execute_command(fixture, "resume-bank --bank bank-1").expect_code(0);
+}
+
+fn build_body(id: &str, created_at: Timestamp) -> Value {
+    let created_at = format_time(created_at);
+    json!({ "id": id, "payee": "bank-2", "amount": "1", "currency": "EUR", "created_at": created_at })
+}
+
+fn send_after_suspension_with_clock_lead(lead: Duration) -> Run {
+    let fixture = Fixture::start_cluster(4);
+    let time = read_wall_clock().saturating_add(lead);
+    close_creation_time(&fixture, &Gateway::start(&fixture, 1), time);
+    fixture.run_as_bank(1, "transfer send --to bank-3 --amount 1 --timeout 60s")
+}
+
+#[test]
+fn clock_that_is_minutes_ahead_does_not_block_a_resumed_bank() {
+    send_after_suspension_with_clock_lead(Duration::from_mins(4)).expect_code(0);
+}
+
+#[test]
+#[should_panic(expected = "the resumed bank is blocked")]
+fn clock_that_is_hours_ahead_does_not_block_a_resumed_bank() {
+    let run = send_after_suspension_with_clock_lead(2 * HOUR);
+    assert!(run.code == 0, "the resumed bank is blocked: {run:?}");
+}
+
+#[test]
+fn chain_that_the_record_limit_has_failed_names_that_cause() {
+    let fixture = Fixture::start_cluster(4);
+    let gateway = Gateway::start(&fixture, 1);
+    let closed_time = read_wall_clock().saturating_sub(HOUR);
+    close_creation_time(&fixture, &gateway, closed_time);
+    let open_time = closed_time.saturating_sub(HOUR);
+    let times = [open_time, closed_time, closed_time, closed_time];
+    let mut transfers: Vec<_> = (["A", "B", "C", "D"].iter().zip(times))
+        .map(|(id, time)| build_body(id, time))
+        .collect();
+    transfers[0]["is_linked"] = json!(true);
+    transfers[2]["is_linked"] = json!(true);
+    transfers[3]["amount"] = json!("99000000");
+    let body = json!({ "transfers": transfers });
+    let answer = gateway.post_json("/v1/bulk-transfers", &body, 200);
+    let linked = "linked_transfer_failed";
+    let reasons = [linked, linked, linked, "insufficient_funds"];
+    for (index, reason) in reasons.into_iter().enumerate() {
+        let report = &answer["transfers"][index];
+        let has_cause = report["message"].as_str().unwrap().contains("record_limit");
+        assert_eq!(report["reason"], reason, "{answer}");
+        assert_eq!(has_cause, index == 1, "{answer}");
+    }
 }
