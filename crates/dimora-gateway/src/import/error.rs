@@ -213,7 +213,7 @@ pub enum Problem {
     UnreadableTotal { label: String, text: String },
     #[error(
         "the id {0:?} has paid the same amount to the same payee, so this file may be a repeat \
-         whose ids have other leading zeros, a date format or another encoding; restore all its ids, or give \
+         whose ids have other zeros, a date format or another encoding; restore all its ids, or give \
          this row a new id if it is another payment"
     )]
     PaidVariant(String),

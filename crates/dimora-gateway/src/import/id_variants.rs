@@ -1,7 +1,7 @@
 //! Finds a CSV file that was paid under other spellings of its ids, which no row can show.
 //!
-//! A spreadsheet drops the leading zeros of a whole column, or reformats it as dates, and an
-//! encoding applies to a whole file. So a few rows stand for all, and the ledger is asked for each
+//! A spreadsheet drops the leading or trailing zeros of a whole column, or reformats it as dates, and
+//! an encoding applies to a whole file. So a few rows stand for all, and the ledger is asked for each
 //! other spelling of their ids.
 
 use std::collections::BTreeSet;
@@ -17,6 +17,9 @@ use super::text_id::split_date_parts;
 
 /// The digits of a 64-bit number.
 const MAX_PADDED_LENGTH: usize = 20;
+/// How many zeros a decimal id may have lost before and after its digits.
+const MAX_LEADING_ZERO_COUNT: usize = 3;
+const MAX_TRAILING_ZERO_COUNT: usize = 5;
 const LEGACY_ENCODING_LABELS: &str = "windows-874 windows-1250 windows-1251 windows-1252 \
     windows-1253 windows-1254 windows-1255 windows-1256 windows-1257 windows-1258 iso-8859-2 \
     iso-8859-3 iso-8859-4 iso-8859-5 iso-8859-7 iso-8859-13 iso-8859-15 iso-8859-16 ibm866 koi8-r \
@@ -28,6 +31,8 @@ pub(super) struct SampleRows {
     first_numeric: Option<Instruction>,
     /// The first row may have had no zeros to lose.
     shortest_numeric: Option<Instruction>,
+    /// The first with the fewest decimals, which has lost the most trailing zeros.
+    shortest_decimal: Option<Instruction>,
     first_date: Option<Instruction>,
     first_non_ascii: Option<Instruction>,
 }
@@ -41,6 +46,12 @@ impl SampleRows {
             if self.shortest_numeric.as_ref().is_none_or(is_longer) {
                 self.shortest_numeric = Some(row.clone());
             }
+        } else if let Some(count) = count_decimals(text) {
+            let is_longer =
+                |other: &Instruction| count_decimals(&other.original.instruction_id) > Some(count);
+            if self.shortest_decimal.as_ref().is_none_or(is_longer) {
+                self.shortest_decimal = Some(row.clone());
+            }
         } else if self.first_date.is_none() && !list_date_origins(text).is_empty() {
             self.first_date = Some(row.clone());
         } else if !text.is_ascii() {
@@ -52,6 +63,7 @@ impl SampleRows {
         let rows = [
             self.first_numeric,
             self.shortest_numeric,
+            self.shortest_decimal,
             self.first_date,
             self.first_non_ascii,
         ];
@@ -63,6 +75,15 @@ impl SampleRows {
 
 fn is_numeric(text: &str) -> bool {
     text.len() <= MAX_PADDED_LENGTH && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// Returns `None` unless `text` is a number with a decimal point or comma.
+fn count_decimals(text: &str) -> Option<usize> {
+    let (whole, decimals) = text.split_once(['.', ','])?;
+    let is_decimal = [whole, decimals]
+        .iter()
+        .all(|part| !part.is_empty() && is_numeric(part));
+    is_decimal.then_some(decimals.len())
 }
 
 /// Returns the texts that a spreadsheet may have saved as the date `text`. It makes `1/5/27` of
@@ -94,7 +115,7 @@ fn list_date_origins(text: &str) -> Vec<String> {
         {
             origins.extend((1..=12).flat_map(|it| [format!("{day}-{it}"), format!("{it}-{day}")]));
         }
-        [first, second, third] if !(text.contains('-') && first.len() == 4) => {
+        [first, second, third] => {
             for (year, month, day) in [
                 (third, second, first),
                 (third, first, second),
@@ -122,8 +143,12 @@ fn list_date_origins(text: &str) -> Vec<String> {
                     .into_iter()
                     .flat_map(|it| [(it, 1), (it, 2)])
                 {
-                    let prefix = format!("{first:0width$}{separator}{second:0width$}{separator}");
-                    origins.extend([year, year % 100].map(|year| format!("{prefix}{year:02}")));
+                    let prefix = format!("{first:0width$}{separator}{second:0width$}");
+                    origins.extend(
+                        [year, year % 100].map(|year| format!("{prefix}{separator}{year:02}")),
+                    );
+                    // A spreadsheet adds the current year to `1/27`.
+                    origins.push(prefix);
                 }
             }
         }
@@ -140,13 +165,18 @@ fn list_date_origins(text: &str) -> Vec<String> {
     origins
 }
 
-/// Returns `text` with each other number of leading zeros, as it was before it became a date, or
+/// Returns `text` with each other number of zeros, as it was before it became a date, or
 /// with its bytes in each other encoding.
 fn list_variants(text: &str, encoding: Option<&'static Encoding>) -> BTreeSet<String> {
     let mut variants = BTreeSet::from_iter(list_date_origins(text));
     if is_numeric(text) {
         let digits = text.trim_start_matches('0');
         variants.extend((1..=MAX_PADDED_LENGTH).map(|width| format!("{digits:0>width$}")));
+    } else if count_decimals(text).is_some() {
+        for prefix in (0..=MAX_LEADING_ZERO_COUNT).map(|count| "0".repeat(count)) {
+            let suffixes = (0..=MAX_TRAILING_ZERO_COUNT).map(|count| "0".repeat(count));
+            variants.extend(suffixes.map(|suffix| format!("{prefix}{text}{suffix}")));
+        }
     } else if let Some(encoding) = encoding {
         let (bytes, _, _) = encoding.encode(text);
         variants.extend(

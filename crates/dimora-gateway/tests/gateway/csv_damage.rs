@@ -388,6 +388,7 @@ fn every_number_after_a_total_label_is_compared() {
         (",", "BatchTotal,{}", "1400.00", "1600.00"),
         (";", "Grand total;{}", "1400", "1500"),
         (",", "Total rows: {}", "7", "8"),
+        (",", "Total: {} EUR.", "1400.00", "7"),
         (",", "Total: {} (7 payments)", "1400.00", "60.00"),
         (",", "Total: {} (7 payments)", "1400", "60"),
         (",", "Total: EUR {} (7 payments)", "1,400.00", "2,400.00"),
@@ -494,6 +495,7 @@ fn totals_row_above_the_header_is_a_title_if_it_has_the_sum_and_no_payee() {
     for title in [
         "Grand total,EUR,{}",
         "Grand total,,{},EUR",
+        "Batch total,,{},EUR",
         "Total,EUR,{}",
         "Totaal,EUR,{}",
     ] {
@@ -507,11 +509,47 @@ fn totals_row_above_the_header_is_a_title_if_it_has_the_sum_and_no_payee() {
         }
     }
     assert_refused(build("Grand total,USD,30.00"), "USD");
-    for row in [
-        "C,EUR,30.00",
-        "total-7,EUR,30.00",
-        "Grand total,b,30.00,EUR",
-    ] {
+    for row in ["C,EUR,30.00", "C,,30.00,EUR", "Grand total,b,30.00,EUR"] {
         assert_refused(build(row), "above the header");
     }
+}
+
+#[test]
+fn two_line_cell_may_precede_a_text_and_a_number() {
+    let import =
+        |row: &str| import_in_euros(&format!("id,payee,amount,address,city,postcode\n{row}\n"));
+    let payments = import("A1,b,10.00,\"Main St 1\nFloor 2\",Berlin,10115");
+    assert_eq!(payments.unwrap().len(), 1);
+    for row in [
+        "A1,b,10.00,\"Main St 1\nB1,c\",9000.00,10115",
+        "A1,b,10.00,\"Main St 1\nB1\",c,9000.00,,",
+        "A1,b,10.00,\"Main St 1,,\nB1\",c,9000.00",
+        "A1,b,10.00,\"Main St 1\nB1,c,9000.00,27\",Berlin,10115",
+    ] {
+        assert!(import(row).unwrap_err().contains("quote"), "{row}");
+    }
+}
+
+/// The line `Springfield, IL, 62704` is also a transfer with an id, a payee and an amount.
+#[test]
+#[should_panic(expected = "a correct address is refused")]
+fn quoted_line_that_resembles_a_transfer_is_accepted() {
+    let input = "id,payee,amount,address\nA1,b,10.00,\"Main St 1\nSpringfield, IL, 62704\"\n";
+    import_in_euros(input).expect("a correct address is refused");
+}
+
+#[test]
+#[should_panic(expected = "a correct total is refused")]
+fn total_whose_label_has_a_number_or_a_dash_is_accepted() {
+    let titles = [
+        "Total 2026,30.00",
+        "Total amount (1 payment),30.00",
+        "Total amount - 30.00",
+    ];
+    let is_accepted =
+        |title| import_in_euros(&format!("{title}\nid,payee,amount\nA,b,30.00\n")).is_ok();
+    assert!(
+        titles.into_iter().any(is_accepted),
+        "a correct total is refused"
+    );
 }

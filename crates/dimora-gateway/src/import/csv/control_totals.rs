@@ -246,6 +246,9 @@ impl StatedTotal {
     fn parse(row_number: u64, kind: TotalKind, text: &str) -> Option<Self> {
         let plain_text = text.replace(BRACKETS, " ");
         let plain_text = plain_text.trim();
+        // A full stop may follow the currency.
+        let ends_in_code = |text: &&str| text.rsplit(' ').next().is_some_and(is_currency_code);
+        let plain_text = (plain_text.strip_suffix('.').filter(ends_in_code)).unwrap_or(plain_text);
         let (number, unit) = split_unit(plain_text);
         // `Januar 2027` is no sum, and `12 payments` is a count.
         let has_other_word = strip_currency_unit(plain_text) != number && !is_amount_unit(unit);
@@ -296,7 +299,7 @@ fn has_cents(number: &str) -> bool {
     })
 }
 
-fn has_unspecified_label(text: &str) -> bool {
+pub fn has_unspecified_label(text: &str) -> bool {
     let mut lists = LABELS.iter().filter(|it| it.0 == TotalKind::Unspecified);
     lists.any(|(_, list)| split_words(text).iter().any(|word| is_listed(list, word)))
 }

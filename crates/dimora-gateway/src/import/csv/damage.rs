@@ -5,6 +5,7 @@ use dimora_types::Currency;
 
 use super::amount::{is_currency_unit, split_unit, strip_currency_unit};
 use super::columns::{ColumnKind, is_listed, split_words};
+use super::control_totals::has_unspecified_label;
 use super::header::{Column, Header};
 use super::rows::Row;
 use super::stop_phrases::is_note;
@@ -173,7 +174,8 @@ pub fn read_total_row(row: &Row<'_>, header: &Header) -> Option<String> {
         "" => header.currency.map_or("", |index| row.get_cell(index)),
         _ => Some(payee).filter(|cell| is_currency(cell))?,
     };
-    has_total_label(row, header).then(|| format!("{amount} {currency}"))
+    let has_label = has_total_label(row, header) || has_unspecified_label(row.get_cell(header.id));
+    has_label.then(|| format!("{amount} {currency}"))
 }
 
 /// Refuses a totals row that has a payee.
@@ -292,9 +294,13 @@ fn has_enclosed_row(row: &Row<'_>, index: usize, header: &Header) -> bool {
     // The first row may both have surplus delimiters and omit its last cells.
     let mut later_cells = first_row.split(&delimiter).skip(header.amount);
     let is_first_transfer = later_cells.any(|cell| is_number(cell.trim()));
-    let is_last_transfer = is_transfer_row(&last_row, header);
+    // A complete row whose quoted cell has no delimiter is more likely than a short one after it.
+    let is_regular = row.number > header.row_number
+        && row.cell_count() == header.columns.len()
+        && !text.contains(&delimiter);
+    let is_last_transfer = is_transfer_row(&last_row, header, !is_regular);
     starts_with_ditto
-        || lines.any(|line| is_transfer_row(line, header))
+        || lines.any(|line| is_transfer_row(line, header, true))
         || (is_last_transfer && (is_first_transfer || row.number <= header.row_number))
 }
 
@@ -322,8 +328,9 @@ fn is_currency(cell: &str) -> bool {
     cell.to_uppercase().parse::<Currency>().is_ok()
 }
 
-/// Returns true if `line`, with its quotes read as text, has the cells of a transfer.
-fn is_transfer_row(line: &str, header: &Header) -> bool {
+/// Returns true if `line`, with its quotes read as text, has the cells of a transfer. Unless
+/// `may_be_short`, a line without a currency or a date needs all cells.
+fn is_transfer_row(line: &str, header: &Header, may_be_short: bool) -> bool {
     let cells: Vec<_> = line.split(char::from(header.delimiter)).collect();
     // A delimiter in the text that the quotes were to enclose moves the later cells.
     (0..cells.len()).any(|shift| {
@@ -334,7 +341,8 @@ fn is_transfer_row(line: &str, header: &Header) -> bool {
             ColumnKind::Date(_) => parse_date(get_cell(index)).is_ok(),
             _ => false,
         };
-        let has_payee = (shift, header.currency) == (0, None)
+        let has_payee = may_be_short
+            && (shift, header.currency) == (0, None)
             && get_cell(header.payee).contains(char::is_alphabetic);
         is_number(get_cell(header.amount))
             && (has_all_cells || has_payee || header.columns.iter().enumerate().any(is_valid))
