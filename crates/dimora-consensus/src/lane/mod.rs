@@ -36,6 +36,9 @@ pub struct Lane {
     pub store: BatchStore,
     /// Rooted at the highest tip known to be certified.
     chain: Chain,
+    /// The log can hold more acked batches above its last block. A certificate names every link up to
+    /// its highest ack, so those wait in the store until the node has learned of the commits again.
+    max_link_count: Height,
     acks: Tally,
     /// By height, every certificate above `committed_height`, and always the highest one. That is
     /// below the root if a committed cut moved the root.
@@ -67,11 +70,18 @@ impl Lane {
         )
     }
 
-    pub fn new(id: NodeId, node_count: usize, delivered: Tip, own_ack: Ack) -> Self {
+    pub fn new(
+        id: NodeId,
+        node_count: usize,
+        delivered: Tip,
+        own_ack: Ack,
+        config: &Config,
+    ) -> Self {
         Self {
             id,
             store: BatchStore::new(delivered),
             chain: Chain::new(delivered),
+            max_link_count: get_uncommitted_limit(config),
             acks: Tally::new(node_count),
             proofs: BTreeMap::new(),
             own_ack,
@@ -152,11 +162,13 @@ impl Lane {
         let evictable = self.next_block_height + 1..self.certified().height + 1;
         self.store
             .evict_batches(evictable, 4 * config.lane_budget_bytes);
+        self.prune_digests();
         self.extend_chain();
     }
 
     fn extend_chain(&mut self) {
-        while let Some(batch) = self.store.get(self.tip().height + 1)
+        while self.tip().height - self.certified().height < self.max_link_count
+            && let Some(batch) = self.store.get(self.tip().height + 1)
             && self.chain.append(batch.link(), batch.digest())
         {}
         self.acks.resolve_pending(&self.chain);
@@ -176,6 +188,11 @@ impl Lane {
             self.chain.advance_root(tip);
             self.extend_chain();
         }
+        self.prune_digests();
+    }
+
+    /// Must follow whatever can identify a certified batch: a tip, a stored child or a link.
+    fn prune_digests(&mut self) {
         self.store
             .prune_digests(self.next_block_height, self.certified().height);
     }
@@ -215,6 +232,7 @@ impl Lane {
         }
         let end = self.store.find_chain_end(tip);
         self.store.mark_certified(end, None);
+        self.prune_digests();
         end
     }
 

@@ -213,6 +213,7 @@ pub fn adopt_cut_certificate(
                 ancestor = link.parent;
             }
         }
+        lane.prune_digests();
     }
     Ok(())
 }

@@ -13,7 +13,7 @@ use dimora_types::{Digest, Height, Link, SignedBatch, Tip};
 /// Charged for each batch on top of its requests, so that empty batches are bounded too.
 const BATCH_OVERHEAD_BYTES: usize = 512;
 
-/// Certified digests are kept this far above the next block and below the newest certified tip.
+/// This many certified digests are kept from the next block on, and below the newest certified tip.
 /// A node that is hours behind thus holds no digests for the time between.
 const KEPT_DIGEST_COUNT: Height = 4096;
 
@@ -193,10 +193,15 @@ impl BatchStore {
 
     /// Drops the digests that are far from both the next block and the newest certified tip.
     pub fn prune_digests(&mut self, next_block_height: Height, certified_height: Height) {
-        let start = next_block_height.max(self.delivered.height) + KEPT_DIGEST_COUNT;
-        let end = certified_height.saturating_sub(KEPT_DIGEST_COUNT);
         // The heights of two epochs are far apart, however few digests lie between them.
-        if start < end && self.certified.len() as Height > 2 * KEPT_DIGEST_COUNT {
+        if self.certified.len() as Height <= 2 * KEPT_DIGEST_COUNT {
+            return;
+        }
+        let height = next_block_height.max(self.delivered.height);
+        let next_block_count = self.certified.range(..=height).count() as Height;
+        let start = height + KEPT_DIGEST_COUNT.saturating_sub(next_block_count).max(1);
+        let end = certified_height.saturating_sub(KEPT_DIGEST_COUNT);
+        if start < end {
             self.certified
                 .extract_if(start..end, |_, _| true)
                 .for_each(drop);

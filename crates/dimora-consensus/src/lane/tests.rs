@@ -20,7 +20,7 @@ fn extend_lane(lane: &mut Lane, config: &Config) -> Height {
 }
 
 fn create_lane() -> Lane {
-    let mut lane = Lane::new(OWNER, 4, Tip::GENESIS, Ack::default());
+    let mut lane = Lane::new(OWNER, 4, Tip::GENESIS, Ack::default(), &Config::default());
     lane.pacing.limit = Load {
         bytes: usize::MAX,
         operation_count: 1000,
@@ -56,6 +56,25 @@ fn acks_wait_while_the_outstanding_bytes_reach_the_limit() {
     lane.store.deliver(lane.certified(), &mut Vec::new());
     lane.measure_outstanding_load();
     assert_eq!(extend_lane(&mut lane, &config), 5);
+}
+
+/// The next block spans 100 batches, and the newest certificate is far above it.
+#[test]
+fn digests_of_the_next_block_count_towards_the_limit() {
+    let mut lane = create_lane();
+    let build_tip = |height| Tip {
+        height,
+        digest: Digest::default(),
+    };
+    lane.prepare_delivery(build_tip(100));
+    (1..=20_000).for_each(|height| lane.mark_certified(build_tip(height)));
+    // As the links of an old certificate do.
+    (10_000..10_500).for_each(|height| lane.store.mark_certified(build_tip(height), None));
+    lane.prepare_delivery(build_tip(100));
+    assert!(lane.store.count_entries().1 <= 2 * 4096 + 1);
+    for height in (1..4000).chain(16_000..=20_000) {
+        assert!(lane.is_certified(build_tip(height)), "height {height}");
+    }
 }
 
 fn record_bare_proof(lane: &mut Lane, tip: Tip) {

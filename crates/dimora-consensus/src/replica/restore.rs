@@ -63,7 +63,7 @@ impl Replica {
         let lanes = committee.nodes().zip(&cut.0).map(|(id, delivered)| {
             let [own_ack, shown_ack] =
                 [own, shown].map(|it| it.map(|it| it.acks[id.index()]).unwrap_or_default());
-            let mut lane = Lane::new(id, node_count, *delivered, own_ack);
+            let mut lane = Lane::new(id, node_count, *delivered, own_ack, &config);
             lane.withhold_ack(shown_ack);
             lane
         });

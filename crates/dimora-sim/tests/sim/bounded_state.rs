@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use dimora_consensus::{Effect, Input, JournalRecord, Recipient};
 use dimora_sim::adversary::{Behavior, Context, Verdict};
-use dimora_sim::{Simulation, SimulationConfig};
+use dimora_sim::{CrashKind, Fault, Simulation, SimulationConfig};
 use dimora_types::*;
 
 use crate::support::*;
@@ -170,7 +170,7 @@ fn build_longest_certificate(simulation: &Simulation, lane: NodeId) -> Arc<CutCe
 fn long_certificates_take_no_answer_of_31_nodes_past_the_message_limit() -> TestResult {
     let mut simulation = Simulation::new(SimulationConfig::new(2, MAX_NODE_COUNT));
     for node in simulation.committee().nodes().skip(1) {
-        simulation.crash_node(node, dimora_sim::CrashKind::Kill);
+        simulation.crash_node(node, CrashKind::Kill);
         simulation.mark_faulty(node);
     }
     let peers = simulation.committee().nodes().skip(1).collect();
@@ -200,6 +200,44 @@ fn long_certificates_take_no_answer_of_31_nodes_past_the_message_limit() -> Test
         expected_bytes.contains(&max_bytes.load(Ordering::Relaxed)),
         "{max_bytes:?}"
     );
+    Ok(())
+}
+
+/// Node 2 lacks the batches of lane 0, so it logs no block, and acks the other lanes all the same.
+#[test]
+fn restart_with_a_log_far_behind_the_acks_keeps_the_limit_on_links() -> TestResult {
+    for restarted_nodes in [&[2][..], &[0, 1, 2]] {
+        let mut config = build_small_config(3, 4);
+        (
+            config.consensus.lane_window,
+            config.consensus.proposal_window,
+        ) = (4, 256);
+        // A checkpoint would hold the peers' acks, which certify the batches again.
+        config.consensus.checkpoint_bytes = usize::MAX;
+        let (mut simulation, _) = start_cluster(config)?;
+        let adversary = simulation.get_adversary(NodeId(2)).clone();
+        let filter = adversary.start_custom(Box::new(DropInputs(
+            |message| matches!(message, PeerMessage::Batch(it) if it.lane() == NodeId(0)),
+        )));
+        simulation.submit_probe(NodeId(0));
+        simulation.run_for(from_ms(500))?;
+        // Every certificate now needs the ack of node 2.
+        simulation.crash_node(NodeId(3), CrashKind::Kill);
+        for _ in 0..40 {
+            simulation.submit_probe(NodeId(1));
+            simulation.run_for(from_ms(50))?;
+        }
+        // A peer's next certificate would shorten the chain before it is checked.
+        let sides = (0..4).map(|index| vec![NodeId(index)]).collect();
+        let partition = simulation.start_fault(Fault::Partition { sides });
+        for index in restarted_nodes {
+            simulation.restart_node(NodeId(*index), CrashKind::Kill, from_ms(10));
+        }
+        simulation.run_for(from_ms(200))?;
+        adversary.stop(filter);
+        simulation.stop_fault(partition);
+        simulation.check_progress(from_s(10))?;
+    }
     Ok(())
 }
 
