@@ -87,6 +87,49 @@ fn ack_floors_cover_the_forgotten_acks_after_a_restart_of_all_nodes() -> TestRes
     Ok(())
 }
 
+/// The floors in the copy precede the votes that the node has cast since. It has cast those either
+/// after that recovery, or on its former disk and in the former epoch of its lane.
+#[test]
+fn copy_from_an_earlier_recovery_gets_new_floors() -> TestResult {
+    for returns_to_former_disk in [false, true] {
+        let config = build_small_config(5, 4);
+        let window = config.consensus.proposal_window;
+        let (mut simulation, _) = start_cluster(config)?;
+        let observations = observe_node(&simulation);
+        simulation.crash_node(NODE, CrashKind::Kill);
+        simulation.copy_disk(NODE);
+        simulation.damage_disk(NODE, DiskDamage::Wipe);
+        simulation.start_node(NODE);
+        simulation.await_role(NODE, Role::Recovering, from_s(1))?;
+        simulation.run_for(from_ms(200))?;
+        assert_eq!(simulation.get_status(NODE).unwrap().role, Role::Recovering);
+        let image = simulation.get_disk(NODE).copy_image();
+        if returns_to_former_disk {
+            simulation.damage_disk(NODE, DiskDamage::Rollback);
+            simulation.start_node(NODE);
+        }
+        simulation.await_role(NODE, Role::Voting, from_s(30))?;
+        simulation.run_for(from_s(10))?;
+        let voted_height = get_block_height(&simulation, NODE);
+        let forgotten_acks = observations.lock().unwrap().acks.clone();
+
+        simulation.damage_disk(NODE, DiskDamage::Wipe);
+        simulation.get_disk(NODE).restore_image(image);
+        simulation.start_node(NODE);
+        simulation.await_role(NODE, Role::Voting, from_s(30))?;
+        let observations = observations.lock().unwrap();
+        let (_, floor_height) = observations.master_floor.unwrap();
+        assert!(
+            floor_height >= voted_height + window,
+            "floor_height {floor_height}, returns_to_former_disk {returns_to_former_disk}"
+        );
+        for (floor, ack) in observations.ack_floors.iter().zip(&forgotten_acks) {
+            assert!(*floor >= ack.height, "{floor}, {ack:?}");
+        }
+    }
+    Ok(())
+}
+
 /// The locks of an earlier view do not bound the base of the floor's view, or the votes above it.
 #[test]
 fn vote_floor_starts_from_a_lock_of_its_own_view() -> TestResult {
