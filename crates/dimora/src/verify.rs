@@ -164,7 +164,8 @@ async fn verify_evidence(options: &EvidenceOptions, output: Output) -> CommandRe
 async fn confirm_evidence(file: &EvidenceFile, cluster: &ClusterFile) -> anyhow::Result<()> {
     let client = create_observer(ClusterContext::new(cluster.clone()), NODE_TIMEOUT);
     let view = file.evidence.view;
-    let recorded = (fetch_evidence(&client, view).await).map_err(UnconfirmedEvidence)?;
+    let answer = client.repeat_until_nodes_are_stable(|| fetch_evidence(&client, view));
+    let recorded = answer.await.map_err(UnconfirmedEvidence)?;
     anyhow::ensure!(
         recorded.is_some_and(|recorded| recorded.evidence == file.evidence),
         "it needs a revoked node key, and is not what the nodes hold for view {view}"

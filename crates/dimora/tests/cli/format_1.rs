@@ -10,6 +10,7 @@ use dimora_types::{ClusterFile, NodeId, Proof, SecretKey, Signed};
 use dimora_watchdog::EvidenceFile;
 
 use crate::fixture::{Fixture, allocate_ports, format_id, wait_until};
+use crate::node_replacement::{kill_node, start_all_nodes};
 
 const FIXTURE_BASE_PORT: u16 = 9300;
 /// Both imported files, and six single transfers.
@@ -188,6 +189,30 @@ fn a_revoked_key_alone_proves_no_evidence() {
         assert_eq!(verify(name).expect_json(1)["reason"], "revoked_key");
     }
     verify("evidence/view-1.json").expect_code(0);
+}
+
+/// Only node 0 answers at the addresses of the old file, and two nodes must confirm the evidence.
+#[test]
+fn evidence_is_confirmed_under_the_updates_that_a_stale_file_lacks() {
+    let fixture = start_fixture();
+    fixture.write_file("old.toml", &fixture.read_file("cluster.toml"));
+    for node in 1..4 {
+        let run = |arguments: &str| run_with_cluster(&fixture, &format!("admin {arguments}"));
+        let (sequence, port) = (11 + node, allocate_ports(1));
+        let create = format!(
+            "admin create --cluster cluster.toml --sequence {sequence} --output move-{node}.json \
+             set-node-address --node {node} --address 127.0.0.1:{port}"
+        );
+        fixture.run(&create).expect_code(0);
+        for (step, operator) in [("sign", 2), ("sign", 4), ("submit", 2)] {
+            let key = format!("operators/operator-{operator}.key");
+            run(&format!("{step} move-{node}.json --key {key}")).expect_code(0);
+        }
+        kill_node(&fixture, node);
+        start_all_nodes(&fixture);
+    }
+    let run = fixture.run("verify evidence evidence/view-0.json --cluster old.toml");
+    run.expect_code(0);
 }
 
 fn a_killed_cluster_resumes_and_pays_nothing_twice(format: u32) {
