@@ -24,7 +24,7 @@ impl Owner {
     }
 
     /// Like [`Self::check_key`], with the members that a recovery from `ledger` will reach. If `log`
-    /// starts later, an archive may hold the blocks in between, and the key passes.
+    /// starts later, only the peers hold the blocks in between, and the key passes.
     pub(crate) fn check_stored_key(
         &self,
         log: &LogReader,

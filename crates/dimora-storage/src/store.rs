@@ -119,10 +119,16 @@ fn claim_directories(
     let origin = inspect_directory(&committed, cluster, owner)?;
     // The restore of a copy proves the state, and checks the key against that.
     if origin != Origin::Copy {
-        let log = LogReader::open(committed.clone(), None)?;
+        let mut log = LogReader::open(committed.clone(), None)?;
         log.activate_last_segment()?;
         let ledger = read_checked_ledger(&log, cluster)?;
         if let Some(owner) = owner {
+            // The recovery will read the blocks in between from the archive.
+            if ledger.height() + 1 < log.get_first_height() {
+                log = LogReader::open(committed.clone(), options.archive.clone())?;
+                log.activate_last_segment()?;
+                log.select_archived_segments()?;
+            }
             owner.check_stored_key(&log, ledger, cluster)?;
         }
     }

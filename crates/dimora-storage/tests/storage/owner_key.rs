@@ -30,6 +30,10 @@ fn check_refusal(script: &Script, owner: Owner, disk: &SimulatedDisk) {
 fn log_key_change(script: &Script, disk: &SimulatedDisk, sequence: u64) {
     let mut store = open_as(script, create_owner(1), disk, None).unwrap();
     script.advance_store(&mut store, script.last_height());
+    commit_key_change(script, &mut store, sequence);
+}
+
+fn commit_key_change(script: &Script, store: &mut Store, sequence: u64) {
     let action = AdminAction::SetNodeKey {
         node: NodeId(1),
         public_key: create_new_owner().key.public_key(),
@@ -102,4 +106,30 @@ fn a_key_whose_command_is_behind_a_damaged_block_changes_nothing() {
         flip_bit(&disk, name, 100);
     }
     check_refusal(&script, create_new_owner(), &disk);
+}
+
+#[test]
+fn a_replaced_key_changes_nothing_if_the_state_must_be_rebuilt_from_the_archive() {
+    let script = Script::generate(30, 4, 5);
+    let [disk, archive] = std::array::from_fn(|_| SimulatedDisk::default());
+    let open = |owner| open_as(&script, owner, &disk, Some(&archive));
+    let mut store = open(create_owner(1)).unwrap();
+    script.advance_store(&mut store, script.last_height());
+    let retention = Retention::Archive {
+        local_segment_count: 0,
+    };
+    let mut maintenance = Maintenance::new(store.reader.clone(), retention).unwrap();
+    while maintenance.process_sealed_segments().unwrap() {}
+    commit_key_change(&script, &mut store, 2);
+    drop((maintenance, store));
+    assert!(disk.open_file("segment-000000000001.log").is_err());
+    for name in ["checkpoint", "checkpoint.copy"] {
+        flip_bit(&disk, name, 100);
+    }
+
+    let files = [&disk, &archive].map(|it| read_files(it));
+    let error = open(create_owner(1)).err().unwrap();
+    assert!(matches!(error, StorageError::UnlistedKey(_)), "{error}");
+    assert!([&disk, &archive].map(|it| read_files(it)) == files);
+    open(create_new_owner()).unwrap();
 }
