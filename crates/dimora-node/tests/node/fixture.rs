@@ -22,6 +22,8 @@ use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
+use crate::core_reports::CoreReports;
+
 pub const NODE_COUNT: u8 = 4;
 
 /// It only ends a test that hangs. No test asserts a speed.
@@ -57,6 +59,7 @@ impl Connector for AddressBook {
 pub struct Cluster {
     pub spec: TestCluster,
     nodes: HashMap<u8, Node>,
+    core_reports: HashMap<u8, Arc<CoreReports>>,
     addresses: Arc<AddressBook>,
     directory: TempDir,
 }
@@ -67,6 +70,7 @@ impl Cluster {
         Self {
             spec: TestCluster::new(NODE_COUNT, 3),
             nodes: HashMap::new(),
+            core_reports: HashMap::new(),
             addresses: Arc::default(),
             directory: TempDir::new().unwrap(),
         }
@@ -109,6 +113,7 @@ impl Cluster {
             ..Hooks::default()
         };
         customize(&mut config, &mut hooks);
+        (self.core_reports).insert(index, CoreReports::attach(&mut hooks));
         let node = Node::start(config, hooks).unwrap();
         self.addresses
             .0
@@ -211,7 +216,8 @@ impl Cluster {
 
     pub async fn connect(&self, index: u8, key: SecretKey) -> RawClient {
         let connection = self.dial(index, key, Channel::Client).await.unwrap();
-        RawClient(connection, self.addresses.clone())
+        let reports = self.core_reports[&index].clone();
+        RawClient(connection, self.addresses.clone(), reports)
     }
 
     pub fn sign_transfer(&self, payer: u32, payee: u32) -> Arc<SignedRequest> {
@@ -246,7 +252,7 @@ pub async fn wait_until(description: &str, mut is_satisfied: impl AsyncFnMut() -
 }
 
 /// Speaks the client protocol to one node, without the library's checks and retries.
-pub struct RawClient(pub Connection, Arc<AddressBook>);
+pub struct RawClient(pub Connection, Arc<AddressBook>, Arc<CoreReports>);
 
 impl RawClient {
     pub async fn receive(&mut self) -> Result<NodeMessage, TransportError> {
@@ -282,15 +288,17 @@ impl RawClient {
     }
 
     /// After a pause of this process a node rightly refuses, until it has heard its running peers
-    /// again. Only that refusal is repeated.
+    /// again. Only that refusal is repeated, and only if the core has reported the shortage.
     pub async fn submit(&mut self, request: Arc<SignedRequest>) -> Result<Receipt, Refusal> {
         let mut answer = None;
         wait_until("the node hears its running peers", async || {
+            let status_count = self.2.count_statuses();
             self.send_request(request.clone()).await;
             let running_count = self.1.0.lock().unwrap().len() as u32;
             !matches!(answer.insert(self.receive_receipt().await),
                 Err(Refusal::NoQuorum { voting_node_count, .. })
-                    if running_count > 1 && *voting_node_count < running_count)
+                    if running_count > 1 && *voting_node_count < running_count
+                        && self.2.has_shortage_since(status_count))
         })
         .await;
         answer.unwrap()

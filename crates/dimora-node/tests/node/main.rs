@@ -2,6 +2,7 @@
 
 mod bank_service;
 mod config_file;
+mod core_reports;
 mod failures;
 mod fair_shares;
 mod faulty_disk;
