@@ -9,3 +9,5 @@
 **Fix.** Each distinct alias is looked up once per request, 256 at a time, and all within one timeout.
 
 **Test.** `bulk_request_looks_up_each_branch_once`.
+
+**Cost.** None known: the fix only removes reads.

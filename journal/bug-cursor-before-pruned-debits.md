@@ -11,3 +11,5 @@
 **Rejected** (argued). Printing the lines by default breaks programs that read each line as a credit. Nodes cannot vouch that pruned entries were debits, since they drop them.
 
 **Test.** `feed_reports_the_cursor_after_debits_and_names_the_lowest_usable_one`.
+
+**Cost.** The gateway's feed has a new event, which a reader must ignore or store.

@@ -7,3 +7,4 @@
 - **No fix in the nodes:** They could find the pair by hashing every suspension for every unknown number, but cannot list it without the operators' signatures. Refusing the list would then withhold every later update, revocations included. Signing the members too would make released clients reject each receipt, and cannot withdraw a list that is proven already.
 - **Harm:** No payment or answer uses the file's flag: balances and admission read the ledger. It changes the digest of `cluster show`, and `admin submit` then omits the consent of a head office, which the ledger still demands. A copy of another member's file ends it.
 - **Test:** `a_file_continues_from_a_list_that_skips_a_pair_around_a_registration` in `dimora-node` is expected to fail.
+- **Cost:** None: nothing changed.

@@ -9,3 +9,5 @@
 **Fix.** Only the documented pairs of HTTP status and `status` are final, and anything else is retried. After the first send no exception changes the exit code.
 
 **Test.** `json_error_page_of_a_proxy_is_retried`, `failed_output_leaves_the_exit_code_of_the_outcome`.
+
+**Cost.** A proxy's permanent error is retried until the example gives up, and is then reported as unknown.

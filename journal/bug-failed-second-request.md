@@ -10,3 +10,5 @@ If that failed, all transfers were `unknown`, even those with a receipt. After a
 **Fix.** One function sends the second request. If it fails, only the amended transfers are `unknown`, and the response is 200 with the first receipt.
 
 **Tests.** `failed_second_request_keeps_the_outcomes_of_a_bulk_request`, `failed_second_request_keeps_the_outcomes_of_an_import`.
+
+**Cost.** A response of 200 can now hold `unknown` transfers beside settled ones.

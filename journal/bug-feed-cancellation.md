@@ -9,3 +9,5 @@
 **Fix.** The feed is a stream that holds its read across calls.
 
 **Test.** `feed_that_is_cancelled_periodically_delivers_a_credit`.
+
+**Cost.** A cancelled call leaves its read open until the next call, or until the feed is dropped.

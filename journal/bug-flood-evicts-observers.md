@@ -13,3 +13,5 @@ observer's own address, or from more addresses than the pool has connections, st
 after 75 idle seconds: 19 of 20 such calls failed in an experiment, and none once it checked for their end. That run was not repeated.
 
 **Test.** `flood_of_unregistered_keys_evicts_no_observer_at_another_address`.
+
+**Cost.** Each eviction counts the connections by source; that time was not measured.

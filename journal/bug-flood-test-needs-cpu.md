@@ -8,3 +8,5 @@ Beside four busy loops on one core the test timed out after 60 s.
 **Fix.** It uses 31 nodes, where the budget is 3% of a core, with the same flood and assertions. In the same setup it passed 5 of 5 runs, in 12 s each.
 
 **Test.** `flooding_peer_is_throttled_by_its_cpu_budget`.
+
+**Cost.** None for the product: only the test changed.

@@ -9,3 +9,5 @@
 **Fix.** An answer counts only while its key is the node's current one, and that node is asked again.
 
 **Test.** `answer_under_a_key_that_was_replaced_since_does_not_count`.
+
+**Cost.** One more query to a node whose key changes during the call.

@@ -5,3 +5,4 @@
 - **Cause:** The last block lacked a certificate, and the file's only working address was the stopped node's own.
 - **Fix:** The guide runs `cluster update` before the stop, as it does for a new key.
 - **Test:** `procedures::procedures_run_as_written` in `dimora` runs the step. No test moves the other nodes first; the tester's control, which is the new order, passed 15 stops.
+- **Cost:** One more step in the guide.

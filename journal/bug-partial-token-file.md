@@ -9,3 +9,5 @@
 **Fix.** It is written and synced under a temporary name, and then linked without replacing another. Two first starts no longer race.
 
 **Test.** `start_that_cannot_write_the_token_leaves_no_token_file`.
+
+**Cost.** The token's directory must support hard links.

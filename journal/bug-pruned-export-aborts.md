@@ -5,3 +5,4 @@
 - **Cause:** only the first entry was read before the status line, and a funding or an acceptance outlasts its block.
 - **Fix:** the whole first page is read before it. An account with over 1,000 such entries in a row still aborts.
 - **Test:** `pruned_statements::export_from_a_funding_before_pruned_entries_names_a_usable_start`.
+- **Cost:** The status line of an export waits for a whole page instead of one entry.

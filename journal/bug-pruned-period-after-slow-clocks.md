@@ -9,3 +9,5 @@
 **Fix.** If ledger time has fallen within or after the period, the client also checks that the nodes still have the block before that fall.
 
 **Test.** `period_with_pruned_entries_is_refused_although_the_oldest_block_had_slow_clocks`.
+
+**Cost.** One more query, and a refusal where the nodes have pruned the block before the fall.

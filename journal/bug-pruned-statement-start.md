@@ -11,3 +11,5 @@
 **Rejected** (argued). Refusing every entry of a pruned block would hide data that the nodes still have.
 
 **Test.** `pruning_error_names_the_last_pruned_entry_although_earlier_ones_are_readable`.
+
+**Cost.** A refused statement takes a second search; that time was not measured.

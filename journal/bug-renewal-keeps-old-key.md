@@ -11,3 +11,5 @@
 **Test.** `renewal_counts_no_signature_under_a_retiring_key`, `numbered_receipt_with_revoked_and_retiring_signatures_is_renewed`.
 
 **Sibling**, found by a model by reading. A symbolic link to a subdirectory was skipped without a message, so its receipts stayed unrenewed. Links are now followed, each directory once. `later_failure_does_not_hide_an_altered_receipt` covers that, and the exit code after two failures.
+
+**Cost.** More receipts count as due for renewal, and a renewal waits longer for nodes with current keys.

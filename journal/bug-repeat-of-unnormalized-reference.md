@@ -9,3 +9,5 @@
 **Fix.** After a conflict both send the reference as written, if that differs. At first only the gateway did. The id has an outcome, so this pays nothing.
 
 **Test.** `repeat_of_a_reference_that_was_sent_as_written_is_no_conflict`.
+
+**Cost.** A true conflict whose reference is not normalized takes a second request.

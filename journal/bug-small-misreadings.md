@@ -10,3 +10,5 @@
 | `do not pay` under `Payment Reference` | paid; b6509b0 refused it | the column had become the reference, which is never checked | such a column keeps its check |
 
 **Test.** `csv_damage::row_that_may_mean_another_payment_is_refused`.
+
+**Cost.** Files with these four forms are refused, although some mean what was read.

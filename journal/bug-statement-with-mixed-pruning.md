@@ -9,3 +9,5 @@
 **Fix.** If f+1 nodes have pruned a probed entry and f+1 know that it is before the period, the search needs no more of it. A first version repeated the whole search strictly after a wrong guess, which a tester made time out with 7 nodes. Both queries share one retry loop (`agreement.rs`).
 
 **Test.** `search_needs_no_pruned_entry_from_a_node_that_is_down`, `search_needs_no_old_entry_while_only_a_weak_quorum_holds_the_period`, `query_for_the_time_of_a_pruned_entry_is_repeated_after_overload`.
+
+**Cost.** None known: the search waits for fewer answers.

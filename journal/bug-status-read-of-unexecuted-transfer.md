@@ -9,3 +9,5 @@
 **Fix.** A record without an outcome gives 404 and no details. It keeps its reason, since `not_found` can be final.
 
 **Test.** `status_of_a_transfer_that_was_not_executed_is_404`.
+
+**Cost.** A program that expects 200 for such a read gets 404.

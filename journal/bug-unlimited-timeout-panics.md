@@ -7,3 +7,5 @@
 **Fix.** The client limits it to a year.
 
 **Test.** `unlimited_timeout_is_accepted`.
+
+**Cost.** No call waits longer than a year.
