@@ -12,3 +12,7 @@
 
 **Test.** `file_system::new_files_and_directories_get_the_owner_of_their_directory`, which differs from the old behaviour only as
 root.
+
+**Siblings**, found by a model that tested the operator's tools. `node init` as root left a data directory of root, and now follows the same rule. `cluster update` failed on a file
+with root as its owner or group, and now gives up that part of the ownership. A key that root generates stays root's, since the directory's owner may be another party.
+The tests are `private_directory_gets_the_owner_of_its_parent` and `owner_of_a_directory_replaces_a_file_that_root_has_put_there`, which also differ only as root.

@@ -24,3 +24,4 @@ the documented founding with 2f+1.
 is expected to fail.
 `founder_with_an_updated_cluster_file_waits_for_a_block_and_then_completes_a_quorum` covers the update.
 `quorum_of_reinstalled_nodes_starts_no_second_ledger_after_the_founding_period` covers the date.
+A model that tested the operator's tools saw an empty marker count as absent. Now only the id of another cluster does: `empty_marker_starts_no_second_ledger`.

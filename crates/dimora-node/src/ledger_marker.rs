@@ -8,7 +8,7 @@ use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
 
 use dimora_storage::inherit_owner;
-use dimora_types::{ClusterFile, RecoveredState, Timestamp};
+use dimora_types::{ClusterFile, Digest, RecoveredState, Timestamp};
 
 use crate::config::NodeConfig;
 
@@ -21,21 +21,21 @@ pub fn has_ledger_started(cluster: &ClusterFile, now: Timestamp) -> bool {
 /// A file that holds the cluster id as text.
 pub struct LedgerMarker {
     path: PathBuf,
-    text: String,
+    cluster_id: Digest,
 }
 
 impl LedgerMarker {
     pub fn new(config: &NodeConfig) -> Option<Self> {
         Some(Self {
             path: config.ledger_marker_path.clone()?,
-            text: format!("{}\n", config.cluster.cluster_id()),
+            cluster_id: *config.cluster.cluster_id(),
         })
     }
 
-    /// A marker that cannot be read counts as set, since only an executed block creates one.
+    /// A marker that cannot be read or parsed counts as set, since only an executed block creates one.
     fn is_set(&self) -> bool {
         match fs::read_to_string(&self.path) {
-            Ok(text) => text == self.text,
+            Ok(text) => !(text.trim().parse::<Digest>()).is_ok_and(|id| id != self.cluster_id),
             Err(error) => error.kind() != io::ErrorKind::NotFound,
         }
     }
@@ -48,7 +48,7 @@ impl LedgerMarker {
     /// A failure only warns, since the configuration may be on a read-only file system.
     pub fn write_file(self) {
         if !self.is_set()
-            && let Err(error) = write_durably(&self.path, &self.text)
+            && let Err(error) = write_durably(&self.path, &format!("{}\n", self.cluster_id))
         {
             tracing::warn!(
                 path = %self.path.display(),

@@ -64,11 +64,17 @@ pub enum Problem {
          and otherwise restore this node from a newer backup before a payment needs the damaged page"
     )]
     DamagedIdLog,
+    #[error(
+        "this node's cluster file has update {sequence}, which the ledger has not executed, so it \
+         serves no history; after a return to older data, every node needs the cluster file and \
+         the file cluster-updates of that time"
+    )]
+    UnexecutedUpdate { sequence: u64 },
 }
 
 impl Problem {
     /// The kinds whose series the `problems` metric has from the start.
-    pub const KINDS: [&str; 8] = [
+    pub const KINDS: [&str; 9] = [
         "wrong_clock",
         "duplicate_process",
         "block_unavailable",
@@ -77,6 +83,7 @@ impl Problem {
         "incomplete_history",
         "damaged_log",
         "damaged_id_log",
+        "unexecuted_update",
     ];
 
     /// Returns `None` for a problem of the node that reports it.
@@ -100,6 +107,7 @@ impl Problem {
             Self::IncompleteHistory => "incomplete_history",
             Self::DamagedLog { .. } => "damaged_log",
             Self::DamagedIdLog => "damaged_id_log",
+            Self::UnexecutedUpdate { .. } => "unexecuted_update",
         }
     }
 }

@@ -2,10 +2,11 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{ErrorKind, Read as _, Write as _};
-use std::os::unix::fs::{DirBuilderExt as _, MetadataExt as _, PermissionsExt as _};
+use std::os::unix::fs::{MetadataExt as _, PermissionsExt as _, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
+use dimora_storage::FileDisk;
 use dimora_types::{ClusterFile, SecretKey};
 use tempfile::NamedTempFile;
 
@@ -155,7 +156,11 @@ impl OutputFile {
         let metadata = fs::metadata(path).with_context(context)?;
         let output = Self::create_with_mode(path, 0o600)?;
         let file = output.temporary.as_file();
-        std::os::unix::fs::fchown(file, Some(metadata.uid()), Some(metadata.gid()))
+        let (owner, group) = (Some(metadata.uid()), Some(metadata.gid()));
+        // Only root can give a file to root, which reads it under any owner.
+        let skip_root = |id: Option<u32>| id.filter(|id| *id != 0);
+        fchown(file, owner, group)
+            .or_else(|_| fchown(file, skip_root(owner), skip_root(group)))
             .and_then(|()| file.set_permissions(metadata.permissions()))
             .with_context(context)?;
         Ok(output)
@@ -217,12 +222,51 @@ pub fn create_directory(path: &Path) -> Result<()> {
     fs::create_dir_all(path).with_context(|| format!("cannot create directory {}", path.display()))
 }
 
-/// Creates a directory that only its owner can enter. Its parents get the default mode.
+/// Creates a directory that only its owner can enter, by the rule for a data directory. Its parents get
+/// the default mode.
 pub fn create_private_directory(path: &Path) -> Result<()> {
     create_directory(get_parent_directory(path))?;
-    let result = fs::DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(path);
+    let result = FileDisk::open(path).map(drop);
     result.with_context(|| format!("cannot create directory {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::chown;
+
+    use rustix::process::Uid;
+
+    use super::*;
+
+    const SERVICE_USER: u32 = 65534;
+
+    /// Only root can give a directory away. For another user it stays that user's own.
+    fn create_service_directory() -> (tempfile::TempDir, u32) {
+        let directory = tempfile::tempdir().unwrap();
+        drop(chown(directory.path(), Some(SERVICE_USER), None));
+        let owner = fs::metadata(directory.path()).unwrap().uid();
+        (directory, owner)
+    }
+
+    #[test]
+    fn private_directory_gets_the_owner_of_its_parent() {
+        let (parent, owner) = create_service_directory();
+        let path = parent.path().join("data");
+        create_private_directory(&path).unwrap();
+        let metadata = fs::metadata(path).unwrap();
+        assert_eq!((metadata.uid(), metadata.mode() & 0o777), (owner, 0o700));
+    }
+
+    #[test]
+    fn owner_of_a_directory_replaces_a_file_that_root_has_put_there() {
+        let (directory, owner) = create_service_directory();
+        let path = directory.path().join("cluster.toml");
+        fs::write(&path, "old").unwrap();
+        let replace_file = || {
+            rustix::thread::set_thread_uid(Uid::from_raw(owner)).unwrap();
+            OutputFile::create_replacement(&path)?.commit(b"new")
+        };
+        std::thread::scope(|scope| scope.spawn(replace_file).join().unwrap()).unwrap();
+        assert_eq!(fs::read_to_string(path).unwrap(), "new");
+    }
 }

@@ -14,6 +14,9 @@ use crate::peers::OutboundLinks;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A peer can prove an update before this node executes it, by less than the 3 s that count as behind.
+const UPDATE_EXECUTION_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub fn spawn_reporters(
     runtime: &Handle,
     context: &Arc<Context>,
@@ -35,7 +38,11 @@ async fn follow_core(context: Arc<Context>) {
 
 async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<OutboundLinks>) {
     let (service, mut reported_damage_count) = (&context.metrics.service, 0);
+    let mut awaited_update = None;
     loop {
+        awaited_update = find_awaited_update(&context, awaited_update);
+        let overdue_update =
+            awaited_update.filter(|(_, since)| since.elapsed() > UPDATE_EXECUTION_TIMEOUT);
         service.set_storage_figures(StorageFigures {
             oldest_block_height: reader.get_first_height(),
             backup_age: reader.get_last_backup_time().and_then(compute_backup_age),
@@ -43,6 +50,7 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
             damaged_height: reader.get_damaged_height(),
             is_history_incomplete: reader.is_history_incomplete(),
             is_id_log_damaged: reader.is_id_log_damaged(),
+            unexecuted_update_sequence: overdue_update.map(|(sequence, _)| sequence),
         });
         let peer_count = context.cluster.committee().quorum() - 1;
         reader.set_oldest_peer_height(service.find_oldest_peer_height(peer_count));
@@ -59,6 +67,21 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
         });
         tokio::time::sleep(REPORT_INTERVAL).await;
     }
+}
+
+/// Returns a proven update that the node has not executed although it keeps up with the ledger, and
+/// since when that holds. `previous` is the last result.
+fn find_awaited_update(
+    context: &Context,
+    previous: Option<(u64, Instant)>,
+) -> Option<(u64, Instant)> {
+    if context.check_availability().is_err() || context.metrics.service.is_behind() {
+        return None;
+    }
+    let proven_sequence = context.updates.borrow().cluster.chain().last_sequence();
+    let executed_sequence = context.command_inbox.get_last_sequence();
+    let candidates = [previous, Some((proven_sequence, Instant::now()))];
+    (candidates.into_iter().flatten()).find(|(sequence, _)| *sequence > executed_sequence)
 }
 
 /// A `backup_time` in the future is from a wrong clock. Its age is unknown, as without a backup.

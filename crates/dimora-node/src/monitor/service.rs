@@ -36,6 +36,7 @@ pub struct StorageFigures {
     pub damaged_height: Option<Height>,
     pub is_history_incomplete: bool,
     pub is_id_log_damaged: bool,
+    pub unexecuted_update_sequence: Option<u64>,
 }
 
 /// An unbroken period in which the core has reported that it votes in a quorum.
@@ -76,6 +77,10 @@ impl State {
         (block_problem.into_iter())
             .chain((storage.is_history_incomplete).then_some(Problem::IncompleteHistory))
             .chain((storage.is_id_log_damaged).then_some(Problem::DamagedIdLog))
+            .chain(
+                (storage.unexecuted_update_sequence)
+                    .map(|sequence| Problem::UnexecutedUpdate { sequence }),
+            )
     }
 
     fn get_voting_period(&self, now: Instant) -> Option<VotingPeriod> {

@@ -9,6 +9,7 @@ mod faulty_disk;
 mod figures;
 mod fixture;
 mod key_changes;
+mod lost_updates;
 mod maintenance;
 mod monitoring;
 mod peer_links;

@@ -153,6 +153,17 @@ fn unreadable_marker_starts_no_second_ledger() {
     assert_eq!(wait_for_roles(&cluster), ["recovering"; 3]);
 }
 
+/// A crash or a full disk can leave the file empty.
+#[test]
+fn empty_marker_starts_no_second_ledger() {
+    let cluster = lose_directories();
+    for node in 0..3 {
+        fs::write(cluster.get_path(&format!("node-{node}/node.started")), "").unwrap();
+    }
+    let _processes = start_nodes(&cluster, 0..3);
+    assert_eq!(wait_for_roles(&cluster), ["recovering"; 3]);
+}
+
 /// An update shows that the ledger has started, but not that this node has taken part.
 #[test]
 fn founder_with_an_updated_cluster_file_waits_for_a_block_and_then_completes_a_quorum() {

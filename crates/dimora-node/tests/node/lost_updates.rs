@@ -1,0 +1,49 @@
+//! A node reports an update that its ledger has lost, as after all nodes went back to older copies.
+
+use std::fs;
+use std::process::Command;
+
+use dimora_ledger::testing::derive_test_key;
+use dimora_types::{AdminAction, BankId, Outcome, SecretKey, Submitter};
+
+use crate::fixture::{Cluster, wait_until};
+
+const UPDATES_NAME: &str = "cluster-updates";
+
+#[tokio::test]
+async fn update_that_the_ledger_has_not_executed_is_a_problem() {
+    let mut cluster = Cluster::start().await;
+    let paths = [0, 1, 2, 3].map(|index| cluster.build_config(index).data_directory);
+    (0..4).for_each(|index| cluster.stop_node(index));
+    for path in &paths {
+        let mut copy = Command::new("cp");
+        copy.arg("-a").arg(path).arg(path.with_extension("copy"));
+        assert!(copy.status().unwrap().success());
+    }
+    (0..4).for_each(|index| cluster.start_node(index));
+    cluster.wait_until_ready().await;
+    let action = AdminAction::SetBankKey {
+        bank: BankId(1),
+        public_key: SecretKey::from_seed([9; 32]).public_key(),
+    };
+    let operator_key = derive_test_key(Submitter::Operator(0));
+    let mut operator = cluster.connect(0, operator_key).await;
+    let receipt = operator.submit(cluster.spec.sign_command(1, action)).await;
+    assert!(matches!(receipt.unwrap().outcome(), Outcome::Admin(Ok(_))));
+    let updates_path = paths[0].join(UPDATES_NAME);
+    wait_until("node 0 stores the update", async || updates_path.exists()).await;
+
+    (0..4).for_each(|index| cluster.stop_node(index));
+    let updates = fs::read(&updates_path).unwrap();
+    for path in &paths {
+        fs::remove_dir_all(path).unwrap();
+        fs::rename(path.with_extension("copy"), path).unwrap();
+    }
+    fs::write(&updates_path, updates).unwrap();
+    (0..4).for_each(|index| cluster.start_node(index));
+    wait_until("the status names the update", async || {
+        let status = cluster.get_node(0).get_status();
+        (status.problems.iter()).any(|problem| problem.kind() == "unexecuted_update")
+    })
+    .await;
+}
