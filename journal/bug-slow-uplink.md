@@ -18,3 +18,10 @@ A model that tested the fix found that paused nodes got that time too, one after
 **Second find**, by a model that tested this fix. At 2 Mbit/s every run of an import still stopped at the same row: it submitted 8 requests at once, and the timeout of the last
 included its wait behind the others. The window now starts at one request and follows the measured latency, in bytes: a window of requests failed again once long references followed short ones. That costs up to three more round trips per import, and one request
 at a time if each takes over a third of the timeout. Tests: `window_fills_a_fast_link_and_never_exceeds_the_timeout_on_a_slow_one`, `import_without_a_cluster_is_unknown_and_stops_sending`.
+
+**Third find**, by a model that ran imports against 13 nodes behind a limited link.
+
+- At 1 to 1.3 Mbit/s, 2 of 20 imports timed out. A trace showed that the entry node's leading ping went unanswered behind earlier copies, and only a first holder's answer counted as evidence of a slow uplink. Now any node's does, and 20 of 20 passed. Test: `copies_show_a_slow_uplink_while_the_entry_node_is_silent`.
+- Tried and dropped: closing the connections that still upload an answered request. Alone it left 5 of 40 failing. Beside the fix it saved about a sixth of the bytes, and costs handshakes on fast links.
+- At 256 kbit/s no import finished with any timeout, because an upload got only the time of 1 Mbit/s. On a slow uplink that time now grows with a timeout of over 10 s. The cost: a node that stops reading holds such a request that much longer, for at most the 60 s. Test: `longer_timeout_lets_requests_cross_a_slower_uplink`.
+- Open: with the default timeout such a link still fails, and can get `no_quorum` (`request_crosses_an_uplink_of_200_kbit_s_with_the_default_timeout`). The time of a slower link for everybody would let one node use up half of each timeout.

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use super::model::{Mode, Model};
-use super::{RESEND_WINDOW, create_default_model};
+use super::{RESEND_WINDOW, create_default_model, create_model};
+use crate::config::ClientConfig;
 
 fn run_bulk_requests(model: &mut Model, request_count: usize, transfer_count: usize) {
     for _ in 0..request_count {
@@ -161,4 +162,45 @@ fn burst_of_small_requests_does_not_fill_a_half_used_uplink() {
     }
     model.run(11_000, 0);
     assert_eq!(model.count_receipts(), 400, "small requests time out");
+}
+
+/// A full uplink that drops the entry node's ping has the same effect as a pause of that node.
+#[test]
+fn copies_show_a_slow_uplink_while_the_entry_node_is_silent() {
+    for bytes_per_ms in [200, 250] {
+        let mut model = create_default_model();
+        model.uplink_bytes_per_s = Some(bytes_per_ms * 1000);
+        model.modes[0] = Mode::Paused;
+        run_bulk_requests(&mut model, 3, 1000);
+        assert_eq!(model.count_receipts(), 3, "{bytes_per_ms} bytes/ms");
+    }
+}
+
+#[test]
+fn longer_timeout_lets_requests_cross_a_slower_uplink() {
+    for bytes_per_ms in [21, 32, 50] {
+        let mut model = create_model(ClientConfig {
+            timeout: Duration::from_secs(60),
+            ..ClientConfig::default()
+        });
+        model.uplink_bytes_per_s = Some(bytes_per_ms * 1000);
+        // The evidence of the slow uplink expires during these requests.
+        for _ in 0..8 {
+            run_bulk_requests(&mut model, 1, 1000);
+        }
+        assert_eq!(model.count_receipts(), 8, "{bytes_per_ms} bytes/ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the request fails although it fits the timeout")]
+fn request_crosses_an_uplink_of_200_kbit_s_with_the_default_timeout() {
+    let mut model = create_default_model();
+    model.uplink_bytes_per_s = Some(25_000);
+    run_bulk_requests(&mut model, 1, 1000);
+    assert_eq!(
+        model.count_receipts(),
+        1,
+        "the request fails although it fits the timeout"
+    );
 }
