@@ -25,7 +25,9 @@ With syncs of 2.5 to 9 s, at 4 and 7 nodes, at most one view now ends in 350 s, 
 
 Real processes then showed a fourth reason, which the simulator lacked: a checkpoint takes three syncs and was due every 10 s. From syncs of 3.3 s on every group commit was one, so nothing was proposed. With syncs of over 500 ms a checkpoint is now due every 300 group commits, so the peers' statements that a node saves are that much older. Four real nodes then settled everything with syncs of 2.5, 4 and 6 s for 330 s, and only the onset of 6 s ended a view.
 
-**Still open.** A model that tested the fix ended a view at each *sudden* onset of syncs of 5 s: the proposal in flight was dated for a fast disk, and is stale when it leaves. At 2 to 4.5 s it saw single replacements. Judging by the sync in progress, and proposing in no checkpoint, changed nothing in 150 simulated onsets, so both were dropped. It also saw a primary at 0.75x last 33 to 36 s at syncs of 1.2 s, against 24 to 35 s before; the simulator gives 16 s. `syncs_that_suddenly_take_six_seconds_end_at_most_one_view` is expected to fail.
+A *sudden* onset of slow syncs still ended views (`bug-sudden-slow-syncs.md`).
+
+**Still open.** A model that tested the fix saw a primary at 0.75x last 33 to 36 s at syncs of 1.2 s, against 24 to 35 s before; the simulator gives 16 s.
 
 **Cost.** 112 bytes per announcement at 13 nodes, and peer wire version 3. In a slow cluster a hostile primary can add twice the excess latency unnoticed. After a crashed primary's replacement, the cooldown's limits apply for 10 minutes.
 

@@ -10,7 +10,7 @@ use dimora_types::{Committee, Timestamp};
 use crate::tally::find_nth_highest;
 
 /// How far a proposal's time may be ahead of a voter's clock, and how far two clocks that agree differ.
-const MAX_SKEW: Duration = Duration::from_secs(1);
+pub const MAX_SKEW: Duration = Duration::from_secs(1);
 
 /// How far a proposal's time may be behind.
 const MAX_AGE: Duration = Duration::from_secs(5);
@@ -64,8 +64,9 @@ impl Clocks {
     }
 
     /// Returns true if this node may be among the first f+1 to prepare a proposal with `time`.
-    pub fn admits_time(&self, time: Timestamp) -> bool {
-        time.duration_since(self.own) <= MAX_SKEW && self.get_age(time) <= MAX_AGE
+    /// The proposal is known to have existed for `delay`, and has the age that it had then.
+    pub fn admits_time(&self, time: Timestamp, delay: Duration) -> bool {
+        time.duration_since(self.own) <= MAX_SKEW && self.get_age(time) <= MAX_AGE + delay
     }
 
     /// Returns true if a node whose clock agrees with this one may soon no longer admit `time`.
@@ -165,7 +166,8 @@ mod tests {
     fn voter_admits_one_second_ahead_and_five_behind_whatever_f_nodes_claim() {
         for claim_ms in [-86_400_000, 0, 86_400_000] {
             let clocks = read_clocks(0, &[(8, 0), (4, claim_ms)]);
-            let admitted = [-5001, -5000, 1000, 1001].map(|ms| clocks.admits_time(get_time(ms)));
+            let admitted = [-5001, -5000, 1000, 1001]
+                .map(|ms| clocks.admits_time(get_time(ms), Duration::ZERO));
             assert_eq!(admitted, [false, true, true, false]);
         }
     }
@@ -173,7 +175,7 @@ mod tests {
     #[test]
     fn voter_with_a_slow_clock_admits_no_stale_time() {
         let clocks = read_clocks(-60_000, &[(6, 0), (6, -60_000)]);
-        assert!(!clocks.admits_time(get_time(-60_000)));
+        assert!(!clocks.admits_time(get_time(-60_000), Duration::ZERO));
     }
 
     #[test]

@@ -9,13 +9,16 @@ use dimora_watchdog::limits::COOLDOWN;
 
 use crate::api::Now;
 use crate::budget::Budget;
-use crate::clocks::Clocks;
+use crate::clocks::{Clocks, MAX_SKEW};
 use crate::flow_control::FlowControl;
 use crate::link_queues::{LinkQueues, LongMinimum, ShortMinimum};
 use crate::processes::PeerProcesses;
 
 /// A peer is responsive for this long after it has announced its progress.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The greatest age of an echo that explains a difference between two clocks.
+const MAX_ECHO_AGE: Duration = Duration::from_secs(10);
 
 /// The rate and the burst at which one peer's fetches are answered from memory.
 const FETCH_BYTES_PER_S: f64 = 16e6;
@@ -74,9 +77,19 @@ impl Peer {
             .is_some_and(|progress| progress.role == Role::Voting)
     }
 
-    pub fn estimate_clock(&self, uptime: Duration) -> Option<Timestamp> {
-        self.get_progress(uptime)?;
-        self.extrapolate_clock(uptime)
+    /// Returns the clock of a responsive peer. Its announcement may be as old as the echo in it, so that
+    /// age explains a reading behind this node's clock, except for `MAX_SKEW`.
+    pub fn estimate_clock(&self, own_node: NodeId, now: Now) -> Option<Timestamp> {
+        let progress = self.get_progress(now.uptime)?;
+        // A peer that has just started echoes 0.
+        let echo_age = (self.measure_echo_age(own_node, now.uptime))
+            .filter(|_| progress.echoed_uptimes_ms[own_node.index()] > 0)
+            .map_or(Duration::ZERO, |age| age.min(MAX_ECHO_AGE));
+        let latest = (progress.clock).saturating_add(echo_age.saturating_sub(MAX_SKEW));
+        Some(
+            self.extrapolate_clock(now.uptime)?
+                .max(latest.min(now.wall)),
+        )
     }
 
     /// Returns `None` after a silence of `COOLDOWN`, so that a return can end a view only that often.
@@ -167,8 +180,8 @@ impl Peers {
         is_granted
     }
 
-    pub fn read_clocks(&self, committee: &Committee, now: Now) -> Clocks {
-        let estimates = (self.peers.iter()).filter_map(|peer| peer.estimate_clock(now.uptime));
+    pub fn read_clocks(&self, committee: &Committee, own_node: NodeId, now: Now) -> Clocks {
+        let estimates = (self.peers.iter()).filter_map(|peer| peer.estimate_clock(own_node, now));
         let absent_clocks = (self.peers.iter())
             .filter(|peer| peer.get_progress(now.uptime).is_none())
             .filter_map(|peer| peer.extrapolate_clock(now.uptime));

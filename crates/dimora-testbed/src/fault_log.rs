@@ -33,6 +33,8 @@ pub struct FaultLog {
     pub spans: Vec<FaultSpan>,
     /// The periods in which no 2f+1 running nodes were connected.
     pub quorum_outages_us: Vec<Range<u64>>,
+    /// Each change of the injected sync delay that a quorum cannot avoid, with its time.
+    pub sync_delays_us: Vec<(u64, u64)>,
     /// True for a cluster that someone else runs, whose faults the log does not hold.
     pub is_incomplete: bool,
 }
@@ -58,6 +60,17 @@ impl FaultLog {
         self.quorum_outages_us
             .last()
             .is_some_and(|outage| outage.end == OPEN_END_US)
+    }
+
+    pub fn set_sync_delay(&mut self, delay_us: u64, now_us: u64) {
+        if self.get_sync_delay_us(now_us) != delay_us {
+            self.sync_delays_us.push((now_us, delay_us));
+        }
+    }
+
+    pub fn get_sync_delay_us(&self, time_us: u64) -> u64 {
+        let mut changes = self.sync_delays_us.iter();
+        changes.rfind(|it| it.0 <= time_us).map_or(0, |it| it.1)
     }
 
     /// Opens or closes the current quorum outage.

@@ -58,6 +58,8 @@ pub struct Term {
 pub struct TermEnd {
     pub next_primary: usize,
     pub first_vote_us: u64,
+    /// When the first correct node entered a later view.
+    pub left_at_us: u64,
     /// When a bank first held a receipt under a later primary. Without any such receipt, when the
     /// view was left.
     pub first_receipt_us: u64,
@@ -125,6 +127,7 @@ pub fn list_terms(committee: &Committee, views: &ViewLog, history: &History) -> 
         let end = TermEnd {
             next_primary: committee.get_master_primary(view.next()).index(),
             first_vote_us: view_end.first_vote_us.unwrap_or(left_at_us).min(left_at_us),
+            left_at_us,
             first_receipt_us: later_receipts
                 .map(|(_, it)| it.ended_us)
                 .min()

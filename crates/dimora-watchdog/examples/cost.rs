@@ -23,6 +23,7 @@ const CONDITIONS: Conditions = Conditions {
     is_primary_responsive: true,
     is_quorum_responsive: true,
     is_master_stalled: false,
+    is_awaiting_slow_disks: false,
     is_awaiting_view_changes: false,
     sync_duration: Duration::ZERO,
     awaited_latency: Duration::ZERO,

@@ -34,8 +34,8 @@ pub const COOLDOWN: Duration = Duration::from_secs(600);
 /// The fixed limits suit a quorum whose round trip and two syncs take at most this long.
 pub const NOMINAL_LATENCY: Duration = Duration::from_millis(200);
 /// The greatest excess over `NOMINAL_LATENCY` that lengthens a limit, beyond two of the observer's own
-/// syncs. A proposal's time expires after as long, so a more distant quorum cannot vote for it.
-pub const MAX_EXCESS_LATENCY: Duration = Duration::from_secs(5);
+/// syncs. A proposal's time expires after half of such a round trip, so a more distant quorum cannot vote.
+pub const MAX_EXCESS_LATENCY: Duration = Duration::from_secs(10);
 /// The multiple of the excess latency that a primary gets to propose a batch or to reconnect.
 pub const PROPOSAL_ROUND_COUNT: u32 = 2;
 /// The multiple of the excess latency that a primary gets to start a view or to commit a batch.

@@ -40,6 +40,8 @@ pub struct Conditions {
     pub is_quorum_responsive: bool,
     /// A master proposal that this node voted for has been uncommitted for 1 s.
     pub is_master_stalled: bool,
+    /// The master has proposed all that the backups have committed, and the votes wait for slow disks.
+    pub is_awaiting_slow_disks: bool,
     /// This node has neither the new-view message nor 2f+1 proven view changes for its view.
     pub is_awaiting_view_changes: bool,
     /// The time in which 2f+1 nodes complete a round trip with this node and two syncs.
@@ -235,7 +237,7 @@ impl Watchdog {
         if self.liveness_rules.is_takeover_pending() {
             self.throughput_rule.record_sample(Duration::ZERO, time);
         } else {
-            self.judge_lag(elapsed, time, now);
+            self.judge_lag(conditions, elapsed, time, now);
             self.judge_deadline(conditions.awaited_latency, now);
         }
         let mut lanes = self.lanes.iter().zip(&self.committed_heights[0]);
@@ -352,7 +354,13 @@ impl Watchdog {
     }
 
     /// Evaluates `lag` on proposals (W1), and `throughput` and `request_age` on commits (W2).
-    fn judge_lag(&mut self, elapsed: Duration, time: Duration, now: Duration) {
+    fn judge_lag(
+        &mut self,
+        conditions: Conditions,
+        elapsed: Duration,
+        time: Duration,
+        now: Duration,
+    ) {
         let (mut proposal_lag, mut commit_lag) = (Duration::ZERO, Duration::ZERO);
         for ((index, lane), committed) in (0..).zip(&self.lanes).zip(&self.committed_heights[0]) {
             let unproposed = lane.proposed_height.saturating_add(1);
@@ -386,6 +394,7 @@ impl Watchdog {
         let proposal_lag = proposal_lag.saturating_sub(allowance);
         // A successor is compared with the backups of its own view, which order the backlog again.
         let commit_lag = commit_lag.min(time - self.backups_resumed_at.unwrap_or(time));
+        let commit_lag = commit_lag * u32::from(!conditions.is_awaiting_slow_disks);
 
         // The limits change only between two stalls, or one stall would get both budgets.
         let is_in_cooldown = self.is_in_cooldown(now)

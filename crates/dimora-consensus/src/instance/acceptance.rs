@@ -93,7 +93,7 @@ impl Instance {
     pub fn accept_proposals(
         &mut self,
         lanes: &[Lane],
-        admits_time: impl Fn(Timestamp) -> bool,
+        admits_time: impl Fn(Tip, Timestamp) -> bool,
         uptime: Duration,
     ) {
         // A certificate or this node's own earlier vote has passed these heights without a token.
@@ -120,7 +120,7 @@ impl Instance {
     fn is_next_proposal_valid(
         &self,
         lanes: &[Lane],
-        admits_time: impl Fn(Timestamp) -> bool,
+        admits_time: impl Fn(Tip, Timestamp) -> bool,
     ) -> bool {
         let height = self.accepted_height;
         let (Some(parent), Some(proposal)) = (self.get_cut(height), self.get_proposal(height + 1))
@@ -138,7 +138,7 @@ impl Instance {
             && (!self.id.is_master()
                 || (!adds_attested_tip
                     && proposal.rule_version == RuleVersion::CURRENT
-                    && proposal.time.is_some_and(admits_time)))
+                    && (proposal.time).is_some_and(|time| admits_time(proposal.tip(), time))))
     }
 
     pub fn accepted_height(&self) -> Height {

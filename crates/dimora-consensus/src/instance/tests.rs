@@ -62,7 +62,7 @@ fn offer_proposals(
     let create_lane = |id| Lane::new(id, 4, Tip::GENESIS, Ack::default(), &Config::default());
     let lanes: Vec<_> = master.committee.nodes().map(create_lane).collect();
     for uptime_ms in span_ms.step_by(25) {
-        master.accept_proposals(&lanes, |_| true, Duration::from_millis(uptime_ms));
+        master.accept_proposals(&lanes, |_, _| true, Duration::from_millis(uptime_ms));
     }
     master.cast_votes();
     master.accepted_height()

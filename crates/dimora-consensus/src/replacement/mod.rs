@@ -16,6 +16,7 @@ use dimora_watchdog::limits::{DEADLINE, PROPOSAL_ROUND_COUNT};
 
 use self::complaints::{ComplaintPeriod, MAX_ROUND_TRIP};
 use self::proofs::ComplaintVote;
+use crate::instance::Instance;
 use crate::journal::JournalRecord;
 use crate::replica::Replica;
 
@@ -110,9 +111,10 @@ impl Replica {
             is_primary_responsive: is_primary || self.peers[primary].is_voting(uptime),
             is_quorum_responsive: self.has_quorum(),
             is_master_stalled: self.replacement.is_master_stalled,
+            is_awaiting_slow_disks: self.is_awaiting_slow_disks(),
             is_awaiting_view_changes: self.is_awaiting_view_changes(),
             quorum_latency: self.measure_quorum_latency(),
-            sync_duration: self.commits.get_lasting_duration(),
+            sync_duration: self.get_sync_duration(),
             awaited_latency: self.measure_awaited_latency().unwrap_or_default(),
         };
         let was_pending = self.watchdog.is_cooldown_pending();
@@ -128,6 +130,17 @@ impl Replica {
         self.monitor_backups();
         self.resign_if_chain_is_unprovable();
         self.send_proof();
+    }
+
+    /// A backup can be a vote ahead of a correct master when the disks turn slow, and that vote then takes
+    /// seconds. The primary has done its part if this node has accepted all that the backups have committed.
+    fn is_awaiting_slow_disks(&self) -> bool {
+        let mut commits = self.instances[1..].iter().filter_map(Instance::committed);
+        self.replacement.has_slow_disks
+            && (self.master().get_accepted()).is_some_and(|accepted| {
+                accepted.view == self.master().view()
+                    && commits.all(|it| accepted.cut.covers(&it.proposal.cut.heights()))
+            })
     }
 
     /// Returns the latency of the slowest responsive node, if no primary could do without that node
@@ -186,8 +199,8 @@ impl Replica {
         let unproposed_age = self.watchdog.measure_unproposed_age(self.now.uptime);
         let lowest = (self.replacement.disk_latency)
             .saturating_sub(self.config.tick_interval / DISK_LATENCY_FALL_DIVISOR);
-        let disk_latency = (lowest.max(self.commits.get_lasting_duration() * 2))
-            .min(self.watchdog.get_excess_latency());
+        let disk_latency =
+            (lowest.max(self.get_sync_duration() * 2)).min(self.watchdog.get_excess_latency());
         self.replacement.disk_latency = disk_latency;
         self.replacement.has_slow_disks = disk_latency > STALL_TIMEOUT * 2
             && unproposed_age < STALL_TIMEOUT + disk_latency * PROPOSAL_ROUND_COUNT;

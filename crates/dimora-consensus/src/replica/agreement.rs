@@ -125,10 +125,11 @@ impl Replica {
 
     pub(super) fn advance_instances(&mut self) {
         for id in self.committee.instances() {
-            let admits_time = |time| {
-                self.peers
-                    .read_clocks(&self.committee, self.now)
-                    .admits_time(time)
+            let admits_time = |tip, time| {
+                let max_delay = self.watchdog.get_excess_latency();
+                let delay = (self.proposer.accepted_times).measure_delay(tip, self.now.uptime);
+                (self.peers.read_clocks(&self.committee, self.node, self.now))
+                    .admits_time(time, delay.min(max_delay))
             };
             self.instances[id.index()].accept_proposals(&self.lanes, admits_time, self.now.uptime);
             if id.is_master() {
@@ -161,11 +162,17 @@ impl Replica {
     /// The base of a view does not count, because only a proposal of that view can commit it.
     fn report_accepted_proposal(&mut self) {
         let master = &self.instances[InstanceId::MASTER.index()];
-        if let Some(proposal) = master.get_accepted()
-            && proposal.view == master.view()
-            && proposal.tip() != self.proposer.reported_tip
-            && !self.holds_expiring_proposal()
-        {
+        let reported_tip = self.proposer.reported_tip;
+        let Some(accepted) = master.get_accepted().filter(|it| it.tip() != reported_tip) else {
+            return;
+        };
+        // Where messages take seconds, some unprepared proposal is expiring at all times.
+        let counted = match self.holds_expiring_proposal() {
+            true => (master.lock().map(|lock| &lock.proposal))
+                .filter(|it| it.height() > reported_tip.height),
+            false => Some(accepted),
+        };
+        if let Some(proposal) = counted.filter(|it| it.view == master.view()) {
             self.proposer.reported_tip = proposal.tip();
             self.watchdog
                 .record_proposal(&proposal.cut.heights(), self.now.uptime);

@@ -68,7 +68,7 @@ impl Replica {
     fn find_conditions(&self) -> Vec<(NodeId, Problem)> {
         let (clocks, uptime) = (self.read_clocks(self.now), self.now.uptime);
         let peer_clocks = (self.peers.iter())
-            .filter_map(|(node, peer)| Some((node, peer.estimate_clock(uptime)?)));
+            .filter_map(|(node, peer)| Some((node, peer.estimate_clock(self.node, self.now)?)));
         let mut conditions = Vec::new();
         for (node, clock) in peer_clocks.chain([(self.node, self.now.wall)]) {
             if let Some(offset_ms) = clocks.find_clock_error_ms(clock) {

@@ -39,7 +39,7 @@ pub struct CommitState {
     /// The blocks of the group commit that is in flight, if one is.
     in_flight: Option<Vec<Arc<Block>>>,
     started_at: Duration,
-    /// How long the last group commit with messages took.
+    /// How long the last group commit took that had messages or exceeded `SLOW_COMMIT_DURATION`.
     pub last_duration: Duration,
     /// The same for the one before.
     previous_duration: Duration,
@@ -240,10 +240,11 @@ impl Replica {
     }
 
     pub(super) fn handle_durable(&mut self) {
-        if self.commits.completed_at.is_none() {
-            self.commits.completed_at = Some(self.now.uptime);
+        let duration = self.commits.get_wait(self.now.uptime);
+        if self.commits.completed_at.is_none() || duration > SLOW_COMMIT_DURATION {
+            self.commits.completed_at.get_or_insert(self.now.uptime);
             self.commits.previous_duration = self.commits.last_duration;
-            self.commits.last_duration = self.commits.get_wait(self.now.uptime);
+            self.commits.last_duration = duration;
         }
         if std::mem::take(&mut self.commits.ends_recovery) {
             self.recovery.is_awaiting_checkpoint = false;

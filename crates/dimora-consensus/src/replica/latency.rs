@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use dimora_types::NodeId;
-use dimora_watchdog::limits::MAX_EXCESS_LATENCY;
 
 use super::Replica;
 use crate::peers::Peer;
 use crate::tally::{find_nth_highest, find_nth_lowest};
 
+/// The longest time to a certificate that distant or slow nodes explain.
+const MAX_CERTIFICATION_TIME: Duration = Duration::from_secs(5);
+
 impl Replica {
-    pub(super) fn get_sync_duration(&self) -> Duration {
+    pub(crate) fn get_sync_duration(&self) -> Duration {
         (self.commits.last_duration).max(self.commits.get_wait(self.now.uptime))
     }
 
@@ -86,7 +88,7 @@ impl Replica {
         let peer_time = find_nth_lowest(times, self.committee.quorum() - 1);
         let own_time = self.peers[self.node].sync.get_baseline() * 2;
         peer_time.map_or(Duration::ZERO, |time| {
-            time.saturating_add(own_time).min(MAX_EXCESS_LATENCY)
+            time.saturating_add(own_time).min(MAX_CERTIFICATION_TIME)
         })
     }
 

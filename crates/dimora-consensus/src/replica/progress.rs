@@ -54,7 +54,9 @@ impl Replica {
         {
             return Err("progress with the wrong number of lanes or instances");
         }
-        self.refute_master_progress(from, &progress.instances[InstanceId::MASTER.index()]);
+        let master_progress = &progress.instances[InstanceId::MASTER.index()];
+        self.refute_master_progress(from, master_progress);
+        self.record_announced_tip(from, master_progress);
         self.note_key_claims(from, &progress);
         self.peers[from].record_progress(progress, self.now.uptime);
         self.record_round_trip(from);

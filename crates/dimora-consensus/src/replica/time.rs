@@ -1,12 +1,13 @@
 //! Applies the clocks to the master's proposals. A backup's order is never executed, so nothing
 //! checks its times.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Height, InstanceId, InstanceView, ResignationReason, Role, RuleVersion, SignedProposal,
-    Timestamp,
+    Digest, Height, InstanceId, InstanceProgress, InstanceView, NodeId, ResignationReason, Role,
+    RuleVersion, SignedProposal, Timestamp, Tip,
 };
 
 use super::Replica;
@@ -25,11 +26,22 @@ pub struct AcceptedTimes {
     checked_height: Height,
     /// The highest proposal of `view` that was backdated when this node accepted it.
     backdated_height: Height,
+    /// The digest that the primary has first announced for each height above `checked_height`, and when.
+    announced: BTreeMap<Height, (Digest, Duration)>,
+}
+
+impl AcceptedTimes {
+    /// Returns the time since the primary announced `tip`, or 0 if it has not.
+    pub(super) fn measure_delay(&self, tip: Tip, uptime: Duration) -> Duration {
+        (self.announced.get(&tip.height))
+            .filter(|(digest, _)| *digest == tip.digest)
+            .map_or(Duration::ZERO, |(_, announced_at)| uptime - *announced_at)
+    }
 }
 
 impl Replica {
     pub(super) fn read_clocks(&self, now: Now) -> Clocks {
-        self.peers.read_clocks(&self.committee, now)
+        self.peers.read_clocks(&self.committee, self.node, now)
     }
 
     /// Returns the time for this node's next proposal. It does not fall when the disk becomes faster.
@@ -53,7 +65,8 @@ impl Replica {
             return;
         }
         let clocks = self.read_clocks(self.now);
-        let allowance = self.watchdog.get_excess_latency();
+        // The excess covers two syncs of a voter, and the proposal has waited for one of this node.
+        let allowance = self.watchdog.get_excess_latency() * 3 / 2;
         let lead = self.proposer.dated_at.saturating_sub(self.now.uptime);
         let find_reason = |proposal: &Arc<SignedProposal>| match proposal.time {
             Some(time) if proposal.rule_version == RuleVersion::CURRENT => (clocks
@@ -65,6 +78,21 @@ impl Replica {
         let reason = master.get_proposals_above(height).find_map(find_reason);
         if let Some(reason) = reason {
             self.resign_with_reason(reason);
+        }
+    }
+
+    /// A proposal leaves only after a sync, but its digest is announced at once. That proves when the
+    /// time and the cut were chosen, so a sync that is unexpectedly slow does not outdate them.
+    pub(super) fn record_announced_tip(&mut self, from: NodeId, progress: &InstanceProgress) {
+        let master = &self.instances[InstanceId::MASTER.index()];
+        let times = &mut self.proposer.accepted_times;
+        let heights = times.checked_height + 1..=times.checked_height + self.config.proposal_window;
+        if from == master.primary()
+            && progress.view == times.view
+            && let Some(height) = progress.proposed_height.filter(|it| heights.contains(it))
+        {
+            let entry = times.announced.entry(height);
+            entry.or_insert((progress.proposed_digest, self.now.uptime));
         }
     }
 
@@ -82,13 +110,16 @@ impl Replica {
         if times.checked_height >= accepted_height {
             return;
         }
-        let clocks = self.peers.read_clocks(&self.committee, self.now);
+        let clocks = self.peers.read_clocks(&self.committee, self.node, self.now);
         times.backdated_height = (master.get_proposals_above(times.checked_height))
             .take_while(|proposal| proposal.height() <= accepted_height)
             .filter(|proposal| proposal.time.is_some_and(|time| clocks.is_backdated(time)))
             .last()
             .map_or(times.backdated_height, |proposal| proposal.height());
         times.checked_height = accepted_height;
+        times
+            .announced
+            .retain(|height, _| *height > accepted_height);
     }
 
     /// W7: returns true if this node has accepted a master proposal that is not prepared, and that

@@ -124,9 +124,8 @@ fn starved_processors_on_all_nodes_replace_at_most_one_primary() -> TestResult {
     Ok(())
 }
 
-/// Each node reads its messages 4 s late, so a proposal's time expires before its commit.
+/// Each node reads its messages 4 s late, so its peers' clocks seem as far behind.
 #[test]
-#[should_panic(expected = "views end without processor time")]
 fn processors_that_fall_seconds_behind_end_at_most_one_view() {
     let mut simulation = start_simulation(build_config(4)).unwrap();
     simulation.start_load(Load::new(5.0));
@@ -143,6 +142,8 @@ fn processors_that_fall_seconds_behind_end_at_most_one_view() {
         rules.len() <= 1,
         "views end without processor time: {rules:?}"
     );
+    let settled_count = simulation.record().completions.len();
+    assert!(settled_count >= 5 * 80, "{settled_count}");
 }
 
 /// The pause makes every bank resend to 11 nodes, which must not order those copies.

@@ -519,17 +519,112 @@ fn slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced() {
     check_throttling_beside_distant_follower(4000, InstanceId(1)).unwrap();
 }
 
-/// A proposal that was dated before the disks turned slow is stale when it leaves.
-#[test]
-#[should_panic(expected = "each onset ends a view")]
-fn syncs_that_suddenly_take_six_seconds_end_at_most_one_view() {
-    let mut simulation = start_steady_load(4).unwrap();
-    for _ in 0..10 {
-        slow_all_disks(&mut simulation, 6000);
-        simulation.run_for(from_s(15)).unwrap();
+/// Slows all disks for 15 s, `onset_count` times. The primary's messages take `distance_ms` longer.
+fn list_rules_after_onsets(
+    delay_ms: u64,
+    onset_count: usize,
+    distance_ms: u64,
+) -> Result<Vec<Option<Rule>>, Violation> {
+    let mut simulation = start_steady_load(4)?;
+    let nodes = list_nodes(&simulation);
+    for _ in 0..onset_count {
+        slow_all_disks(&mut simulation, delay_ms);
+        simulation.run_for(from_s(15))?;
         simulation.heal_benign_faults();
-        simulation.run_for(from_s(7)).unwrap();
+        let primary = [simulation.get_master_primary()];
+        simulation.start_fault(build_link_delay(&primary, &nodes, distance_ms));
+        simulation.run_for(from_s(7))?;
     }
-    let rules = list_rules(&simulation);
+    Ok(list_rules(&simulation))
+}
+
+/// A proposal that was dated before the disks turned slow is over 5 s old when it leaves.
+#[test]
+fn syncs_that_suddenly_take_six_seconds_end_at_most_one_view() -> TestResult {
+    let rules = list_rules_after_onsets(6000, 10, 0)?;
     assert!(rules.len() <= 1, "each onset ends a view: {rules:?}");
+    Ok(())
+}
+
+/// The backup has committed batches for which the master still needs two rounds of slow votes.
+#[test]
+fn syncs_that_turn_slow_while_a_backup_is_ahead_end_no_view() -> TestResult {
+    assert_eq!(list_rules_after_onsets(2400, 4, 150)?, []);
+    Ok(())
+}
+
+#[test]
+fn silent_primary_is_replaced_in_time_although_the_disks_turn_slow() -> TestResult {
+    for delay_ms in [2400, 4000] {
+        let mut simulation = start_steady_load(4)?;
+        start_cooldown(&mut simulation)?;
+        simulation.run_for(from_s(1))?;
+        simulation.start_fault(Fault::Hostile {
+            node: simulation.get_master_primary(),
+            behavior: BehaviorSpec::Throttle { ratio: 0.0 },
+        });
+        simulation.run_for(from_ms(500))?;
+        slow_all_disks(&mut simulation, delay_ms);
+        let is_replaced = simulation.run_until(P3_TIMEOUT, |it| it.get_view() > View(1))?;
+        assert!(is_replaced, "delay_ms {delay_ms}");
+    }
+    Ok(())
+}
+
+#[test]
+fn killed_primary_on_very_slow_disks_is_replaced_in_time() -> TestResult {
+    let mut simulation = start_coarse_cluster(4, 2.0)?;
+    slow_all_disks(&mut simulation, 6000);
+    simulation.run_for(from_s(60))?;
+    let view = simulation.get_view();
+    kill_master_primary(&mut simulation);
+    assert!(simulation.run_until(P3_TIMEOUT, |it| it.get_view() > view)?);
+    Ok(())
+}
+
+/// Any 2f+1 complaints include one of a correct node that has complained in the earlier view.
+#[test]
+fn node_that_missed_a_replacement_and_an_accuser_do_not_end_the_cooldown() -> TestResult {
+    let mut simulation = start_steady_load(4)?;
+    simulation.restart_node(NodeId(0), CrashKind::Kill, from_s(2));
+    simulation.run_for(from_s(6))?;
+    simulation.start_fault(Fault::Coalition {
+        members: vec![NodeId(2)],
+        strategy: Strategy {
+            tactics: vec![Tactic::Accuse],
+            terms: Vec::new(),
+        },
+    });
+    let node = simulation.get_master_primary();
+    let pause = simulation.start_fault(Fault::Pause { node });
+    simulation.run_for(from_s(3))?;
+    simulation.stop_fault(pause);
+    simulation.check_progress(from_s(5))?;
+    assert_eq!(list_rules(&simulation), [Some(Rule::Unreachable)]);
+    Ok(())
+}
+
+/// Announces its master proposals at once, and never sends them.
+struct WithholdProposals;
+
+impl Behavior for WithholdProposals {
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
+        match message {
+            PeerMessage::Proposal(proposal) if proposal.instance.is_master() => Verdict::Drop,
+            _ => Verdict::Pass,
+        }
+    }
+}
+
+/// An announced digest keeps the time of a proposal valid, but the watchdog does not count it.
+#[test]
+fn primary_that_only_announces_its_proposals_on_slow_disks_is_replaced() -> TestResult {
+    let mut simulation = start_steady_load(4)?;
+    slow_all_disks(&mut simulation, 1500);
+    simulation.run_for(from_s(20))?;
+    let node = simulation.get_master_primary();
+    simulation.mark_faulty(node);
+    add_behavior(&simulation, node, WithholdProposals);
+    assert!(simulation.run_until(P3_TIMEOUT, |it| it.get_view() > View(0))?);
+    Ok(())
 }

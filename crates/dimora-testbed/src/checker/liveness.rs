@@ -12,6 +12,9 @@ const SECOND_US: u64 = 1_000_000;
 /// P3: 10 s of low throughput, or 5 s for one request, and then 20 s for the replacement.
 const THROUGHPUT_DEADLINE_US: u64 = 30 * SECOND_US;
 const REQUEST_AGE_DEADLINE_US: u64 = 25 * SECOND_US;
+/// From the entry into a view to its first receipt there are six steps. Each waits for the group commit
+/// in flight and for its own.
+const TAKEOVER_SYNC_COUNT: u64 = 12;
 const P4_WINDOW_US: u64 = 600 * SECOND_US;
 
 pub fn check_liveness(
@@ -82,10 +85,11 @@ fn check_replacement_deadlines(
         .max()
         .unwrap_or(0);
     for term in terms {
-        let term_end_us = term
-            .end
-            .as_ref()
-            .map_or(last_activity_us, |end| end.first_receipt_us);
+        let term_end_us = term.end.as_ref().map_or(last_activity_us, |end| {
+            let syncs_us = faults.get_sync_delay_us(end.left_at_us) * TAKEOVER_SYNC_COUNT;
+            (end.first_receipt_us.saturating_sub(syncs_us))
+                .max(end.left_at_us.min(end.first_receipt_us))
+        });
         for span in faults.spans.iter().filter(|span| span.node == term.primary) {
             let Some(allowance_us) = get_deadline_us(&span.fault) else {
                 continue;

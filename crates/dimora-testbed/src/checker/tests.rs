@@ -126,6 +126,7 @@ impl Run {
         let end = end_s.map(|end_s| TermEnd {
             next_primary: primary + 1,
             first_vote_us: end_s * SECOND_US,
+            left_at_us: end_s * SECOND_US,
             first_receipt_us: end_s * SECOND_US,
             rule: Some(Rule::Lag),
             banks: Vec::new(),
@@ -317,6 +318,23 @@ fn throttling_primary_must_be_replaced_within_30_s() {
             time_us: 0..OPEN_END_US,
         });
         run.add_term(0, Some(end_s));
+        assert_eq!(run.list_violations(), expected_kinds);
+    }
+}
+
+#[test]
+fn slow_syncs_excuse_a_late_first_receipt_and_no_late_view() {
+    for (sync_s, left_at_s, receipt_s, expected_kinds) in [
+        (2, 11, 36, vec![]),
+        (0, 11, 36, vec![MissedReplacement]),
+        (2, 26, 36, vec![MissedReplacement]),
+        (2, 11, 50, vec![MissedReplacement]),
+    ] {
+        let mut run = Run::build_correct();
+        run.faults.set_sync_delay(sync_s * SECOND_US, 0);
+        run.faults.set_fault(0, Fault::Down, true, 0);
+        run.add_term(0, Some(left_at_s));
+        run.terms[0].end.as_mut().unwrap().first_receipt_us = receipt_s * SECOND_US;
         assert_eq!(run.list_violations(), expected_kinds);
     }
 }

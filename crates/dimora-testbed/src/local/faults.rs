@@ -145,15 +145,13 @@ impl LocalCluster {
 
     fn build_node_faults(&self, node: usize) -> Result<NodeFaults> {
         let mut faults = NodeFaults::default();
+        faults.disk.sync_delay_us = self.sum_sync_delays_us(node);
         for (id, event) in self
             .active_events
             .iter()
             .filter(|(_, it)| it.nodes.contains(&node))
         {
             match event.action {
-                Action::SlowDisk { delay_ms } => {
-                    faults.disk.sync_delay_us += delay_ms.as_milliseconds().as_micros() as u64
-                }
                 Action::DiskFull {} => faults.disk.is_full = true,
                 Action::ClockStep { step_s } => faults.clock_offset_ms += (step_s * 1000.0) as i64,
                 _ => {}
@@ -221,5 +219,19 @@ impl LocalCluster {
             reachability.get_largest_component_size(&live_nodes) < quorum,
             now_us,
         );
+        let mut delays_us: Vec<_> = (live_nodes.iter())
+            .map(|node| self.sum_sync_delays_us(*node))
+            .collect();
+        delays_us.sort_unstable();
+        let delay_us = delays_us.get(quorum - 1).copied().unwrap_or_default();
+        self.faults.set_sync_delay(delay_us, now_us);
+    }
+
+    fn sum_sync_delays_us(&self, node: usize) -> u64 {
+        let delays = self.list_actions(node).filter_map(|action| match action {
+            Action::SlowDisk { delay_ms } => Some(delay_ms.as_milliseconds()),
+            _ => None,
+        });
+        delays.map(|delay| delay.as_micros() as u64).sum()
     }
 }

@@ -80,6 +80,7 @@ fn handover_is_listed_apart_and_is_no_false_replacement() {
         end: Some(TermEnd {
             next_primary: view as usize + 1,
             first_vote_us: 1000,
+            left_at_us: 1000,
             first_receipt_us: 2000,
             rule: Some(rule),
             banks: Vec::new(),

@@ -161,7 +161,11 @@ impl LivenessRules {
                 false
             }
             Some(takeover) => time >= takeover.responsive_at + allowance,
-            None => disconnected_time >= disconnection + allowance,
+            // A reconnection waits for no disk.
+            None => {
+                let link_latency = excess_latency.saturating_sub(conditions.sync_duration * 2);
+                disconnected_time >= disconnection + link_latency * PROPOSAL_ROUND_COUNT
+            }
         };
         if is_unreachable && !is_reconnecting {
             return Some(Violation {

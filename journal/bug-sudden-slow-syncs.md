@@ -1,0 +1,21 @@
+# Each sudden onset of slow syncs could end a view
+
+**Found by** a model that tested the fix for slow disks on real processes (`flow2`).
+
+**How it showed.** With syncs of 5 s for 14 s in every 22 s, five primaries resigned in 160 s. At 2 to 4.5 s there were single replacements under `request_age`. With a master 150 ms farther away than a backup's primary, the simulator had one at most onsets.
+
+| cause | fix |
+|---|---|
+| The proposal in flight was dated for a fast disk, and was stale when it left. | The primary's announcements already carry its digest, which proves when the time and the cut were chosen. A voter judges the age at that moment, for up to the excess latency. Such a proposal still counts for the watchdog only once it is prepared. |
+| The primary resigned after two syncs, and its prepares take three. | It waits 1.5 times the excess latency. |
+| A backup was a vote ahead at the onset, and that vote then took seconds. No suspension of votes can prevent that. | While the backups follow the master on slow disks, the rules of P3 count what the node has accepted as ordered. A batch that the primary omits is timed as before. |
+| The excess latency and the backups went by the last two completed syncs. | They also go by the one in progress. |
+| A slow write of blocks alone was not measured, so a checkpoint of three syncs followed it. | It is measured. |
+
+An earlier attempt made only the fourth change, and gained nothing in 150 onsets. Admitting older times without the digest was rejected on paper, since a primary could then backdate a new cut. So was sending a proposal before its sync: a crash could make a correct primary contradict it.
+
+**Result.** In the simulator no view ended in 1,664 onsets of 1.5 to 9 s at 4 nodes, against 27 views in 96 onsets of 3.5 to 9 s before.
+
+**Cost.** Up to one window of digests per node. In a slow cluster a block can be committed up to the excess latency later than before, relative to its time. A primary that has not proposed a batch when its own slow sync begins can still be replaced, as P3 demands.
+
+**Tests.** In `slow_clusters`: `syncs_that_suddenly_take_six_seconds_end_at_most_one_view`, `syncs_that_turn_slow_while_a_backup_is_ahead_end_no_view`. Two more check that a hostile primary gains nothing: `silent_primary_is_replaced_in_time_although_the_disks_turn_slow`, `primary_that_only_announces_its_proposals_on_slow_disks_is_replaced`.
