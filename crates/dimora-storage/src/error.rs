@@ -19,6 +19,9 @@ pub enum StorageError {
     },
     #[error("{file} is damaged at offset {offset}")]
     Damaged { file: String, offset: u64 },
+    /// Damage that may pass, since no probe tells every outage from a bad sector.
+    #[error("{file} is damaged at offset {offset}, which the device cannot read")]
+    Unreadable { file: String, offset: u64 },
     #[error("{file} has disk format version {version}; this program reads up to {newest_version}")]
     UnknownVersion {
         file: String,
@@ -50,6 +53,11 @@ pub enum StorageError {
          If the error lasts and 2f+1 other nodes vote, rename journal to journal.damaged"
     )]
     UnreadableJournal(io::Error),
+    #[error(
+        "cannot read history or history.copy, and this node has pruned the blocks that rebuild them; start \
+         again once the device works. If the error lasts, rename both with the suffix .damaged"
+    )]
+    UnreadableHistory,
     #[error("the target directory must be empty, but it holds {0}")]
     NonEmptyTarget(String),
     #[error(
@@ -167,11 +175,17 @@ impl StorageError {
         matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
     }
 
+    pub(crate) fn is_unreadable(&self) -> bool {
+        matches!(self, Self::Unreadable { .. })
+    }
+
     /// Converts damage to [`Self::DamagedBackup`].
     pub(crate) fn blame_earlier_backup(self) -> Self {
         match self {
             error if !error.is_damage() => error,
-            Self::Io { file, .. } | Self::Damaged { file, .. } => Self::DamagedBackup(file),
+            Self::Io { file, .. } | Self::Damaged { file, .. } | Self::Unreadable { file, .. } => {
+                Self::DamagedBackup(file)
+            }
             _ => Self::DamagedBackup(crate::state::CHECKPOINT_NAME.to_owned()),
         }
     }
@@ -186,7 +200,10 @@ impl StorageError {
                     io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
                 )
             }
-            other => matches!(other, Self::Damaged { .. } | Self::MissingBlock(_)),
+            other => matches!(
+                other,
+                Self::Damaged { .. } | Self::Unreadable { .. } | Self::MissingBlock(_)
+            ),
         }
     }
 }

@@ -97,22 +97,26 @@ impl RecordFile {
         cluster_id: Digest,
         salt: u64,
     ) -> Result<Self> {
-        let version = get_format_version(name);
+        let file = Self::with_salt(name, file, salt);
         let mut header = encode(&FileHeader {
             magic: MAGIC,
-            version,
+            version: file.version,
             cluster_id,
             salt,
         });
         header.extend(crc32fast::hash(&header).to_le_bytes());
-        let file = Self {
-            name: name.to_owned(),
-            salt,
-            version,
-            file,
-        };
         file.write_at(0, &header)?;
         Ok(file)
+    }
+
+    /// Reads no header. Under a wrong `salt` every record fails its checksum.
+    pub fn with_salt(name: &str, file: Arc<dyn DiskFile>, salt: u64) -> Self {
+        Self {
+            name: name.to_owned(),
+            salt,
+            version: get_format_version(name),
+            file,
+        }
     }
 
     pub fn open(name: &str, file: Arc<dyn DiskFile>, cluster_id: Digest) -> Result<Self> {
@@ -195,7 +199,10 @@ impl RecordFile {
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         match self.read_available(offset, buffer)? {
             true => Ok(()),
-            false => Err(self.report_damage(offset)),
+            false => Err(StorageError::Unreadable {
+                file: self.name.clone(),
+                offset,
+            }),
         }
     }
 

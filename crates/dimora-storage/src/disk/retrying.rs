@@ -15,6 +15,7 @@ use super::{Disk, DiskFile, DiskSpace};
 use crate::directory::{COPY_SUFFIX, TEMPORARY_SUFFIX};
 use crate::error::is_media_error;
 use crate::identity::IDENTITY_NAME;
+use crate::journal::SPARE_NAME;
 use crate::log::SEGMENT_NAMES;
 
 pub(crate) const PROBE_NAME: &str = "probe";
@@ -64,6 +65,10 @@ impl RetryingDisk {
     }
 
     fn wrap_file(&self, name: &str, file: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
+        // A group commit reads it, and replaces it after any error.
+        if name == SPARE_NAME {
+            return file;
+        }
         let (state, name) = (self.0.clone(), name.to_owned());
         Arc::new(RetryingFile { state, name, file })
     }

@@ -8,7 +8,7 @@ use super::page_store::{PageStore, decode_page, report_page_damage};
 use super::prepared::PreparedBlock;
 use super::{IdCheckpoint, IdIndex, PageFile};
 use crate::error::Result;
-use crate::index::{IndexContext, KeyHasher, RunSet, remove_runs};
+use crate::index::{IndexContext, KeyHasher, Run, RunSet, remove_runs};
 use crate::options::StoreOptions;
 
 impl IdIndex {
@@ -41,7 +41,12 @@ impl IdIndex {
             memtable_record_count: options.id_memtable_record_count,
             prepared: PreparedBlock::default(),
             lookahead: Lookahead::start(context.uses_threads)?,
-            run_set: RunSet::open(context, options.id_filter_bytes, &checkpoint.runs)?,
+            run_set: RunSet::open(
+                context,
+                options.id_filter_bytes,
+                &checkpoint.runs,
+                Run::open,
+            )?,
             greatest_ids: checkpoint.greatest_ids,
             last_lookup: None,
         };

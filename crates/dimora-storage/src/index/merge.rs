@@ -1,14 +1,16 @@
 //! Merges adjacent runs of one tier, so that the number of runs grows with the logarithm of the
 //! number of entries. Merged runs are adjacent in time too, so each expires as a whole.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
 
 use super::IndexPolicy;
 use super::entry::{Entry, KeyHasher};
 use super::run::Run;
 use super::run_set::{MergeJob, RunSet};
-use crate::error::{Result, tolerate_damage};
+use crate::error::{Result, StorageError};
 
 /// More inputs rewrite an entry less often, and leave a lookup more runs to probe.
 const MERGE_INPUT_COUNT: usize = 8;
@@ -35,10 +37,25 @@ pub(crate) fn select_tier_inputs(
     Some(start..start + input_count)
 }
 
-pub(super) fn select_inputs(run_set: &RunSet, policy: &IndexPolicy) -> Option<Range<usize>> {
+/// What the merges of one index have met.
+#[derive(Default)]
+pub(super) struct MergeDamage {
+    /// The greatest `retain_until` of the damaged runs, or 0.
+    pub lost_until: u64,
+    /// The runs that the device could not read, which no further merge takes.
+    unreadable_numbers: BTreeSet<u64>,
+}
+
+pub(super) fn select_inputs(
+    run_set: &RunSet,
+    policy: &IndexPolicy,
+    damage: &MergeDamage,
+) -> Option<Range<usize>> {
     select_tier_inputs(run_set, MERGE_INPUT_COUNT, |group| {
         let (oldest, newest) = (group[0].descriptor, group[MERGE_INPUT_COUNT - 1].descriptor);
+        let is_unreadable = |run: &Run| damage.unreadable_numbers.contains(&run.descriptor.number);
         oldest.tier < MAX_TIER
+            && !group.iter().any(is_unreadable)
             && newest.retain_until.saturating_sub(oldest.retain_until) <= policy.max_merged_span
     })
 }
@@ -47,7 +64,7 @@ pub(super) struct Merge<'a> {
     pub job: &'a MergeJob,
     pub hasher: KeyHasher,
     pub policy: IndexPolicy,
-    pub lost_until: &'a AtomicU64,
+    pub damage: &'a Mutex<MergeDamage>,
 }
 
 /// Reads one run in order.
@@ -107,13 +124,24 @@ impl Merge<'_> {
             cursor.end = 0;
             let (index, entries) = (&mut cursor.next_bucket_index, &mut cursor.entries);
             let result = self.job.read_entries(cursor.run, index, entries);
-            if !self.policy.tolerates_loss {
-                result?;
-            } else if tolerate_damage(result)?.is_none() {
-                let retain_until = cursor.run.descriptor.retain_until;
-                self.lost_until.fetch_max(retain_until, Ordering::Relaxed);
-            }
+            result.or_else(|error| self.handle_read_error(cursor.run, error))?;
         }
+    }
+
+    /// Returns the error unless the merge goes on without the damaged entries of `run`.
+    fn handle_read_error(&self, run: &Run, error: StorageError) -> Result<()> {
+        if !self.policy.tolerates_loss || !error.is_damage() {
+            return Err(error);
+        }
+        tracing::warn!(%error, "stored data is damaged");
+        let mut damage = self.damage.lock();
+        damage.lost_until = damage.lost_until.max(run.descriptor.retain_until);
+        if !error.is_unreadable() {
+            return Ok(());
+        }
+        damage.unreadable_numbers.insert(run.descriptor.number);
+        drop(damage);
+        self.job.output.discard_run().and(Err(error))
     }
 }
 

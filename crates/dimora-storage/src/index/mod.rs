@@ -16,7 +16,7 @@ mod run_set;
 mod run_writer;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 
 pub(crate) use bucket::FilterMask;
 use entry::Entry;
@@ -24,7 +24,8 @@ pub(crate) use entry::{Key, KeyHasher};
 pub(crate) use flush::IndexFlush;
 use memtable::Memtable;
 pub(crate) use merge::select_tier_inputs;
-use merge::{Merge, select_inputs};
+use merge::{Merge, MergeDamage, select_inputs};
+use parking_lot::Mutex;
 pub(crate) use run::{RUN_NAMES, Run, RunDescriptor, remove_runs};
 pub(crate) use run_set::{MergeJob, RunFlush, RunOutput, RunSet};
 pub(crate) use run_writer::RunWriter;
@@ -38,7 +39,8 @@ pub(crate) struct IndexPolicy {
     pub filter_bytes: u64,
     /// Runs whose `retain_until` differ by more are not merged.
     pub max_merged_span: u64,
-    /// If set, a merge drops damaged entries instead of failing, which the owner must record.
+    /// If set, a merge drops damaged entries instead of failing, which the owner must record. A run
+    /// that the device cannot read stays as it is, since the error may pass.
     pub tolerates_loss: bool,
 }
 
@@ -57,8 +59,7 @@ pub(crate) struct Index {
     /// The memtable that a checkpoint is writing.
     frozen: Option<Arc<Memtable>>,
     pub run_set: RunSet,
-    /// The greatest `retain_until` of the runs from which a merge has dropped damaged entries, or 0.
-    lost_until: Arc<AtomicU64>,
+    damage: Arc<Mutex<MergeDamage>>,
 }
 
 /// A lookup whose disk reads can be done without access to the index.
@@ -83,14 +84,19 @@ impl Index {
             policy,
             active: Memtable::default(),
             frozen: None,
-            run_set: RunSet::open(context, policy.filter_bytes, descriptors)?,
-            lost_until: Arc::default(),
+            run_set: RunSet::open(
+                context,
+                policy.filter_bytes,
+                descriptors,
+                Run::open_despite_read_error,
+            )?,
+            damage: Arc::default(),
         })
     }
 
     /// It covers every merge that [`Self::advance_merges`] has installed.
     pub fn get_lost_until(&self) -> u64 {
-        self.lost_until.load(Ordering::Relaxed)
+        self.damage.lock().lost_until
     }
 
     /// A key counts once for each run or memtable that holds it.
@@ -143,19 +149,23 @@ impl Index {
     /// Installs the finished merges and starts those that are due.
     pub fn advance_merges(&mut self) -> Result<()> {
         let (hasher, policy) = (self.hasher, self.policy);
-        self.run_set.advance_merges(|run_set| {
-            let lost_until = self.lost_until.clone();
+        let result = self.run_set.advance_merges(|run_set| {
+            let damage = self.damage.clone();
             let merge = move |job: &MergeJob| {
                 Merge {
                     job,
                     hasher,
                     policy,
-                    lost_until: &lost_until,
+                    damage: &damage,
                 }
                 .write_output()
             };
-            Some((select_inputs(run_set, &policy)?, merge))
-        })
+            Some((select_inputs(run_set, &policy, &self.damage.lock())?, merge))
+        });
+        match result {
+            Err(error) if error.is_unreadable() && policy.tolerates_loss => Ok(()),
+            result => result,
+        }
     }
 }
 

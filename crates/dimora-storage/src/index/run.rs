@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::bucket::{BUCKET_BYTES, Bucket, FilterMask, select_bucket};
 use crate::directory::{DataDirectory, NamePattern};
-use crate::error::Result;
+use crate::error::{IoContext, Result, StorageError};
 use crate::record::RecordFile;
 
 pub(crate) const RUN_NAMES: NamePattern = NamePattern {
@@ -62,6 +62,25 @@ pub(crate) fn remove_runs(directory: &DataDirectory, numbers: &[u64]) -> Result<
 impl Run {
     pub fn open(directory: &DataDirectory, descriptor: RunDescriptor) -> Result<Self> {
         let file = directory.open_file(&directory.run_names.format_name(descriptor.number))?;
+        Self::from_file(file, descriptor)
+    }
+
+    /// Like [`Self::open`], even if the header is unreadable, for a run that may be irreplaceable.
+    pub fn open_despite_read_error(
+        directory: &DataDirectory,
+        descriptor: RunDescriptor,
+    ) -> Result<Self> {
+        match Self::open(directory, descriptor) {
+            Err(StorageError::Unreadable { file: name, .. }) => {
+                let file = directory.disk.open_file(&name).add_context("open", &name)?;
+                let file = RecordFile::with_salt(&name, file, descriptor.salt);
+                Self::from_file(file, descriptor)
+            }
+            result => result,
+        }
+    }
+
+    fn from_file(file: RecordFile, descriptor: RunDescriptor) -> Result<Self> {
         let has_valid_counts = (1..=descriptor.size_bytes / BUCKET_BYTES as u64)
             .contains(&descriptor.bucket_count)
             && descriptor.entry_count <= descriptor.size_bytes;

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use super::IndexContext;
 use super::run::{READ_BUCKET_COUNT, Run, RunDescriptor};
 use super::run_writer::RunWriter;
+use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
 use crate::worker::{JobHandle, Worker};
 
@@ -69,6 +70,12 @@ impl RunOutput {
         RunWriter::create(&self.context.directory, self.number, max_entry_count)
     }
 
+    /// Removes a run that will not be finished.
+    pub fn discard_run(&self) -> Result<()> {
+        let directory = &self.context.directory;
+        directory.remove_temporary_file(&directory.run_names.format_name(self.number))
+    }
+
     /// Makes the run durable.
     pub fn finish_run(&self, writer: RunWriter, tier: u8, retain_until: u64) -> Result<Run> {
         let run = writer.finish(&self.context.directory, tier, retain_until)?;
@@ -108,10 +115,11 @@ impl RunSet {
         context: IndexContext,
         max_filter_bytes: u64,
         descriptors: &[RunDescriptor],
+        open_run: fn(&DataDirectory, RunDescriptor) -> Result<Run>,
     ) -> Result<Self> {
         let (mut runs, mut filter_bytes) = (Vec::new(), 0);
         for descriptor in descriptors.iter().rev() {
-            let run = Run::open(&context.directory, *descriptor)?;
+            let run = open_run(&context.directory, *descriptor)?;
             filter_bytes += run.filter_bytes();
             runs.push(if filter_bytes <= max_filter_bytes {
                 load_filter(run, max_filter_bytes)?
@@ -180,10 +188,12 @@ impl RunSet {
     ) -> Result<()> {
         for index in 0..self.merge_slots.len() {
             if let Some((input_numbers, handle)) = &self.merge_slots[index].running {
-                let Some(output) = handle.poll_result()? else {
+                let Some(result) = handle.poll_result().transpose() else {
                     continue;
                 };
-                self.install_merge(input_numbers.clone(), output);
+                let input_numbers = input_numbers.clone();
+                self.merge_slots[index].running = None;
+                self.install_merge(input_numbers, result?);
             }
             self.merge_slots[index].running = plan_merge(self).map(|(indexes, merge)| {
                 let inputs = self.runs[indexes].iter();

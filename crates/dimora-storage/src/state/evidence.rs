@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use super::ReadableState;
 use crate::directory::{DataDirectory, NamePattern};
-use crate::error::{Result, tolerate_damage};
+use crate::error::{Result, StorageError, tolerate_damage};
 
 pub(crate) const EVIDENCE_NAMES: NamePattern = NamePattern {
     prefix: "evidence",
@@ -46,13 +46,16 @@ pub(super) fn save_evidence(readable: &Mutex<ReadableState>) -> Result<()> {
 }
 
 impl EvidenceSet {
-    /// Sets damaged files aside, and returns true if there was one.
+    /// Sets damaged files aside, and returns true if there was one. An unreadable file stays for the
+    /// next start.
     pub(super) fn open(directory: &DataDirectory) -> Result<(Self, bool)> {
         let (mut views, mut is_damaged) = (BTreeMap::new(), false);
         for view in directory.list_numbers(EVIDENCE_NAMES)? {
-            if tolerate_damage(load_evidence(directory, View(view), None))?.is_some() {
+            let result = load_evidence(directory, View(view), None);
+            let is_unreadable = result.as_ref().is_err_and(StorageError::is_unreadable);
+            if tolerate_damage(result)?.is_some() {
                 views.insert(View(view), None);
-            } else {
+            } else if !is_unreadable {
                 directory.quarantine_file(&EVIDENCE_NAMES.format_name(view))?;
                 is_damaged = true;
             }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::history_checkpoint::{HISTORY_NAME, HISTORY_RUN_NAMES, HistoryCheckpoint};
 use super::{EvidenceSet, History};
 use crate::directory::DataDirectory;
-use crate::error::{Result, tolerate_damage};
+use crate::error::{Result, StorageError, tolerate_damage};
 use crate::ids::PageFile;
 use crate::index::Run;
 use crate::maintenance::PRUNED_MARKER_NAME;
@@ -91,7 +91,7 @@ impl ReadableState {
         Ok(self.history.lost_height >= first_height)
     }
 
-    /// Keeps whatever is readable. Files that are not get the suffix `.damaged`.
+    /// Keeps whatever is intact or may become readable. The other files get the suffix `.damaged`.
     pub fn open(directory: &DataDirectory, options: &StoreOptions) -> Result<Self> {
         let run_directory = directory.with_run_names(HISTORY_RUN_NAMES);
         let mut unlisted_numbers = directory.list_numbers(HISTORY_RUN_NAMES)?;
@@ -101,10 +101,15 @@ impl ReadableState {
             hash_secret: u128::from_le_bytes(std::array::from_fn(|index| digest.0[index])),
             ..HistoryCheckpoint::default()
         };
-        let mut damage_count = 0;
+        let (mut damage_count, has_pruned) = (0, directory.contains_file(PRUNED_MARKER_NAME)?);
         if directory.contains_value(HISTORY_NAME)? {
-            match tolerate_damage(directory.repair_value(HISTORY_NAME))? {
+            let result = directory.repair_value(HISTORY_NAME);
+            let has_read_error = result.as_ref().is_err_and(StorageError::is_unreadable);
+            match tolerate_damage(result)? {
                 Some(stored) => checkpoint = stored,
+                None if has_pruned && has_read_error => {
+                    return Err(StorageError::UnreadableHistory);
+                }
                 None => {
                     damage_count += 1;
                     for number in unlisted_numbers.drain(..) {
@@ -130,7 +135,7 @@ impl ReadableState {
         Ok(Self {
             evidence,
             damage_count,
-            has_pruned: directory.contains_file(PRUNED_MARKER_NAME)?,
+            has_pruned,
             ..Self::new(directory, history)
         })
     }
@@ -145,7 +150,8 @@ fn check_runs(
     let (mut budget_bytes, mut is_damaged) = (options.startup_verification_bytes, false);
     for index in (0..checkpoint.runs.len()).rev() {
         let descriptor = checkpoint.runs[index];
-        let Some(run) = tolerate_damage(Run::open(directory, descriptor))? else {
+        let Some(run) = tolerate_damage(Run::open_despite_read_error(directory, descriptor))?
+        else {
             directory.quarantine_file(&HISTORY_RUN_NAMES.format_name(descriptor.number))?;
             checkpoint.runs.remove(index);
             is_damaged = true;

@@ -182,9 +182,13 @@ impl StoredHistory {
                     HISTORY_RUN_NAMES,
                 ),
             };
+            let open_run = match fallback {
+                Some(_) => Run::open,
+                None => Run::open_despite_read_error,
+            };
             let runs = checkpoint.runs.iter().map(|run| {
                 open_in_either(directory, fallback, |it| {
-                    Run::open(&it.with_run_names(run_names), *run)
+                    open_run(&it.with_run_names(run_names), *run)
                 })
             });
             Ok(Some(Self {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
-use dimora_types::{Height, encode};
+use dimora_types::{AccountEntry, BankId, Height, HistoryRange, View, encode};
 
 use crate::faulty_disk::FaultyDisk;
 use crate::script::{Script, create_options, list_files, read_file, read_files};
@@ -203,6 +203,121 @@ fn a_pruning_node_takes_its_state_again_once_it_is_readable() {
         assert_eq!(store.executor.ledger().state_hash(), expected_hash);
         assert_eq!(store.reader.get_awaited_height(), None);
     }
+}
+
+/// Returns the disk of a node that has pruned its first segment, and that no peer could heal.
+fn write_pruned_disk(script: &Script, height: Height) -> FaultyDisk {
+    let disk = FaultyDisk::default();
+    script.write_certified_blocks(&disk.inner, height);
+    let retention = Retention::Prune {
+        local_segment_count: 0,
+    };
+    let maintenance = Maintenance::new(script.open_store(&disk.inner).unwrap().reader, retention);
+    assert!(maintenance.unwrap().process_sealed_segments().unwrap());
+    disk
+}
+
+fn count_lost_entries(script: &Script, reader: &Reader) -> usize {
+    let first_height = reader.get_first_height();
+    assert!(first_height > 1);
+    let accounts = script.model.entries.iter();
+    let entries = accounts.flat_map(|((bank, _), it)| it.iter().map(move |entry| (*bank, entry)));
+    let is_lost = |&(bank, entry): &(BankId, &AccountEntry)| {
+        let range = HistoryRange {
+            bank,
+            currency: entry.currency,
+            first_sequence: entry.sequence,
+            entry_count: 1,
+        };
+        entry.height >= first_height
+            && reader.read_history(&range).unwrap() != HistoryPage::Entries(vec![entry.clone()])
+    };
+    entries.filter(is_lost).count()
+}
+
+/// Makes the files whose names start with `prefix` unreadable, which passes every probe. Returns their names.
+fn start_partial_outage(disk: &FaultyDisk, prefix: &str) -> Vec<String> {
+    let mut names = list_files(disk, "");
+    names.retain(|name| name.starts_with(prefix));
+    assert!(!names.is_empty(), "{prefix}");
+    (names.iter()).for_each(|name| disk.fail_reads(name, usize::MAX));
+    names
+}
+
+#[test]
+fn a_start_in_an_outage_that_passes_every_probe_loses_no_history_or_evidence() {
+    let script = Script::generate(30, 40, 3600);
+    for prefix in ["history-", "evidence-", "history"] {
+        let disk = write_pruned_disk(&script, 20);
+        let names = start_partial_outage(&disk, prefix);
+        match open_store(&script, &disk) {
+            Ok(mut store) => {
+                assert!(store.reader.is_history_incomplete(), "{prefix}");
+                script.advance_store(&mut store, 25);
+            }
+            Err(error) => assert!(prefix == "history" && error.to_string().contains("rename")),
+        }
+        (names.iter()).for_each(|name| disk.fail_reads(name, 0));
+        let mut store = open_store(&script, &disk).unwrap();
+        script.advance_store(&mut store, 30);
+        let evidence_count = store.reader.read_evidence(View(0), 1).unwrap().len();
+        let lost_count = count_lost_entries(&script, &store.reader);
+        assert_eq!((lost_count, evidence_count), (0, 1), "{prefix}");
+    }
+}
+
+#[test]
+fn a_merge_in_an_outage_that_passes_every_probe_loses_no_history() {
+    let script = Script::generate(60, 40, 3600);
+    let disk = write_pruned_disk(&script, 12);
+    let mut store = open_store(&script, &disk).unwrap();
+    let names = start_partial_outage(&disk, "history-");
+    script.advance_store(&mut store, 60);
+    assert!(store.reader.is_history_incomplete(), "no merge has run");
+    (names.iter()).for_each(|name| disk.fail_reads(name, 0));
+    assert_eq!(count_lost_entries(&script, &store.reader), 0);
+    assert!(
+        list_files(&disk, ".run").len() < 25,
+        "the merges have ended"
+    );
+    assert_eq!(list_files(&disk, ".tmp"), [""; 0]);
+}
+
+#[test]
+fn a_lasting_bad_sector_in_one_run_keeps_no_other_run_out_of_a_backup() {
+    let script = Script::generate(20, 40, 3600);
+    let disk = write_pruned_disk(&script, 20);
+    let list_runs = |disk: &dyn Disk| {
+        let mut names = list_files(disk, ".run");
+        names.retain(|name| name.starts_with("history"));
+        names
+    };
+    let mut names = list_runs(&disk);
+    disk.mark_unreadable(&names.remove(0), 0);
+    drop(open_store(&script, &disk).unwrap());
+    let (target, cluster) = (Arc::new(SimulatedDisk::default()), &script.cluster.file);
+    let report = create_backup(Arc::new(disk), target.clone(), cluster, &Default::default());
+    assert!(report.unwrap().is_history_incomplete && !names.is_empty());
+    assert_eq!(list_runs(&*target), names);
+}
+
+/// Its content is of no use, and every vote would wait for the retries.
+#[test]
+fn a_group_commit_does_not_retry_an_unreadable_spare_journal() {
+    let (script, disk) = (Script::new(16), FaultyDisk::default());
+    let options = StoreOptions {
+        read_error_timeout: Duration::from_secs(600),
+        ..create_options()
+    };
+    let mut store = Store::open(Arc::new(disk.clone()), &script.cluster.file, options).unwrap();
+    script.advance_store(&mut store, 9);
+    let spare = disk.open_file("journal.spare").unwrap();
+    disk.fail_reads("journal.spare", 10);
+    script.advance_store(&mut store, 16);
+    assert!(spare.read_at(0, &mut [0]).is_err(), "the read is retried");
+    drop(store);
+    let recovered = open_store(&script, &disk).unwrap().recovered;
+    assert_eq!(recovered.journal_records, [encode(&15u64), encode(&16u64)]);
 }
 
 fn assert_outage_is_no_damage(start_outage: fn(&FaultyDisk)) {
