@@ -122,6 +122,22 @@ tests:
 
   - interval: 10s
     input_series:
+      - { series: 'dimora_archive_available_bytes{instance="full"}', values: 0x200 }
+      - { series: 'dimora_archive_size_bytes{instance="full"}', values: 2000000x200 }
+      - { series: 'dimora_archive_available_bytes{instance="filling"}', values: 1000000-100x200 }
+      - { series: 'dimora_archive_available_bytes{instance="good"}', values: 1000000-1x200 }
+      - { series: 'dimora_archive_size_bytes{instance="good"}', values: 2000000x200 }
+      - { series: 'dimora_archive_available_bytes{instance="none"}', values: 0x200 }
+      - { series: 'dimora_archive_size_bytes{instance="none"}', values: 0x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraArchiveLow",alertstate="firing"})
+        eval_time: 33m
+        exp_samples:
+          - { labels: '{instance="filling"}', value: 1 }
+          - { labels: '{instance="full"}', value: 1 }
+
+  - interval: 10s
+    input_series:
       # The bad node loses its data a second time after two hours.
       - { series: 'dimora_outdated_disk_age_seconds{instance="bad"}', values: 0+10x720 0+10x80 }
       - { series: 'dimora_outdated_disk_age_seconds{instance="good"}', values: 0+10x800 }

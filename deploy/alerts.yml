@@ -92,6 +92,15 @@ groups:
         annotations:
           summary: "The data directory of {{ $labels.instance }} is running out of space"
 
+      - alert: DimoraArchiveLow
+        expr: >-
+          dimora_archive_available_bytes < 0.15 * dimora_archive_size_bytes
+          or predict_linear(dimora_archive_available_bytes[6h], 3 * 86400) < 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive of {{ $labels.instance }} is running out of space"
+
       - alert: DimoraDiskOutdated
         expr: min_over_time(dimora_outdated_disk_age_seconds[1h]) < 600
         labels: { severity: warning }

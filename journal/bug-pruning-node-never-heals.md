@@ -11,10 +11,17 @@ The ledger lists the views with evidence, so a loss is still known after the nod
 
 A model that tested it found that the node still refused such history as pruned while it rebuilt it. It now does so only if no peer claims block 1.
 
+With its only full peer 160 to 250 ms away, a tester's rebuild barely outran the ledger: it asked for at most 32 blocks per round trip, and began each turn of 2 s with one.
+It now sends three fetches at once, keeps that size between turns, and ends a turn only with a response. At 250 ms, one run each on a busy host: the rebuild ended after 37 s beside
+65 blocks/s. Before, it had made up a sixth of its backlog after 104 s beside 17 blocks/s.
+
 **Not chosen.** The scrub's backfill, which needs space for the whole ledger and a pause of the pruning. A node prunes because it lacks that space.
 
 **Cost.** Such a node downloads and executes the whole ledger once, in at most half of the maintenance thread's time, and needs space for a second id window.
-It gets at most 32 blocks per round trip: with its only full peer 160 to 250 ms away, a tester's rebuild barely outran a ledger of 30 to 50 blocks/s.
-A hostile peer that is asked can make it start again. If all nodes prune, nothing can derive the loss.
+By computation, it outruns 100 blocks/s only up to a round trip of about 450 ms. If all nodes prune, nothing can derive the loss.
 
-**Tests.** `pruned_rebuild::*`, and `maintenance::pruning_node_rebuilds_its_history_from_the_blocks_of_its_peers` in `dimora-node`.
+**Open.** A hostile peer that is asked can make it start again, or answer just within the timeouts. No fix was written. Trying other peers for speed would hand
+the rebuild to every forger, and a repaired log may have no certificate that blames one. It needs the hash chain proved backwards from the log before any block is executed.
+
+**Tests.** `pruned_rebuild::*`, and `maintenance::pruning_node_rebuilds_its_history_from_the_blocks_of_its_peers` in `dimora-node`, each seen failing with its part of the fix disabled.
+`pipelining_takes_three_fetches_per_round_trip_unless_the_blocks_are_large`. Expected to fail: `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks` and `a_fast_peer_replaces_a_slow_one`.

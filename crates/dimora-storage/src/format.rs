@@ -1,11 +1,13 @@
 //! The kinds of file in a data directory, and the format version of each.
 //!
-//! | kind | version 1 | version 2 |
-//! |---|---|---|
-//! | segment, journal | rule version 1 only | any rule version, which an older program would take for damage |
-//! | checkpoint | with the account history | without it |
+//! | kind | version 1 | version 2 | version 3 |
+//! |---|---|---|---|
+//! | segment, journal | rule version 1 only | up to rule version 2 | up to rule version 3 |
+//! | checkpoint | with the account history | without it | up to rule version 3 |
 //!
-//! The manifest is at version 3, which adds its creation id. The other kinds are at version 1. Every older version stays readable.
+//! An older program would take a later rule version for damage, so the first start begins a segment of the
+//! new version, which that program refuses. The manifest is at version 3, which adds its creation id. The
+//! other kinds are at version 1. Every older version stays readable.
 
 use crate::backup::MANIFEST_NAME;
 use crate::directory::{COPY_SUFFIX, DAMAGED_SUFFIX, DataDirectory, NamePattern, TEMPORARY_SUFFIX};
@@ -27,9 +29,10 @@ use crate::unconfirmed::UNCONFIRMED_NAME;
 pub(crate) fn get_format_version(name: &str) -> u32 {
     let name = name.strip_suffix(COPY_SUFFIX).unwrap_or(name);
     let is_segment = SEGMENT_NAMES.parse_name(name).is_some();
-    if is_segment || name == CHECKPOINT_NAME || name.starts_with(JOURNAL_NAME) {
-        2
-    } else if name == MANIFEST_NAME {
+    if is_segment
+        || [CHECKPOINT_NAME, MANIFEST_NAME].contains(&name)
+        || name.starts_with(JOURNAL_NAME)
+    {
         3
     } else {
         1

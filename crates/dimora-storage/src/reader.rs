@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use dimora_types::{
     AccountEntry, BankId, Block, BlockCertificate, BlockHeader, ClusterFile, Currency, Evidence,
-    Height, HistoryRange, MAX_PAGE_ENTRY_COUNT, Timestamp, View,
+    Height, HistoryRange, MAX_PAGE_ENTRY_COUNT, RuleVersion, Timestamp, View,
 };
 use parking_lot::Mutex;
 
@@ -16,7 +16,8 @@ use crate::ids::PageFile;
 use crate::log::LogReader;
 use crate::options::StoreOptions;
 use crate::state::{
-    CHUNK_ENTRY_COUNT, ChunkEntry, EntryResolver, ReadableState, decode_chunk, load_evidence,
+    CHUNK_ENTRY_COUNT, ChunkEntry, EntryResolver, ReadableState, decode_chunk, has_entry_before,
+    load_evidence,
 };
 
 #[derive(Clone)]
@@ -80,6 +81,16 @@ impl Reader {
         self.state.lock().history.lost_height >= first_height
     }
 
+    /// Like [`Self::is_history_incomplete`], and true as well while evidence of a pruned block is missing,
+    /// or while a node that does not prune lacks its oldest blocks, unless it and all peers have pruned them.
+    pub fn lacks_history(&self) -> bool {
+        let (first_height, is_gone) = (self.get_first_height(), self.have_peers_pruned());
+        let (is_incomplete, state) = (self.is_history_incomplete(), self.state.lock());
+        let lacks_blocks =
+            state.keeps_history && first_height > 1 && !(state.has_pruned && is_gone);
+        is_incomplete || state.lacks_evidence || lacks_blocks
+    }
+
     /// Returns true from the scrub's finding until the rebuild has replaced the damaged pages, or until
     /// they expire.
     pub fn is_id_log_damaged(&self) -> bool {
@@ -104,24 +115,53 @@ impl Reader {
     pub fn has_pruned(&self) -> bool {
         let first_height = self.get_first_height();
         let is_archived = !self.log.list_unchecked_segments(0..first_height).is_empty();
-        let state = self.state.lock();
+        let has_marker = self.state.lock().has_pruned;
+        first_height > 1 && (has_marker || !is_archived && self.have_peers_pruned())
+    }
+
+    /// Returns true if no peer could supply a block before [`Self::get_first_height`].
+    fn have_peers_pruned(&self) -> bool {
+        let first_height = self.get_first_height();
         let is_gone = |height: Height| height > 1 && height.saturating_add(1) >= first_height;
-        first_height > 1
-            && (state.has_pruned || !is_archived && state.oldest_peer_height.is_some_and(is_gone))
+        self.state.lock().oldest_peer_height.is_some_and(is_gone)
     }
 
     /// Returns true if the unavailable page that starts at `sequence` needs pruned blocks: its own, or
     /// those from which its lost entries could be rebuilt, if every peer has pruned them too.
     pub fn is_page_pruned(&self, bank: BankId, currency: Currency, sequence: u64) -> Result<bool> {
-        let can_rebuild = (self.state.lock().oldest_peer_height).is_none_or(|height| height <= 1);
         // Pruning takes the oldest entries first.
-        Ok(self.is_entry_pruned(bank, currency, sequence)?
-            || self.has_pruned() && self.is_history_incomplete() && !can_rebuild)
+        Ok(self.precedes_history(bank, currency, sequence)?
+            || self.is_history_incomplete() && self.is_rebuild_impossible())
+    }
+
+    /// The same for a header that [`Self::read_header`] lacks.
+    pub fn is_header_pruned(&self, height: Height) -> bool {
+        height < self.get_first_height() && self.has_pruned() || self.is_rebuild_impossible()
+    }
+
+    fn is_rebuild_impossible(&self) -> bool {
+        let oldest_peer_height = self.state.lock().oldest_peer_height;
+        self.has_pruned() && oldest_peer_height.is_some_and(|height| height > 1)
     }
 
     /// Returns true if the account's entry `sequence`, which exists, is known to belong to a pruned
     /// block. An entry that damage has made unreadable is not.
     pub fn is_entry_pruned(&self, bank: BankId, currency: Currency, sequence: u64) -> Result<bool> {
+        if !self.precedes_history(bank, currency, sequence)? {
+            return Ok(false);
+        }
+        // Format 2 has recorded no loss, and has executed no block of rule version 3.
+        let first_height = self.get_first_height();
+        let block = tolerate_damage(self.log.find_block(first_height))?;
+        if block.is_some_and(|it| it.record.proposal.rule_version >= RuleVersion::V3) {
+            return Ok(true);
+        }
+        let result = has_entry_before(&self.state, bank, currency, first_height);
+        Ok(self.record_damage(result)? == Some(true))
+    }
+
+    /// Returns true if the entry belongs to a pruned block, or is absent without a recorded loss.
+    fn precedes_history(&self, bank: BankId, currency: Currency, sequence: u64) -> Result<bool> {
         if !self.has_pruned() {
             return Ok(false);
         }
@@ -208,8 +248,11 @@ impl Reader {
     /// Returns the evidence of up to `limit` views from `first_view`, skipping damaged files.
     pub fn read_evidence(&self, first_view: View, limit: usize) -> Result<Vec<Evidence>> {
         let views = self.state.lock().evidence.list_views(first_view, limit);
-        let read =
-            |(view, unsaved)| self.record_damage(load_evidence(&self.log.directory, view, unsaved));
+        let read = |(view, unsaved)| {
+            let evidence = self.record_damage(load_evidence(&self.log.directory, view, unsaved))?;
+            self.state.lock().lacks_evidence |= evidence.is_none();
+            Ok(evidence)
+        };
         views
             .into_iter()
             .map(read)

@@ -67,8 +67,8 @@ impl QueryService {
             return Ok(Err(refusal));
         }
         let Some(header) = reader.read_header(height)? else {
-            // Unless it has pruned, the node regains every block and derives its header.
-            return Ok(Err(match reader.has_pruned() {
+            // Otherwise the node regains the blocks and derives the header.
+            return Ok(Err(match reader.is_header_pruned(height) {
                 true => Refusal::Pruned,
                 false => Refusal::NotReady,
             }));

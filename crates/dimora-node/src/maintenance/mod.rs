@@ -31,7 +31,7 @@ const RETENTION_INTERVAL: Duration = Duration::from_secs(1);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// How long the history's rebuild works before the other tasks get a turn.
 const REBUILD_TURN: Duration = Duration::from_millis(200);
-/// The same for its pruned blocks, whose requests grow during a turn.
+/// The same for its pruned blocks.
 const PRUNED_BLOCKS_TURN: Duration = Duration::from_secs(2);
 
 /// The delay after a scrub pass. It is the shorter one while damage remains, doubling each time.
@@ -49,6 +49,8 @@ struct MaintenanceThread {
     reader: Reader,
     scrub_bytes_per_s: f64,
     plan: PeerPlan,
+    /// The size of the rebuild's last request for pruned blocks.
+    pruned_block_count: u16,
     unrepaired_count: i64,
     retry_delay: Duration,
 }
@@ -79,6 +81,7 @@ pub fn spawn_maintenance(
             peers,
             timeout_factor: 1,
         },
+        pruned_block_count: 1,
         unrepaired_count: 0,
         retry_delay: MIN_PASS_DELAY,
     };
@@ -104,13 +107,14 @@ pub fn wait_for_repair<T>(
 
 impl MaintenanceThread {
     fn run_tasks(mut self) {
-        let tasks: [Task; 6] = [
+        let tasks: [Task; 7] = [
             Self::check_space,
             Self::apply_retention,
             Self::scrub_segment,
             Self::repair_awaited_block,
             Self::rebuild_history,
             Self::execute_pruned_blocks,
+            Self::measure_archive,
         ];
         let mut schedule = tasks.map(|task| (task, Instant::now()));
         let mut damage_count = 0;
@@ -149,6 +153,15 @@ impl MaintenanceThread {
                 "the data disk is nearly full, and the node stops when it is: add space, or set \
                  storage.archive_directory"
             );
+        }
+        Ok(SPACE_CHECK_INTERVAL)
+    }
+
+    fn measure_archive(&mut self) -> Result<Duration, StorageError> {
+        if let Some(space) = self.maintenance.get_archive_space()? {
+            let metrics = &self.context.metrics;
+            (metrics.archive_available_bytes).set(space.available_bytes as i64);
+            metrics.archive_size_bytes.set(space.total_bytes as i64);
         }
         Ok(SPACE_CHECK_INTERVAL)
     }
@@ -207,13 +220,25 @@ impl MaintenanceThread {
             self.plan.clone(),
             heights.end,
         );
-        let start = Instant::now();
-        let result = heights
-            .take_while(|_| start.elapsed() < PRUNED_BLOCKS_TURN)
-            .try_for_each(|_| (self.maintenance).execute_pruned_block(committee, &mut source));
-        self.plan.peers = source.list_peers();
+        // A node that catches up needs the peers' queues for that.
+        if self.context.check_availability().is_ok() {
+            source.enable_pipelining(self.pruned_block_count);
+        }
+        let (start, mut result) = (Instant::now(), Ok(()));
+        for height in heights {
+            let is_turn_over =
+                start.elapsed() >= PRUNED_BLOCKS_TURN && !source.has_requested(height);
+            if result.is_err() || is_turn_over {
+                break;
+            }
+            result = (self.maintenance).execute_pruned_block(committee, &mut source);
+        }
+        (self.plan.peers, self.pruned_block_count) = (source.list_peers(), 1);
         match result {
-            Ok(()) => Ok(start.elapsed()),
+            Ok(()) => {
+                self.pruned_block_count = source.get_request_block_count();
+                Ok(start.elapsed())
+            }
             Err(RepairError::Storage(error)) => Err(error),
             Err(error) => {
                 tracing::warn!(%error, "the rebuild waits for a block that this node has pruned");

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_consensus::{Envelope, MAX_BLOCK_FETCH_COUNT, Recipient};
+use dimora_consensus::{Envelope, MAX_BLOCK_FETCH_COUNT, MAX_QUEUED_RANGE_COUNT, Recipient};
 use dimora_storage::RepairSource;
 use dimora_types::{
     BatchFilter, BlockCertificate, Digest, Fetch, FetchId, Height, NodeId, PeerMessage,
@@ -23,6 +23,12 @@ const MAX_RESPONSE_BYTES: usize = 192 << 20;
 
 /// Added to the size of each message, so that the limit also bounds their number.
 const MESSAGE_OVERHEAD_BYTES: usize = 1 << 10;
+
+/// A pipelined request takes several fetches, and leaves one entry of the peer's queue to the core.
+const MAX_PIPELINED_BLOCK_COUNT: u16 = (MAX_QUEUED_RANGE_COUNT as u16 - 1) * MAX_BLOCK_FETCH_COUNT;
+
+/// After a larger response the next request is one fetch, so that it still ends within its timeout.
+const MAX_PIPELINED_RESPONSE_BYTES: usize = 4 << 20;
 
 /// The limits on the time to the first block of a response, and to its end, before any backoff.
 const FIRST_BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -95,6 +101,7 @@ pub struct PeerSource<'a> {
     end_height: Height,
     /// The block whose proposal was fetched last, and its peer.
     current_block: Option<(NodeId, Height)>,
+    first_request_block_count: u16,
     /// It doubles while the repair needs consecutive blocks.
     request_block_count: u16,
     /// It drops to 1 when a response exceeds its limit.
@@ -119,10 +126,25 @@ impl<'a> PeerSource<'a> {
             plan,
             end_height,
             current_block: None,
+            first_request_block_count: 1,
             request_block_count: 1,
             max_block_count: MAX_BLOCK_FETCH_COUNT,
             has_timed_out: false,
         }
+    }
+
+    /// For a long run of consecutive blocks, whose first request has `block_count` of them.
+    pub fn enable_pipelining(&mut self, block_count: u16) {
+        self.first_request_block_count = block_count;
+        self.max_block_count = MAX_PIPELINED_BLOCK_COUNT;
+    }
+
+    pub fn get_request_block_count(&self) -> u16 {
+        self.request_block_count
+    }
+
+    pub fn has_requested(&self, height: Height) -> bool {
+        self.check_response(|response| response.heights.contains(&height))
     }
 
     /// Returns the peers in the order of their last answers.
@@ -137,8 +159,11 @@ impl<'a> PeerSource<'a> {
     fn request_blocks(&mut self, peer: NodeId, first_height: Height) {
         self.request_block_count = match self.check_response(|it| it.heights.end == first_height) {
             true => self.max_block_count.min(2 * self.request_block_count),
-            false => 1,
+            false => std::mem::replace(&mut self.first_request_block_count, 1),
         };
+        if self.check_response(|it| it.size_bytes > MAX_PIPELINED_RESPONSE_BYTES) {
+            self.request_block_count = self.request_block_count.min(MAX_BLOCK_FETCH_COUNT);
+        }
         let count = self
             .end_height
             .saturating_sub(first_height)
@@ -151,16 +176,18 @@ impl<'a> PeerSource<'a> {
             proposals: HashMap::new(),
             batches: HashMap::new(),
         });
-        let message = PeerMessage::Fetch(Fetch::Blocks {
-            id: FetchId::default(),
-            first_height,
-            count: count as u16,
-            filter: BatchFilter::default(),
-        });
-        (self.send)(&Envelope {
-            recipient: Recipient::Node(peer),
-            message,
-        });
+        for offset in (0..count).step_by(MAX_BLOCK_FETCH_COUNT.into()) {
+            let message = PeerMessage::Fetch(Fetch::Blocks {
+                id: FetchId::default(),
+                first_height: first_height + offset,
+                count: MAX_BLOCK_FETCH_COUNT.min((count - offset) as u16),
+                filter: BatchFilter::default(),
+            });
+            (self.send)(&Envelope {
+                recipient: Recipient::Node(peer),
+                message,
+            });
+        }
     }
 
     fn check_response(&self, condition: impl FnOnce(&Response) -> bool) -> bool {
@@ -259,15 +286,25 @@ mod tests {
 
     use super::*;
 
-    /// Fetches `heights` from node 1, which sends each block `block_bytes` long, after asking node 0 in
-    /// vain if `has_silent_peer`. Returns the requests to node 1, and the new order of the peers.
     fn fetch_blocks(
         heights: &[Height],
         block_bytes: usize,
         has_silent_peer: bool,
     ) -> (Vec<Range<Height>>, Vec<NodeId>) {
+        fetch_blocks_with(heights, block_bytes, |source| {
+            source.plan.peers = (u8::from(!has_silent_peer)..2).map(NodeId).collect();
+        })
+    }
+
+    /// Fetches `heights` from node 1, which sends each block `block_bytes` long. No other peer answers.
+    /// Returns the requests to node 1, and the new order of the peers.
+    fn fetch_blocks_with(
+        heights: &[Height],
+        block_bytes: usize,
+        configure: impl FnOnce(&mut PeerSource<'_>),
+    ) -> (Vec<Range<Height>>, Vec<NodeId>) {
         let (cluster, mut blocks) = (TestCluster::new(4, 1), Vec::<Block>::new());
-        for _ in 0..40 {
+        for _ in 0..300 {
             blocks.push(cluster.build_block(blocks.last(), Timestamp(1), Vec::new()));
         }
         let (inbox, requests) = (RepairInbox::default(), RefCell::new(Vec::new()));
@@ -284,7 +321,9 @@ mod tests {
                 return;
             };
             let heights = *first_height..first_height + Height::from(*count);
-            requests.borrow_mut().push(heights.clone());
+            assert!((1..=MAX_BLOCK_FETCH_COUNT).contains(count));
+            let request = inbox.response.lock().as_ref().unwrap().heights.clone();
+            (requests.borrow_mut()).extend((request.start == heights.start).then_some(request));
             for block in heights.rev().map(|height| &blocks[height as usize - 1]) {
                 let message = PeerMessage::Block {
                     proposal: block.proposal.clone(),
@@ -297,11 +336,12 @@ mod tests {
             }
         };
         let plan = PeerPlan {
-            peers: (u8::from(!has_silent_peer)..2).map(NodeId).collect(),
+            peers: vec![NodeId(1)],
             timeout_factor: 1,
         };
         let stop_signal = CancellationToken::new();
-        let mut source = PeerSource::new(&inbox, &send, &stop_signal, plan, 41);
+        let mut source = PeerSource::new(&inbox, &send, &stop_signal, plan, 301);
+        configure(&mut source);
         for &height in heights {
             assert!(source.fetch_proposal(height).is_some());
             let digest = blocks[height as usize - 1].batches[0].digest();
@@ -317,6 +357,21 @@ mod tests {
     }
 
     #[test]
+    fn pipelining_takes_three_fetches_per_round_trip_unless_the_blocks_are_large() {
+        let heights: Vec<_> = (1..=300).collect();
+        let list_requests = |block_bytes, block_count| {
+            fetch_blocks_with(&heights, block_bytes, |it| {
+                it.enable_pipelining(block_count)
+            })
+            .0
+        };
+        assert_eq!(list_requests(0, 96), [1..97, 97..193, 193..289, 289..301]);
+        assert_eq!(list_requests(0, 32)[..3], [1..33, 33..97, 97..193]);
+        assert_eq!(list_requests(1 << 20, 32)[..3], [1..33, 33..65, 65..97]);
+        assert_eq!(fetch_blocks(&heights, 0, false).0[5..7], [32..64, 64..96]);
+    }
+
+    #[test]
     fn a_response_that_exceeds_its_limit_before_the_batches_is_requested_alone() {
         let (requests, _) = fetch_blocks(&[1, 2, 3], MAX_RESPONSE_BYTES / 2, false);
         assert_eq!(requests, [1..2, 2..4, 2..3, 3..4]);
@@ -325,6 +380,19 @@ mod tests {
     #[test]
     fn the_next_repair_asks_the_supplier_first() {
         assert_eq!(fetch_blocks(&[1], 0, true).1, [NodeId(1), NodeId(0)]);
+    }
+
+    /// A known issue: a hostile peer that answers within the timeouts keeps its position.
+    #[test]
+    #[should_panic(expected = "only the slow peer is asked")]
+    fn a_fast_peer_replaces_a_slow_one() {
+        let mut peers = [0, 1].map(NodeId);
+        let ask = |peer| {
+            std::thread::sleep(STOP_POLL_INTERVAL * u32::from(peer == NodeId(0)));
+            Some(peer)
+        };
+        let is_replaced = (0..32).any(|_| ask_in_order(&mut peers, ask) == Some(NodeId(1)));
+        assert!(is_replaced, "only the slow peer is asked");
     }
 
     #[test]

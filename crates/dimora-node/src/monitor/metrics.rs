@@ -38,6 +38,8 @@ pub struct Metrics {
     pub damaged_segments: Gauge,
     pub disk_available_bytes: Gauge,
     pub disk_size_bytes: Gauge,
+    pub archive_available_bytes: Gauge,
+    pub archive_size_bytes: Gauge,
     pub receipt_seconds: Histogram,
     pub commit_seconds: Histogram,
     pub execution_seconds: Histogram,
@@ -88,6 +90,14 @@ impl Metrics {
             disk_available_bytes: builder
                 .create("disk_available_bytes", "Free space of the data disk"),
             disk_size_bytes: builder.create("disk_size_bytes", "Size of the data disk"),
+            archive_available_bytes: builder.create(
+                "archive_available_bytes",
+                "Free space of the archive's disk, or 0 without one",
+            ),
+            archive_size_bytes: builder.create(
+                "archive_size_bytes",
+                "Size of the archive's disk, or 0 without one",
+            ),
             damaged_segments: builder.create(
                 "damaged_segments",
                 "Log segments that the last scrub could not repair",

@@ -48,7 +48,7 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
             backup_age: reader.get_last_backup_time().and_then(compute_backup_age),
             awaited_height: reader.get_awaited_height(),
             damaged_height: reader.get_damaged_height(),
-            is_history_incomplete: reader.is_history_incomplete(),
+            is_history_incomplete: reader.lacks_history(),
             is_id_log_damaged: reader.is_id_log_damaged(),
             unexecuted_update_sequence: overdue_update.map(|(sequence, _)| sequence),
         });

@@ -9,7 +9,7 @@ use dimora_storage::*;
 use dimora_types::{Currency, Problem, Refusal};
 
 use crate::faulty_disk::DiskFaults;
-use crate::fixture::{Cluster, wait_until};
+use crate::fixture::{Cluster, TEST_TIMEOUT, wait_until};
 use crate::monitoring::read_metric;
 use crate::settlement::settle_transfer;
 
@@ -154,6 +154,16 @@ async fn sealed_segments_move_to_the_archive() {
         !path.join(FIRST_SEGMENT_NAME).exists()
     })
     .await;
+    for series in [
+        "dimora_archive_size_bytes",
+        "dimora_archive_available_bytes",
+    ] {
+        wait_until(series, async || {
+            read_metric(&cluster, 1, series).await > 0.0
+        })
+        .await;
+        assert_eq!(read_metric(&cluster, 0, series).await, 0.0);
+    }
     let archive: Arc<dyn Disk> = Arc::new(FileDisk::open_read_only(archive.path()).unwrap());
     let options = VerifyOptions {
         archive: Some(archive),
@@ -339,4 +349,41 @@ async fn pruning_node_rebuilds_its_history_from_the_blocks_of_its_peers() {
     }
     wait_until("the history is rebuilt", async || !is_incomplete(&cluster)).await;
     assert!(!path.join(FIRST_SEGMENT_NAME).exists());
+}
+
+#[tokio::test]
+async fn status_names_lost_evidence_after_the_node_has_pruned_past_the_loss() {
+    let mut cluster = start_with_history().await;
+    let primary = cluster.get_node(0).get_status().master_primary;
+    assert!(cluster.get_node(primary.0).hand_over(TEST_TIMEOUT).await);
+    let paths = [0, 1, 2, 3].map(|index| cluster.build_config(index).data_directory);
+    let evidence_name = "evidence-000000000000.dat";
+    wait_until("every node has stored the evidence", async || {
+        paths.iter().all(|path| path.join(evidence_name).exists())
+    })
+    .await;
+    // A clean stop writes a checkpoint, whose ledger lists the view.
+    (0..4).for_each(|index| cluster.stop_node(index));
+    std::fs::remove_file(paths[1].join(evidence_name)).unwrap();
+    for (index, local_segment_count) in [(0, 1000), (1, 1), (2, 1000), (3, 1000)] {
+        std::fs::remove_file(paths[index as usize].join(FIRST_SEGMENT_NAME)).unwrap();
+        cluster.start_node_with(index, |config, hooks| {
+            shrink_storage(config, hooks);
+            config.retention = Retention::Prune {
+                local_segment_count,
+            };
+        });
+    }
+    cluster.wait_until_ready().await;
+    let (client, lost_height) = (
+        cluster.create_client(1),
+        cluster.get_node(1).get_status().block_height,
+    );
+    wait_until("node 1 prunes past the loss", async || {
+        settle_transfer(&client, 1).await;
+        read_metric(&cluster, 1, "dimora_oldest_block_height").await as u64 > lost_height
+    })
+    .await;
+    let status = cluster.get_node(1).get_status();
+    assert!(status.problems.contains(&Problem::IncompleteHistory));
 }

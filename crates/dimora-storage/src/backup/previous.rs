@@ -16,7 +16,7 @@ use crate::headers::HeaderStore;
 use crate::identity::copy_identity;
 use crate::journal::{JOURNAL_NAME, Journal, JournalContent};
 use crate::log::{LogAppender, LogReader, SEGMENT_NAMES, SegmentScan};
-use crate::recovery::DAMAGE_MARKER_NAME;
+use crate::recovery::{DAMAGE_MARKER_NAME, LOG_DAMAGE_MARKER_NAME};
 
 pub(super) struct PreviousDirectory {
     log: LogReader,
@@ -85,7 +85,10 @@ impl PreviousDirectory {
             let batches = scan.read_pending_batches()?;
             (batches.iter()).for_each(|(_, batch)| appender.add_batch(batch));
         }
-        appender.publish(target, Sequences::default())?;
+        // A start takes a journal that is ahead of the log for a sign of damage. The marker tells only
+        // the core that the log may lack some of its batches.
+        appender.publish(target, self.journal.sequences)?;
+        target.write_value(LOG_DAMAGE_MARKER_NAME, &appender.last_height())?;
         target.copy_file_as(&self.journal.file, JOURNAL_NAME)?;
         copy_identity(&self.log.directory, target)?;
         Ok(heights.end.saturating_sub(heights.start))

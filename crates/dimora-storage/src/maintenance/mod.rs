@@ -71,7 +71,9 @@ impl Maintenance {
         if matches!(retention, Retention::Archive { .. }) && reader.log.archive.is_none() {
             return Err(StorageError::MissingArchive);
         }
-        if matches!(retention, Retention::Prune { .. }) && reader.get_first_height() > 1 {
+        let keeps_history = !matches!(retention, Retention::Prune { .. });
+        reader.state.lock().keeps_history = keeps_history;
+        if !keeps_history && reader.get_first_height() > 1 {
             // A restored snapshot, or a directory of format 2, has no marker yet.
             set_pruned_marker(&reader, true)?;
             if reader.log.archive.is_none() {
@@ -99,6 +101,12 @@ impl Maintenance {
             .disk
             .get_space()
             .add_context("measure", "the data directory")
+    }
+
+    /// Returns `None` without an archive too.
+    pub fn get_archive_space(&self) -> Result<Option<DiskSpace>> {
+        let archive = self.reader.log.archive.as_ref();
+        (archive.map_or(Ok(None), |it| it.disk.get_space())).add_context("measure", "the archive")
     }
 
     /// Updates [`Reader::get_last_backup_time`], which another process sets.

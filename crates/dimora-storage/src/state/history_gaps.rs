@@ -3,11 +3,13 @@
 //! Pruning drops whole runs, oldest first, and a run holds the chunks that were completed in one range
 //! of blocks. Anything else that is absent was dropped by a merge after damage.
 
-use dimora_types::{BankId, Height};
+use dimora_types::{BankId, Currency, Height};
+use parking_lot::Mutex;
 
-use super::History;
-use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT, ChunkEntry, decode_chunk};
+use super::history_chunk::{CHUNK_ENTRY_COUNT, ChunkEntry, decode_chunk};
+use super::{History, ReadableState};
 use crate::error::Result;
+use crate::index::Lookup;
 
 impl History {
     /// Returns a height that no entry of an absent chunk exceeds, or `Height::MAX` if there is a hole.
@@ -15,13 +17,12 @@ impl History {
         let (mut stored_count, mut first_completed_height, mut absent_height) = (0, Height::MAX, 0);
         for (bank, tails) in (0..).map(BankId).zip(&self.tails) {
             for tail in tails {
-                let Some(first_number) = self.find_first_chunk(bank, tail)? else {
+                let start_lookup = |number| self.start_chunk_lookup(bank, tail.currency, number);
+                let Some(first_number) = find_first_chunk(tail.entry_count, start_lookup)? else {
                     return Ok(Height::MAX);
                 };
                 stored_count += tail.entry_count / CHUNK_ENTRY_COUNT - first_number;
-                let lookup = self.start_chunk_lookup(bank, tail.currency, first_number);
-                let chunk = decode_chunk(&lookup.read_value()?.unwrap_or_default());
-                let entries = chunk.unwrap_or_default().entries;
+                let entries = read_entries(start_lookup(first_number))?;
                 let get_height = |index: u64| {
                     let entry = entries.get(index as usize);
                     entry
@@ -40,26 +41,47 @@ impl History {
         }
         Ok(absent_height.min(first_completed_height.saturating_sub(1)))
     }
+}
 
-    /// Returns the number of the account's oldest stored chunk, or `None` if the search meets a hole.
-    fn find_first_chunk(&self, bank: BankId, tail: &AccountTail) -> Result<Option<u64>> {
-        let is_stored = |number| -> Result<bool> {
-            let lookup = self.start_chunk_lookup(bank, tail.currency, number);
-            Ok(lookup.read_value()?.is_some())
-        };
-        let (mut first_number, mut end_number) = (0, tail.entry_count / CHUNK_ENTRY_COUNT);
-        while first_number < end_number {
-            let number = first_number.midpoint(end_number);
-            match is_stored(number)? {
-                true => end_number = number,
-                false => first_number = number + 1,
-            }
+/// Returns true if the account's oldest stored entry is before block `height`, or is marked as missing.
+/// Only that proves that no absent chunk was in a run so small that it held nothing but oldest chunks.
+pub(crate) fn has_entry_before(
+    readable: &Mutex<ReadableState>,
+    bank: BankId,
+    currency: Currency,
+    height: Height,
+) -> Result<bool> {
+    let entry_count = readable.lock().history.get_entry_count(bank, currency);
+    let start_lookup =
+        |number| (readable.lock().history).start_chunk_lookup(bank, currency, number);
+    let Some(number) = find_first_chunk(entry_count, start_lookup)? else {
+        return Ok(false);
+    };
+    let entries = read_entries(start_lookup(number))?;
+    Ok((entries.first()).is_some_and(|entry| entry.get_height().is_none_or(|it| it < height)))
+}
+
+/// Returns no entry if the chunk is absent.
+fn read_entries(lookup: Lookup) -> Result<Vec<ChunkEntry>> {
+    let chunk = decode_chunk(&lookup.read_value()?.unwrap_or_default());
+    Ok(chunk.unwrap_or_default().entries)
+}
+
+/// Returns the number of an account's oldest stored chunk, or `None` if the search meets a hole.
+fn find_first_chunk(entry_count: u64, start_lookup: impl Fn(u64) -> Lookup) -> Result<Option<u64>> {
+    let is_stored = |number| start_lookup(number).read_value().map(|it| it.is_some());
+    let (mut first_number, mut end_number) = (0, entry_count / CHUNK_ENTRY_COUNT);
+    while first_number < end_number {
+        let number = first_number.midpoint(end_number);
+        match is_stored(number)? {
+            true => end_number = number,
+            false => first_number = number + 1,
         }
-        for number in (1..).map_while(|power| first_number.checked_sub(1 << power)) {
-            if is_stored(number)? {
-                return Ok(None);
-            }
-        }
-        Ok(Some(first_number))
     }
+    for number in (1..).map_while(|power| first_number.checked_sub(1 << power)) {
+        if is_stored(number)? {
+            return Ok(None);
+        }
+    }
+    Ok(Some(first_number))
 }

@@ -32,6 +32,8 @@ pub(crate) struct ReadableState {
     pub pruned_below: Height,
     /// Whether the marker of pruning exists.
     pub has_pruned: bool,
+    /// True if the retention deletes no block.
+    pub keeps_history: bool,
     /// The oldest block that any peer claims to hold.
     pub oldest_peer_height: Option<Height>,
     /// The id log of the durable checkpoint.
@@ -59,6 +61,7 @@ impl ReadableState {
             checkpoint_height: 0,
             pruned_below: 0,
             has_pruned: false,
+            keeps_history: false,
             oldest_peer_height: None,
             page_files: Vec::new(),
             damaged_page_numbers: BTreeSet::new(),

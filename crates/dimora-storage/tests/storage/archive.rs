@@ -146,6 +146,27 @@ fn segments_from_before_a_lost_disk_hide_no_block_from_the_tools_or_the_scrub() 
     }
 }
 
+/// Nothing proves the archived blocks before the node has a certified one after them.
+#[test]
+fn a_node_with_an_empty_disk_keeps_its_archive_and_reads_it_after_a_snapshot() {
+    let (script, mut node, peer) = (Script::new(30), Node::default(), SimulatedDisk::default());
+    node.write_blocks(&script, 30, create_options());
+    let names = list_files(&node.archive, ".log");
+    node.data = SimulatedDisk::default();
+    script.repair_store(&node.open_store(&script, create_options()).reader);
+    assert_eq!(list_files(&node.archive, ".log"), names);
+    script.write_certified_blocks(&peer, 24);
+    let snapshot = crate::backup::copy_disk(&script, &peer, BackupScope::Snapshot);
+    node.data = crate::restore::restore_disk(&script, &snapshot, true)
+        .unwrap()
+        .0;
+    let mut store = node.open_store(&script, create_options());
+    assert!(store.reader.get_first_height() > 1);
+    assert_eq!(script.repair_store(&store.reader), 0, "no peer is needed");
+    script.advance_store(&mut store, 30);
+    script.check_reads(&store.reader);
+}
+
 #[test]
 fn a_backup_notices_that_it_lacks_the_archive() {
     let (script, node) = (Script::new(20), Node::default());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_sim::SimulatedDisk;
+use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
 use dimora_types::{AccountEntry, BankId, Height, HistoryRange, View, encode};
 
@@ -281,6 +281,36 @@ fn a_merge_in_an_outage_that_passes_every_probe_loses_no_history() {
         "the merges have ended"
     );
     assert_eq!(list_files(&disk, ".tmp"), [""; 0]);
+}
+
+#[test]
+fn random_partial_outages_cost_a_pruning_node_no_history() {
+    let script = Script::generate(80, 40, 3600);
+    for seed in 0..4 {
+        let (disk, mut random) = (write_pruned_disk(&script, 12), Random::new(seed));
+        let mut store = open_store(&script, &disk).unwrap();
+        for height in (16..=80).step_by(4) {
+            let mut names = list_files(&disk, "");
+            names.retain(|it| it.starts_with("history-") || it.starts_with("evidence-"));
+            names.retain(|_| random.draw_bool(0.3));
+            (names.iter()).for_each(|name| disk.fail_reads(name, usize::MAX));
+            if random.draw_bool(0.3) {
+                drop(store);
+                disk.inner.lose_power(&mut random);
+                store = open_store(&script, &disk).unwrap();
+            }
+            script.advance_store(&mut store, height);
+            if random.draw_bool(0.2) {
+                crate::damage::prune_store(&store.reader, 8);
+            }
+            (names.iter()).for_each(|name| disk.fail_reads(name, 0));
+        }
+        assert_eq!(count_lost_entries(&script, &store.reader), 0, "{seed}");
+        drop(store);
+        let reader = open_store(&script, &disk).unwrap().reader;
+        assert_eq!(count_lost_entries(&script, &reader), 0, "{seed}");
+        assert_eq!(reader.read_evidence(View(0), 1).unwrap().len(), 1, "{seed}");
+    }
 }
 
 #[test]

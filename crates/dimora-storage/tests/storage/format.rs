@@ -81,20 +81,64 @@ fn write_fixture() {
     std::fs::write(path.join("cluster.toml"), script.cluster.file.to_toml()).unwrap();
 }
 
+const VERSION_OFFSET: usize = 8;
+
+fn set_version(disk: &SimulatedDisk, name: &str, version: u8) {
+    let mut header = read_file(disk, name)[..52].to_vec();
+    header[VERSION_OFFSET] = version;
+    header.extend(crc32fast::hash(&header).to_le_bytes());
+    let file = disk.open_file(name).unwrap();
+    file.write_at(0, &header)
+        .and_then(|()| file.sync())
+        .unwrap();
+}
+
+/// Format 2 checks the version of the newest segment before it changes a file.
+#[test]
+fn a_start_on_format_2_loses_nothing_and_leaves_a_segment_that_format_2_refuses() {
+    let script = Script::new(16);
+    for height in 1..=10 {
+        let disk = SimulatedDisk::default();
+        script.advance_store(&mut script.open_store(&disk).unwrap(), height);
+        let expected = script.open_store(&disk).unwrap().recovered;
+        for suffix in ["checkpoint", "checkpoint.copy", "journal", ".log"] {
+            (list_files(&disk, suffix).iter()).for_each(|name| set_version(&disk, name, 2));
+        }
+        let image = disk.copy_image();
+        for operation_count in 0.. {
+            disk.restore_image(image.clone());
+            disk.schedule_failure(operation_count);
+            let is_done = script.open_store(&disk).is_ok();
+            disk.clear_failure();
+            disk.lose_power(&mut Random::new(operation_count));
+            let mut store = script.open_store(&disk).unwrap();
+            let name = list_files(&disk, ".log").pop().unwrap();
+            assert_eq!(read_file(&disk, &name)[VERSION_OFFSET], 3);
+            assert_eq!(store.recovered.journal_records, expected.journal_records);
+            assert_eq!(store.recovered.pending_batches, expected.pending_batches);
+            assert_eq!(store.reader.get_last_height(), height);
+            script.advance_store(&mut store, 16);
+            assert_eq!(script.repair_store(&store.reader), 0);
+            assert_eq!(store.reader.get_damage_count(), 0);
+            script.check_reads(&store.reader);
+            if is_done {
+                break;
+            }
+        }
+    }
+}
+
 #[test]
 fn an_unknown_version_is_refused_by_name() {
     let script = Script::new(2);
     for suffix in ["checkpoint", "journal", ".log"] {
         let disk = script.write_disk();
         let name = list_files(&disk, suffix).remove(0);
-        let mut header = read_file(&disk, &name)[..52].to_vec();
-        header[8] = 99;
-        header.extend(crc32fast::hash(&header).to_le_bytes());
-        disk.open_file(&name).unwrap().write_at(0, &header).unwrap();
+        set_version(&disk, &name, 99);
         let message = script.open_store(&disk).err().unwrap().to_string();
         assert_eq!(
             message,
-            format!("{name} has disk format version 99; this program reads up to 2")
+            format!("{name} has disk format version 99; this program reads up to 3")
         );
     }
 }

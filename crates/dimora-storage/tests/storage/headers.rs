@@ -111,6 +111,23 @@ fn the_rebuild_replaces_a_damaged_file_of_headers() {
     assert_eq!(list_unknown_heights(&script, &reader), [0; 0]);
 }
 
+#[test]
+fn a_request_starts_the_rebuild_after_a_checkpoint_has_replaced_a_damaged_file_of_headers() {
+    let script = Script::new(12);
+    let disk = write_disk_with_gaps(&script);
+    flip_bit(&disk, "headers-000000000000.dat", 100);
+    let script = Script::new(14);
+    let mut store = script.open_store(&disk).unwrap();
+    (13..=14).for_each(|height| append_block(&script, &mut store, height).unwrap());
+    store.executor.write_checkpoint().unwrap();
+    drop(store);
+    let reader = script.open_store(&disk).unwrap().reader;
+    script.repair_store(&reader);
+    assert_eq!(reader.read_header(1).unwrap(), None);
+    script.repair_store(&reader);
+    assert_eq!(list_unknown_heights(&script, &reader), [0; 0]);
+}
+
 /// A peer may have no certificate, or only one that needs a revoked key.
 struct SourceWithoutCertificates<'a>(ScriptSource<'a>);
 

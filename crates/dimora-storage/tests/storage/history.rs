@@ -26,16 +26,20 @@ fn forget_lost_height(disk: &SimulatedDisk) {
 
 /// Checks that only entries before the first block count as pruned, and returns their number.
 fn count_pruned_entries(script: &Script, reader: &Reader) -> usize {
-    let entries = script.model.entries[&(BankId(1), Currency::EUR)].iter();
-    let pruned: Vec<_> = entries
-        .filter(|it| (reader.is_entry_pruned(BankId(1), Currency::EUR, it.sequence)).unwrap())
-        .collect();
-    assert!(
-        pruned
-            .iter()
-            .all(|it| it.height < reader.get_first_height())
-    );
-    pruned.len()
+    let mut count = 0;
+    for (&(bank, currency), entries) in &script.model.entries {
+        for entry in entries {
+            let is_pruned = reader
+                .is_entry_pruned(bank, currency, entry.sequence)
+                .unwrap();
+            assert!(
+                !is_pruned || entry.height < reader.get_first_height(),
+                "a lost entry passes for pruned"
+            );
+            count += usize::from(is_pruned && bank == BankId(1));
+        }
+    }
+    count
 }
 
 #[test]
@@ -119,6 +123,29 @@ fn blocks_that_a_node_is_fetching_do_not_count_as_pruned() {
 }
 
 #[test]
+fn a_node_that_does_not_prune_reports_that_it_lacks_its_oldest_blocks() {
+    let script = Script::new(20);
+    for has_pruned in [false, true] {
+        let disk = script.write_disk();
+        if has_pruned {
+            let reader = script.open_store(&disk).unwrap().reader;
+            prune_store(&reader, 2);
+            assert!(!reader.lacks_history());
+        } else {
+            disk.remove_file("segment-000000000001.log").unwrap();
+        }
+        let reader = script.open_store(&disk).unwrap().reader;
+        drop(Maintenance::new(reader.clone(), Retention::KeepAll).unwrap());
+        for (height, expected) in [(None, true), (Some(20), !has_pruned), (Some(1), true)] {
+            reader.set_oldest_peer_height(height);
+            assert_eq!(reader.lacks_history(), expected, "{has_pruned}, {height:?}");
+        }
+        script.repair_store(&reader);
+        assert!(!reader.lacks_history());
+    }
+}
+
+#[test]
 fn a_gap_in_the_log_is_reported_until_it_is_filled() {
     let script = Script::new(20);
     let disk = script.write_disk();
@@ -194,6 +221,27 @@ fn a_hole_that_format_2_has_left_in_a_pruned_history_does_not_pass_for_pruned() 
             assert_eq!(reader.is_history_incomplete(), has_hole);
             assert!(has_hole || count_pruned_entries(&script, &reader) > 0);
         }
+    }
+}
+
+/// The damaged run is so small that it holds nothing but the oldest stored chunk of an account.
+#[test]
+fn oldest_chunks_that_format_2_has_lost_do_not_pass_for_pruned() {
+    let script = Script::generate(60, 8, 3600);
+    for (run_index, pruned_count) in (1..5).flat_map(|it| [(1, it), (2, it)]) {
+        let disk = SimulatedDisk::default();
+        let mut store = script.open_store(&disk).unwrap();
+        script.advance_store(&mut store, 15);
+        flip_bit(&disk, &list_history_runs(&disk)[run_index], 70);
+        script.advance_store(&mut store, 60);
+        drop(store);
+        for name in &list_files(&disk, ".log")[..pruned_count] {
+            disk.remove_file(name).unwrap();
+        }
+        forget_lost_height(&disk);
+        let reader = script.open_store(&disk).unwrap().reader;
+        prune_store(&reader, 100);
+        count_pruned_entries(&script, &reader);
     }
 }
 

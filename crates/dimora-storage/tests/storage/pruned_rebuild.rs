@@ -86,14 +86,27 @@ fn a_pruning_node_regains_damaged_evidence() {
         PruningNode::start(&script, &disk),
         list_files(&disk, ".log"),
     );
-    assert!(!node.store.reader.is_history_incomplete());
+    assert!(!node.store.reader.is_history_incomplete() && node.store.reader.lacks_history());
     node.run_rebuild(&script);
+    assert!(!node.store.reader.lacks_history());
     assert_eq!(node.count_evidence(), 1, "the evidence stays lost");
     assert_eq!(list_files(&disk, ".log"), names);
     assert_eq!(node.fetch_blocks(&script, 1).unwrap(), 0);
     drop(node);
     let mut node = PruningNode::start(&script, &disk);
     assert_eq!(node.fetch_blocks(&script, 1).unwrap(), 0);
+}
+
+#[test]
+fn evidence_that_a_query_finds_damaged_is_still_rebuilt_once_the_node_has_pruned_past_it() {
+    let script = Script::generate_with_upgrade(40, 4, 3600, 41);
+    let disk = write_pruned_disk(&script);
+    let mut node = PruningNode::start(&script, &disk);
+    flip_bit(&disk, "evidence-000000000000.dat", 20);
+    assert_eq!(node.count_evidence(), 0);
+    node.advance_and_prune(40);
+    node.run_rebuild(&script);
+    assert_eq!(node.count_evidence(), 1, "the evidence stays lost");
 }
 
 #[test]
@@ -105,6 +118,10 @@ fn a_pruning_node_renews_the_receipts_of_a_repaired_block() {
     let reader = node.store.reader.clone();
     let height = reader.get_first_height();
     assert_eq!(reader.read_header(height).unwrap(), None);
+    assert!(!reader.is_header_pruned(height) && reader.is_header_pruned(height - 1));
+    reader.set_oldest_peer_height(Some(2));
+    assert!(reader.is_header_pruned(height));
+    reader.set_oldest_peer_height(Some(1));
     node.run_rebuild(&script);
     let expected = script.get_step(height).certificate.header;
     assert_eq!(reader.read_header(height).unwrap(), Some(expected));
@@ -158,6 +175,24 @@ fn forged_blocks_give_a_pruning_node_nothing_and_a_later_peer_heals_it() {
     assert!(node.fetch_blocks(&script, 1).is_err());
     node.run_rebuild(&script);
     assert_eq!(node.count_evidence(), 1);
+}
+
+/// A known issue: the blocks are executed before their hash chain has reached the log.
+#[test]
+#[should_panic(expected = "a hostile peer restarts the rebuild")]
+fn a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks() {
+    let script = Script::new(20);
+    // Its first three blocks are genuine.
+    let fork = Script::generate_with_upgrade(20, 4, 3600, 21);
+    let disk = write_pruned_disk(&script);
+    flip_bit(&disk, "evidence-000000000000.dat", 20);
+    let mut node = PruningNode::start(&script, &disk);
+    assert_eq!(node.fetch_blocks(&script, 3).unwrap(), 3);
+    drop(node.fetch_blocks(&fork, 1));
+    drop(node.fetch_blocks(&script, 1));
+    node.maintenance.rebuild_history().unwrap();
+    let next_height = node.maintenance.list_pruned_blocks().unwrap().start;
+    assert!(next_height > 3, "a hostile peer restarts the rebuild");
 }
 
 #[test]

@@ -440,6 +440,12 @@ fn a_restore_carries_the_votes_with_the_later_blocks_and_the_pending_batches() {
         ));
         let mut store = open(1, &disk).unwrap();
         assert!(!store.recovered.is_damaged);
+        assert_eq!(
+            store.reader.get_damage_count(),
+            0,
+            "the log counts as damaged"
+        );
+        assert!(store.recovered.is_log_damaged, "the lane keeps its epoch");
         assert_eq!(store.recovered.journal_records, expected_records);
         assert_eq!(store.executor.ledger().height(), backup_height.max(24));
         if backup_height <= 24 {
