@@ -156,6 +156,8 @@ impl Executor {
         for height in self.state.ledger.height() + 1..=last_height {
             let block = match self.log.read_block(height) {
                 Err(error) if error.is_damage() => {
+                    // The scrub does not see the awaited height of a second execution.
+                    self.log.report_read_error(height, &error);
                     awaited_height = Some(height);
                     break;
                 }

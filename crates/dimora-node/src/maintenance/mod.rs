@@ -177,9 +177,16 @@ impl MaintenanceThread {
     }
 
     fn repair_awaited_block(&mut self) -> Result<Duration, StorageError> {
-        if self.maintenance.prioritize_awaited_block()
-            && let ScrubStep::Damaged(heights) = self.maintenance.scrub_next_segment()?
-        {
+        if !self.maintenance.prioritize_awaited_block() {
+            return Ok(RETENTION_INTERVAL);
+        }
+        let result = self.repair_next_segment();
+        self.maintenance.resume_pass();
+        result
+    }
+
+    fn repair_next_segment(&mut self) -> Result<Duration, StorageError> {
+        if let ScrubStep::Damaged(heights) = self.maintenance.scrub_next_segment()? {
             if self.repair_blocks(heights.clone())? {
                 return Ok(Duration::ZERO);
             }

@@ -53,6 +53,8 @@ pub struct Maintenance {
     retention: Retention,
     /// The pass goes from new to old, and has visited the blocks from this height on.
     scrubbed_from: Height,
+    /// The value of `scrubbed_from` before a step out of turn.
+    interrupted_from: Option<Height>,
     /// The pass ends with the id log and the history.
     state_cursor: StateCursor,
     /// The segments below this height need no table from memory and no compaction.
@@ -86,6 +88,7 @@ impl Maintenance {
             reader,
             retention,
             scrubbed_from: Height::MAX,
+            interrupted_from: None,
             state_cursor: StateCursor::default(),
             processed_below,
             history_rebuild: None,

@@ -31,7 +31,7 @@ pub enum ScrubStep {
 
 impl Maintenance {
     /// If execution waits for a block, or a read has met new damage in one, makes its segment the next
-    /// to be scrubbed, and returns true.
+    /// to be scrubbed, and returns true. [`Self::resume_pass`] must follow that step and its repair.
     pub fn prioritize_awaited_block(&mut self) -> bool {
         let ranges = self.reader.log.list_sealed_ranges();
         let find_range = |height| ranges.iter().find(|range| range.contains(&height));
@@ -45,12 +45,18 @@ impl Maintenance {
         let Some(height) = self.reader.get_awaited_height().or(suspect_height) else {
             return false;
         };
-        self.scrubbed_from = match find_range(height) {
-            Some(range) => range.end,
-            None if height < first_height => first_height,
-            None => Height::MAX,
-        };
+        // A repair needs the start of the next segment, so a segment without one comes first.
+        let log = &self.reader.log;
+        let mut end_heights = log.list_segments().into_iter().filter(|it| *it > height);
+        let end_height = end_heights.find(|it| log.read_segment_start(*it).is_ok());
+        let cursor = std::mem::replace(&mut self.scrubbed_from, end_height.unwrap_or(Height::MAX));
+        self.interrupted_from = Some(cursor);
         true
+    }
+
+    /// Returns to where the pass was before [`Self::prioritize_awaited_block`], so that it skips no segment.
+    pub fn resume_pass(&mut self) {
+        self.scrubbed_from = self.interrupted_from.take().unwrap_or(self.scrubbed_from);
     }
 
     /// Verifies every checksum of the next segment. Blocks before the first segment count as damaged

@@ -217,7 +217,7 @@ fn write_pruned_disk(script: &Script, height: Height) -> FaultyDisk {
     disk
 }
 
-fn count_lost_entries(script: &Script, reader: &Reader) -> usize {
+pub fn count_lost_entries(script: &Script, reader: &Reader) -> usize {
     let first_height = reader.get_first_height();
     assert!(first_height > 1);
     let accounts = script.model.entries.iter();

@@ -4,9 +4,12 @@ use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
 use dimora_types::NodeId;
 
+use crate::backup::copy_disk;
+use crate::damage::prune_store;
+use crate::device_errors::count_lost_entries;
 use crate::format::load_fixture;
 use crate::identity::{create_owner, open_as};
-use crate::restore::forge_node_table;
+use crate::restore::{forge_node_table, restore_disk};
 use crate::script::Script;
 
 /// A node's own checkpoint can be ahead of its certificates too.
@@ -38,4 +41,22 @@ fn a_start_on_another_nodes_directory_of_format_1_can_be_undone() {
     };
     drop(open(2));
     assert!(open(1).is_ok(), "the directory stays with the wrong node");
+}
+
+/// A running hash covers 64 entries at once, and nothing proves those that share one with pruned entries.
+#[test]
+#[should_panic(expected = "the restore lacks entries of its own blocks")]
+fn a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks() {
+    let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 30);
+    prune_store(&script.open_store(&disk).unwrap().reader, 2);
+    let backup = copy_disk(&script, &disk, BackupScope::Full);
+    let (restored, _) = restore_disk(&script, &backup, true).unwrap();
+    let count_lost = |disk| count_lost_entries(&script, &script.open_store(disk).unwrap().reader);
+    assert_eq!(count_lost(&disk), 0);
+    assert_eq!(
+        count_lost(&restored),
+        0,
+        "the restore lacks entries of its own blocks"
+    );
 }
