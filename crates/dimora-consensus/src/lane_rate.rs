@@ -4,7 +4,6 @@
 //! still take most of a disk, a link or a processor. All lanes have the same rate limit, so a lower
 //! one binds only the busiest (max-min fairness). It falls while this node's work waits in any queue.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// The limit falls when the mean delay exceeds this in two periods in a row. At twice this delay nodes
@@ -15,13 +14,17 @@ const PERIOD: Duration = Duration::from_millis(500);
 /// The least limit is one operation per second per this many bytes of a lane's budget. By default
 /// that is 16,384, a third more than the busiest lane's peak.
 const BUDGET_BYTES_PER_OPERATION: usize = 768;
-const MAX_RATE: f64 = 1e9;
 
-const INCREASE_FACTOR: f64 = 1.25;
+/// The greatest limit, as a multiple of the least. It bounds what f lanes store while nothing queues.
+const MAX_LIMIT_MULTIPLE: f64 = 8.0;
 
-/// The most that one period takes from the limit. A decrease leaves capacity unused, so it is steep only
-/// as far as light lanes gain from it: the second value holds once they sum up to the least limit.
-const MAX_DECREASE: RangeInclusive<f64> = 0.1..=0.5;
+/// Large batches make the delay alternate between high and low periods. So the increase is far smaller
+/// than the decrease, or the limit would stay at a rate at which all lanes wait.
+const MAX_INCREASE_FACTOR: f64 = 1.125;
+const MIN_DECREASE_FACTOR: f64 = 0.5;
+
+/// The limit is at least this multiple of the rate that is exempt from it.
+const EXEMPT_RATE_FACTOR: f64 = 1.25;
 
 /// The weight of one period in a lane's mean rate. It is low, because a queue makes correct lanes
 /// alternate between bursts and silence.
@@ -53,6 +56,14 @@ impl RateAccount {
         self.mean_rate += (rate - self.mean_rate) * PERIOD_WEIGHT;
         self.mean_rate.max(rate)
     }
+
+    /// Returns the least rate that the lane would have without `limit`.
+    fn estimate_demand(&self, limit: f64) -> f64 {
+        match self.has_credit() {
+            true => self.mean_rate,
+            false => self.mean_rate.max(limit),
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -69,9 +80,10 @@ pub struct LaneRate {
 
 impl LaneRate {
     pub fn new(lane_budget_bytes: usize) -> Self {
+        let min_limit = lane_budget_bytes.div_ceil(BUDGET_BYTES_PER_OPERATION) as f64;
         Self {
-            limit: MAX_RATE,
-            min_limit: lane_budget_bytes.div_ceil(BUDGET_BYTES_PER_OPERATION) as f64,
+            limit: min_limit * MAX_LIMIT_MULTIPLE,
+            min_limit,
             updated_at: Duration::ZERO,
             period_started_at: Duration::ZERO,
             delay_sum: Duration::ZERO,
@@ -95,7 +107,8 @@ impl LaneRate {
         if period >= PERIOD {
             let rates = accounts.iter_mut().map(|it| it.finish_period(period));
             let greatest_rate = rates.fold(0.0, f64::max);
-            self.adjust_limit(&summarize_rates(accounts, own_index, greatest_rate));
+            let exempt_rate = self.find_exempt_rate(accounts, own_index);
+            self.adjust_limit(greatest_rate, exempt_rate);
             self.period_started_at = uptime;
             self.delay_sum = Duration::ZERO;
             self.sample_count = 0;
@@ -108,45 +121,32 @@ impl LaneRate {
         self.updated_at = uptime;
     }
 
-    fn adjust_limit(&mut self, rates: &RateSummary) {
+    /// Returns the greater demand of two lanes. One is the (f+1)-th busiest, since it or a busier one has
+    /// a correct owner, which refuses banks by itself. The other is the own lane, or the delay that the
+    /// peers' limits cause in it would keep this node's limit low.
+    fn find_exempt_rate(&self, accounts: &[&mut RateAccount], own_index: usize) -> f64 {
+        let demands = accounts.iter().map(|it| it.estimate_demand(self.limit));
+        let mut demands: Vec<_> = demands.collect();
+        let own_demand = demands[own_index];
+        demands.sort_by(|left, right| right.total_cmp(left));
+        demands[(demands.len() - 1) / 3].max(own_demand)
+    }
+
+    fn adjust_limit(&mut self, greatest_rate: f64, exempt_rate: f64) {
         let delay = self.delay_sum / self.sample_count;
         let previous_delay = std::mem::replace(&mut self.previous_delay, delay);
-        // A queue that shrinks needs no further decrease, and one that stands while all lanes are below
+        // A queue that has halved needs no further decrease, and one that stands while all lanes are below
         // `min_limit` is not caused by their rates.
-        let is_congested = previous_delay > TARGET_DELAY && delay >= previous_delay;
-        if is_congested && rates.greatest > self.min_limit {
-            let max_decrease = (MAX_DECREASE.end() * rates.light_sum / self.min_limit)
-                .clamp(*MAX_DECREASE.start(), *MAX_DECREASE.end());
+        let is_congested = previous_delay.min(delay) > TARGET_DELAY && delay >= previous_delay / 2;
+        if is_congested && greatest_rate > self.min_limit {
             let factor = TARGET_DELAY.div_duration_f64(previous_delay);
-            self.limit = self.limit.min(rates.greatest) * factor.max(1.0 - max_decrease);
+            self.limit = self.limit.min(greatest_rate) * factor.max(MIN_DECREASE_FACTOR);
         } else {
-            let factor = TARGET_DELAY.div_duration_f64(delay);
-            self.limit *= factor.clamp(1.0, INCREASE_FACTOR);
+            let factor = TARGET_DELAY.div_duration_f64(delay.max(previous_delay));
+            self.limit *= factor.clamp(1.0, MAX_INCREASE_FACTOR);
         }
-        let least_limit = self.min_limit.max(rates.exempt * INCREASE_FACTOR);
-        self.limit = self.limit.max(least_limit).min(MAX_RATE);
-    }
-}
-
-/// The lanes' rates at the end of a period, in operations per second.
-struct RateSummary {
-    greatest: f64,
-    /// The greater of two mean rates. One is that of the (f+1)-th busiest lane, since it or a busier one
-    /// has a correct owner, which refuses banks by itself. The other is the own lane's, or the delay that
-    /// the peers' limits cause in it would lower this node's limit.
-    exempt: f64,
-    /// The sum of the mean rates of all but the f busiest lanes.
-    light_sum: f64,
-}
-
-fn summarize_rates(accounts: &[&mut RateAccount], own_index: usize, greatest: f64) -> RateSummary {
-    let mut rates: Vec<_> = accounts.iter().map(|account| account.mean_rate).collect();
-    rates.sort_by(|left, right| right.total_cmp(left));
-    let max_faulty = (rates.len() - 1) / 3;
-    RateSummary {
-        greatest,
-        exempt: rates[max_faulty].max(accounts[own_index].mean_rate),
-        light_sum: rates[max_faulty..].iter().sum(),
+        let limit = (self.limit).clamp(self.min_limit, self.min_limit * MAX_LIMIT_MULTIPLE);
+        self.limit = limit.max(exempt_rate * EXEMPT_RATE_FACTOR);
     }
 }
 

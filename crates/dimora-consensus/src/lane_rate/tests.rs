@@ -3,6 +3,7 @@ use std::ops::Range;
 use super::*;
 
 const TICK_MS: u64 = 25;
+const MAX_LIMIT: f64 = 1000.0 * MAX_LIMIT_MULTIPLE;
 
 /// The lanes of four nodes as node 0 acks them. The least limit is 1,000 operations/s.
 struct Fixture {
@@ -37,15 +38,15 @@ impl Fixture {
 
 #[test]
 fn standing_queue_limits_only_the_busiest_lane_whatever_its_batch_size() {
-    let (mut fixture, batch_sizes) = (Fixture::new(), [5, 10, 5, 2000]);
-    assert_eq!(fixture.run_lanes(0..5, batch_sizes, 50)[3], 80_000);
+    let (mut fixture, batch_sizes) = (Fixture::new(), [5, 10, 5, 200]);
+    assert_eq!(fixture.run_lanes(0..5, batch_sizes, 50)[3], 8000);
     fixture.run_lanes(5..12, batch_sizes, 400);
     assert_eq!(
         fixture.run_lanes(12..32, batch_sizes, 400),
         [200, 400, 200, 1000]
     );
     fixture.run_lanes(32..44, batch_sizes, 0);
-    assert_eq!(fixture.run_lanes(44..46, batch_sizes, 0)[3], 80_000);
+    assert_eq!(fixture.run_lanes(44..46, batch_sizes, 0)[3], 8000);
 }
 
 #[test]
@@ -53,13 +54,13 @@ fn neither_a_short_queue_nor_one_at_low_load_lowers_the_limit() {
     let mut fixture = Fixture::new();
     fixture.run_lanes(0..5, [5; 4], 3000);
     fixture.run_lanes(5..6, [5; 4], 0);
-    assert_eq!(fixture.rate.limit, MAX_RATE);
+    assert_eq!(fixture.rate.limit, MAX_LIMIT);
     for tick in 240..400 {
         let delay = Duration::from_millis(if tick == 300 { 3000 } else { 0 });
         let uptime = Duration::from_millis(tick * TICK_MS);
         fixture.accounts[3].charge_operations(2000);
         (fixture.rate).update_accounts(&mut fixture.accounts.each_mut(), 0, delay, uptime);
-        assert_eq!(fixture.rate.limit, MAX_RATE);
+        assert_eq!(fixture.rate.limit, MAX_LIMIT);
     }
 }
 
@@ -71,4 +72,38 @@ fn standing_queue_limits_neither_the_own_lane_nor_more_than_f_busy_lanes() {
         let expected = batch_sizes.map(|size| size * 1000 / TICK_MS);
         assert_eq!(fixture.run_lanes(10..30, batch_sizes, 3000), expected);
     }
+}
+
+/// A large batch causes a queue for a second, and the next half second has none.
+#[test]
+fn recurring_queue_beside_little_other_load_lowers_the_limit_to_its_minimum() {
+    let mut fixture = Fixture::new();
+    for tick in 0..6000 / TICK_MS {
+        let now_ms = tick * TICK_MS;
+        let delay_ms = [300, 250, 0][(now_ms.saturating_sub(1) / 500 % 3) as usize];
+        let [delay, uptime] = [delay_ms, now_ms].map(Duration::from_millis);
+        (fixture.rate).update_accounts(&mut fixture.accounts.each_mut(), 0, delay, uptime);
+        if fixture.accounts[3].has_credit() {
+            fixture.accounts[3].charge_operations(2000);
+        }
+    }
+    assert_eq!(fixture.rate.limit, 1000.0);
+}
+
+#[test]
+fn f_lanes_have_a_greatest_rate_without_any_queue() {
+    let mut fixture = Fixture::new();
+    fixture.run_lanes(0..5, [5, 5, 5, 2000], 0);
+    assert_eq!(fixture.run_lanes(5..25, [5, 5, 5, 2000], 0)[3], 8000);
+}
+
+/// The peers' limits make the own certificates late, so the delay lasts for as long as the limit binds.
+#[test]
+fn limit_that_binds_more_than_f_lanes_rises_despite_the_delay() {
+    let mut fixture = Fixture::new();
+    fixture.run_lanes(0..20, [0, 0, 0, 200], 3000);
+    assert_eq!(fixture.rate.limit, 1000.0);
+    fixture.run_lanes(20..30, [0, 0, 200, 200], 3000);
+    let rates = fixture.run_lanes(30..34, [0, 0, 200, 200], 3000);
+    assert_eq!(rates, [0, 0, 8000, 8000]);
 }

@@ -12,11 +12,13 @@ use crate::monitor::limit::Limit;
 /// The charged bytes after which the thread's other sessions get a turn.
 pub const TARGET_TURN_BYTES: usize = 32 << 10;
 
-/// A session that waits longer for its next turn is behind.
+/// A session that waits longer for two turns in a row is behind. One late turn is a pause of the
+/// thread, after which the socket's backlog is short.
 pub const MAX_TURN_DELAY_MS: usize = 250;
 
 pub struct Turn {
     byte_count: usize,
+    last_delay: Duration,
     behind_until: Instant,
     delay_ms: Limit,
 }
@@ -25,6 +27,7 @@ impl Turn {
     pub fn new(delay_ms: Limit) -> Self {
         Self {
             byte_count: 0,
+            last_delay: Duration::ZERO,
             behind_until: Instant::now(),
             delay_ms,
         }
@@ -39,7 +42,11 @@ impl Turn {
         self.byte_count = 0;
         let yielded_at = Instant::now();
         tokio::task::yield_now().await;
-        let delay = yielded_at.elapsed();
+        self.record_delay(yielded_at.elapsed());
+    }
+
+    fn record_delay(&mut self, turn_delay: Duration) {
+        let delay = turn_delay.min(std::mem::replace(&mut self.last_delay, turn_delay));
         self.delay_ms.set_usage(delay.as_millis() as usize);
         if delay > Duration::from_millis(self.delay_ms.capacity() as u64) {
             self.delay_ms.record_hit();
@@ -47,8 +54,24 @@ impl Turn {
         }
     }
 
-    /// Returns true for as long after a late turn as that was late.
+    /// Returns true for as long after two late turns as both were late.
     pub fn is_behind(&self) -> bool {
         Instant::now() < self.behind_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::monitor::limit::Limits;
+
+    #[test]
+    fn session_is_behind_only_after_two_late_turns_in_a_row() {
+        let mut turn = Turn::new(Limits::default().create("test", MAX_TURN_DELAY_MS));
+        let states = [3600, 0, 3600, 3600].map(|delay_s| {
+            turn.record_delay(Duration::from_secs(delay_s));
+            turn.is_behind()
+        });
+        assert_eq!(states, [false, false, false, true]);
     }
 }

@@ -97,9 +97,8 @@ fn hostile_lanes_that_fill_the_disks_delay_no_resending_bank_beyond_the_bound() 
     );
 }
 
-/// A lane's rate is limited only while work queues, so spare capacity goes to the hostile lanes.
+/// No work queues, so only the greatest limit binds.
 #[test]
-#[should_panic(expected = "hostile lanes store")]
 fn hostile_lanes_store_no_more_than_the_window_of_their_bank() {
     const DURATION_S: u32 = 5;
     /// 512 KiB per 70 ms, at each of the two nodes.

@@ -13,9 +13,9 @@ use crate::support::{TestResult, build_small_config, from_s};
 const FAILED_SEEDS: &[u64] = &[
     10, 23, 89, 90, 109, 170, 171, 180, 287, 436, 500, 1162, 1589, 2205, 3221, 5627, 13749, 14844,
     38622, 39817, 56621, 66197, 83953, 99284, 100_530, 103_662, 104_209, 107_764, 116_465, 126_261,
-    202_574, 204_251, 211_731, 214_100, 221_190, 222_227, 226_817, 231_653, 233_621, 252_416,
-    252_947, 253_304, 255_140, 257_213, 261_767, 269_361, 272_871, 277_614, 285_381, 291_436,
-    293_641, 295_976, 369_541, 400_565, 778_251, 793_769, 3_091_925,
+    202_574, 204_251, 211_731, 214_100, 221_190, 222_227, 226_817, 231_423, 231_653, 233_621,
+    252_416, 252_947, 253_304, 255_140, 257_213, 261_767, 269_361, 272_871, 277_614, 285_381,
+    291_436, 293_641, 295_976, 369_541, 400_565, 778_251, 793_769, 3_091_925,
 ];
 
 fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
@@ -43,14 +43,6 @@ fn second_half_of_quick_set_passes() {
 #[test]
 fn seeds_that_have_failed_pass() {
     check_seeds(FAILED_SEEDS.iter().copied());
-}
-
-/// A known issue: near the lanes' capacity, a few old requests get only `overloaded` for over a minute.
-/// If a change to the core shifts this seed, find another before moving it to [`FAILED_SEEDS`].
-#[test]
-#[should_panic(expected = "fails: Progress")]
-fn backlog_near_the_capacity_drains_in_time() {
-    check_seeds([231_423]);
 }
 
 #[test]
