@@ -4,12 +4,13 @@
 //! Clients' handshakes start one at a time, so a peer's handshake does not queue behind them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use dimora_transport::{Acceptor, Channel, Refusal};
+use dimora_transport::{Acceptor, Channel, MAX_PEER_ROUND_TRIP, Refusal};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use crate::banks::BankService;
 use crate::connection_pool::ConnectionPool;
@@ -19,7 +20,9 @@ pub use crate::socket::BoundSocket;
 use crate::socket::{Accepted, ListeningSocket};
 use crate::socket_budget::SocketBudget;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// It is short, so that no cryptography is spent on the queued clients that have given up.
+const CLIENT_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const PEER_HANDSHAKE_TIMEOUT: Duration = MAX_PEER_ROUND_TRIP.saturating_mul(2);
 
 pub struct Listener {
     pub context: Arc<Context>,
@@ -44,22 +47,30 @@ impl Listener {
             let slot = handshakes.insert_from(Some(accepted.address.ip()));
             let listener = listener.clone();
             tokio::spawn(async move {
-                let handshake = timeout(HANDSHAKE_TIMEOUT, listener.route(accepted));
-                if !matches!(slot.run_until_evicted(handshake).await, Some(Ok(true))) {
+                let is_client = AtomicBool::new(false);
+                let is_routed = tokio::select! {
+                    result = slot.run_until_evicted(listener.route(accepted, &is_client)) => {
+                        result == Some(true)
+                    }
+                    () = wait_for_handshake_timeout(&is_client) => false,
+                };
+                if !is_routed {
                     listener.context.metrics.failed_handshakes.inc();
                 }
             });
         }
     }
 
-    /// Returns true if a service has taken the connection.
-    async fn route(&self, accepted: Accepted) -> bool {
+    /// Returns true if a service has taken the connection. Sets `is_client` once the dialer has begun
+    /// its handshake without claiming to be a node.
+    async fn route(&self, accepted: Accepted, is_client: &AtomicBool) -> bool {
         let Accepted {
             stream,
             address,
             permit,
         } = accepted;
         let client_turn = async {
+            is_client.store(true, Ordering::Relaxed);
             let _turn = self.client_queue.lock().await;
             // The runtime polls its sockets and runs every other ready task before this resumes.
             tokio::task::yield_now().await;
@@ -82,6 +93,13 @@ impl Listener {
         };
         tracing::info!(%address, %error, "a handshake failed");
         false
+    }
+}
+
+async fn wait_for_handshake_timeout(is_client: &AtomicBool) {
+    sleep(CLIENT_HANDSHAKE_TIMEOUT).await;
+    if !is_client.load(Ordering::Relaxed) {
+        sleep(PEER_HANDSHAKE_TIMEOUT - CLIENT_HANDSHAKE_TIMEOUT).await;
     }
 }
 

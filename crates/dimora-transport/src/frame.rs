@@ -117,6 +117,11 @@ pub struct FrameReader {
 }
 
 impl FrameReader {
+    /// Also applies to a frame that has just been refused as too large.
+    pub fn set_max_frame_bytes(&mut self, max_frame_bytes: usize) {
+        self.max_frame_bytes = max_frame_bytes;
+    }
+
     /// Returns the next frame's payload. Cancellation loses no data.
     pub async fn read_frame(&mut self) -> Result<&[u8], TransportError> {
         loop {

@@ -21,7 +21,7 @@ mod tls;
 mod updates;
 
 pub use acceptor::{Acceptor, Incoming};
-pub use addresses::race_attempts;
+pub use addresses::{MAX_PEER_ROUND_TRIP, race_attempts};
 pub use connector::{BoxedStream, ByteStream, ConnectFuture, Connector, TcpConnector};
 pub use dialer::{Dialer, Endpoint};
 pub use error::TransportError;

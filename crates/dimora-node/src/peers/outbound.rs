@@ -1,6 +1,7 @@
 //! The connections that this node dials, and over which it sends.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +24,8 @@ const BULK_QUEUE_BYTES: usize = 4 * MAX_PEER_MESSAGE_BYTES;
 /// statement by under 1 ms at 1 Gbit/s and 12 peers, and saves each side a system call.
 const MAX_INLINE_BATCH_BYTES: usize = 8 << 10;
 
-/// A connection takes three round trips.
+/// A longer attempt is reported, and the messages that wait for it are dropped. It goes on, since the
+/// peer may be distant.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
@@ -104,18 +106,14 @@ impl OutboundLinks {
 
 impl OutboundLink {
     async fn run(self: Arc<Self>, dialer: Dialer) {
-        let (peer, channel) = (self.peer, get_channel_name(self.channel));
         let mut reconnect_delay = MIN_RECONNECT_DELAY;
         let mut logged_cause = String::new();
         loop {
-            let endpoints = self.context.list_endpoints(peer);
+            let endpoints = self.context.list_endpoints(self.peer);
             let endpoint = &endpoints[0];
-            // The peer sends only empty frames, so the frame limit is 0.
-            let connect = dialer.connect_any(&endpoints, self.channel, 0);
-            let error = match timeout(CONNECT_TIMEOUT, connect).await {
-                Err(_) => LinkError::Silent(CONNECT_TIMEOUT),
-                Ok(Err(error)) => error.into(),
-                Ok(Ok(connection)) => {
+            let error = match self.connect(&dialer, &endpoints, &mut logged_cause).await {
+                Err(error) => error,
+                Ok(connection) => {
                     let connected_at = Instant::now();
                     let Err(error) = self.use_connection(connection, endpoint).await;
                     if connected_at.elapsed() > MAX_RECONNECT_DELAY {
@@ -125,18 +123,44 @@ impl OutboundLink {
                     error
                 }
             };
-            let cause = error.to_string();
-            if cause != logged_cause {
-                let address = &endpoint.address;
-                tracing::warn!(%peer, address, channel, cause, "cannot send to a peer");
-                logged_cause = cause;
-            }
+            self.log_error(&error, endpoint, &mut logged_cause);
             // The minimum also applies after a signal, which the peer can send at will.
             sleep(MIN_RECONNECT_DELAY).await;
             let remaining_delay = reconnect_delay - MIN_RECONNECT_DELAY;
             let _ = timeout(remaining_delay, self.reconnect_signal.notified()).await;
             reconnect_delay = MAX_RECONNECT_DELAY.min(2 * reconnect_delay);
             self.queue.clear();
+        }
+    }
+
+    async fn connect(
+        &self,
+        dialer: &Dialer,
+        endpoints: &[Endpoint],
+        logged_cause: &mut String,
+    ) -> Result<Connection, LinkError> {
+        // The peer sends only empty frames, so the frame limit is 0.
+        let mut connect = pin!(dialer.connect_any(endpoints, self.channel, 0));
+        loop {
+            if let Ok(result) = timeout(CONNECT_TIMEOUT, &mut connect).await {
+                return Ok(result?);
+            }
+            let error = LinkError::Silent(CONNECT_TIMEOUT);
+            if self.context.list_endpoints(self.peer) != endpoints {
+                return Err(error);
+            }
+            self.log_error(&error, &endpoints[0], logged_cause);
+            self.queue.clear();
+        }
+    }
+
+    fn log_error(&self, error: &LinkError, endpoint: &Endpoint, logged_cause: &mut String) {
+        let cause = error.to_string();
+        if cause != *logged_cause {
+            let (peer, address) = (self.peer, &endpoint.address);
+            let channel = get_channel_name(self.channel);
+            tracing::warn!(%peer, address, channel, cause, "cannot send to a peer");
+            *logged_cause = cause;
         }
     }
 

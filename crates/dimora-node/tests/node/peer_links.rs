@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use dimora_transport::{Channel, ConnectFuture, Connector, Endpoint, Refusal, TransportError};
 use dimora_types::{BatchFilter, Fetch, FetchId, PeerMessage, decode};
-use tokio::time::timeout;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, get_node_key};
+use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, get_node_key, wait_until};
+use crate::monitoring::read_metric;
 use crate::settlement::settle_transfer;
 
 #[tokio::test]
@@ -47,6 +49,55 @@ async fn node_connects_to_a_peer_with_a_round_trip_of_over_a_second() {
     });
     let link = timeout(TEST_TIMEOUT, cluster.accept_bulk_link(1, 0)).await;
     assert!(link.is_ok(), "every attempt has timed out");
+}
+
+/// Delays the bytes of each direction by 2 s.
+struct DistantConnector(Arc<dyn Connector>);
+
+async fn copy_with_delay(mut source: impl AsyncRead + Unpin, mut target: impl AsyncWrite + Unpin) {
+    let (sender, mut chunks) = tokio::sync::mpsc::unbounded_channel();
+    let read = async move {
+        let mut buffer = [0; 4096];
+        while let Ok(byte_count @ 1..) = source.read(&mut buffer).await {
+            let due_at = Instant::now() + Duration::from_secs(2);
+            sender.send((due_at, buffer[..byte_count].to_vec())).ok();
+        }
+    };
+    let write = async {
+        while let Some((due_at, chunk)) = chunks.recv().await {
+            sleep_until(due_at).await;
+            target.write_all(&chunk).await?;
+        }
+        target.shutdown().await
+    };
+    let _ = tokio::join!(read, write);
+}
+
+impl Connector for DistantConnector {
+    fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {
+        Box::pin(async move {
+            let (reader, writer) = tokio::io::split(self.0.connect(endpoint, channel).await?);
+            let (stream, relay) = tokio::io::duplex(1 << 16);
+            let (relay_reader, relay_writer) = tokio::io::split(relay);
+            tokio::spawn(copy_with_delay(relay_reader, writer));
+            tokio::spawn(copy_with_delay(reader, relay_writer));
+            Ok(Box::new(stream) as _)
+        })
+    }
+}
+
+/// The dialer needs 8 s, and its hello arrives 6 s after the peer has accepted the socket.
+#[tokio::test]
+async fn peer_receives_messages_over_a_round_trip_of_four_seconds() {
+    let mut cluster = Cluster::create();
+    cluster.start_node(1);
+    cluster.start_node_with(0, |_, hooks| {
+        hooks.connector = Arc::new(DistantConnector(hooks.connector.clone()));
+    });
+    wait_until("node 1 has received a message", async || {
+        read_metric(&cluster, 1, "dimora_peer_received_bytes_total").await > 0.0
+    })
+    .await;
 }
 
 #[tokio::test]
