@@ -67,6 +67,10 @@ impl ChargedReader {
         }
     }
 
+    pub fn set_max_frame_bytes(&mut self, max_frame_bytes: usize) {
+        self.reader.set_max_frame_bytes(max_frame_bytes);
+    }
+
     pub fn has_buffered_frame(&self) -> bool {
         self.reader.has_buffered_frame()
     }

@@ -125,7 +125,7 @@ impl BankService {
         let _lease = self.connections.acquire(holder, 1, &close_signal);
         let buffers = BufferAccount::new(self.buffers.clone(), holder, close_signal.clone());
         let session =
-            close_signal.run_until_cancelled(session::run(&self, &member, incoming, buffers));
+            close_signal.run_until_cancelled(session::run(&self, member, incoming, buffers));
         if let Some(Some(Err(error))) = slot.run_until_evicted(session).await
             && error.is_notable()
         {

@@ -117,10 +117,30 @@ impl RecentReceipts {
 
 /// Returns the memory of `block`, in outcomes of one transfer.
 fn measure_outcomes(block: &ExecutedBlock) -> usize {
-    let measure = |outcome: &Outcome| match outcome {
+    let outcomes = block.outcomes.iter();
+    outcomes.map(|it| measure_outcome(&it.outcome)).sum()
+}
+
+fn measure_outcome(outcome: &Outcome) -> usize {
+    let count = match outcome {
         Outcome::Transfers(results) => results.len().div_ceil(OUTCOME_RESULT_COUNT),
-        Outcome::Accounts(accounts) => accounts.len().div_ceil(4).max(1),
+        Outcome::TimeFalls(falls) => falls.as_slice().len().div_ceil(OUTCOME_RESULT_COUNT),
+        Outcome::Accounts(accounts) => accounts.len().div_ceil(4),
         _ => 1,
     };
-    block.outcomes.iter().map(|it| measure(&it.outcome)).sum()
+    count.max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use dimora_types::{Timestamp, decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn long_list_of_time_falls_counts_as_several_outcomes() {
+        let falls: Vec<(Height, _)> = (1..=1024).map(|height| (height, Timestamp(0))).collect();
+        let outcome = Outcome::TimeFalls(decode(&encode(&falls)).unwrap());
+        assert_eq!(measure_outcome(&outcome), 64);
+    }
 }

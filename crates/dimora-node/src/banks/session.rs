@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_transport::{Connection, FrameWriter, Incoming, TransportError};
@@ -73,7 +74,7 @@ impl SessionError {
 
 struct Session<'a> {
     service: &'a BankService,
-    member: &'a Member,
+    member: Arc<Member>,
     key: PublicKey,
     outbox: Outbox,
     queries: QuerySession,
@@ -90,7 +91,7 @@ struct Session<'a> {
 /// Serves the connection until it fails. Its traffic is charged to `member`.
 pub async fn run(
     service: &BankService,
-    member: &Member,
+    member: Arc<Member>,
     incoming: Incoming,
     buffers: BufferAccount,
 ) -> Result<Infallible, SessionError> {
@@ -183,6 +184,11 @@ impl Session<'_> {
         first_message: ReadResult,
         reader: &mut ChargedReader,
     ) -> Result<usize, SessionError> {
+        if self.apply_registration(reader)
+            && matches!(first_message, Err(TransportError::FrameTooLarge { .. }))
+        {
+            return Ok(0);
+        }
         let (mut result, mut turn_bytes) = (first_message, 0);
         loop {
             let (message, byte_count) = match result {
@@ -202,6 +208,18 @@ impl Session<'_> {
             }
             result = read_message(reader, None).await;
         }
+    }
+
+    /// Gives the connection its member's rate and frame limit, and returns true, if its key has been
+    /// registered since the last call. Its other limits can only close it, and the next one has the member's.
+    fn apply_registration(&mut self, reader: &mut ChargedReader) -> bool {
+        let directory = &self.service.context.directory;
+        if self.own_allowance.is_none() || directory.read().identify(&self.key).is_none() {
+            return false;
+        }
+        (self.member, self.own_allowance) = (self.service.get_member(&self.key), None);
+        reader.set_max_frame_bytes(MAX_CLIENT_MESSAGE_BYTES);
+        true
     }
 
     /// Returns when reading may resume. The member's debt delays a connection only once that has

@@ -171,6 +171,29 @@ async fn only_the_owner_can_request_a_handover() {
 }
 
 #[tokio::test]
+async fn connection_from_before_a_registration_takes_large_requests() {
+    let cluster = Cluster::start().await;
+    let key = SecretKey::from_seed([5; 32]);
+    let mut connection = cluster.connect(0, key.clone()).await;
+    let refusal = connection.submit(sign_with_key(&cluster, &key)).await;
+    assert_eq!(refusal, Err(Refusal::UnknownKey));
+    let action = AdminAction::SetBankKey {
+        bank: BankId(1),
+        public_key: key.public_key(),
+    };
+    let command = cluster.spec.sign_command(1, action);
+    let operator_key = dimora_ledger::testing::derive_test_key(command.submitter());
+    let mut operator = cluster.connect(0, operator_key).await;
+    operator.submit(command).await.unwrap();
+
+    let operation = Operation::Transfers((0..4000).map(|_| create_transfer(2, 1)).collect());
+    let cluster_id = *cluster.spec.file.committee().cluster_id();
+    let request = SignedRequest::sign(&cluster_id, BANK_1, &key, &operation).unwrap();
+    assert!(request.encoded_len() > 64 << 10);
+    connection.submit(Arc::new(request)).await.unwrap();
+}
+
+#[tokio::test]
 async fn replaced_key_loses_its_rights_on_an_open_connection() {
     let cluster = Cluster::start().await;
     let new_key = SecretKey::from_seed([5; 32]);
