@@ -60,9 +60,11 @@ def check_order(rows: list[Row]) -> Iterator[Violation]:
             yield Violation("phantom_transfer", str(row))
         if row.kind not in ("transfer", "read"):
             continue
-        if row.end_s - row.start_s > MAX_WAIT_S or not row.height:
+        # The testbed's banks do not resend a read that was refused as overloaded.
+        is_answered = row.height or (row.kind, row.outcome) == ("read", "refused")
+        if row.end_s - row.start_s > MAX_WAIT_S or not is_answered:
             yield Violation("unanswered_transfer", str(row))
-        elif row.height <= saved.get_height_before(row.start_s):
+        elif 0 < row.height <= saved.get_height_before(row.start_s):
             yield Violation("stale_read", str(row))
 
 

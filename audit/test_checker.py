@@ -221,11 +221,23 @@ class CheckerTest(unittest.TestCase):
                 violations = compare_ledgers(reports, 9)
                 self.assertEqual([violation.rule for violation in violations], rules)
 
+    def test_testbed_read_that_is_refused_in_time_is_answered(self) -> None:
+        rows = build_rows()
+        rows[3] = rows[3]._replace(outcome="refused", height=0)
+        self.assertEqual(list(check_rows(rows, {1: 100, 2: 100}, True)), [])
+
     def test_altered_testbed_row_is_detected(self) -> None:
         cases: list[tuple[str, int, dict[str, Any]]] = [
             ("overdraft", 1, {"outcome": "settled", "reason": ""}),
             ("unjustified_rejection", 1, {"amount": 40}),
             ("unanswered_transfer", 1, {"end_s": 28}),
+            ("unanswered_transfer", 1, {"outcome": "refused", "height": 0}),
+            ("unanswered_transfer", 3, {"outcome": "unanswered", "height": 0}),
+            (
+                "unanswered_transfer",
+                3,
+                {"outcome": "refused", "height": 0, "end_s": 30},
+            ),
             ("changed_outcome", 2, {"status_height": 3}),
             ("executed_twice", 2, {"is_duplicate": False}),
             ("phantom_transfer", 2, {"kind": "bad_signature"}),
