@@ -24,7 +24,8 @@ pub struct ClientConfig {
     /// time, and up to 40% earlier if recent requests were fast.
     pub resend_delay: Duration,
     /// The limit on the TCP connection and the TLS handshake together. It triples after failures,
-    /// and grows while the client's own timer runs late.
+    /// and grows while the client's own timer runs late. A node with a new key takes further
+    /// handshakes, and each of those has at least twice this time.
     pub connect_timeout: Duration,
     /// The time without a request after which the connections are closed.
     pub idle_timeout: Duration,

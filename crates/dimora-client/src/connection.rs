@@ -40,7 +40,7 @@ async fn serve_connection(
     messages: mpsc::Receiver<ClientMessage>,
 ) -> Result<Infallible, NodeFailure> {
     // The handshake's state is large and short-lived, so it stays out of the task's allocation.
-    let (connection, node_key) = Box::pin(connect_to_node(session, id.node)).await?;
+    let (connection, node_key) = Box::pin(connect_to_node(session, id)).await?;
     // The dispatcher cancels uploads by closing their connection.
     let Connection {
         reader, mut writer, ..

@@ -11,13 +11,14 @@ use dimora_transport::{
     Channel, Connection, Endpoint, TransportError, UpdateSource, race_attempts,
 };
 use dimora_types::{
-    ClusterFile, ClusterUpdate, MAX_CLIENT_MESSAGE_BYTES, NodeId, PublicKey, Receipt, SignedRequest,
+    ClusterFile, ClusterUpdate, MAX_CLIENT_MESSAGE_BYTES, PublicKey, Receipt, SignedRequest,
 };
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
 use crate::client::Client;
+use crate::connection::ConnectionId;
 use crate::error::{ClientError, NodeFailure, NodeFailures};
 use crate::forks::compare_updates;
 use crate::session::Session;
@@ -139,15 +140,16 @@ impl Client {
 /// changes the node's key or address.
 pub(crate) async fn connect_to_node(
     session: &Arc<Session>,
-    node: NodeId,
+    id: ConnectionId,
 ) -> Result<(Connection, PublicKey), NodeFailure> {
+    let node = id.node;
     loop {
         session.context.check_fork()?;
         let cluster = session.context.cluster();
         let endpoints = Endpoint::list_for_node(&cluster, node);
         let is_changed =
             |it: &ClusterFile| it.nodes()[node.index()] != cluster.nodes()[node.index()];
-        let connect = |endpoint| connect_to_endpoint(session, endpoint);
+        let connect = |endpoint| connect_to_endpoint(session, id, endpoint);
         tokio::select! {
             () = session.context.wait_for_cluster(is_changed) => {}
             result = race_attempts(endpoints.iter().map(connect).collect()) => {
@@ -156,16 +158,25 @@ pub(crate) async fn connect_to_node(
                 }
             }
         }
+        restart_connect_timeout(session, id);
     }
+}
+
+fn restart_connect_timeout(session: &Arc<Session>, id: ConnectionId) {
+    session.update_from(id, |dispatcher, now| {
+        dispatcher.handle_next_handshake(id.node, now)
+    });
 }
 
 /// A server with another key than the cluster file's is asked for the updates that explain it,
 /// whatever becomes of the node's other addresses.
 async fn connect_to_endpoint(
     session: &Arc<Session>,
+    id: ConnectionId,
     endpoint: &Endpoint,
 ) -> Result<Connection, NodeFailure> {
     let connection = (session.dialer).connect(endpoint, Channel::Client, MAX_CLIENT_MESSAGE_BYTES);
+    let mut server = endpoint.clone();
     let failure = match connection.await {
         Ok(_)
             if session
@@ -176,15 +187,24 @@ async fn connect_to_endpoint(
         {
             NodeFailure::Incompatible("it has a key that the cluster file revokes".to_owned())
         }
-        Err(error @ TransportError::KeyMismatch { .. }) => error.into(),
+        Err(error @ TransportError::KeyMismatch { actual, .. }) => {
+            server.key = actual;
+            error.into()
+        }
         result => return Ok(result?),
     };
-    fetch_updates(session, endpoint).await?;
+    fetch_updates(session, id, server).await?;
     Err(failure)
 }
 
-async fn fetch_updates(session: &Arc<Session>, endpoint: &Endpoint) -> Result<(), NodeFailure> {
-    let mut source = UpdateSource::connect(&session.dialer, std::slice::from_ref(endpoint)).await?;
+async fn fetch_updates(
+    session: &Arc<Session>,
+    id: ConnectionId,
+    server: Endpoint,
+) -> Result<(), NodeFailure> {
+    restart_connect_timeout(session, id);
+    let mut source = UpdateSource::connect(&session.dialer, &[server]).await?;
+    restart_connect_timeout(session, id);
     let mut sequence = session.context.cluster().chain().last_sequence();
     loop {
         let updates = source.fetch_page(sequence, false).await?;

@@ -38,6 +38,8 @@ pub(crate) struct NodeHealth {
     /// The start of the handshake. After it, the later of the node's last message and the time when it
     /// was last without work.
     pub silent_since: Duration,
+    /// Unset once the attempt to connect has needed another handshake, as for a new key.
+    pub is_first_handshake: bool,
     pub is_ping_outstanding: bool,
     pub(super) pings: Pings,
     /// A node that was found slow is not a probe candidate before this time.
@@ -63,6 +65,7 @@ impl NodeHealth {
             outstanding_count: 0,
             last_used_at: Duration::ZERO,
             silent_since: Duration::ZERO,
+            is_first_handshake: true,
             is_ping_outstanding: false,
             pings: Pings::default(),
             demoted_until: Duration::ZERO,
@@ -89,9 +92,11 @@ impl NodeHealth {
     }
 
     /// A node that is too busy to finish handshakes in time only gets busier if they are restarted,
-    /// so the connect timeout grows with its failures.
+    /// so the connect timeout grows with its failures. A later handshake counts as a retry, since a
+    /// request would give up before a second attempt had repeated the earlier ones.
     pub fn get_connect_timeout(&self, initial_timeout: Duration) -> Duration {
-        initial_timeout.saturating_mul(self.failure_count.saturating_add(1).min(MAX_TIMEOUT_FACTOR))
+        let retry_count = self.failure_count.max(u32::from(!self.is_first_handshake));
+        initial_timeout.saturating_mul(retry_count.saturating_add(1).min(MAX_TIMEOUT_FACTOR))
     }
 
     pub fn failed_at(&self) -> Option<Duration> {

@@ -16,6 +16,12 @@ impl Dispatcher {
         self.send_parked(now);
     }
 
+    /// A connection that needs updates first takes further handshakes, and each has its own timeout.
+    pub fn handle_next_handshake(&mut self, node: NodeId, now: Duration) {
+        let health = self.router.health_mut(node);
+        (health.silent_since, health.is_first_handshake) = (now, false);
+    }
+
     /// The node has a new key or address, so its failures under the former ones say nothing.
     pub fn handle_node_change(&mut self, node: NodeId) {
         self.router.health_mut(node).clear_failure();

@@ -172,6 +172,7 @@ impl Router {
             let health = self.health_mut(node);
             health.connection = ConnectionState::Connecting;
             (health.last_used_at, health.silent_since) = (now, now);
+            health.is_first_handshake = true;
             self.effects.push(Effect::Connect(node));
         }
     }

@@ -65,6 +65,7 @@ struct State {
     /// By node, the further queries for an entry's time that are refused as overloaded.
     overload_counts: [usize; 4],
     clock_lead: Duration,
+    connection_keys: [Option<SecretKey>; 4],
 }
 
 pub struct MockCluster {
@@ -94,6 +95,7 @@ impl MockCluster {
             history_query_counts: [0; 4],
             overload_counts: [0; 4],
             clock_lead: Duration::ZERO,
+            connection_keys: Default::default(),
         });
         let mock = Arc::new(Self { cluster, state });
         for (listener, node) in listeners.into_iter().zip((0..).map(NodeId)) {
@@ -152,6 +154,11 @@ impl MockCluster {
         let updates = &mut self.state.lock().unwrap().updates;
         let (sequence, signers) = (updates.len() as u64 + 1, [NodeId(2), NodeId(3)]);
         updates.push(self.build_update(updates.last(), sequence, action, signers));
+    }
+
+    /// The node accepts connections under `key` from now on, and still signs with its first one.
+    pub fn set_connection_key(&self, node: NodeId, key: SecretKey) {
+        self.state.lock().unwrap().connection_keys[node.index()] = Some(key);
     }
 
     fn build_update(
@@ -258,7 +265,8 @@ impl MockCluster {
         if self.state.lock().unwrap().lies[node.index()] == Some(Lie::Unreachable) {
             return Ok(());
         }
-        let key = Arc::new(derive_test_key(Submitter::Node(node)));
+        let key = self.state.lock().unwrap().connection_keys[node.index()].clone();
+        let key = Arc::new(key.unwrap_or_else(|| derive_test_key(Submitter::Node(node))));
         let acceptor = Acceptor::new(*self.cluster.file.cluster_id(), key);
         let incoming = acceptor.accept(socket, async {}).await?;
         let mut connection = incoming.admit(MAX_CLIENT_MESSAGE_BYTES).await?;

@@ -6,12 +6,17 @@ use std::time::Duration;
 
 use dimora_client::{Client, ClientConfig, ClientError, ClusterContext};
 use dimora_ledger::testing::derive_test_key;
+use dimora_transport::{Channel, ConnectFuture, Connector, Endpoint, TcpConnector};
 use dimora_types::*;
 
 use crate::mock::{Lie, MockCluster, create_transfer};
 
+fn derive_new_key(node: NodeId) -> SecretKey {
+    SecretKey::from_seed([7 + node.0; 32])
+}
+
 fn revoke_key(mock: &MockCluster, node: NodeId, last_height: Height) {
-    let public_key = SecretKey::from_seed([8; 32]).public_key();
+    let public_key = derive_new_key(node).public_key();
     mock.add_update(AdminAction::SetNodeKey { node, public_key });
     let last_view = View(0);
     let revocation = Revocation {
@@ -258,4 +263,40 @@ async fn former_keys_cannot_fork_a_file_that_reaches_no_correct_node() {
     let _ = client.update_cluster().await;
     let sequence = stored_sequence.load(Ordering::SeqCst);
     assert_eq!(sequence, 0, "former keys have forked the file");
+}
+
+struct DelayedConnector(Duration);
+
+impl Connector for DelayedConnector {
+    fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {
+        Box::pin(async move {
+            tokio::time::sleep(self.0).await;
+            TcpConnector.connect(endpoint, channel).await
+        })
+    }
+}
+
+/// One handshake fits in the timeout, and three do not fit in two timeouts. Each attempt is a new program with the stale
+/// file, and only a busy host needs more than one.
+#[tokio::test]
+async fn distant_client_learns_the_new_keys_of_the_nodes() {
+    let mock = MockCluster::start().await;
+    for node in [0, 1].map(NodeId) {
+        revoke_key(&mock, node, 0);
+        mock.set_connection_key(node, derive_new_key(node));
+        mock.set_lie(node.index() + 2, Lie::Unreachable);
+    }
+    let mut errors = Vec::new();
+    for _ in 0..20 {
+        let config = ClientConfig {
+            connector: Arc::new(DelayedConnector(Duration::from_millis(1400))),
+            ..ClientConfig::default()
+        };
+        let client = mock.create_client_with(1, config);
+        match client.update_cluster().await {
+            Ok(()) => return assert_eq!(client.cluster().chain().last_sequence(), 4),
+            Err(error) => errors.push(error.to_string()),
+        }
+    }
+    panic!("no client has reached the nodes: {errors:?}");
 }
