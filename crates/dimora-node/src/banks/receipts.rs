@@ -23,7 +23,8 @@ use crate::monitor::limit::Limit;
 /// after a stall hold up to all lanes' budgets, and dropping them would have all of that resent.
 const MAX_UNCERTIFIED_OUTCOME_COUNT: usize = 1 << 20;
 
-/// Replies can be lost. After this long, the banks of an executed block are told to resend.
+/// Replies can be lost. After this long, the banks of an executed block are told to resend, if a later
+/// block is certified. Otherwise the replies are late, and those for a resend would be too.
 const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The certified blocks that may wait for the thread that builds receipts.
@@ -43,6 +44,8 @@ pub struct ReceiptDispatcher {
     pending: Arc<Mutex<PendingTable>>,
     uncertified_blocks: BTreeMap<Height, (ExecutedBlock, Instant)>,
     uncertified_outcomes: Limit,
+    /// The greatest height with a certificate.
+    certified_height: Height,
     certified_blocks: mpsc::Sender<CertifiedBlock>,
     certified_limit: Limit,
 }
@@ -68,6 +71,7 @@ impl ReceiptDispatcher {
             uncertified_blocks: BTreeMap::new(),
             uncertified_outcomes: limits
                 .create("uncertified_outcomes", MAX_UNCERTIFIED_OUTCOME_COUNT),
+            certified_height: 0,
             certified_blocks,
             certified_limit: limits.create("certified_blocks", MAX_CERTIFIED_BLOCK_COUNT),
         }
@@ -80,9 +84,13 @@ impl ReceiptDispatcher {
     pub fn record_execution(&mut self, block: ExecutedBlock) {
         let now = Instant::now();
         while let Some((&height, (_, executed_at))) = self.uncertified_blocks.first_key_value() {
+            let timeout = match height < self.certified_height {
+                true => CERTIFICATE_TIMEOUT,
+                false => PENDING_TIMEOUT,
+            };
             if self.uncertified_outcomes.usage() > self.uncertified_outcomes.capacity() {
                 self.uncertified_outcomes.record_hit();
-            } else if now - *executed_at < CERTIFICATE_TIMEOUT {
+            } else if now - *executed_at < timeout {
                 break;
             }
             self.take_block(height)
@@ -96,6 +104,7 @@ impl ReceiptDispatcher {
     }
 
     pub fn record_certificate(&mut self, certificate: Arc<BlockCertificate>) {
+        self.certified_height = self.certified_height.max(certificate.header.height);
         let Some(block) = self.take_block(certificate.header.height) else {
             return;
         };

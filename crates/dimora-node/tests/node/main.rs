@@ -9,6 +9,7 @@ mod faulty_disk;
 mod figures;
 mod fixture;
 mod key_changes;
+mod late_replies;
 mod lost_updates;
 mod maintenance;
 mod monitoring;
