@@ -20,10 +20,6 @@ use crate::exit::CommandResult;
 use crate::options::{parse_duration, resolve_bank};
 use crate::output::{Output, format_time, print_diagnostic};
 
-/// The lengths of the first groups of a UUID's text.
-const UUID_GROUP_LENGTHS: [usize; 3] = [8, 4, 4];
-const UUID_TEXT_LENGTH: usize = 36;
-
 #[derive(Args)]
 pub struct SendOptions {
     /// The payee's name, BIC or member id
@@ -54,19 +50,7 @@ pub struct SendOptions {
     common: CommonOptions,
 }
 
-/// Refuses a UUID that was copied in part, which would be a new id and pay again.
 fn parse_new_id(text: &str) -> Result<(TransferId, IdForm)> {
-    let text = text.trim();
-    let groups: Vec<_> = text.split('-').collect();
-    let resembles_uuid = groups.len() > UUID_GROUP_LENGTHS.len()
-        && (groups.iter().zip(UUID_GROUP_LENGTHS)).all(|(group, length)| {
-            group.len() == length && group.bytes().all(|byte| byte.is_ascii_hexdigit())
-        })
-        && text.len() <= UUID_TEXT_LENGTH + 1;
-    ensure!(
-        !resembles_uuid || text.parse::<TransferId>().is_ok(),
-        "it starts like a UUID, but is not one"
-    );
     Ok((parse_text_id(text)?, IdForm::from_text(text)))
 }
 

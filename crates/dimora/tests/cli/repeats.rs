@@ -100,6 +100,17 @@ fn hash_with_the_bits_of_an_old_version_7_id_is_paid_by_every_interface() {
 }
 
 #[test]
+fn date_with_a_counter_is_an_id_and_a_cut_uuid_is_none() {
+    let fixture = Fixture::start_cluster(4);
+    let send = |id| {
+        let command = format!("transfer send --to bank-2 --amount 1 --id {id} --timeout 60s");
+        fixture.run_as_bank(1, &command)
+    };
+    send("20270109-1030-0001-01").expect_code(0);
+    send("3f2b8c1e-5d4a-4e6f-9a7b").expect_error(2, "UUID");
+}
+
+#[test]
 fn every_interface_reads_an_id_and_a_reference_alike() {
     let fixture = Fixture::start_cluster(4);
     let reference = " Cafe\u{301}\u{a0}7\n\tMay ";
