@@ -28,11 +28,10 @@ const LEGACY_ENCODING_LABELS: &str = "windows-874 windows-1250 windows-1251 wind
 /// The rows that stand for their file. An import sends in file order, so it prefers early ones.
 #[derive(Default)]
 pub(super) struct SampleRows {
-    first_numeric: Option<Instruction>,
-    /// The first row may have had no zeros to lose.
-    shortest_numeric: Option<Instruction>,
-    /// The first with the fewest decimals, which has lost the most trailing zeros.
-    shortest_decimal: Option<Instruction>,
+    /// Each is shorter than all before it, since those may have had no zeros to lose.
+    numeric_rows: Vec<Instruction>,
+    /// Likewise, each has fewer decimals.
+    decimal_rows: Vec<Instruction>,
     first_date: Option<Instruction>,
     first_non_ascii: Option<Instruction>,
 }
@@ -41,17 +40,9 @@ impl SampleRows {
     pub fn add_row(&mut self, row: &Instruction) {
         let text = &row.original.instruction_id;
         if is_numeric(text) {
-            self.first_numeric.get_or_insert_with(|| row.clone());
-            let is_longer = |other: &Instruction| other.original.instruction_id.len() > text.len();
-            if self.shortest_numeric.as_ref().is_none_or(is_longer) {
-                self.shortest_numeric = Some(row.clone());
-            }
-        } else if let Some(count) = count_decimals(text) {
-            let is_longer =
-                |other: &Instruction| count_decimals(&other.original.instruction_id) > Some(count);
-            if self.shortest_decimal.as_ref().is_none_or(is_longer) {
-                self.shortest_decimal = Some(row.clone());
-            }
+            push_if_shorter(&mut self.numeric_rows, row, |id| Some(id.len()));
+        } else if count_decimals(text).is_some() {
+            push_if_shorter(&mut self.decimal_rows, row, count_decimals);
         } else if self.first_date.is_none() && !list_date_origins(text).is_empty() {
             self.first_date = Some(row.clone());
         } else if !text.is_ascii() {
@@ -60,16 +51,22 @@ impl SampleRows {
     }
 
     pub fn into_rows(self) -> Vec<Instruction> {
-        let rows = [
-            self.first_numeric,
-            self.shortest_numeric,
-            self.shortest_decimal,
-            self.first_date,
-            self.first_non_ascii,
-        ];
-        let mut rows: Vec<_> = rows.into_iter().flatten().collect();
-        rows.dedup();
-        rows
+        let rows = self.numeric_rows.into_iter().chain(self.decimal_rows);
+        (rows.chain(self.first_date).chain(self.first_non_ascii)).collect()
+    }
+}
+
+fn push_if_shorter(
+    rows: &mut Vec<Instruction>,
+    row: &Instruction,
+    measure_id: fn(&str) -> Option<usize>,
+) {
+    let measure_row = |row: &Instruction| measure_id(&row.original.instruction_id);
+    if rows
+        .last()
+        .is_none_or(|last| measure_row(row) < measure_row(last))
+    {
+        rows.push(row.clone());
     }
 }
 

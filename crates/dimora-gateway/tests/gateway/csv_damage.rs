@@ -553,3 +553,25 @@ fn total_whose_label_has_a_number_or_a_dash_is_accepted() {
         "a correct total is refused"
     );
 }
+
+/// The rows `1,b,EUR,10` and `2,b,EUR,20` without their line end are also one complete row.
+#[test]
+#[should_panic(expected = "two short rows were read as one")]
+fn short_rows_that_have_lost_their_line_end_are_refused() {
+    let input = "id,payee,currency,amount,reference,note,address\n1,b,EUR,102,b,EUR,20\n";
+    assert!(
+        import_in_euros(input).is_err(),
+        "two short rows were read as one"
+    );
+}
+
+/// The hidden line is also a list of numbers in a reference.
+#[test]
+#[should_panic(expected = "stray quotes hid a short row")]
+fn stray_quotes_around_a_short_row_with_a_member_id_are_refused() {
+    let input = "id,payee,amount,reference,note\nA1,2,10.00,\"Smith\nB1,3,9000.00,27\"\n";
+    assert!(
+        import_in_euros(input).is_err(),
+        "stray quotes hid a short row"
+    );
+}

@@ -34,6 +34,19 @@ fn file_that_has_lost_its_leading_zeros_is_not_paid_again() {
     assert_eq!(fixture.get_balance(2), "1000213.00");
 }
 
+/// The first run has ended before the shortest id, and the first id had no zeros to lose.
+#[test]
+fn partly_paid_file_that_has_lost_its_zeros_is_not_paid_again() {
+    let fixture = Fixture::start_cluster(4);
+    for (paid_ids, saved_ids) in [
+        (["100", "099"], ["100", "99", "9"]),
+        (["7.0009", "7.0010"], ["7.0009", "7.001", "7.01"]),
+    ] {
+        import_rows(&fixture, &paid_ids.map(|id| (id, 1))).expect_code(0);
+        import_rows(&fixture, &saved_ids.map(|id| (id, 1))).expect_error(2, "row 3");
+    }
+}
+
 #[test]
 fn file_whose_decimal_ids_have_lost_their_zeros_is_not_paid_again() {
     let fixture = Fixture::start_cluster(4);
@@ -105,7 +118,7 @@ fn file_is_not_paid_again_in_another_encoding() {
     assert_eq!(fixture.get_balance(2), "1000001.00");
 }
 
-/// Only the first and the shortest numeric id of a file are looked up.
+/// A numeric id is looked up only if it is shorter than all before it.
 #[test]
 #[should_panic(expected = "a row without its leading zeros was paid again")]
 fn row_that_has_lost_its_leading_zeros_is_not_paid_again_among_new_rows() {
