@@ -132,6 +132,16 @@ impl DataDirectory {
         RecordFile::open(name, file, self.cluster_id)
     }
 
+    /// Opens the file of `handle` again, and writes its header anew if that is damaged.
+    pub fn repair_header(&self, handle: &RecordFile) -> Result<RecordFile> {
+        let name = &handle.name;
+        if let Some(file) = tolerate_damage(self.open_file(name))? {
+            return Ok(file);
+        }
+        let file = self.disk.open_file(name).add_context("open", name)?;
+        RecordFile::initialize(name, file, self.cluster_id, handle.salt)
+    }
+
     /// Creates a file that has a temporary name until [`Self::publish_file`].
     pub fn create_file(&self, name: &str) -> Result<RecordFile> {
         let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");

@@ -66,9 +66,18 @@ impl PageFile {
         self.pages.start
     }
 
-    /// Overwrites the damaged pages with those of `source`, which is the same generation from another
-    /// execution.
-    pub fn repair_pages(&self, source: &Self) -> Result<()> {
+    /// Repairs the file in `directory` from `source`, which is the same generation from another execution.
+    /// It opens the file again, since a sync through this handle could take an error meant for the executor.
+    pub fn repair_file(&self, directory: &DataDirectory, source: &Self) -> Result<()> {
+        let copy = Self {
+            file: directory.repair_header(&self.file)?,
+            ..self.clone()
+        };
+        copy.repair_pages(source)?;
+        copy.verify_digest()
+    }
+
+    fn repair_pages(&self, source: &Self) -> Result<()> {
         source.read_pages(
             self.pages.start..self.pages.end.min(source.pages.end),
             |number, page| {

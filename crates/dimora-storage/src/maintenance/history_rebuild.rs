@@ -222,11 +222,7 @@ impl HistoryRebuild {
             let source = (rebuilt_files.iter()).find(|it| it.first_page_number() == number);
             let is_damaged = reader.state.lock().damaged_page_numbers.contains(&number);
             if let Some(source) = source.filter(|_| is_damaged) {
-                // A sync through the executor's handle could take an error that is meant for it.
-                let result = file.open_copy(&reader.log.directory).and_then(|file| {
-                    file.repair_pages(source)?;
-                    file.verify_digest()
-                });
+                let result = file.repair_file(&reader.log.directory, source);
                 if tolerate_damage(result)?.is_some() {
                     reader.state.lock().damaged_page_numbers.remove(&number);
                 }

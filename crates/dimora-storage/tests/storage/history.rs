@@ -99,6 +99,31 @@ fn the_scrub_finds_a_damaged_history_run_and_a_damaged_id_log() {
 }
 
 #[test]
+fn the_rebuild_repairs_the_header_and_the_end_of_a_file_of_the_id_log() {
+    let script = Script::generate(30, 40, 3600);
+    for size_bytes in [None, Some(30), Some(100)] {
+        let disk = SimulatedDisk::default();
+        let mut store = script.open_store(&disk).unwrap();
+        script.advance_store(&mut store, 20);
+        let name = list_files(&disk, ".pages").remove(0);
+        match size_bytes {
+            Some(size_bytes) => disk.open_file(&name).unwrap().set_size(size_bytes).unwrap(),
+            None => flip_bit(&disk, &name, 46),
+        }
+        script.repair_store(&store.reader);
+        assert!(store.reader.get_damage_count() > 0);
+        assert!(!store.reader.is_id_log_damaged(), "{size_bytes:?}");
+        script.advance_store(&mut store, 30);
+        drop(store);
+        script.verify_disk(&disk).unwrap();
+        assert_eq!(
+            script.open_store(&disk).unwrap().reader.get_damage_count(),
+            0
+        );
+    }
+}
+
+#[test]
 fn a_node_that_stops_pruning_regains_its_history() {
     let (script, disk) = (Script::generate(40, 40, 3600), SimulatedDisk::default());
     let mut store = script.open_store(&disk).unwrap();
