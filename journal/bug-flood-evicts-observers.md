@@ -9,6 +9,10 @@
 **Fix.** They evict the oldest of the source address that has the most; an IPv6 source is its /64 network. A flood from the
 observer's own address, or from more addresses than the pool has connections, still evicts it.
 
+**No policy fixes the rest.** An observer shows an unregistered key and an address, and so does each connection of such a flood. A node therefore evicts both with the same
+probability, in any order of eviction, and refusing new connections instead lets idle ones lock the observer out. Only a list of permitted addresses tells them apart, and a firewall has that.
+Established connections of peers and registered keys are in other pools (`flood_from_more_addresses_than_slots_evicts_no_other_source`, expected to fail).
+
 **Related.** A fault run had also reported 197 connections as dropped by gateways. The audit reused connections that the gateway had closed
 after 75 idle seconds: 19 of 20 such calls failed in an experiment, and none once it checked for their end. That run was not repeated.
 

@@ -20,6 +20,9 @@
 | not kept: that thread, and a lower priority for the sessions, one run | 43 s | almost nothing settles |
 
 **What remains.** With one transfer per request, the one thread that plays all banks was itself 3 to 6 s late, and waits reached 40 s with and without the fix. That case is not shown to be fixed.
-A bank still learns of the overload only at its timeout.
+The client's model shows one part of it: a machine that is offered three times what it can send settles a third of that, and spends the rest on copies and on requests that time out
+(`overloaded_machine_settles_half_of_what_it_can_send`, expected to fail). A bank still learns of the overload only at its timeout.
+
+**Cost.** A refusal closes the bank's window, which harmed banks beside hostile lanes until it needed two late turns (`bug-full-lanes.md`).
 
 **Tests.** `backlog_in_a_socket_is_refused_while_the_sessions_lack_processor_time`, and `pong_or_new_connection_sends_no_backlog_to_an_overloaded_node` in the client.

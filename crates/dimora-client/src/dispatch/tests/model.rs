@@ -1,4 +1,4 @@
-//! A model of 13 nodes in virtual time, for one dispatcher.
+//! A model of a cluster in virtual time, for one dispatcher.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, mpsc};
@@ -81,14 +81,18 @@ pub struct Model {
 }
 
 impl Model {
-    /// The dispatcher ranks the nodes by index.
+    /// The dispatcher ranks the 13 nodes by index.
     pub fn new(config: ClientConfig) -> Self {
-        let cluster = TestCluster::new(13, 1);
+        Self::with_node_count(config, 13)
+    }
+
+    pub fn with_node_count(config: ClientConfig, node_count: u8) -> Self {
+        let cluster = TestCluster::new(node_count, 1);
         let committee = cluster.file.committee();
         let (completion_sender, completions) = mpsc::channel();
         Self {
             dispatcher: Dispatcher::new(committee, committee.nodes().collect(), config, 1),
-            modes: vec![Mode::Correct; 13],
+            modes: vec![Mode::Correct; node_count.into()],
             is_stalled: false,
             latency: LATENCY,
             scheduling_delay: Duration::ZERO,
@@ -99,8 +103,8 @@ impl Model {
             cluster,
             now: Duration::ZERO,
             request_count: 0,
-            inboxes: (0..13).map(|_| None).collect(),
-            uploads: (0..13).map(|_| VecDeque::new()).collect(),
+            inboxes: (0..node_count).map(|_| None).collect(),
+            uploads: (0..node_count).map(|_| VecDeque::new()).collect(),
             executions: BTreeMap::new(),
             completions,
             completion_sender,
@@ -167,7 +171,7 @@ impl Model {
             }
             self.now += STEP;
             self.step_uplink();
-            (0..13).for_each(|index| self.step_node(NodeId(index)));
+            (0..self.modes.len() as u8).for_each(|index| self.step_node(NodeId(index)));
             if self
                 .dispatcher
                 .get_deadline()
