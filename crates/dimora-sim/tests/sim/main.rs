@@ -37,6 +37,7 @@ mod repair_traffic;
 mod repairs_in_turn;
 mod revoked_keys;
 mod revoked_locks;
+mod scenario_limits;
 mod seeds;
 mod slow_clusters;
 mod split_holders;

@@ -124,13 +124,12 @@ fn starved_processors_on_all_nodes_replace_at_most_one_primary() -> TestResult {
     Ok(())
 }
 
-/// Each node reads its messages 4 s late, so its peers' clocks seem as far behind.
-#[test]
-fn processors_that_fall_seconds_behind_end_at_most_one_view() {
+/// Each node comes to read its messages `delay_s` late, so its peers' clocks seem as far behind.
+fn check_late_processors(delay_s: u64) {
     let mut simulation = start_simulation(build_config(4)).unwrap();
     simulation.start_load(Load::new(5.0));
     let delay = from_ms(500);
-    for _ in 0..8 {
+    for _ in 0..2 * delay_s {
         for node in NODES {
             simulation.start_fault(Fault::SlowCpu { node, delay });
         }
@@ -143,7 +142,22 @@ fn processors_that_fall_seconds_behind_end_at_most_one_view() {
         "views end without processor time: {rules:?}"
     );
     let settled_count = simulation.record().completions.len();
-    assert!(settled_count >= 5 * 80, "{settled_count}");
+    assert!(
+        settled_count >= 5 * 80,
+        "late processors settle only {settled_count} requests"
+    );
+}
+
+#[test]
+fn processors_that_fall_seconds_behind_end_at_most_one_view() {
+    check_late_processors(4);
+}
+
+/// A proposal's time has expired when it is read, and the round trip outlasts the lease on the keys.
+#[test]
+#[should_panic(expected = "late processors settle only")]
+fn processors_that_fall_six_seconds_behind_settle_requests() {
+    check_late_processors(6);
 }
 
 /// The pause makes every bank resend to 11 nodes, which must not order those copies.
