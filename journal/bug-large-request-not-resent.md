@@ -14,6 +14,8 @@ A model that tested this found a half-used uplink that collapsed, as it had befo
 **Cost.** A slow uplink loses about 1 s per minute to the copies: 1.3 MB took 3.6 s at 4 Mbit/s and 6.1 s at 2. A proxy that buffers megabytes before the slow link still sends the cancelled copies.
 
 **What remains.** During those 60 s a slow reader gets the old time (`large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink`, expected to fail).
-Requests of up to 16 KiB have no pings, so a burst of them can still fill a slow uplink with copies (`burst_of_small_requests_does_not_fill_a_half_used_uplink`, likewise). No fix was attempted.
+Requests of up to 16 KiB have no pings, so a burst of them can still fill a slow uplink with copies (`burst_of_small_requests_does_not_fill_a_half_used_uplink`, likewise).
+Tried and dropped: treating a request as large once the pending ones have over 16 KiB together. That test then passed. But after five nodes had stopped reading for 2.5 s, one hostile entry node held
+single transfers of a bank with 2,000 requests/s for 3.9 s instead of 0.6 s (in the client's test model).
 
 **Tests.** `large_request_is_resent_by_500_ms`, `small_requests_between_large_ones_do_not_fill_a_half_used_uplink` and `faulty_entry_nodes_hold_large_requests_for_a_bounded_time`.

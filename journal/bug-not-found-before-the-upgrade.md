@@ -7,6 +7,7 @@
 **Cause.** Version 2 recorded no read.
 
 **Fix** (rule version 3). The ledger assumes that every attempt was read at the upgrade's ledger time. That ends after two id windows of running time: time can fall below the upgrade only in the first, and an error that lasts the second is confirmed.
+If time falls in the first block of version 3, that block gives the upgrade's true time, and attempts from over 5 minutes after it are exempt. A model that tested the fix had found them `expired` for an hour although the clocks were corrected before the upgrade.
 If time fell under version 2, its peak is lost, so every expiring attempt from before that fall counts as read.
 
 **Tried and dropped.** The first fix exempted an attempt that was created over 5 minutes after the upgrade, by the present clocks. Clocks that were 10 minutes slow then let a read attempt settle.
@@ -17,5 +18,5 @@ An expiring attempt from up to 5 minutes after a fall under version 2 can be `ex
 
 **Open.** If the clocks are already slow at the upgrade, neither the read nor the peak is known, and the attempt settles as it did under version 2.
 
-**Tests.** `a_not_found_from_before_the_upgrade_stays_final`, `a_not_found_from_before_the_upgrade_stays_final_under_slow_clocks`, `the_upgrade_expires_no_attempt_under_right_clocks`, `early_expiry_after_an_upgrade_under_fast_clocks_ends`.
+**Tests.** `a_not_found_from_before_the_upgrade_stays_final`, `a_not_found_from_before_the_upgrade_stays_final_under_slow_clocks`, `a_not_found_stays_final_through_a_later_correction_and_through_later_slow_clocks`, `the_upgrade_expires_no_attempt_under_right_clocks`, `early_expiry_after_an_upgrade_under_fast_clocks_ends`.
 Expected to fail: `a_not_found_stays_final_if_the_clocks_are_slow_at_the_upgrade`, `an_expiring_attempt_settles_after_an_upgrade_under_fast_clocks`.

@@ -347,10 +347,8 @@ fn a_not_found_from_before_the_upgrade_stays_final() {
         cluster.run_for(301);
         cluster.fixture.restart();
         assert_eq!(cluster.fixture.send_transfer(1, &attempt).status, EXPIRED);
-        if falls_before_upgrade {
-            let later = cluster.build_transfer(2, Some(20));
-            assert_eq!(cluster.fixture.send_transfer(1, &later).status, Settled);
-        }
+        let later = cluster.build_transfer(2, Some(20));
+        assert_eq!(cluster.fixture.send_transfer(1, &later).status, Settled);
     }
 }
 
@@ -393,8 +391,26 @@ fn upgrade_under_fast_clocks(error_s: i64) -> Cluster {
     let mut cluster = Cluster::start_with_version(RuleVersion::V2);
     cluster.resume(0, error_s);
     cluster.fixture.cluster.rule_version = RuleVersion::V3;
+    cluster.run_for(1);
     cluster.resume(30, 0);
     cluster
+}
+
+#[test]
+fn a_not_found_stays_final_through_a_later_correction_and_through_later_slow_clocks() {
+    for errors_s in [[3600, 0], [0, -600]] {
+        let mut cluster = Cluster::start_with_version(RuleVersion::V2);
+        cluster.resume(3600, 0);
+        let attempt = cluster.build_transfer(1, Some(1800));
+        cluster.resume(0, 3600);
+        assert_eq!(cluster.read_status(1), None);
+        cluster.fixture.cluster.rule_version = RuleVersion::V3;
+        for error_s in errors_s {
+            cluster.resume(0, error_s);
+            cluster.run_for(301);
+        }
+        assert_eq!(cluster.fixture.send_transfer(1, &attempt).status, EXPIRED);
+    }
 }
 
 /// The stamps are also those of an outage that is followed by slow clocks.
