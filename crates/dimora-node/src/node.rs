@@ -127,6 +127,7 @@ impl Node {
             current_nodes: watch::Sender::new(current_nodes),
             peer_addresses: config.peer_addresses.clone(),
             updates: watch::Sender::new(KnownUpdates {
+                conflicting_sequence: None,
                 cluster: updated,
                 pending: Vec::new(),
             }),

@@ -65,9 +65,9 @@ pub enum Problem {
     )]
     DamagedIdLog,
     #[error(
-        "this node's cluster file has update {sequence}, which the ledger has not executed, so it \
-         serves no history; after a return to older data, every node needs the cluster file and \
-         the file cluster-updates of that time"
+        "this node's cluster file has update {sequence}, which the ledger has not executed; \
+         after a return to older data, every node needs the cluster file and the file \
+         cluster-updates of that time"
     )]
     UnexecutedUpdate { sequence: u64 },
 }

@@ -50,7 +50,8 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
             damaged_height: reader.get_damaged_height(),
             is_history_incomplete: reader.lacks_history(),
             is_id_log_damaged: reader.is_id_log_damaged(),
-            unexecuted_update_sequence: overdue_update.map(|(sequence, _)| sequence),
+            unexecuted_update_sequence: (context.updates.borrow().conflicting_sequence)
+                .or(overdue_update.map(|(sequence, _)| sequence)),
         });
         let peer_count = context.cluster.committee().quorum() - 1;
         reader.set_oldest_peer_height(service.find_oldest_peer_height(peer_count));

@@ -36,6 +36,8 @@ pub struct UpdateLog {
     pending: Vec<ClusterUpdate>,
     /// Set if a command that changed the members is unknown.
     has_gap: bool,
+    /// The first update of `cluster` under whose number the ledger has executed another command.
+    conflicting_sequence: Option<u64>,
 }
 
 impl UpdateLog {
@@ -50,6 +52,7 @@ impl UpdateLog {
             submitted: BTreeMap::new(),
             pending: Vec::new(),
             has_gap: false,
+            conflicting_sequence: None,
         }
     }
 
@@ -63,6 +66,10 @@ impl UpdateLog {
 
     pub fn has_gap(&self) -> bool {
         self.has_gap
+    }
+
+    pub fn get_conflicting_sequence(&self) -> Option<u64> {
+        self.conflicting_sequence
     }
 
     /// `logged` holds the commands of the blocks that `report.executed` names.
@@ -121,6 +128,15 @@ impl UpdateLog {
     /// Leaves `pending` as it is if the known commands do not lead to the ledger's members.
     fn rebuild_pending(&mut self, offered: &[ClusterUpdate]) {
         let last_sequence = self.cluster.chain().last_sequence();
+        let conflict = self
+            .executed
+            .range(..=last_sequence)
+            .find(|(sequence, executed)| {
+                find_update(self.cluster.updates(), **sequence)
+                    .is_some_and(|update| update.command.compute_digest() != executed.digest)
+            });
+        self.conflicting_sequence =
+            (self.conflicting_sequence).or(conflict.map(|(sequence, _)| *sequence));
         self.executed
             .retain(|sequence, _| *sequence > last_sequence);
         self.logged.retain(|sequence, _| *sequence > last_sequence);

@@ -49,6 +49,8 @@ pub struct KnownUpdates {
     /// The node's cluster file with every proven update.
     pub cluster: ClusterFile,
     pub pending: Vec<ClusterUpdate>,
+    /// The first proven update under whose number the ledger has executed another command.
+    pub conflicting_sequence: Option<u64>,
 }
 
 impl KnownUpdates {
@@ -250,6 +252,7 @@ impl UpdateService {
         }
         self.context.updates.send_if_modified(|known| {
             (known.cluster, known.pending) = (cluster.clone(), pending.to_vec());
+            known.conflicting_sequence = log.get_conflicting_sequence();
             is_extended
         });
         self.context.refresh_nodes()

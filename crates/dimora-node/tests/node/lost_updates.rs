@@ -4,14 +4,25 @@ use std::fs;
 use std::process::Command;
 
 use dimora_ledger::testing::derive_test_key;
-use dimora_types::{AdminAction, BankId, Outcome, SecretKey, Submitter};
+use dimora_types::{AdminAction, BankId, Outcome, Problem, SecretKey, Submitter};
 
 use crate::fixture::{Cluster, wait_until};
 
 const UPDATES_NAME: &str = "cluster-updates";
 
-#[tokio::test]
-async fn update_that_the_ledger_has_not_executed_is_a_problem() {
+async fn replace_bank_key(cluster: &Cluster, bank: u32) {
+    let action = AdminAction::SetBankKey {
+        bank: BankId(bank),
+        public_key: SecretKey::from_seed([9; 32]).public_key(),
+    };
+    let operator_key = derive_test_key(Submitter::Operator(0));
+    let mut operator = cluster.connect(0, operator_key).await;
+    let receipt = operator.submit(cluster.spec.sign_command(1, action)).await;
+    assert!(matches!(receipt.unwrap().outcome(), Outcome::Admin(Ok(_))));
+}
+
+/// Returns a stopped cluster that has lost command 1, and the file of updates that holds it.
+async fn lose_command() -> (Cluster, Vec<u8>) {
     let mut cluster = Cluster::start().await;
     let paths = [0, 1, 2, 3].map(|index| cluster.build_config(index).data_directory);
     (0..4).for_each(|index| cluster.stop_node(index));
@@ -22,14 +33,7 @@ async fn update_that_the_ledger_has_not_executed_is_a_problem() {
     }
     (0..4).for_each(|index| cluster.start_node(index));
     cluster.wait_until_ready().await;
-    let action = AdminAction::SetBankKey {
-        bank: BankId(1),
-        public_key: SecretKey::from_seed([9; 32]).public_key(),
-    };
-    let operator_key = derive_test_key(Submitter::Operator(0));
-    let mut operator = cluster.connect(0, operator_key).await;
-    let receipt = operator.submit(cluster.spec.sign_command(1, action)).await;
-    assert!(matches!(receipt.unwrap().outcome(), Outcome::Admin(Ok(_))));
+    replace_bank_key(&cluster, 1).await;
     let updates_path = paths[0].join(UPDATES_NAME);
     wait_until("node 0 stores the update", async || updates_path.exists()).await;
 
@@ -39,11 +43,37 @@ async fn update_that_the_ledger_has_not_executed_is_a_problem() {
         fs::remove_dir_all(path).unwrap();
         fs::rename(path.with_extension("copy"), path).unwrap();
     }
-    fs::write(&updates_path, updates).unwrap();
+    (cluster, updates)
+}
+
+async fn expect_problem(mut cluster: Cluster, updates: Vec<u8>) {
+    fs::write(
+        cluster.build_config(0).data_directory.join(UPDATES_NAME),
+        updates,
+    )
+    .unwrap();
     (0..4).for_each(|index| cluster.start_node(index));
     wait_until("the status names the update", async || {
         let status = cluster.get_node(0).get_status();
-        (status.problems.iter()).any(|problem| problem.kind() == "unexecuted_update")
+        status
+            .problems
+            .contains(&Problem::UnexecutedUpdate { sequence: 1 })
     })
     .await;
+}
+
+#[tokio::test]
+async fn update_that_the_ledger_has_not_executed_is_a_problem() {
+    let (cluster, updates) = lose_command().await;
+    expect_problem(cluster, updates).await;
+}
+
+#[tokio::test]
+async fn update_whose_number_another_command_has_taken_is_a_problem() {
+    let (mut cluster, updates) = lose_command().await;
+    (0..4).for_each(|index| cluster.start_node(index));
+    cluster.wait_until_ready().await;
+    replace_bank_key(&cluster, 2).await;
+    (0..4).for_each(|index| cluster.stop_node(index));
+    expect_problem(cluster, updates).await;
 }
