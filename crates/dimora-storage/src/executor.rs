@@ -247,7 +247,7 @@ impl Executor {
         let state = self.source.rebuild_state(first_height == 1)?;
         self.state = state.ok_or(StorageError::IncompleteLog(1))?;
         let height = self.state.ledger.height();
-        self.state.readable.lock().damage_count += u64::from(height < self.checkpoint_height);
+        self.state.readable.lock().damage_count += 1;
         (self.checkpoint_height, self.transfers_since_checkpoint) = (height, 0);
         if height + 1 < first_height {
             return Err(StorageError::IncompleteLog(height + 1));

@@ -165,7 +165,10 @@ impl HistoryRebuild {
             match reader.log.find_block(tip.height + 1) {
                 Ok(block) if block.record.proposal.parent != tip => return Ok(Some(false)),
                 Ok(_) => executor.headers = Some(reader.headers.clone()),
-                Err(error) if error.is_damage() => return Ok(None),
+                Err(error) if error.is_damage() => {
+                    reader.log.report_read_error(tip.height + 1, &error);
+                    return Ok(None);
+                }
                 Err(error) => return Err(error),
             }
         }

@@ -381,3 +381,37 @@ fn damage_that_the_rebuild_meets_is_repaired_next() {
     while maintenance.rebuild_history().unwrap() {}
     script.check_reads(&reader);
 }
+
+#[test]
+fn a_pruning_node_fetches_block_1_although_its_oldest_segment_has_lost_its_start() {
+    let script = Script::new(30);
+    let disk = script.write_disk();
+    prune_store(&script.open_store(&disk).unwrap().reader, 2);
+    truncate_segment(&disk, 0, 20);
+    for name in ["checkpoint", "checkpoint.copy"] {
+        flip_bit(&disk, name, 100);
+    }
+    let mut store = script.open_store(&disk).unwrap();
+    let retention = Retention::Prune {
+        local_segment_count: 2,
+    };
+    let mut maintenance = Maintenance::new(store.reader.clone(), retention).unwrap();
+    while !store.executor.execute_log(30).unwrap() {
+        assert!(repair_awaited_block(&script, &mut maintenance));
+    }
+}
+
+#[test]
+fn damage_that_a_running_node_meets_in_its_id_index_is_counted() {
+    let (script, disk) = (Script::generate(40, 40, 3600), SimulatedDisk::default());
+    let mut store = script.open_store(&disk).unwrap();
+    script.advance_store(&mut store, 20);
+    for name in list_files(&disk, ".run")
+        .iter()
+        .filter(|it| it.starts_with("index"))
+    {
+        disk.open_file(name).unwrap().set_size(64).unwrap();
+    }
+    script.advance_store(&mut store, 40);
+    assert_eq!(store.reader.get_damage_count(), 1);
+}

@@ -196,6 +196,18 @@ fn a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks() {
 }
 
 #[test]
+fn damage_in_the_first_block_of_the_log_is_repaired_next_if_the_rebuild_waits_for_it() {
+    let script = Script::new(20);
+    let disk = write_pruned_disk(&script);
+    flip_bit(&disk, "evidence-000000000000.dat", 20);
+    let mut node = PruningNode::start(&script, &disk);
+    let file = disk.open_file(&list_files(&disk, ".log")[0]).unwrap();
+    file.set_size(400).unwrap();
+    node.run_rebuild(&script);
+    assert!(node.maintenance.prioritize_awaited_block());
+}
+
+#[test]
 fn a_rebuild_ends_once_no_peer_holds_its_next_block() {
     let script = Script::new(20);
     let disk = write_pruned_disk(&script);
