@@ -19,7 +19,7 @@
 | not kept: also a thread for receipts and outgoing batches, two runs | 41 and 43 s | does not recover in 15 s: the sessions got less of the core, and no inner queue caused refusals |
 | not kept: that thread, and a lower priority for the sessions, one run | 43 s | almost nothing settles |
 
-**What remains.** With one transfer per request, the one thread that plays all banks was itself 3 to 6 s late, and waits reached 40 s with and without the fix. That case is not shown to be fixed.
+**What remains.** With one transfer per request, the one thread that plays all banks was itself 3 to 6 s late, and waits reached 40 s with and without the fix. With that thread 10 s late, b6509b0 and the later code both reached 53 to 55 s, the end of the run.
 The client's model shows one part of it: a machine that is offered three times what it can send settles a third of that, and spends the rest on copies and on requests that time out
 (`overloaded_machine_settles_half_of_what_it_can_send`, expected to fail). A bank still learns of the overload only at its timeout.
 
