@@ -20,11 +20,11 @@
 | **the fix** | 3.4, 3.6, 3.9, 5.2 |
 | not kept: also a slow start, from 16,384 or 32,768 by doubling | 4.2, 4.2, 4.4 |
 
-**Cost.** Up to f lanes carry at most 131,072 operations/s each while the others are idle. One bank's 100,000 transfers/s settle as before. One bank that offers twice the capacity got 0 and 9% less (two pairs).
+**Cost.** Up to f lanes carry at most 131,072 operations/s each while the others are idle. One bank's 100,000 transfers/s settle as before. One bank that offers twice the capacity got 0 and 9% less (two pairs), and 7% less with syncs of 120 ms (one pair).
 
 **What remains.** With 13 nodes on 8 busy cores at 4,000 requests/s, the longest wait was 4.9 and 5.9 s, against 11.9 s before and 4.5 s on b6509b0; two drafts had one run each of over 10 s. There the limit is near its minimum, and the host is still full.
 The longest waits come in the first seconds, and by their pattern are those of banks that must leave a hostile entry node while receipts take a second.
-Banks that resend every request still double the load (`hostile_lanes_that_fill_the_disks_delay_no_resending_bank_beyond_the_bound`, expected to fail).
+Simulated banks that resend every request still double the load, and wait 9 to 14 s on six seeds, against 3 to 15 s before (`hostile_lanes_that_fill_the_disks_delay_no_resending_bank_beyond_the_bound`, expected to fail).
 
 **Tests.** `recurring_queue_beside_little_other_load_lowers_the_limit_to_its_minimum`, `f_lanes_have_a_greatest_rate_without_any_queue`, `session_is_behind_only_after_two_late_turns_in_a_row`
 and `hostile_lanes_store_no_more_than_the_window_of_their_bank`.
