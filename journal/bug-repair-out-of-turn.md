@@ -8,7 +8,7 @@ After a query had met damage, the pass ended as clean although another segment w
 **Cause.** The repair out of turn moved the pass's own cursor, once a second while execution waited. So the pass never reached the next segment, whose start proves the repair,
 and it skipped the segments in between. The rebuild told nobody of the block for which it waited.
 
-**Fix.** The cursor is restored afterwards. Such a repair begins with the last of the following segments that have lost their start. Any execution reports a damaged block.
+**Fix.** The cursor is restored afterwards. Such a repair begins with the last of the following segments that have lost their start; an outage ends that search. Any execution reports a damaged block.
 
 **Cost.** One more read of a segment's first page for each such repair. Damage that a query meets is followed by a whole pass, not a part of one.
 

@@ -48,7 +48,9 @@ impl Maintenance {
         // A repair needs the start of the next segment, so a segment without one comes first.
         let log = &self.reader.log;
         let mut end_heights = log.list_segments().into_iter().filter(|it| *it > height);
-        let end_height = end_heights.find(|it| log.read_segment_start(*it).is_ok());
+        let has_lost_start =
+            |height| (log.read_segment_start(height)).is_err_and(|it| it.is_damage());
+        let end_height = end_heights.find(|height| !has_lost_start(*height));
         let cursor = std::mem::replace(&mut self.scrubbed_from, end_height.unwrap_or(Height::MAX));
         self.interrupted_from = Some(cursor);
         true

@@ -313,6 +313,25 @@ fn random_partial_outages_cost_a_pruning_node_no_history() {
     }
 }
 
+/// Each read takes seconds to fail, and the node cannot stop meanwhile.
+#[test]
+fn a_repair_out_of_turn_does_not_try_every_segment_in_an_outage() {
+    let script = Script::new(30);
+    let disk = FaultyDisk::new(script.write_disk());
+    for name in ["checkpoint", "checkpoint.copy", "segment-000000000001.log"] {
+        let file = disk.open_file(name).unwrap();
+        file.set_size(100).unwrap();
+    }
+    let reader = open_store(&script, &disk).unwrap().reader;
+    let mut maintenance = Maintenance::new(reader, Retention::KeepAll).unwrap();
+    start_partial_outage(&disk, "");
+    let last_name = list_files(&disk, ".log").pop().unwrap();
+    disk.fail_reads(&last_name, 1);
+    assert!(maintenance.prioritize_awaited_block());
+    let result = disk.open_file(&last_name).unwrap().read_at(0, &mut [0]);
+    assert!(result.is_err(), "the last segment has been read");
+}
+
 #[test]
 fn a_lasting_bad_sector_in_one_run_keeps_no_other_run_out_of_a_backup() {
     let script = Script::generate(20, 40, 3600);
