@@ -45,18 +45,6 @@ pub enum JournalRecord {
     Proof(Arc<Evidence>),
     /// The acks and votes that bind the node, where its last signed statement shows fewer.
     WithheldStatement(Statement),
-    /// Follows `DataLost` once the node has its floors, until it has passed them.
-    PendingFloors(PendingFloors),
-}
-
-/// The floors of a recovery that has not ended. They hold for as long as the node signs nothing.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct PendingFloors {
-    pub lanes: Vec<Height>,
-    pub instances: Vec<Option<Rank>>,
-    /// The node's highest sequence number that a peer had shown, and the same under its current key.
-    pub peer_sequence: u64,
-    pub current_key_sequence: u64,
 }
 
 impl JournalRecord {
@@ -95,10 +83,9 @@ impl JournalRecord {
                         .iter()
                         .all(|base| fits_proposal(&base.proposal))
             }
-            Self::Floors { lanes, instances }
-            | Self::PendingFloors(PendingFloors {
-                lanes, instances, ..
-            }) => (lanes.len(), instances.len()) == (node_count, instance_count),
+            Self::Floors { lanes, instances } => {
+                (lanes.len(), instances.len()) == (node_count, instance_count)
+            }
             Self::Cooldown { .. }
             | Self::DataLost
             | Self::UnconfirmedStart { .. }

@@ -168,12 +168,6 @@ pub fn build_journal() -> Vec<JournalRecord> {
             is_pending: true,
         },
         JournalRecord::DataLost,
-        JournalRecord::PendingFloors(dimora_consensus::PendingFloors {
-            lanes: vec![1; 4],
-            instances: vec![Some(Rank::default()), None],
-            peer_sequence: 1,
-            current_key_sequence: 1,
-        }),
         JournalRecord::Floors {
             lanes: vec![1; 4],
             instances: vec![Some(Rank::default()), None],

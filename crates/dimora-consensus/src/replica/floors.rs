@@ -1,8 +1,7 @@
 //! The floors of a node that has lost data: bounds on the acks and votes that it may have forgotten.
 //!
 //! The answers of 2f+1 other nodes give the bounds. The node acks a lane or votes in an instance
-//! only once that has passed its floor. It signs nothing meanwhile, so a restart keeps the floors.
-//! Otherwise each start would need as many empty batches as the first, and the peers limit those.
+//! only once that has passed its floor.
 
 use std::time::Duration;
 
@@ -10,7 +9,7 @@ use dimora_types::{Height, NodeId, Rank, get_next_epoch_origin, get_rank};
 
 use super::Replica;
 use crate::instance::Instance;
-use crate::journal::{JournalRecord, PendingFloors};
+use crate::journal::JournalRecord;
 use crate::lane::get_uncommitted_limit;
 use crate::tally::find_nth_highest;
 
@@ -22,7 +21,6 @@ const LAST_LANES_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Replica {
     pub(super) fn update_floors(&mut self) {
-        self.discard_outdated_floors();
         let statements: Vec<_> = self
             .recovery
             .responses
@@ -35,19 +33,14 @@ impl Replica {
         };
         let is_first_update = !std::mem::replace(&mut self.recovery.has_floors, true);
         if is_first_update {
-            match self.recovery.stored_floors.clone() {
-                Some(floors) => self.set_floors(floors.lanes, floors.instances),
-                None => self.set_lane_floors(),
-            }
-            self.commits.request_checkpoint();
+            self.set_lane_floors();
         }
-        let are_floors_new = is_first_update && self.recovery.stored_floors.is_none();
         // This node can have signed for a view only after 2f others had entered it, and every 2f+1 peers
         // include a correct one of those. Further answers lower a bound that a false one has raised.
         for instance in &mut self.instances {
             let views = (statements.iter()).map(|s| s.votes[instance.id().index()].view);
             let view = find_nth_highest(views, spare_count + 1).unwrap_or_default();
-            if are_floors_new || instance.vote_floor.is_none_or(|floor| floor.0 != view) {
+            if is_first_update || instance.vote_floor.is_none_or(|floor| floor.0 != view) {
                 instance.vote_floor = Some((view, UNKNOWN_HEIGHT));
             }
         }
@@ -57,19 +50,6 @@ impl Replica {
             self.resume_statements();
             self.commits.request_checkpoint();
         }
-    }
-
-    /// The disk may be a copy from a recovery that has ended since. The node has then signed statements,
-    /// and started an epoch of its lane.
-    fn discard_outdated_floors(&mut self) {
-        let own_height = self.get_locked_height(self.node);
-        let recovery = &mut self.recovery;
-        let outdated = recovery.stored_floors.take_if(|floors| {
-            recovery.peer_sequence > floors.peer_sequence
-                || recovery.current_key_sequence > floors.current_key_sequence
-                || own_height >= floors.lanes[self.node.index()]
-        });
-        recovery.has_floors &= outdated.is_none();
     }
 
     /// Returns true if the lanes of the voting peers have passed their floors. A node that votes
@@ -86,15 +66,14 @@ impl Replica {
                     >= *self.recovery.last_lanes_since.get_or_insert(uptime) + LAST_LANES_TIMEOUT)
     }
 
-    fn get_locked_height(&self, lane: NodeId) -> Height {
-        (self.master().lock()).map_or(0, |lock| lock.proposal.cut.0[lane.index()].height)
-    }
-
     /// The master's highest lock covers every cut that this node can have known to be committed.
     fn set_lane_floors(&mut self) {
-        for owner in self.committee.nodes() {
-            let locked_height = self.get_locked_height(owner);
-            self.lanes[owner.index()].ack_floor = if owner == self.node {
+        let locked_cut = self.master().lock().map(|lock| lock.proposal.cut.heights());
+        for (owner, lane) in self.committee.nodes().zip(&mut self.lanes) {
+            let locked_height = locked_cut
+                .as_ref()
+                .map_or(0, |heights| heights[owner.index()]);
+            lane.ack_floor = if owner == self.node {
                 get_own_floor(locked_height)
             } else {
                 locked_height + get_uncommitted_limit(&self.config)
@@ -144,25 +123,18 @@ impl Replica {
         }
     }
 
-    pub(super) fn build_recovery_records(&self) -> Vec<JournalRecord> {
-        let recovery = &self.recovery;
-        let lanes = self.lanes.iter().map(|lane| lane.ack_floor).collect();
-        let instances = self.instances.iter().map(|it| it.vote_floor).collect();
-        if !recovery.has_lost_data {
-            return vec![JournalRecord::Floors { lanes, instances }];
+    pub(super) fn build_recovery_record(&self) -> JournalRecord {
+        if self.recovery.has_lost_data {
+            return JournalRecord::DataLost;
         }
-        let stored = recovery.stored_floors.as_ref();
-        let floors = recovery.has_floors.then(|| PendingFloors {
-            lanes,
-            instances,
-            peer_sequence: stored.map_or(recovery.peer_sequence, |it| it.peer_sequence),
-            current_key_sequence: stored
-                .map_or(recovery.current_key_sequence, |it| it.current_key_sequence),
-        });
-        let floors = floors.or_else(|| stored.cloned());
-        let mut records = vec![JournalRecord::DataLost];
-        records.extend(floors.map(JournalRecord::PendingFloors));
-        records
+        JournalRecord::Floors {
+            lanes: self.lanes.iter().map(|lane| lane.ack_floor).collect(),
+            instances: self
+                .instances
+                .iter()
+                .map(|instance| instance.vote_floor)
+                .collect(),
+        }
     }
 
     pub(super) fn set_floors(&mut self, ack_floors: Vec<Height>, vote_floors: Vec<Option<Rank>>) {

@@ -223,9 +223,8 @@ impl Replica {
     }
 
     fn build_checkpoint(&self) -> Vec<JournalRecord> {
-        self.build_recovery_records()
+        [self.build_recovery_record(), self.build_cooldown_record()]
             .into_iter()
-            .chain([self.build_cooldown_record()])
             .chain(self.build_start_record())
             .chain(self.build_proof_record())
             .chain(

@@ -12,7 +12,7 @@ use dimora_types::{Height, NodeId, PeerMessage, Role, SignedStatement};
 
 use super::Replica;
 use crate::api::{Event, Recipient};
-use crate::journal::{JournalRecord, PendingFloors};
+use crate::journal::JournalRecord;
 use crate::tally::find_nth_highest;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -52,8 +52,6 @@ pub struct Recovery {
     enough_responses_at: Option<Duration>,
     /// Set when 2f+1 peers have answered.
     pub has_floors: bool,
-    /// The floors of an earlier start, unless a peer has shown that the node has signed since.
-    pub stored_floors: Option<PendingFloors>,
     /// Since when only the floors of at most f other lanes have kept the node from voting.
     pub last_lanes_since: Option<Duration>,
     /// Set from the passing of the floors until the checkpoint that holds them and a new statement is
@@ -70,11 +68,6 @@ impl Recovery {
             has_lost_data: is_damaged,
             ..Self::default()
         }
-    }
-
-    /// A damaged journal may have lost the record that ended the recovery.
-    pub fn restore_floors(&mut self, floors: PendingFloors) {
-        self.stored_floors = Some(floors).filter(|_| !self.is_damaged);
     }
 
     pub fn get_process_id(&self) -> u64 {

@@ -176,7 +176,6 @@ impl Replica {
                 JournalRecord::Proof(evidence) => self.set_proof(evidence),
                 JournalRecord::DataLost => self.recovery.has_lost_data = true,
                 JournalRecord::Floors { lanes, instances } => self.set_floors(lanes, instances),
-                JournalRecord::PendingFloors(floors) => self.recovery.restore_floors(floors),
             }
         }
         for (instance, proposals) in self.instances.iter_mut().zip(proposals) {
