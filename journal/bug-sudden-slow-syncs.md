@@ -12,6 +12,8 @@
 | The excess latency and the backups went by the last two completed syncs. | They also go by the one in progress. |
 | A slow write of blocks alone was not measured, so a checkpoint of three syncs followed it. | It is measured. |
 
+A first version also remembered a single slow sync. A model that tested it found that one sync of 3 s in every 8 s then kept the backups behind a primary at 0.7x, which lasted 32 to 40 s instead of 8 to 16 s. Only two slow syncs in a row are remembered now (`slow_primary_is_replaced_in_time_between_single_slow_syncs`).
+
 An earlier attempt made only the fourth change, and gained nothing in 150 onsets. Admitting older times without the digest was rejected on paper, since a primary could then backdate a new cut. So was sending a proposal before its sync: a crash could make a correct primary contradict it.
 
 **Result.** In the simulator no view ended in 1,664 onsets of 1.5 to 9 s at 4 nodes, against 27 views in 96 onsets of 3.5 to 9 s before.

@@ -199,9 +199,15 @@ impl Replica {
         let unproposed_age = self.watchdog.measure_unproposed_age(self.now.uptime);
         let lowest = (self.replacement.disk_latency)
             .saturating_sub(self.config.tick_interval / DISK_LATENCY_FALL_DIVISOR);
-        let disk_latency =
-            (lowest.max(self.get_sync_duration() * 2)).min(self.watchdog.get_excess_latency());
-        self.replacement.disk_latency = disk_latency;
+        let excess_latency = self.watchdog.get_excess_latency();
+        // The second slow sync counts while it lasts, since fast ones may follow it before the next tick.
+        let ongoing_duration =
+            (self.commits.get_wait(self.now.uptime)).min(self.commits.last_duration);
+        let lasting_duration = self.commits.get_lasting_duration().max(ongoing_duration);
+        let lasting_latency = lowest.max(lasting_duration * 2).min(excess_latency);
+        self.replacement.disk_latency = lasting_latency;
+        // A single slow sync is not remembered, or the backups would follow a slow primary until the next.
+        let disk_latency = lasting_latency.max(excess_latency.min(self.get_sync_duration() * 2));
         self.replacement.has_slow_disks = disk_latency > STALL_TIMEOUT * 2
             && unproposed_age < STALL_TIMEOUT + disk_latency * PROPOSAL_ROUND_COUNT;
         self.replacement.has_slow_voter = is_acceptable

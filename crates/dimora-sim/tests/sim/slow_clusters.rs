@@ -571,6 +571,26 @@ fn silent_primary_is_replaced_in_time_although_the_disks_turn_slow() -> TestResu
     Ok(())
 }
 
+/// Every 8 s one sync takes 3 s. The backups must not follow the master in between.
+#[test]
+fn slow_primary_is_replaced_in_time_between_single_slow_syncs() -> TestResult {
+    let mut simulation = start_steady_load(4)?;
+    for index in 0..4 {
+        if index == 1 {
+            simulation.start_fault(Fault::Hostile {
+                node: simulation.get_master_primary(),
+                behavior: BehaviorSpec::Throttle { ratio: 0.7 },
+            });
+        }
+        slow_all_disks(&mut simulation, 3000);
+        simulation.run_for(from_ms(300))?;
+        simulation.heal_benign_faults();
+        simulation.run_for(from_ms(7700))?;
+    }
+    assert_eq!(simulation.get_view(), View(1));
+    Ok(())
+}
+
 #[test]
 fn killed_primary_on_very_slow_disks_is_replaced_in_time() -> TestResult {
     let mut simulation = start_coarse_cluster(4, 2.0)?;
