@@ -109,16 +109,6 @@ impl Timeline {
         (self.dropped_count).saturating_add(self.segments.len().saturating_sub(1) as u64)
     }
 
-    /// Returns the time to which ledger time fell before it had run under rule version 3, if it did.
-    pub fn find_fall_at_upgrade(&self) -> Option<Timestamp> {
-        // The segments of earlier versions have no height.
-        let mut segments = self.segments.iter().filter(|it| it.start_height > 0);
-        let fall = segments.find(|it| {
-            it.start_running_ms == self.upgrade.running_ms && it.start_time < self.upgrade.time
-        });
-        fall.map(|segment| segment.start_time)
-    }
-
     /// No block of rule version 3 has had a time above both this and the current time.
     pub fn peak_time(&self) -> Timestamp {
         self.peak_time

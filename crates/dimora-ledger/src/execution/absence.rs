@@ -83,19 +83,15 @@ impl<S: LedgerStore> Execution<'_, S> {
     fn may_have_unrecorded_read(&self, created_at: Timestamp, expires_at: Timestamp) -> bool {
         let (clock, upgrade) = (&self.ledger.clock, self.ledger.timeline.upgrade);
         let elapsed = Duration::from_millis(clock.running_ms().saturating_sub(upgrade.running_ms));
-        // Time can fall below the upgrade for one id window, and an error that lasts another is confirmed.
+        // Under slow clocks `created_at` does not show which attempts precede the upgrade. Time can
+        // fall below it for one id window, and an error that lasts another is confirmed.
         let max_elapsed =
             (self.ledger.cluster.id_window().saturating_mul(2)).saturating_add(MAX_CLOCK_SKEW);
         let may_precede = |time: Timestamp| created_at <= time.saturating_add(MAX_CLOCK_SKEW);
-        // A fall at the upgrade gives its true time. A later one may also be the start of slow clocks.
-        let may_precede_upgrade = || {
-            (self.ledger.timeline.find_fall_at_upgrade())
-                .map_or(elapsed <= max_elapsed, may_precede)
-        };
         // Version 2 has not kept the time from which it fell, so there any expiry may have passed.
         let earlier_fall = clock.falls().as_slice().last();
         self.ledger.has_version_3_rules()
-            && ((expires_at <= upgrade.time && may_precede_upgrade())
+            && ((expires_at <= upgrade.time && elapsed <= max_elapsed)
                 || earlier_fall.is_some_and(|(_, time)| may_precede(*time)))
     }
 

@@ -42,8 +42,6 @@ pub struct Model {
     version_2_fall: Option<u64>,
     /// The time, the id horizon and the running time before the first block of version 3.
     upgrade: Option<(u64, u64, u64)>,
-    /// The first time below that of the upgrade, if no running time had passed since.
-    fall_at_upgrade: Option<u64>,
     timeline: ModelTimeline,
     balances: BTreeMap<(BankId, Currency), i64>,
     credit_limits: BTreeMap<(BankId, Currency), i64>,
@@ -134,11 +132,7 @@ impl Model {
         };
         let created_at = transfer.created_at.0.saturating_sub(SKEW_MS);
         let may_be_read = self.upgrade.is_some_and(|(time, _, running_ms)| {
-            let is_recent = self.running_ms - running_ms <= 2 * WINDOW_MS + SKEW_MS;
-            (expiry <= time
-                && self
-                    .fall_at_upgrade
-                    .map_or(is_recent, |fall| created_at <= fall))
+            (expiry <= time && self.running_ms - running_ms <= 2 * WINDOW_MS + SKEW_MS)
                 || self.version_2_fall >= Some(created_at)
         });
         expiry <= self.time || may_be_read
@@ -165,11 +159,6 @@ impl Model {
                 .for_each(|step| step.1 += stamp - self.time);
             self.running_ms += stamp - self.time;
             self.time = stamp;
-        }
-        if (self.upgrade)
-            .is_some_and(|(time, _, running_ms)| self.time < time && self.running_ms == running_ms)
-        {
-            self.fall_at_upgrade.get_or_insert(self.time);
         }
         let has_jumped = self.time != previous_time && self.running_ms == previous_running_ms;
         if has_jumped && self.is_version_3 {

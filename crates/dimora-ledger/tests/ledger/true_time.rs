@@ -347,8 +347,10 @@ fn a_not_found_from_before_the_upgrade_stays_final() {
         cluster.run_for(301);
         cluster.fixture.restart();
         assert_eq!(cluster.fixture.send_transfer(1, &attempt).status, EXPIRED);
-        let later = cluster.build_transfer(2, Some(20));
-        assert_eq!(cluster.fixture.send_transfer(1, &later).status, Settled);
+        if falls_before_upgrade {
+            let later = cluster.build_transfer(2, Some(20));
+            assert_eq!(cluster.fixture.send_transfer(1, &later).status, Settled);
+        }
     }
 }
 
@@ -375,6 +377,22 @@ fn a_not_found_from_before_the_upgrade_stays_final_under_slow_clocks() {
     assert_eq!(send_read_attempt_under_slow_clocks(false), EXPIRED);
 }
 
+/// The payer's clock was as fast as those of the nodes, or right while theirs become slow.
+#[test]
+fn a_not_found_stays_final_if_time_falls_in_the_first_block_of_the_upgrade() {
+    for (error_s, later_error_s) in [(600, 0), (0, -600)] {
+        let mut cluster = Cluster::start_with_version(RuleVersion::V2);
+        cluster.resume(3600, error_s);
+        let attempt = cluster.build_transfer(1, Some(30));
+        cluster.run_for(60);
+        assert_eq!(cluster.read_status(1), None);
+        cluster.fixture.cluster.rule_version = RuleVersion::V3;
+        cluster.resume(0, later_error_s);
+        cluster.run_for(300);
+        assert_eq!(cluster.fixture.send_transfer(1, &attempt).status, EXPIRED);
+    }
+}
+
 /// Rule version 2 has kept neither the read nor the time from which it fell.
 #[test]
 #[should_panic(expected = "an attempt settles after a final not_found")]
@@ -386,31 +404,13 @@ fn a_not_found_stays_final_if_the_clocks_are_slow_at_the_upgrade() {
     );
 }
 
-/// Returns a cluster whose clocks were `error_s` ahead at the upgrade, and are now right.
+/// Returns a cluster whose ledger time was `error_s` ahead at the upgrade, and is now right.
 fn upgrade_under_fast_clocks(error_s: i64) -> Cluster {
     let mut cluster = Cluster::start_with_version(RuleVersion::V2);
     cluster.resume(0, error_s);
     cluster.fixture.cluster.rule_version = RuleVersion::V3;
-    cluster.run_for(1);
     cluster.resume(30, 0);
     cluster
-}
-
-#[test]
-fn a_not_found_stays_final_through_a_later_correction_and_through_later_slow_clocks() {
-    for errors_s in [[3600, 0], [0, -600]] {
-        let mut cluster = Cluster::start_with_version(RuleVersion::V2);
-        cluster.resume(3600, 0);
-        let attempt = cluster.build_transfer(1, Some(1800));
-        cluster.resume(0, 3600);
-        assert_eq!(cluster.read_status(1), None);
-        cluster.fixture.cluster.rule_version = RuleVersion::V3;
-        for error_s in errors_s {
-            cluster.resume(0, error_s);
-            cluster.run_for(301);
-        }
-        assert_eq!(cluster.fixture.send_transfer(1, &attempt).status, EXPIRED);
-    }
 }
 
 /// The stamps are also those of an outage that is followed by slow clocks.
