@@ -32,19 +32,25 @@ pub(super) struct SampleRows {
     numeric_rows: Vec<Instruction>,
     /// Likewise, each has fewer decimals.
     decimal_rows: Vec<Instruction>,
-    first_date: Option<Instruction>,
+    /// A spreadsheet can change a local date and leave an ISO date as it is.
+    first_iso_date: Option<Instruction>,
+    first_local_date: Option<Instruction>,
     first_non_ascii: Option<Instruction>,
 }
 
 impl SampleRows {
     pub fn add_row(&mut self, row: &Instruction) {
         let text = &row.original.instruction_id;
+        let first_date = match text.find('-') {
+            Some(4) => &mut self.first_iso_date,
+            _ => &mut self.first_local_date,
+        };
         if is_numeric(text) {
             push_if_shorter(&mut self.numeric_rows, row, |id| Some(id.len()));
         } else if count_decimals(text).is_some() {
             push_if_shorter(&mut self.decimal_rows, row, count_decimals);
-        } else if self.first_date.is_none() && !list_date_origins(text).is_empty() {
-            self.first_date = Some(row.clone());
+        } else if first_date.is_none() && !list_date_origins(text).is_empty() {
+            *first_date = Some(row.clone());
         } else if !text.is_ascii() {
             self.first_non_ascii.get_or_insert_with(|| row.clone());
         }
@@ -52,7 +58,12 @@ impl SampleRows {
 
     pub fn into_rows(self) -> Vec<Instruction> {
         let rows = self.numeric_rows.into_iter().chain(self.decimal_rows);
-        (rows.chain(self.first_date).chain(self.first_non_ascii)).collect()
+        let others = [
+            self.first_iso_date,
+            self.first_local_date,
+            self.first_non_ascii,
+        ];
+        rows.chain(others.into_iter().flatten()).collect()
     }
 }
 
@@ -171,8 +182,10 @@ fn list_variants(text: &str, encoding: Option<&'static Encoding>) -> BTreeSet<St
         variants.extend((1..=MAX_PADDED_LENGTH).map(|width| format!("{digits:0>width$}")));
     } else if count_decimals(text).is_some() {
         for prefix in (0..=MAX_LEADING_ZERO_COUNT).map(|count| "0".repeat(count)) {
-            let suffixes = (0..=MAX_TRAILING_ZERO_COUNT).map(|count| "0".repeat(count));
-            variants.extend(suffixes.map(|suffix| format!("{prefix}{text}{suffix}")));
+            for number in [text.replace(',', "."), text.replace('.', ",")] {
+                let suffixes = (0..=MAX_TRAILING_ZERO_COUNT).map(|count| "0".repeat(count));
+                variants.extend(suffixes.map(|suffix| format!("{prefix}{number}{suffix}")));
+            }
         }
     } else if let Some(encoding) = encoding {
         let (bytes, _, _) = encoding.encode(text);

@@ -53,6 +53,7 @@ fn file_whose_decimal_ids_have_lost_their_zeros_is_not_paid_again() {
     for (ids, saved_ids) in [
         (["2027.0009", "2027.0010"], ["2027.0009", "2027.001"]),
         (["01.19", "01.20"], ["1.19", "1.2"]),
+        (["18.15", "18.16"], ["\"18,15\"", "\"18,16\""]),
         (["\"17,19\"", "\"17,20\""], ["\"17,19\"", "\"17,2\""]),
     ] {
         import_rows(&fixture, &ids.map(|id| (id, 1))).expect_code(0);
@@ -62,7 +63,7 @@ fn file_whose_decimal_ids_have_lost_their_zeros_is_not_paid_again() {
     for id in ["5.1", "5.10", "5.1"] {
         import_rows(&fixture, &[(id, 10)]).expect_code(0);
     }
-    assert_eq!(fixture.get_balance(2), "1000026.00");
+    assert_eq!(fixture.get_balance(2), "1000028.00");
 }
 
 #[test]
@@ -97,6 +98,8 @@ fn file_whose_ids_have_become_dates_is_not_paid_again() {
             import_rows(&fixture, &[(id, 1)]).expect_error(2, &format!("{original:?} has paid"));
         }
     }
+    let rows = [("2027-03-01", 1), ("6/1/2027", 1)];
+    import_rows(&fixture, &rows).expect_error(2, "row 3");
     for invoice_number in ["1/02/2027", "2/01/2027"] {
         import_rows(&fixture, &[(invoice_number, 10)]).expect_code(0);
     }
@@ -129,4 +132,27 @@ fn row_that_has_lost_its_leading_zeros_is_not_paid_again_among_new_rows() {
         run.code == 2,
         "a row without its leading zeros was paid again"
     );
+}
+
+/// `17.1` has no fewer decimals than the first id, so it is not looked up.
+#[test]
+#[should_panic(expected = "a row without its trailing zero was paid again")]
+fn row_that_has_lost_a_trailing_zero_is_not_paid_again_after_a_short_id() {
+    let fixture = Fixture::start_cluster(4);
+    import_rows(&fixture, &[("17.9", 1), ("17.10", 2)]).expect_code(0);
+    let run = import_rows(&fixture, &[("17.9", 1), ("17.1", 2)]);
+    assert!(
+        run.code == 2,
+        "a row without its trailing zero was paid again"
+    );
+}
+
+/// The two files are also a payment and its repeat without a trailing zero.
+#[test]
+#[should_panic(expected = "a new id was taken for a repeat")]
+fn new_id_that_is_another_spelling_of_a_paid_one_is_paid() {
+    let fixture = Fixture::start_cluster(4);
+    import_rows(&fixture, &[("5.10", 1)]).expect_code(0);
+    let run = import_rows(&fixture, &[("5.1", 1)]);
+    assert!(run.code == 0, "a new id was taken for a repeat");
 }
