@@ -11,6 +11,7 @@ use dimora_types::{BankId, TransferId, TransferKey, TransferRecord};
 use encoding_rs::Encoding;
 use futures::future::try_join_all;
 use jiff::civil::Date;
+use jiff::tz::Offset;
 
 use super::instruction::{Instruction, derive_text_id};
 use super::text_id::split_date_parts;
@@ -155,8 +156,9 @@ fn list_date_origins(text: &str) -> Vec<String> {
                     origins.extend(
                         [year, year % 100].map(|year| format!("{prefix}{separator}{year:02}")),
                     );
-                    // A spreadsheet adds the current year to `1/27`.
-                    origins.push(prefix);
+                    // A spreadsheet adds the year of its clock to `1/27`.
+                    let current_year = Offset::UTC.to_datetime(jiff::Timestamp::now()).year();
+                    origins.extend((year.abs_diff(current_year) <= 1).then_some(prefix));
                 }
             }
         }

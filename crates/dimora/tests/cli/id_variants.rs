@@ -1,5 +1,8 @@
 //! A file whose ids have changed without a visible sign is not paid again.
 
+use dimora_client::read_wall_clock;
+use dimora_gateway::time::format_time;
+
 use crate::fixture::{Fixture, Run};
 use crate::gateway_fixture::{Gateway, read_body};
 
@@ -78,6 +81,7 @@ fn id_that_a_spreadsheet_has_completed_to_a_date_is_not_paid_again() {
 #[test]
 fn file_whose_ids_have_become_dates_is_not_paid_again() {
     let fixture = Fixture::start_cluster(4);
+    let completed_date = format!("01/27/{}", &format_time(read_wall_clock())[2..4]);
     let dates = [
         "1/5/2027",
         "05.01.27",
@@ -90,7 +94,7 @@ fn file_whose_ids_have_become_dates_is_not_paid_again() {
         ("3-2", &["03-févr"]),
         ("06.01.27", &["6/1/2027"]),
         ("2027-1-8", &["2027-01-08"]),
-        ("1/27", &["01/27/27"]),
+        ("1/27", &[&completed_date]),
         ("2027/01/07 10:30", &["1/7/2027 10:30"]),
     ] {
         import_rows(&fixture, &[(original, 1)]).expect_code(0);
@@ -100,10 +104,10 @@ fn file_whose_ids_have_become_dates_is_not_paid_again() {
     }
     let rows = [("2027-03-01", 1), ("6/1/2027", 1)];
     import_rows(&fixture, &rows).expect_error(2, "row 3");
-    for invoice_number in ["1/02/2027", "2/01/2027"] {
+    for invoice_number in ["1/02/2027", "2/01/2027", "12-3", "12-3-10"] {
         import_rows(&fixture, &[(invoice_number, 10)]).expect_code(0);
     }
-    assert_eq!(fixture.get_balance(2), "1000026.00");
+    assert_eq!(fixture.get_balance(2), "1000046.00");
 }
 
 #[test]
