@@ -14,7 +14,7 @@
 
 The testbed ended a term with the successor's first receipt, so it charged the last part to the dead primary.
 
-**Fix.** The limit for a closed connection leaves out the syncs. In the simulator the view now begins after 4 s, and after 15 s at syncs of 9 s. The testbed holds the entry into the next view to the same limits as before. It allows the first receipt 12 of the injected syncs more, and nothing without a `slow_disk`.
+**Fix.** The limit for a closed connection leaves out the syncs. In the simulator the view now begins after 4 s, and after 15 s at syncs of 9 s. The testbed holds the entry into the next view to the same limits as before. After that it leaves out only the time in which a quorum needs a `slow_disk`, up to 12 such syncs. A first version allowed those 12 however brief the fault was, which a model that tested it found.
 
 **Cost.** None known: the limit is unchanged on slow links, and a disk does not delay a handshake.
 

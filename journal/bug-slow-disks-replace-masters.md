@@ -27,7 +27,7 @@ Real processes then showed a fourth reason, which the simulator lacked: a checkp
 
 A *sudden* onset of slow syncs still ended views (`bug-sudden-slow-syncs.md`).
 
-**Still open.** A model that tested the fix saw a primary at 0.75x last 33 to 36 s at syncs of 1.2 s, against 24 to 35 s before; the simulator gives 16 s.
+**Still open.** A model that tested the fix saw a primary at 0.75x last 33 to 36 s at syncs of 1.2 s, against 24 to 35 s before; the simulator gives 16 s. When that was repeated, those were the times to the successor's first receipt, and the next view began after 18 to 21 s. With syncs of 2 s it began after 21 and 27 s, so slower disks will exceed the 30 s of P3.
 
 **Cost.** 112 bytes per announcement at 13 nodes, and peer wire version 3. In a slow cluster a hostile primary can add twice the excess latency unnoticed. After a crashed primary's replacement, the cooldown's limits apply for 10 minutes.
 

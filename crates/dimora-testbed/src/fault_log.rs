@@ -63,14 +63,24 @@ impl FaultLog {
     }
 
     pub fn set_sync_delay(&mut self, delay_us: u64, now_us: u64) {
-        if self.get_sync_delay_us(now_us) != delay_us {
+        if self.sync_delays_us.last().map_or(0, |it| it.1) != delay_us {
             self.sync_delays_us.push((now_us, delay_us));
         }
     }
 
-    pub fn get_sync_delay_us(&self, time_us: u64) -> u64 {
-        let mut changes = self.sync_delays_us.iter();
-        changes.rfind(|it| it.0 <= time_us).map_or(0, |it| it.1)
+    /// Returns how much of `time_us` the injected delays of `sync_count` syncs can explain.
+    pub fn measure_slow_syncs_us(&self, time_us: Range<u64>, sync_count: u64) -> u64 {
+        let ends_us = self.sync_delays_us.iter().skip(1).map(|it| it.0);
+        let periods = self.sync_delays_us.iter().zip(ends_us.chain([OPEN_END_US]));
+        let (mut slow_us, mut max_delay_us) = (0, 0);
+        for (&(start_us, delay_us), end_us) in periods {
+            let overlap_us = (end_us.min(time_us.end)).saturating_sub(start_us.max(time_us.start));
+            if delay_us > 0 && overlap_us > 0 {
+                slow_us += overlap_us;
+                max_delay_us = max_delay_us.max(delay_us);
+            }
+        }
+        slow_us.min(max_delay_us * sync_count)
     }
 
     /// Opens or closes the current quorum outage.

@@ -86,9 +86,8 @@ fn check_replacement_deadlines(
         .unwrap_or(0);
     for term in terms {
         let term_end_us = term.end.as_ref().map_or(last_activity_us, |end| {
-            let syncs_us = faults.get_sync_delay_us(end.left_at_us) * TAKEOVER_SYNC_COUNT;
-            (end.first_receipt_us.saturating_sub(syncs_us))
-                .max(end.left_at_us.min(end.first_receipt_us))
+            let takeover_us = end.left_at_us..end.first_receipt_us;
+            end.first_receipt_us - faults.measure_slow_syncs_us(takeover_us, TAKEOVER_SYNC_COUNT)
         });
         for span in faults.spans.iter().filter(|span| span.node == term.primary) {
             let Some(allowance_us) = get_deadline_us(&span.fault) else {

@@ -324,14 +324,16 @@ fn throttling_primary_must_be_replaced_within_30_s() {
 
 #[test]
 fn slow_syncs_excuse_a_late_first_receipt_and_no_late_view() {
-    for (sync_s, left_at_s, receipt_s, expected_kinds) in [
-        (2, 11, 36, vec![]),
+    for (slow_until_s, left_at_s, receipt_s, expected_kinds) in [
+        (60, 11, 36, vec![]),
         (0, 11, 36, vec![MissedReplacement]),
-        (2, 26, 36, vec![MissedReplacement]),
-        (2, 11, 50, vec![MissedReplacement]),
+        (18, 11, 36, vec![MissedReplacement]),
+        (60, 26, 36, vec![MissedReplacement]),
+        (60, 11, 50, vec![MissedReplacement]),
     ] {
         let mut run = Run::build_correct();
-        run.faults.set_sync_delay(sync_s * SECOND_US, 0);
+        run.faults.set_sync_delay(2 * SECOND_US, 0);
+        run.faults.set_sync_delay(0, slow_until_s * SECOND_US);
         run.faults.set_fault(0, Fault::Down, true, 0);
         run.add_term(0, Some(left_at_s));
         run.terms[0].end.as_mut().unwrap().first_receipt_us = receipt_s * SECOND_US;
