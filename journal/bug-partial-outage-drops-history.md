@@ -1,6 +1,6 @@
 # An outage that passed every probe cost a pruning node its history
 
-**Found by** a model, by reading. A test then showed it: 1,197 entries were gone after one start in such an outage. It was not run on real nodes.
+**Found by** a model, by reading. A test then showed it: 1,197 entries were gone after one start in such an outage.
 
 **Cause.** Three steps took a read error for final. A start renamed a run whose header it could not read, an evidence file, and all runs
 if it could not read `history`. A merge dropped the unreadable entries and deleted its inputs. A node that prunes rebuilds none of that unless a peer has every block.
@@ -8,9 +8,12 @@ if it could not read `history`. A merge dropped the unreadable entries and delet
 **Fix.** A read error is now a kind of damage of its own, and causes no such step. The run stays open under the salt that the checkpoint lists, the evidence file stays for the
 next start, and the merge is abandoned. If the node has pruned and cannot read `history`, it refuses the start, as for the journal. Wrong bytes are handled as before.
 
+A model that tested it on real nodes found that such an error still ended a feed as pruned. The page is now refused as not ready.
+
 **Not chosen.** A fourth probe: three were each broken by another cache.
 
 **Cost.** An unreadable run is merged no more until a restart, which leaves up to seven more runs per tier. `incomplete_history` outlasts the outage, until the rebuild or the pruning ends it.
 Lasting bad sectors in both copies of `history` need a manual step on a pruning node.
 
-**Tests.** `device_errors::*_in_an_outage_that_passes_every_probe_*`, `random_partial_outages_cost_a_pruning_node_no_history` and `a_lasting_bad_sector_in_one_run_*`.
+**Tests.** `device_errors::*_in_an_outage_that_passes_every_probe_*`, `random_partial_outages_cost_a_pruning_node_no_history`, `a_lasting_bad_sector_in_one_run_*` and `a_page_with_a_read_error_*`.
+The lasting problem is open: `a_start_after_a_read_error_has_passed_reports_no_loss` is expected to fail.

@@ -16,8 +16,8 @@ use crate::ids::PageFile;
 use crate::log::LogReader;
 use crate::options::StoreOptions;
 use crate::state::{
-    CHUNK_ENTRY_COUNT, ChunkEntry, EntryResolver, ReadableState, decode_chunk, has_entry_before,
-    load_evidence,
+    CHUNK_ENTRY_COUNT, ChunkEntry, EntryResolver, ReadableState, bound_dropped_entries,
+    decode_chunk, load_evidence,
 };
 
 #[derive(Clone)]
@@ -45,7 +45,7 @@ pub(crate) const BACKUP_TIME_NAMES: NamePattern = NamePattern {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HistoryPage {
     Entries(Vec<AccountEntry>),
-    /// Some of the entries do not exist, or this node has not executed them yet.
+    /// Some of the entries do not exist, are not executed yet, or have a read error that may pass.
     NotReady,
     /// Some of the entries are pruned or damaged on this node.
     Unavailable,
@@ -144,20 +144,39 @@ impl Reader {
         self.has_pruned() && oldest_peer_height.is_some_and(|height| height > 1)
     }
 
-    /// Returns true if the account's entry `sequence`, which exists, is known to belong to a pruned
-    /// block. An entry that damage has made unreadable is not.
-    pub fn is_entry_pruned(&self, bank: BankId, currency: Currency, sequence: u64) -> Result<bool> {
+    /// If the account's entry `sequence`, which exists, counts as pruned, returns a block of the log that is
+    /// not older. That is the first one unless format 2 may have lost the entry. An entry that
+    /// damage has made unreadable does not count.
+    pub fn bound_pruned_entry(
+        &self,
+        bank: BankId,
+        currency: Currency,
+        sequence: u64,
+    ) -> Result<Option<Height>> {
         if !self.precedes_history(bank, currency, sequence)? {
-            return Ok(false);
+            return Ok(None);
         }
         // Format 2 has recorded no loss, and has executed no block of rule version 3.
-        let first_height = self.get_first_height();
-        let block = tolerate_damage(self.log.find_block(first_height))?;
-        if block.is_some_and(|it| it.record.proposal.rule_version >= RuleVersion::V3) {
-            return Ok(true);
+        let is_after_upgrade = |height| -> Result<bool> {
+            let block = tolerate_damage(self.log.find_block(height))?;
+            Ok(block.is_some_and(|it| it.record.proposal.rule_version >= RuleVersion::V3))
+        };
+        let mut low = self.get_first_height();
+        if is_after_upgrade(low)? {
+            return Ok(Some(low));
         }
-        let result = has_entry_before(&self.state, bank, currency, first_height);
-        Ok(self.record_damage(result)? == Some(true))
+        let bound = bound_dropped_entries(&self.state, bank, currency);
+        let Some(mut high) = self.record_damage(bound)? else {
+            return Ok(None);
+        };
+        while low < high {
+            let height = low.midpoint(high);
+            match is_after_upgrade(height)? {
+                true => high = height,
+                false => low = height + 1,
+            }
+        }
+        Ok(Some(low))
     }
 
     /// Returns true if the entry belongs to a pruned block, or is absent without a recorded loss.
@@ -280,7 +299,12 @@ impl Reader {
         };
         let mut stored_entries = Vec::new();
         for lookup in lookups {
-            let chunk = self.record_damage(lookup.read_value())?.flatten();
+            let result = lookup.read_value();
+            let has_read_error = result.as_ref().is_err_and(StorageError::is_unreadable);
+            let chunk = self.record_damage(result)?.flatten();
+            if has_read_error {
+                return Ok(HistoryPage::NotReady);
+            }
             let Some(chunk) = chunk.and_then(|chunk| decode_chunk(&chunk).ok()) else {
                 return Ok(HistoryPage::Unavailable);
             };

@@ -82,12 +82,14 @@ pub(crate) fn recover(
     let orphan_records = (content.as_mut()).map(|it| std::mem::take(&mut it.orphan_records));
     let (journal, journal_records) = resume_journal(log, content, is_new, &mut sequences)?;
 
-    let intact_scan = scan.as_ref().filter(|scan| {
-        let file = &scan.segment.file;
-        is_log_intact && file.version == get_format_version(&file.name)
+    // It cuts a torn tail, which would be damage once a segment of an older version is sealed.
+    let resumed = (scan.as_ref().filter(|_| is_log_intact)).map(LogAppender::resume);
+    let current = resumed.transpose()?.filter(|appender| {
+        let file = &appender.commits.file;
+        file.version == get_format_version(&file.name)
     });
-    let appender = match intact_scan {
-        Some(scan) => LogAppender::resume(scan)?,
+    let appender = match current {
+        Some(appender) => appender,
         None if scanned_height >= Some(height) => {
             let last_proposal = scan.as_ref().and_then(|it| it.last_proposal.clone());
             let appender = LogAppender::create(directory, last_proposal)?;

@@ -115,7 +115,7 @@ fn read_entries(reader: &Reader, range: &HistoryRange) -> DiskResult<Vec<Account
     })
 }
 
-/// Returns the height and the time of the entry's block or, if that is pruned, of one of the oldest.
+/// Returns the height and the time of the entry's block or, if that is pruned, of one of the oldest that follow it.
 pub fn read_entry_time(
     reader: &Reader,
     bank: BankId,
@@ -129,8 +129,10 @@ pub fn read_entry_time(
         entry_count: 1,
     };
     let result = read_entries(reader, &range)?.map(|entries| (entries[0].height, entries[0].time));
-    if result == Err(Refusal::Pruned) && reader.is_entry_pruned(bank, currency, sequence)? {
-        for height in (reader.get_first_height()..).take(MAX_CERTIFICATE_SEARCH_COUNT) {
+    if result == Err(Refusal::Pruned)
+        && let Some(first_height) = reader.bound_pruned_entry(bank, currency, sequence)?
+    {
+        for height in (first_height..).take(MAX_CERTIFICATE_SEARCH_COUNT) {
             if let Some(certificate) = reader.read_certificate(height)? {
                 return Ok(Ok((height, certificate.header.time)));
             }

@@ -43,22 +43,27 @@ impl History {
     }
 }
 
-/// Returns true if the account's oldest stored entry is before block `height`, or is marked as missing.
-/// Only that proves that no absent chunk was in a run so small that it held nothing but oldest chunks.
-pub(crate) fn has_entry_before(
+/// Returns a height that no entry exceeds which a merge has dropped from the start of the account's history.
+/// That cannot be told from pruning if the damaged bucket held nothing but oldest chunks.
+pub(crate) fn bound_dropped_entries(
     readable: &Mutex<ReadableState>,
     bank: BankId,
     currency: Currency,
-    height: Height,
-) -> Result<bool> {
+) -> Result<Height> {
     let entry_count = readable.lock().history.get_entry_count(bank, currency);
     let start_lookup =
         |number| (readable.lock().history).start_chunk_lookup(bank, currency, number);
-    let Some(number) = find_first_chunk(entry_count, start_lookup)? else {
-        return Ok(false);
-    };
-    let entries = read_entries(start_lookup(number))?;
-    Ok((entries.first()).is_some_and(|entry| entry.get_height().is_none_or(|it| it < height)))
+    let number = find_first_chunk(entry_count, start_lookup)?;
+    let entries = number.map_or(Ok(Vec::new()), |it| read_entries(start_lookup(it)))?;
+    // The loss of a missing entry is recorded.
+    let oldest_height = (entries.first()).map_or(Height::MAX, |it| it.get_height().unwrap_or(0));
+    let runs = readable.lock().history.list_runs();
+    let merged_runs = runs
+        .iter()
+        .map(|run| run.descriptor)
+        .filter(|it| it.tier > 0);
+    let merged_height = merged_runs.map(|it| it.retain_until).max();
+    Ok(oldest_height.min(merged_height.unwrap_or(0)))
 }
 
 /// Returns no entry if the chunk is absent.

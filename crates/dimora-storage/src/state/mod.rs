@@ -27,7 +27,7 @@ pub(crate) use history::History;
 pub(crate) use history_check::import_history;
 pub(crate) use history_checkpoint::{HISTORY_NAME, HISTORY_RUN_NAMES, write_history_checkpoint};
 pub(crate) use history_chunk::{CHUNK_ENTRY_COUNT, ChunkEntry, decode_chunk};
-pub(crate) use history_gaps::has_entry_before;
+pub(crate) use history_gaps::bound_dropped_entries;
 use history_queue::{HistoryQueue, QueuedEntry};
 use parking_lot::Mutex;
 pub(crate) use readable::ReadableState;

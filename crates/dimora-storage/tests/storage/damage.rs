@@ -168,8 +168,8 @@ fn only_entries_before_the_first_block_count_as_pruned() {
     let entries = &script.model.entries[&(BankId(1), Currency::EUR)];
     let count_pruned = || {
         let is_pruned = |entry: &&AccountEntry| {
-            let result = reader.is_entry_pruned(BankId(1), Currency::EUR, entry.sequence);
-            let is_pruned = result.unwrap();
+            let result = reader.bound_pruned_entry(BankId(1), Currency::EUR, entry.sequence);
+            let is_pruned = result.unwrap() == Some(reader.get_first_height());
             assert!(!is_pruned || entry.height < reader.get_first_height());
             is_pruned
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
-use dimora_types::{AccountEntry, BankId, Height, HistoryRange, View, encode};
+use dimora_types::{AccountEntry, BankId, Currency, Height, HistoryRange, View, encode};
 
 use crate::faulty_disk::FaultyDisk;
 use crate::script::{Script, create_options, list_files, read_file, read_files};
@@ -281,6 +281,39 @@ fn a_merge_in_an_outage_that_passes_every_probe_loses_no_history() {
         "the merges have ended"
     );
     assert_eq!(list_files(&disk, ".tmp"), [""; 0]);
+}
+
+#[test]
+fn a_page_with_a_read_error_is_not_ready_although_no_peer_could_rebuild_it() {
+    let script = Script::generate(20, 40, 3600);
+    let disk = write_pruned_disk(&script, 20);
+    let reader = open_store(&script, &disk).unwrap().reader;
+    reader.set_oldest_peer_height(Some(10));
+    start_partial_outage(&disk, "history-");
+    let range = HistoryRange {
+        bank: BankId(1),
+        currency: Currency::EUR,
+        first_sequence: 400,
+        entry_count: 1,
+    };
+    assert_eq!(reader.read_history(&range).unwrap(), HistoryPage::NotReady);
+}
+
+/// A known issue: the loss is recorded for good, and only a rebuild or further pruning ends it.
+#[test]
+#[should_panic(expected = "intact history counts as incomplete")]
+fn a_start_after_a_read_error_has_passed_reports_no_loss() {
+    let script = Script::generate(20, 40, 3600);
+    let disk = write_pruned_disk(&script, 20);
+    let names = start_partial_outage(&disk, "history-");
+    drop(open_store(&script, &disk).unwrap());
+    (names.iter()).for_each(|name| disk.fail_reads(name, 0));
+    let reader = open_store(&script, &disk).unwrap().reader;
+    assert_eq!(count_lost_entries(&script, &reader), 0);
+    assert!(
+        !reader.is_history_incomplete(),
+        "intact history counts as incomplete"
+    );
 }
 
 #[test]

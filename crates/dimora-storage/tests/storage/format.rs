@@ -104,6 +104,13 @@ fn a_start_on_format_2_loses_nothing_and_leaves_a_segment_that_format_2_refuses(
         for suffix in ["checkpoint", "checkpoint.copy", "journal", ".log"] {
             (list_files(&disk, suffix).iter()).for_each(|name| set_version(&disk, name, 2));
         }
+        if height % 2 == 0 {
+            // A torn commit.
+            let file = disk.open_file(&list_files(&disk, ".log").pop().unwrap());
+            let file = file.unwrap();
+            file.write_at(file.get_size().unwrap(), &[7; 20]).unwrap();
+            file.sync().unwrap();
+        }
         let image = disk.copy_image();
         for operation_count in 0.. {
             disk.restore_image(image.clone());

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use dimora_ledger::testing::TestCluster;
 use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
-use dimora_types::{BankId, Currency, HistoryRange};
+use dimora_types::*;
 
 use crate::damage::prune_store;
 use crate::script::{Script, ScriptSource, create_options, flip_bit, forge_value, list_files};
@@ -24,16 +25,15 @@ fn forget_lost_height(disk: &SimulatedDisk) {
     }
 }
 
-/// Checks that only entries before the first block count as pruned, and returns their number.
+/// Checks every bound on a pruned entry, and returns the number of bank 1's that the first block bounds.
 fn count_pruned_entries(script: &Script, reader: &Reader) -> usize {
     let mut count = 0;
     for (&(bank, currency), entries) in &script.model.entries {
         for entry in entries {
-            let is_pruned = reader
-                .is_entry_pruned(bank, currency, entry.sequence)
-                .unwrap();
+            let bound = (reader.bound_pruned_entry(bank, currency, entry.sequence)).unwrap();
+            let is_pruned = bound == Some(reader.get_first_height());
             assert!(
-                !is_pruned || entry.height < reader.get_first_height(),
+                bound.is_none_or(|height| entry.height <= height),
                 "a lost entry passes for pruned"
             );
             count += usize::from(is_pruned && bank == BankId(1));
@@ -267,6 +267,50 @@ fn oldest_chunks_that_format_2_has_lost_do_not_pass_for_pruned() {
         let reader = script.open_store(&disk).unwrap().reader;
         prune_store(&reader, 100);
         count_pruned_entries(&script, &reader);
+    }
+}
+
+/// The accounts get 64 entries each, and no later one shows that those are pruned.
+#[test]
+fn a_pruned_chunk_is_bounded_by_the_newest_merge_and_by_the_upgrade() {
+    for (last_height, upgrade_height) in [(6, 100), (30, 12), (30, 100)] {
+        let (mut cluster, disk) = (TestCluster::new(4, 4), SimulatedDisk::default());
+        let mut store = Store::open(Arc::new(disk), &cluster.file, create_options()).unwrap();
+        let mut parent: Option<Arc<Block>> = None;
+        for height in 1..=last_height {
+            cluster.rule_version = match height < upgrade_height {
+                true => RuleVersion::V2,
+                false => RuleVersion::V3,
+            };
+            let time = Timestamp(1_800_000_000_000 + height * 1000);
+            let [payer, payee] = if height == 1 { [3, 4] } else { [1, 2] }.map(BankId);
+            let create_transfer = |index| {
+                let id = TransferId(u128::from(height * 64 + index).to_le_bytes());
+                Transfer::new(id, payee, Amount(1), Currency::EUR, time)
+            };
+            let operation = Operation::Transfers((0..64).map(create_transfer).collect());
+            let request = cluster.sign_request(Submitter::Bank(payer), &operation);
+            let block = Arc::new(cluster.build_block(parent.as_deref(), time, vec![request]));
+            let group = GroupCommit {
+                batches: block.batches.clone(),
+                blocks: vec![block.clone()],
+                ..GroupCommit::default()
+            };
+            store.writer.commit(&group).unwrap();
+            store.executor.execute(parent.insert(block)).unwrap();
+            if height == 5 {
+                prune_store(&store.reader, 0);
+            }
+        }
+        let bound = store
+            .reader
+            .bound_pruned_entry(BankId(4), Currency::EUR, 64);
+        let bound = bound.unwrap().expect("a search by date is refused");
+        match (last_height, upgrade_height) {
+            (6, _) => assert_eq!(bound, store.reader.get_first_height()),
+            (_, 12) => assert_eq!(bound, upgrade_height),
+            _ => assert!((13..last_height).contains(&bound), "{bound}"),
+        }
     }
 }
 
