@@ -135,6 +135,7 @@ async fn read_messages(
             }
             NodeMessage::Updates(updates) => {
                 update_sequence = adopt_page(session, update_sequence, &updates)?;
+                session.update_from(id, |state, now| state.handle_updates(node, now));
             }
             NodeMessage::ProtocolError { cause } => {
                 let cause = format!("it closed the connection: {}", sanitize_text(&cause));

@@ -107,6 +107,11 @@ impl Dispatcher {
         self.send_parked(now);
     }
 
+    /// A node sends its updates before any answer, which on a slow link takes longer than it may be silent.
+    pub fn handle_updates(&mut self, node: NodeId, now: Duration) {
+        self.router.health_mut(node).record_message(now);
+    }
+
     pub fn handle_pong(&mut self, node: NodeId, refusal: Option<Refusal>, now: Duration) {
         self.router.health_mut(node).record_message(now);
         // That pong follows any refusal of the request, whose back-off it must not end.

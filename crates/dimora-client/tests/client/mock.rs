@@ -38,6 +38,8 @@ pub enum Lie {
     ForkedBankKey,
     /// The true updates, after an invalid one with a number that every file has passed.
     PrefixedUpdates,
+    /// No lie, but a connection gets one update per second, and no answer before the last.
+    SlowUpdates,
     /// No lie, but every connection is closed.
     Unreachable,
     /// `NotReady` for every history query.
@@ -332,6 +334,16 @@ impl MockCluster {
                     id,
                     result: Ok(Answer::Updates(self.list_updates(node, after_sequence))),
                 },
+                ClientMessage::FollowUpdates { after_sequence }
+                    if self.state.lock().unwrap().lies[node.index()] == Some(Lie::SlowUpdates) =>
+                {
+                    for update in self.list_updates(node, after_sequence) {
+                        tokio::time::sleep(Duration::from_secs(1)).await;
+                        let page = NodeMessage::Updates(vec![update]);
+                        connection.writer.write_message(&page).await?;
+                    }
+                    continue;
+                }
                 ClientMessage::FollowUpdates { after_sequence } => {
                     match self.list_updates(node, after_sequence) {
                         updates if updates.is_empty() => continue,

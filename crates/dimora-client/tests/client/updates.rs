@@ -276,8 +276,22 @@ impl Connector for DelayedConnector {
     }
 }
 
-/// One handshake fits in the timeout, and three do not fit in two timeouts. Each attempt is a new program with the stale
-/// file, and only a busy host needs more than one.
+/// Each attempt is a new program with the stale file, and only a busy host needs more than one.
+async fn check_update(mock: &MockCluster, config: ClientConfig, expected_sequence: u64) {
+    let mut errors = Vec::new();
+    for _ in 0..20 {
+        let client = mock.create_client_with(1, config.clone());
+        match client.update_cluster().await {
+            Ok(()) => {
+                return assert_eq!(client.cluster().chain().last_sequence(), expected_sequence);
+            }
+            Err(error) => errors.push(error.to_string()),
+        }
+    }
+    panic!("no client has reached the nodes: {errors:?}");
+}
+
+/// One handshake fits in the timeout, and three do not fit in two timeouts.
 #[tokio::test]
 async fn distant_client_learns_the_new_keys_of_the_nodes() {
     let mock = MockCluster::start().await;
@@ -286,17 +300,21 @@ async fn distant_client_learns_the_new_keys_of_the_nodes() {
         mock.set_connection_key(node, derive_new_key(node));
         mock.set_lie(node.index() + 2, Lie::Unreachable);
     }
-    let mut errors = Vec::new();
-    for _ in 0..20 {
-        let config = ClientConfig {
-            connector: Arc::new(DelayedConnector(Duration::from_millis(1400))),
-            ..ClientConfig::default()
-        };
-        let client = mock.create_client_with(1, config);
-        match client.update_cluster().await {
-            Ok(()) => return assert_eq!(client.cluster().chain().last_sequence(), 4),
-            Err(error) => errors.push(error.to_string()),
-        }
+    let config = ClientConfig {
+        connector: Arc::new(DelayedConnector(Duration::from_millis(1400))),
+        ..ClientConfig::default()
+    };
+    check_update(&mock, config, 4).await;
+}
+
+/// The updates take 6 s, and a node may be silent for 3.5 s.
+#[tokio::test]
+async fn node_that_is_sending_updates_is_not_silent() {
+    let mock = MockCluster::start().await;
+    for bank in [1, 2, 3].map(BankId) {
+        mock.add_update(AdminAction::SuspendBank { bank });
+        mock.add_update(AdminAction::ResumeBank { bank });
     }
-    panic!("no client has reached the nodes: {errors:?}");
+    (0..4).for_each(|index| mock.set_lie(index, Lie::SlowUpdates));
+    check_update(&mock, ClientConfig::default(), 6).await;
 }

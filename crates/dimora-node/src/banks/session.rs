@@ -29,6 +29,10 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// One write takes no further message beyond this size.
 const TARGET_WRITE_BYTES: usize = 64 << 10;
 
+/// A client with a stale file gets the same updates from every node at once. On a slow link, larger
+/// messages would all be incomplete when it gives up on the nodes as silent.
+const MAX_MESSAGE_UPDATE_COUNT: usize = 16;
+
 /// A message is charged as at least this size, so that the byte rate also bounds their number.
 const MIN_CHARGED_BYTES: usize = 512;
 
@@ -327,7 +331,9 @@ impl Session<'_> {
             let page = self.updates.borrow_and_update().read_page(sequence, false);
             let Some(last) = page.last() else { break };
             self.update_sequence = Some(last.command.sequence);
-            self.queue_response(NodeMessage::Updates(page));
+            for updates in page.chunks(MAX_MESSAGE_UPDATE_COUNT) {
+                self.queue_response(NodeMessage::Updates(updates.to_vec()));
+            }
             self.pace_answer(self.writer.queued_bytes()).await;
             self.flush().await?;
         }

@@ -412,6 +412,40 @@ async fn node_judges_no_key_of_a_client_that_has_a_later_update() {
 }
 
 #[tokio::test]
+async fn missing_updates_arrive_in_order_and_in_small_messages() {
+    const UPDATE_COUNT: u64 = 20;
+    let cluster = Cluster::start().await;
+    let operator_key = dimora_ledger::testing::derive_test_key(Submitter::Operator(0));
+    let mut operator = cluster.connect(0, operator_key).await;
+    for sequence in 1..=UPDATE_COUNT {
+        let action = AdminAction::SetBankKey {
+            bank: BankId(2),
+            public_key: SecretKey::from_seed([100 + sequence as u8; 32]).public_key(),
+        };
+        let command = cluster.spec.sign_command(sequence, action);
+        wait_until("the operator's rate admits the command", async || {
+            operator.submit(command.clone()).await.is_ok()
+        })
+        .await;
+    }
+    // The first connection waits until the node has proven all of them.
+    for _ in 0..2 {
+        let mut bank = cluster.connect(0, get_bank_key(1)).await;
+        let message = ClientMessage::FollowUpdates { after_sequence: 0 };
+        bank.0.writer.write_message(&message).await.unwrap();
+        let mut sequences = Vec::new();
+        while sequences.len() < UPDATE_COUNT as usize {
+            let NodeMessage::Updates(updates) = bank.receive().await.unwrap() else {
+                panic!("expected updates");
+            };
+            assert!(updates.len() <= 16, "{} updates", updates.len());
+            sequences.extend(updates.iter().map(|it| it.command.sequence));
+        }
+        assert_eq!(sequences, Vec::from_iter(1..=UPDATE_COUNT));
+    }
+}
+
+#[tokio::test]
 async fn node_tells_only_a_bank_whether_a_block_holds_its_request() {
     let cluster = Cluster::start().await;
     let request = cluster.sign_transfer(1, 2);

@@ -1,0 +1,9 @@
+# Many missing updates made the nodes look silent on a slow downlink
+
+- **Found by:** a model that tested the clients on running processes.
+- **Symptom:** With 13 nodes, 260 missing updates and 1 Mbit/s, `cluster update` failed after 4.6 s with `no message for 3.5s`, and stored nothing in two runs of three.
+- **Cause:** Every node sent 256 updates in one message before any answer, so none was complete in time. A message of updates did not count as a sign of life either.
+- **Fix:** A node sends at most 16 in a message, and each counts. The messages must advance, so a node can send only as many as the file lacks.
+- **Rest:** Every node still sends its own copy. At 1 Mbit/s the first run exits with 3 but stores all updates, and the second succeeds. At 2 Mbit/s the first succeeds, where it had failed.
+- **Cost:** The client extends its file once per 16 updates instead of once per 256.
+- **Test:** `updates::node_that_is_sending_updates_is_not_silent` in `dimora-client`, and `bank_service::missing_updates_arrive_in_order_and_in_small_messages` in `dimora-node`.
