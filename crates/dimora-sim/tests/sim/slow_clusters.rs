@@ -648,3 +648,28 @@ fn primary_that_only_announces_its_proposals_on_slow_disks_is_replaced() -> Test
     assert!(simulation.run_until(P3_TIMEOUT, |it| it.get_view() > View(0))?);
     Ok(())
 }
+
+/// The view ends in time, but each step of the takeover then waits for the distant node.
+#[test]
+#[should_panic(expected = "the first receipt follows the kill")]
+fn receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds() {
+    let mut simulation = start_coarse_cluster(4, 30.0).unwrap();
+    let nodes = list_nodes(&simulation);
+    for _ in 0..12 {
+        simulation.start_fault(build_link_delay(&[NodeId(3)], &nodes, 500));
+        simulation.run_for(from_s(1)).unwrap();
+    }
+    simulation.run_for(from_s(10)).unwrap();
+    let killed_at = simulation.now();
+    kill_master_primary(&mut simulation);
+    simulation.run_for(from_s(60)).unwrap();
+    let deadline = killed_at + from_s(5) + P3_TIMEOUT;
+    assert!(simulation.record().replacements[0].at <= deadline);
+    let mut completions = simulation.record().completions.iter();
+    let first = completions.find(|it| it.view > View(0)).unwrap();
+    assert!(
+        first.completed_at <= deadline,
+        "the first receipt follows the kill after {:?}",
+        first.completed_at - killed_at
+    );
+}
