@@ -23,5 +23,5 @@ at a time if each takes over a third of the timeout. Tests: `window_fills_a_fast
 
 - At 1 to 1.3 Mbit/s, 2 of 40 imports timed out here, and 9 of 18 for the tester on a release build. A trace showed that the entry node's leading ping went unanswered behind earlier copies, and only a first holder's answer counted as evidence of a slow uplink. Now any node's does, and 40 of 40 passed, which alone is weak evidence. Test: `copies_show_a_slow_uplink_while_the_entry_node_is_silent`.
 - Tried and dropped: closing the connections that still upload an answered request. Alone it left 5 of 40 failing. Beside the fix it saved about a sixth of the bytes, and costs handshakes on fast links.
-- At 256 kbit/s no import finished with any timeout, because an upload got only the time of 1 Mbit/s. On a slow uplink that time now grows with a timeout of over 10 s. The cost: a node that stops reading holds such a request that much longer, for at most the 60 s. Test: `longer_timeout_lets_requests_cross_a_slower_uplink`.
-- Open: with the default timeout such a link still fails, and can get `no_quorum` (`request_crosses_an_uplink_of_200_kbit_s_with_the_default_timeout`). The time of a slower link for everybody would let one node use up half of each timeout.
+- Open: at 256 kbit/s an import with long references fails with any timeout, and can get `no_quorum`, because an upload gets only the time of 1 Mbit/s (`request_crosses_an_uplink_of_200_kbit_s`).
+- Tried and taken back: letting that time grow with the timeout. Imports then passed down to 128 kbit/s. But a model that tested it with a timeout of 60 s had one stalling node hold a request on a fast link for 17 s instead of 3.4 s, and four for 46 s instead of 11.8 s. A measured rate would not help, since the node decides when it confirms. Test: `longer_timeout_gives_a_stalling_node_no_more_time_after_a_slow_uplink`.

@@ -19,8 +19,6 @@ pub(super) const LARGE_REQUEST_BYTES: usize = 16 << 10;
 const LEADING_PING_BYTES: usize = 25_000;
 /// 1 Mbit/s. It bounds the time that a node gains by withholding a pong.
 const MIN_BYTES_PER_S: f64 = 125_000.0;
-/// On a slow uplink, a longer timeout than this lowers that rate in proportion.
-const MIN_RATE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The age from which an unconfirmed upload is late. The last copy is that old 1.5 s after the request.
 const LATE_UPLOAD_AGE: Duration = Duration::from_millis(700);
 /// For how long f+1 late uploads show a slow uplink.
@@ -72,17 +70,12 @@ impl Pings {
     }
 
     /// Returns the unconfirmed uploads, unless the oldest has had its time or `max_duration`.
-    fn list_uploads(
-        &self,
-        bytes_per_s: f64,
-        max_duration: Duration,
-        now: Duration,
-    ) -> impl Iterator<Item = &Upload> {
+    fn list_uploads(&self, max_duration: Duration, now: Duration) -> impl Iterator<Item = &Upload> {
         let uploads = self.uploads.iter().flatten();
         let is_in_time = uploads.clone().next().is_some_and(|oldest| {
             let byte_count = oldest.byte_count.unwrap_or(LEADING_PING_BYTES);
-            let duration_s = (byte_count as f64 / bytes_per_s).min(max_duration.as_secs_f64());
-            now.saturating_sub(self.started_at).as_secs_f64() < duration_s
+            let duration = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_S);
+            now < self.started_at + duration.min(max_duration)
         });
         uploads.take_while(move |_| is_in_time)
     }
@@ -91,11 +84,7 @@ impl Pings {
 impl Dispatcher {
     /// One upload gets at most half of the timeout, which leaves the other half to a second node.
     fn list_uploads(&self, node: NodeId, now: Duration) -> impl Iterator<Item = &Upload> {
-        let (timeout, mut bytes_per_s) = (self.config.timeout, MIN_BYTES_PER_S);
-        if now < self.slow_uplink_until {
-            bytes_per_s *= MIN_RATE_TIMEOUT.div_duration_f64(timeout).min(1.0);
-        }
-        (self.router.health(node).pings).list_uploads(bytes_per_s, timeout / 2, now)
+        (self.router.health(node).pings).list_uploads(self.config.timeout / 2, now)
     }
 
     /// A request near its timeout is resent anyway, or nodes could hold it by reading slowly.

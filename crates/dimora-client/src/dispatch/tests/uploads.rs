@@ -177,24 +177,24 @@ fn copies_show_a_slow_uplink_while_the_entry_node_is_silent() {
 }
 
 #[test]
-fn longer_timeout_lets_requests_cross_a_slower_uplink() {
-    for bytes_per_ms in [21, 32, 50] {
-        let mut model = create_model(ClientConfig {
-            timeout: Duration::from_secs(60),
-            ..ClientConfig::default()
-        });
-        model.uplink_bytes_per_s = Some(bytes_per_ms * 1000);
-        // The evidence of the slow uplink expires during these requests.
-        for _ in 0..8 {
-            run_bulk_requests(&mut model, 1, 1000);
-        }
-        assert_eq!(model.count_receipts(), 8, "{bytes_per_ms} bytes/ms");
-    }
+fn longer_timeout_gives_a_stalling_node_no_more_time_after_a_slow_uplink() {
+    let mut model = create_model(ClientConfig {
+        timeout: Duration::from_secs(60),
+        ..ClientConfig::default()
+    });
+    model.uplink_bytes_per_s = Some(375_000);
+    run_bulk_requests(&mut model, 1, 8192);
+    (model.uplink_bytes_per_s, model.results) = (None, Vec::new());
+    model.modes[model.dispatcher.get_statistics().entry_node.index()] = Mode::StallingUploads;
+    run_bulk_requests(&mut model, 1, 2000);
+    assert_eq!(model.count_receipts(), 1);
+    let wait = model.get_longest_wait();
+    assert!(wait <= Duration::from_secs(4), "{wait:?}");
 }
 
 #[test]
 #[should_panic(expected = "the request fails although it fits the timeout")]
-fn request_crosses_an_uplink_of_200_kbit_s_with_the_default_timeout() {
+fn request_crosses_an_uplink_of_200_kbit_s() {
     let mut model = create_default_model();
     model.uplink_bytes_per_s = Some(25_000);
     run_bulk_requests(&mut model, 1, 1000);
