@@ -4,7 +4,8 @@
 //! an encoding applies to a whole file. So a few rows stand for all, and the ledger is asked for each
 //! other spelling of their ids.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
+use std::io;
 
 use dimora_client::{Client, ClientError};
 use dimora_types::{BankId, TransferId, TransferKey, TransferRecord};
@@ -39,6 +40,12 @@ pub(super) struct SampleRows {
     first_non_ascii: Option<Instruction>,
 }
 
+/// A row, and the other spellings of its id.
+pub(super) struct Sample {
+    pub row: Instruction,
+    variants: BTreeSet<String>,
+}
+
 impl SampleRows {
     pub fn add_row(&mut self, row: &Instruction) {
         let text = &row.original.instruction_id;
@@ -57,14 +64,37 @@ impl SampleRows {
         }
     }
 
-    pub fn into_rows(self) -> Vec<Instruction> {
+    /// `file_ids` are those of all rows. None counts as a variant, since its own row has paid it.
+    /// `encoding` is the stated encoding of the file.
+    pub fn into_samples(
+        self,
+        encoding: Option<&'static Encoding>,
+        file_ids: impl Iterator<Item = io::Result<TransferId>>,
+    ) -> io::Result<Vec<Sample>> {
         let rows = self.numeric_rows.into_iter().chain(self.decimal_rows);
         let others = [
             self.first_iso_date,
             self.first_local_date,
             self.first_non_ascii,
         ];
-        rows.chain(others.into_iter().flatten()).collect()
+        let mut samples: Vec<_> = (rows.chain(others.into_iter().flatten()))
+            .map(|row| Sample {
+                variants: list_variants(&row.original.instruction_id, encoding),
+                row,
+            })
+            .collect();
+        let variants = samples.iter().flat_map(|sample| &sample.variants);
+        let mut is_in_file: HashMap<_, _> =
+            variants.map(|text| (derive_text_id(text), false)).collect();
+        for id in file_ids {
+            is_in_file.entry(id?).and_modify(|it| *it = true);
+        }
+        for sample in &mut samples {
+            sample
+                .variants
+                .retain(|text| !is_in_file[&derive_text_id(text)]);
+        }
+        Ok(samples)
     }
 }
 
@@ -205,14 +235,12 @@ fn list_variants(text: &str, encoding: Option<&'static Encoding>) -> BTreeSet<St
 }
 
 /// Returns another spelling of the id of `row` under which its amount was paid to `payee`, unless
-/// its own id has an outcome. `encoding` is the stated encoding of its file.
+/// its own id has an outcome.
 pub(super) async fn find_paid_variant(
     client: &Client,
-    row: &Instruction,
+    Sample { row, variants }: &Sample,
     payee: BankId,
-    encoding: Option<&'static Encoding>,
 ) -> Result<Option<String>, ClientError> {
-    let variants = list_variants(&row.original.instruction_id, encoding);
     let reads = variants
         .iter()
         .map(|text| read_record(client, derive_text_id(text)));
@@ -224,13 +252,13 @@ pub(super) async fn find_paid_variant(
                 == (payee, row.amount, row.currency)
     };
     let records = try_join_all(reads).await?;
-    let mut pairs = variants.into_iter().zip(records);
+    let mut pairs = variants.iter().zip(records);
     let Some((variant, _)) = pairs.find(|(_, record)| record.is_some_and(is_same_payment)) else {
         return Ok(None);
     };
     let own_record = read_record(client, row.id).await?;
     let has_outcome = own_record.is_some_and(|record| record.status.as_outcome().is_some());
-    Ok((!has_outcome).then_some(variant))
+    Ok((!has_outcome).then(|| variant.clone()))
 }
 
 async fn read_record(

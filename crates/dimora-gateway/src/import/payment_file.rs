@@ -16,7 +16,7 @@ use super::agents::Agents;
 use super::csv::{find_header, read_csv};
 use super::dates::{TimeRange, get_id_time};
 use super::error::{ImportError, Location, Problem};
-use super::id_variants::SampleRows;
+use super::id_variants::{Sample, SampleRows};
 use super::instruction::Instruction;
 use super::options::ImportOptions;
 use super::pacs::read_pacs;
@@ -66,7 +66,7 @@ pub struct PaymentFile {
     has_all_dates: bool,
     /// The dates that end last, and the position of their first transfer.
     pub(super) latest_dates: Option<(TimeRange, u64)>,
-    pub(super) sample_rows: Vec<Instruction>,
+    pub(super) samples: Vec<Sample>,
     ignored_columns: Vec<String>,
     pub(super) agents: Agents,
     pub(super) options: ImportOptions,
@@ -140,9 +140,12 @@ impl PaymentFile {
         result?;
         let first_id = first_id.ok_or_else(|| Problem::Empty.at(Location::File))?;
         let spool = spool.into_inner().map_err(io::IntoInnerError::into_error)?;
-        let id_spool = id_spool
+        let mut id_spool = id_spool
             .into_inner()
             .map_err(io::IntoInnerError::into_error)?;
+        let ids = read_spool::<(TransferId, u64)>(&mut id_spool, transfer_count)?;
+        let encoding = options.encoding.and_then(|it| it.0);
+        let samples = sample_rows.into_samples(encoding, ids.map(|entry| Ok(entry?.0)))?;
         let file = Self {
             format,
             transfer_count,
@@ -150,7 +153,7 @@ impl PaymentFile {
             has_undated_transfer,
             has_all_dates,
             latest_dates,
-            sample_rows: sample_rows.into_rows(),
+            samples,
             ignored_columns,
             agents,
             options: options.clone(),

@@ -79,11 +79,11 @@ impl Submission {
             return Err(Problem::CoarseDate.at(format.get_location(position)).into());
         }
         let payees = file.agents.resolve_payees(banks, format).await?;
-        let (encoding, mut read_error) = (file.options.encoding.and_then(|it| it.0), None);
-        for row in &file.sample_rows {
-            match find_paid_variant(banks.client(), row, payees[&row.payee], encoding).await {
+        let mut read_error = None;
+        for sample in &file.samples {
+            match find_paid_variant(banks.client(), sample, payees[&sample.row.payee]).await {
                 Ok(Some(variant)) => {
-                    let location = format.get_location(row.position);
+                    let location = format.get_location(sample.row.position);
                     return Err(Problem::PaidVariant(variant).at(location).into());
                 }
                 Ok(None) => {}

@@ -496,6 +496,8 @@ fn totals_row_above_the_header_is_a_title_if_it_has_the_sum_and_no_payee() {
         "Grand total,EUR,{}",
         "Grand total,,{},EUR",
         "Batch total,,{},EUR",
+        "Grand total,,{} EUR,EUR",
+        "Grand total,,€{},EUR",
         "Total,EUR,{}",
         "Totaal,EUR,{}",
     ] {
@@ -509,6 +511,8 @@ fn totals_row_above_the_header_is_a_title_if_it_has_the_sum_and_no_payee() {
         }
     }
     assert_refused(build("Grand total,USD,30.00"), "USD");
+    assert_refused(build("Grand total,,30.00 USD,EUR"), "USD");
+    assert_refused(build("Grand total,,30.00 EUR,USD"), "USD");
     for row in ["C,EUR,30.00", "C,,30.00,EUR", "Grand total,b,30.00,EUR"] {
         assert_refused(build(row), "above the header");
     }

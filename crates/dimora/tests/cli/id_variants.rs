@@ -51,6 +51,16 @@ fn partly_paid_file_that_has_lost_its_zeros_is_not_paid_again() {
 }
 
 #[test]
+fn partly_paid_file_with_two_spellings_as_ids_is_resumed() {
+    let fixture = Fixture::start_cluster(4);
+    for ids in [["5.90", "5.9"], ["08", "8"]] {
+        import_rows(&fixture, &[(ids[0], 1)]).expect_code(0);
+        import_rows(&fixture, &ids.map(|id| (id, 1))).expect_code(0);
+    }
+    assert_eq!(fixture.get_balance(2), "1000004.00");
+}
+
+#[test]
 fn file_whose_decimal_ids_have_lost_their_zeros_is_not_paid_again() {
     let fixture = Fixture::start_cluster(4);
     for (ids, saved_ids) in [

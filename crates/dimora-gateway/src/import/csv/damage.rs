@@ -174,6 +174,8 @@ pub fn read_total_row(row: &Row<'_>, header: &Header) -> Option<String> {
         "" => header.currency.map_or("", |index| row.get_cell(index)),
         _ => Some(payee).filter(|cell| is_currency(cell))?,
     };
+    let has_unit = !split_unit(amount).1.is_empty();
+    let currency = if has_unit { "" } else { currency };
     let has_label = has_total_label(row, header) || has_unspecified_label(row.get_cell(header.id));
     has_label.then(|| format!("{amount} {currency}"))
 }
