@@ -9,6 +9,7 @@ if it could not read `history`. A merge dropped the unreadable entries and delet
 next start, and the merge is abandoned. If the node has pruned and cannot read `history`, it refuses the start, as for the journal. Wrong bytes are handled as before.
 
 A model that tested it on real nodes found that such an error still ended a feed as pruned. The page is now refused as not ready.
+It also found that the refused start needed the marker of pruning, which b6509b0 does not write. A log without block 1 now suffices.
 
 **Not chosen.** A fourth probe: three were each broken by another cache.
 

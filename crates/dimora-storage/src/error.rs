@@ -54,7 +54,7 @@ pub enum StorageError {
     )]
     UnreadableJournal(io::Error),
     #[error(
-        "cannot read history or history.copy, and this node has pruned the blocks that rebuild them; start \
+        "cannot read history or history.copy, and this node lacks the blocks that rebuild them; start \
          again once the device works. If the error lasts, rename both with the suffix .damaged"
     )]
     UnreadableHistory,

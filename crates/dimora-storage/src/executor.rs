@@ -60,6 +60,11 @@ impl Executor {
         &self.state.ledger
     }
 
+    /// Replaces [`crate::StoreOptions::is_cancelled`]. The next start resumes as after a crash.
+    pub fn set_cancellation(&mut self, is_cancelled: impl Fn() -> bool + Send + Sync + 'static) {
+        self.source.options.is_cancelled = Arc::new(is_cancelled);
+    }
+
     pub(crate) fn last_proposal(&self) -> Option<&Arc<SignedProposal>> {
         self.state.last_proposal.as_ref()
     }

@@ -29,6 +29,8 @@ pub struct StoreOptions {
     pub startup_verification_bytes: u64,
     /// How long a read error must last before it counts as damage.
     pub read_error_timeout: Duration,
+    /// Once it returns true, the build of an id index ends with [`crate::StorageError::Cancelled`].
+    pub is_cancelled: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Where archived segments are.
     pub archive: Option<Arc<dyn Disk>>,
     /// The node that opens the directory. Without one, any node's directory opens.
@@ -48,6 +50,7 @@ impl Default for StoreOptions {
             id_filter_bytes: 96 << 20,
             startup_verification_bytes: 512 << 20,
             read_error_timeout: Duration::from_secs(5),
+            is_cancelled: Arc::new(|| false),
             archive: None,
             owner: None,
         }

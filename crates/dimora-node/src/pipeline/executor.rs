@@ -3,7 +3,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
-use dimora_storage::Executor;
+use dimora_storage::{Executor, StorageError};
 use dimora_types::Block;
 
 use super::CoreEvent;
@@ -33,7 +33,9 @@ pub fn spawn_executor(
     let (sender, blocks) = mpsc::channel::<(Arc<Block>, Instant)>();
     let context = context.clone();
     let stop_signal = threads.stop_signal().clone();
-    threads.spawn("execute", move || {
+    let signal = stop_signal.clone();
+    executor.set_cancellation(move || signal.is_cancelled());
+    let mut execute_blocks = move || -> Result<(), NodeError> {
         let metrics = &context.metrics;
         context.command_inbox.record_ledger(&executor, Vec::new());
         let mut next = None;
@@ -75,6 +77,10 @@ pub fn spawn_executor(
             executor.finish_block()?;
         }
         Ok(executor.write_checkpoint()?)
+    };
+    threads.spawn("execute", move || match execute_blocks() {
+        Err(NodeError::Storage(StorageError::Cancelled)) => Ok(()),
+        result => result,
     })?;
     Ok(BlockQueue(sender))
 }

@@ -6,8 +6,8 @@ use super::lookahead::Lookahead;
 use super::memtable::Memtable;
 use super::page_store::{PageStore, decode_page, report_page_damage};
 use super::prepared::PreparedBlock;
-use super::{IdCheckpoint, IdIndex, PageFile};
-use crate::error::Result;
+use super::{IdCheckpoint, IdIndex};
+use crate::error::{Result, StorageError};
 use crate::index::{IndexContext, KeyHasher, Run, RunSet, remove_runs};
 use crate::options::StoreOptions;
 
@@ -23,8 +23,15 @@ impl IdIndex {
         let (directory, id_log) = (context.directory.clone(), ledger.id_log());
         let pages = PageStore::open(&directory, id_log)?;
         let is_new = checkpoint.runs.is_empty();
+        let check_cancellation = || match (options.is_cancelled)() {
+            true => Err(StorageError::Cancelled),
+            false => Ok(()),
+        };
         if is_new {
-            pages.files().iter().try_for_each(PageFile::verify_digest)?;
+            for file in pages.files() {
+                check_cancellation()?;
+                file.verify_digest()?;
+            }
             checkpoint = IdCheckpoint {
                 hash_secret: options.seed,
                 ..IdCheckpoint::default()
@@ -51,6 +58,7 @@ impl IdIndex {
             last_lookup: None,
         };
         let index_page = |number, page: &[u8], index: &mut Self| {
+            check_cancellation()?;
             // After a normal restart the pages fit in one memtable, and opening writes nothing.
             if (is_new && index.is_memtable_due(number)) || !index.active.can_address_page(number) {
                 index.write_memtable(number)?;

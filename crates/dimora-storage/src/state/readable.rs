@@ -13,6 +13,7 @@ use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::ids::PageFile;
 use crate::index::Run;
+use crate::log::SEGMENT_NAMES;
 use crate::maintenance::PRUNED_MARKER_NAME;
 use crate::options::StoreOptions;
 
@@ -110,7 +111,9 @@ impl ReadableState {
             let has_read_error = result.as_ref().is_err_and(StorageError::is_unreadable);
             match tolerate_damage(result)? {
                 Some(stored) => checkpoint = stored,
-                None if has_pruned && has_read_error => {
+                None if has_read_error
+                    && (has_pruned || lacks_first_block(directory, options)?) =>
+                {
                     return Err(StorageError::UnreadableHistory);
                 }
                 None => {
@@ -142,6 +145,12 @@ impl ReadableState {
             ..Self::new(directory, history)
         })
     }
+}
+
+/// Format 2 has no marker of pruning, and neither has a restored snapshot.
+fn lacks_first_block(directory: &DataDirectory, options: &StoreOptions) -> Result<bool> {
+    let first_heights = directory.list_numbers(SEGMENT_NAMES)?;
+    Ok(options.archive.is_none() && first_heights.first().is_some_and(|height| *height > 1))
 }
 
 /// Drops the runs that do not open, and verifies the newest ones. Returns true on any damage.

@@ -247,8 +247,12 @@ fn start_partial_outage(disk: &FaultyDisk, prefix: &str) -> Vec<String> {
 #[test]
 fn a_start_in_an_outage_that_passes_every_probe_loses_no_history_or_evidence() {
     let script = Script::generate(30, 40, 3600);
-    for prefix in ["history-", "evidence-", "history"] {
+    let prefixes = ["history-", "evidence-", "history"].into_iter();
+    for (prefix, has_marker) in prefixes.flat_map(|it| [(it, true), (it, false)]) {
         let disk = write_pruned_disk(&script, 20);
+        if !has_marker {
+            disk.remove_file("pruned").unwrap();
+        }
         let names = start_partial_outage(&disk, prefix);
         match open_store(&script, &disk) {
             Ok(mut store) => {

@@ -90,3 +90,16 @@ fn a_backup_of_a_node_that_has_lost_its_newest_segments_verifies() {
         "a restorable backup does not verify: {result:?}"
     );
 }
+
+/// A start opens no older segment, which would take long on a large ledger.
+#[test]
+#[should_panic(expected = "the gap is not reported before the scrub")]
+fn a_missing_segment_is_reported_from_the_start() {
+    let script = Script::new(30);
+    let disk = script.write_disk();
+    disk.remove_file(&list_files(&disk, ".log")[2]).unwrap();
+    let reader = script.open_store(&disk).unwrap().reader;
+    drop(Maintenance::new(reader.clone(), Retention::KeepAll).unwrap());
+    let is_reported = reader.lacks_history() || reader.get_damaged_height().is_some();
+    assert!(is_reported, "the gap is not reported before the scrub");
+}
