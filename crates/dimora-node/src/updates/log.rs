@@ -36,7 +36,9 @@ pub struct UpdateLog {
     pending: Vec<ClusterUpdate>,
     /// Set if a command that changed the members is unknown.
     has_gap: bool,
-    /// The first update of `cluster` under whose number the ledger has executed another command.
+    /// The last update of `cluster` that has been compared with the ledger's commands.
+    compared_sequence: u64,
+    /// The first update of `cluster` whose number the ledger has used for another command.
     conflicting_sequence: Option<u64>,
 }
 
@@ -52,6 +54,7 @@ impl UpdateLog {
             submitted: BTreeMap::new(),
             pending: Vec::new(),
             has_gap: false,
+            compared_sequence: 0,
             conflicting_sequence: None,
         }
     }
@@ -125,18 +128,24 @@ impl UpdateLog {
         self.cluster.committee().weak_quorum()
     }
 
+    /// Compares each proven update with the ledger once, when that has executed it or a later command.
+    fn compare_updates(&mut self) {
+        let executed_sequence = self.executed.keys().next_back().copied().unwrap_or(0);
+        let commands = self.cluster.updates().iter().map(|update| &update.command);
+        for command in commands.filter(|it| it.sequence <= executed_sequence) {
+            if command.sequence > self.compared_sequence {
+                self.compared_sequence = command.sequence;
+                if !self.is_awaited(command) {
+                    self.conflicting_sequence.get_or_insert(command.sequence);
+                }
+            }
+        }
+    }
+
     /// Leaves `pending` as it is if the known commands do not lead to the ledger's members.
     fn rebuild_pending(&mut self, offered: &[ClusterUpdate]) {
         let last_sequence = self.cluster.chain().last_sequence();
-        let conflict = self
-            .executed
-            .range(..=last_sequence)
-            .find(|(sequence, executed)| {
-                find_update(self.cluster.updates(), **sequence)
-                    .is_some_and(|update| update.command.compute_digest() != executed.digest)
-            });
-        self.conflicting_sequence =
-            (self.conflicting_sequence).or(conflict.map(|(sequence, _)| *sequence));
+        self.compare_updates();
         self.executed
             .retain(|sequence, _| *sequence > last_sequence);
         self.logged.retain(|sequence, _| *sequence > last_sequence);

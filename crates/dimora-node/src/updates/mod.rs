@@ -49,7 +49,7 @@ pub struct KnownUpdates {
     /// The node's cluster file with every proven update.
     pub cluster: ClusterFile,
     pub pending: Vec<ClusterUpdate>,
-    /// The first proven update under whose number the ledger has executed another command.
+    /// The first proven update whose number the ledger has used for another command.
     pub conflicting_sequence: Option<u64>,
 }
 

@@ -10,15 +10,18 @@ use crate::fixture::{Cluster, wait_until};
 
 const UPDATES_NAME: &str = "cluster-updates";
 
-async fn replace_bank_key(cluster: &Cluster, bank: u32) {
+/// Returns true if the ledger has executed the command, and false if it has rejected it.
+async fn replace_bank_key(cluster: &Cluster, sequence: u64, bank: u32) -> bool {
     let action = AdminAction::SetBankKey {
         bank: BankId(bank),
         public_key: SecretKey::from_seed([9; 32]).public_key(),
     };
     let operator_key = derive_test_key(Submitter::Operator(0));
     let mut operator = cluster.connect(0, operator_key).await;
-    let receipt = operator.submit(cluster.spec.sign_command(1, action)).await;
-    assert!(matches!(receipt.unwrap().outcome(), Outcome::Admin(Ok(_))));
+    let receipt = operator
+        .submit(cluster.spec.sign_command(sequence, action))
+        .await;
+    matches!(receipt.unwrap().outcome(), Outcome::Admin(Ok(_)))
 }
 
 /// Returns a stopped cluster that has lost command 1, and the file of updates that holds it.
@@ -33,7 +36,7 @@ async fn lose_command() -> (Cluster, Vec<u8>) {
     }
     (0..4).for_each(|index| cluster.start_node(index));
     cluster.wait_until_ready().await;
-    replace_bank_key(&cluster, 1).await;
+    assert!(replace_bank_key(&cluster, 1, 1).await);
     let updates_path = paths[0].join(UPDATES_NAME);
     wait_until("node 0 stores the update", async || updates_path.exists()).await;
 
@@ -73,7 +76,19 @@ async fn update_whose_number_another_command_has_taken_is_a_problem() {
     let (mut cluster, updates) = lose_command().await;
     (0..4).for_each(|index| cluster.start_node(index));
     cluster.wait_until_ready().await;
-    replace_bank_key(&cluster, 2).await;
+    assert!(replace_bank_key(&cluster, 1, 2).await);
+    (0..4).for_each(|index| cluster.stop_node(index));
+    expect_problem(cluster, updates).await;
+}
+
+#[tokio::test]
+async fn update_whose_number_the_ledger_has_rejected_is_a_problem() {
+    const UNKNOWN_BANK: u32 = 9999;
+    let (mut cluster, updates) = lose_command().await;
+    (0..4).for_each(|index| cluster.start_node(index));
+    cluster.wait_until_ready().await;
+    assert!(!replace_bank_key(&cluster, 1, UNKNOWN_BANK).await);
+    assert!(replace_bank_key(&cluster, 2, 2).await);
     (0..4).for_each(|index| cluster.stop_node(index));
     expect_problem(cluster, updates).await;
 }
