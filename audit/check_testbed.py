@@ -17,6 +17,10 @@ from .history import Violation
 
 MAX_WAIT_S = 25
 """P3: 5 s for a held request, and 20 s for the replacement."""
+MAX_READS_PER_S = 5000
+"""A node's default limit per bank."""
+MIN_OVERLOAD_WAIT_S = 1
+"""A client retries until its timeout, so an overload that refuses a read delays transfers too."""
 
 
 class Row(NamedTuple):
@@ -66,6 +70,38 @@ def check_order(rows: list[Row]) -> Iterator[Violation]:
             yield Violation("unanswered_transfer", str(row))
         elif 0 < row.height <= saved.get_height_before(row.start_s):
             yield Violation("stale_read", str(row))
+
+
+def list_seconds(row: Row) -> range:
+    """Returns the whole seconds in which `row` was waiting, up to `MAX_WAIT_S`."""
+    return range(int(row.start_s), int(min(row.end_s, row.start_s + MAX_WAIT_S)) + 1)
+
+
+def check_refusals(rows: list[Row]) -> Iterator[Violation]:
+    """A refused read needs a bank over its read limit, or a slow transfer during the read.
+
+    Overload spares small banks, so that must be the bank's own transfer if it had any.
+    """
+    read_counts = Counter(
+        (it.bank, int(it.start_s)) for it in rows if it.kind == "read"
+    )
+    active_banks: dict[int, set[int]] = defaultdict(set)
+    delayed_banks: dict[int, set[int]] = defaultdict(set)
+    for row in (row for row in rows if row.kind == "transfer"):
+        for second in list_seconds(row):
+            active_banks[second].add(row.bank)
+            if row.end_s - row.start_s >= MIN_OVERLOAD_WAIT_S:
+                delayed_banks[second].add(row.bank)
+    for row in (it for it in rows if (it.kind, it.outcome) == ("read", "refused")):
+        seconds = list_seconds(row)
+        if any(read_counts[row.bank, it] > MAX_READS_PER_S for it in seconds):
+            continue
+        if any(row.bank in active_banks[it] for it in seconds):
+            is_overloaded = any(row.bank in delayed_banks[it] for it in seconds)
+        else:
+            is_overloaded = any(delayed_banks[it] for it in seconds)
+        if not is_overloaded:
+            yield Violation("unjustified_refusal", str(row))
 
 
 def check_outcomes(answers: list[Row]) -> Iterator[Violation]:
@@ -126,6 +162,7 @@ def check_rows(
 ) -> Iterator[Violation]:
     """`is_cover_exact` says that no reservation or chain can explain a lack of cover."""
     yield from check_order(rows)
+    yield from check_refusals(rows)
     answers_by_id: dict[str, list[Row]] = defaultdict(list)
     events: list[tuple[int, Row]] = []
     for index, row in enumerate(rows):

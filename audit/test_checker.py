@@ -221,10 +221,31 @@ class CheckerTest(unittest.TestCase):
                 violations = compare_ledgers(reports, 9)
                 self.assertEqual([violation.rule for violation in violations], rules)
 
-    def test_testbed_read_that_is_refused_in_time_is_answered(self) -> None:
-        rows = build_rows()
-        rows[3] = rows[3]._replace(outcome="refused", height=0)
-        self.assertEqual(list(check_rows(rows, {1: 100, 2: 100}, True)), [])
+    def test_testbed_read_is_refused_only_under_overload(self) -> None:
+        read = build_rows()[3]._replace(
+            bank=1, start_s=10, end_s=20, outcome="refused", height=0
+        )
+        fast = build_rows()[0]._replace(start_s=12, end_s=12.2)
+        slow = fast._replace(end_s=14)
+        answered = read._replace(start_s=15, end_s=15.2, outcome="read", height=1)
+        cases: dict[str, tuple[bool, list[Row]]] = {
+            "idle cluster": (False, []),
+            "fast transfer": (False, [fast]),
+            "other refused reads": (False, [read._replace(bank=2)]),
+            "earlier overload": (False, [slow._replace(start_s=2, end_s=8)]),
+            "spared bank": (False, [fast, slow._replace(bank=2)]),
+            "reads at the limit": (False, [answered] * 5000),
+            "another bank's reads": (False, [answered._replace(bank=2)] * 5001),
+            "slow transfer": (True, [fast, slow]),
+            "bank without transfers": (True, [slow._replace(bank=2)]),
+            "reads over the limit": (True, [answered] * 5001),
+        }
+        for name, (is_justified, rows) in cases.items():
+            with self.subTest(name):
+                violations = check_rows([read, *rows], {1: 100, 2: 100}, True)
+                rules = {violation.rule for violation in violations}
+                self.assertEqual("unjustified_refusal" not in rules, is_justified)
+                self.assertNotIn("unanswered_transfer", rules)
 
     def test_altered_testbed_row_is_detected(self) -> None:
         cases: list[tuple[str, int, dict[str, Any]]] = [
