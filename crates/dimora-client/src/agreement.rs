@@ -186,12 +186,21 @@ impl Client {
         }
     }
 
+    /// Returns the `bound_timeout` for a caller that reports the usable start.
+    pub(crate) fn get_bound_timeout(&self) -> Duration {
+        (self.resend_delay().saturating_mul(WIDENING_DELAY_FACTOR)).min(self.timeout())
+    }
+
     /// Succeeds if f+1 nodes know that this bank's entry `sequence` is before `time`.
+    ///
+    /// A usable start needs the bounds of 2f+1 nodes, and a node that was restored from a snapshot
+    /// may have none. Once the check has failed, the other nodes have `bound_timeout` to send theirs.
     pub(crate) async fn check_entry_before(
         &self,
         currency: Currency,
         sequence: u64,
         time: Timestamp,
+        bound_timeout: Duration,
     ) -> Result<(), ClientError> {
         let (bank, cluster) = (self.bank()?, self.cluster());
         let committee = cluster.committee();
@@ -204,7 +213,7 @@ impl Client {
             Answer::EntryTime(bound) => Some(bound),
             _ => None,
         });
-        let deadline = Instant::now() + self.timeout();
+        let mut deadline = Instant::now() + self.timeout();
         loop {
             let mut bounds: Vec<_> = round.answers.iter().map(|(.., bound)| *bound).collect();
             bounds.sort_unstable();
@@ -212,19 +221,27 @@ impl Client {
             if match_count >= committee.weak_quorum() {
                 return Ok(());
             }
-            if bounds.len() - match_count + round.count_pruned_nodes() >= committee.quorum() {
-                if bounds.len() < committee.quorum() {
-                    return Err(ClientError::Refused(Refusal::Pruned));
-                }
+            let has_failed =
+                bounds.len() - match_count + round.count_pruned_nodes() >= committee.quorum();
+            if has_failed && bounds.len() >= committee.quorum() {
                 // f+1 nodes accept any later time, and a correct node's bound is at least this one.
                 return Err(ClientError::PeriodPruned {
                     last_sequence: sequence,
                     oldest_time: Timestamp(bounds[committee.weak_quorum() - 1].0.saturating_add(1)),
                 });
             }
+            if has_failed {
+                if bounds.len() + round.count_open_nodes() < committee.quorum() {
+                    return Err(ClientError::Refused(Refusal::Pruned));
+                }
+                deadline = deadline.min(Instant::now() + bound_timeout);
+            }
             round.start_attempts(usize::MAX);
             if !round.receive_result(deadline).await {
-                return Err(round.into_error());
+                return Err(match has_failed {
+                    true => ClientError::Refused(Refusal::Pruned),
+                    false => round.into_error(),
+                });
             }
         }
     }

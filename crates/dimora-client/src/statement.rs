@@ -5,6 +5,7 @@
 //! reader also checks that the sequence numbers have no gap and that the balances add up.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use dimora_types::{
     AccountEntry, AccountState, Balance, Currency, Height, MAX_PAGE_ENTRY_COUNT, Outcome, Query,
@@ -136,11 +137,7 @@ impl StatementReader {
         let check = async {
             let sequence = self.find_readable_start(page).await?;
             if sequence > self.position {
-                let currency = self.account.currency;
-                (self
-                    .client
-                    .check_entry_before(currency, sequence, Timestamp(0)))
-                .await?;
+                self.check_pruned_entry(sequence, Timestamp(0)).await?;
             }
             Ok(())
         };
@@ -161,7 +158,7 @@ impl StatementReader {
     }
 
     async fn search_entries(&self, falls: &TimeFalls, time: Timestamp) -> Result<u64, ClientError> {
-        let (currency, entry_count) = (self.account.currency, self.account.entry_count);
+        let entry_count = self.account.entry_count;
         let (mut low, mut high) = (0, entry_count);
         let mut is_last_pruned = false;
         while low < high {
@@ -183,7 +180,7 @@ impl StatementReader {
         }
         // The search has assumed that each pruned entry is earlier, and the last one decides that.
         if is_last_pruned {
-            self.client.check_entry_before(currency, low, time).await?;
+            self.check_pruned_entry(low, time).await?;
             // That check uses the time of the oldest block, which is too early after a fall.
             if let Some((height, _)) = falls.as_slice().iter().find(|fall| fall.1 >= time) {
                 self.client
@@ -192,6 +189,13 @@ impl StatementReader {
             }
         }
         Ok(low)
+    }
+
+    /// Succeeds if entry `sequence` is before `time`. Otherwise it names a usable start if it can.
+    async fn check_pruned_entry(&self, sequence: u64, time: Timestamp) -> Result<(), ClientError> {
+        let (client, currency) = (&self.client, self.account.currency);
+        let check = client.check_entry_before(currency, sequence, time, client.get_bound_timeout());
+        check.await
     }
 
     /// Fetches the entry at `index`, unless f+1 nodes have pruned it and it is before `time`. A node
@@ -208,7 +212,8 @@ impl StatementReader {
         if !result.as_ref().is_err_and(ClientError::is_pruned) {
             return result;
         }
-        match client.check_entry_before(currency, index + 1, time).await {
+        let check = client.check_entry_before(currency, index + 1, time, Duration::ZERO);
+        match check.await {
             Ok(()) => result,
             Err(error) if error.is_pruned() => self.fetch_entries(index..index + 1).await,
             Err(error) => Err(error),

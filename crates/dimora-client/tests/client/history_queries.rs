@@ -73,6 +73,44 @@ async fn pruning_error_names_the_last_pruned_entry_although_earlier_ones_are_rea
 }
 
 #[tokio::test]
+async fn pruning_error_names_a_start_if_a_restored_node_answers_before_the_last_one() {
+    let (mock, _, times) = start_with_entries().await;
+    mock.set_lie(0, Lie::RestoredHistory);
+    (1..4).for_each(|index| mock.set_lie(index, Lie::PrunedHistory(29)));
+    let config = ClientConfig {
+        resend_delay: Duration::from_secs(10),
+        ..ClientConfig::default()
+    };
+    let client = mock.create_client_with(1, config);
+    let statement = client.open_statement(Currency::EUR).await.unwrap();
+    mock.refuse_entry_time_queries_at(3, 4);
+    let page_error = statement.explain_pruning().await;
+    let search_error = statement.count_entries_before(times[0]).await.unwrap_err();
+    for error in [page_error, search_error] {
+        let is_named = matches!(
+            error,
+            ClientError::PeriodPruned {
+                last_sequence: 29,
+                ..
+            }
+        );
+        assert!(is_named, "{error}");
+    }
+}
+
+#[tokio::test]
+async fn pruning_error_is_final_if_one_node_is_restored_and_another_is_down() {
+    let (mock, _, times) = start_with_entries().await;
+    mock.set_lie(0, Lie::RestoredHistory);
+    (1..3).for_each(|index| mock.set_lie(index, Lie::PrunedHistory(29)));
+    mock.set_lie(3, Lie::Unreachable);
+    let client = mock.create_client(1);
+    let statement = client.open_statement(Currency::EUR).await.unwrap();
+    let error = statement.count_entries_before(times[0]).await.unwrap_err();
+    assert!(error.is_pruned(), "{error}");
+}
+
+#[tokio::test]
 async fn answer_under_a_key_that_was_replaced_since_does_not_count() {
     let mock = MockCluster::start().await;
     let context = ClusterContext::new(mock.cluster.file.clone());

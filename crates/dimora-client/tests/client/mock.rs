@@ -51,6 +51,8 @@ pub enum Lie {
     /// No lie, but the blocks up to this entry are pruned. Every third entry outlasts its block,
     /// like an acceptance.
     PrunedHistory(u64),
+    /// No lie, but the node was restored from a snapshot, and has neither the entries nor their times.
+    RestoredHistory,
 }
 
 struct State {
@@ -145,6 +147,10 @@ impl MockCluster {
 
     pub fn refuse_entry_time_queries(&self, count: usize) {
         self.state.lock().unwrap().overload_counts = [count; 4];
+    }
+
+    pub fn refuse_entry_time_queries_at(&self, node_index: usize, count: usize) {
+        self.state.lock().unwrap().overload_counts[node_index] = count;
     }
 
     pub fn count_history_queries(&self, node_index: usize) -> usize {
@@ -509,6 +515,7 @@ impl MockCluster {
         }
         let sequence = match state.lies[node.index()] {
             Some(Lie::PrunedHistory(last)) if is_pruned(sequence, last) => last + 1,
+            Some(Lie::RestoredHistory) => return Err(Refusal::Pruned),
             _ => sequence,
         };
         Ok(Answer::EntryTime(
@@ -530,6 +537,7 @@ impl MockCluster {
         match state.lies[node.index()] {
             Some(Lie::AlteredHistory) => entries[0].reference = "forged".parse().unwrap(),
             Some(Lie::ConcealedHistory) => return Err(Refusal::NotAuthorized),
+            Some(Lie::RestoredHistory) => return Err(Refusal::Pruned),
             Some(Lie::LaggingHistory) => return Err(Refusal::NotReady),
             Some(Lie::DamagedHistory(last)) if range.first_sequence <= last => {
                 return Err(Refusal::NotReady);
