@@ -23,7 +23,7 @@ pub struct ClientConfig {
     /// The time by which an unanswered request goes to a second node. It goes to f+1 by twice this
     /// time, and up to 40% earlier if recent requests were fast.
     pub resend_delay: Duration,
-    /// The limit on the TCP connection and the TLS handshake together. It triples after failures,
+    /// The limit on each of a handshake's three round trips. It triples after failures,
     /// and grows while the client's own timer runs late. A node with a new key takes further
     /// handshakes, and each of those has at least twice this time.
     pub connect_timeout: Duration,

@@ -175,7 +175,17 @@ async fn connect_to_endpoint(
     id: ConnectionId,
     endpoint: &Endpoint,
 ) -> Result<Connection, NodeFailure> {
-    let connection = (session.dialer).connect(endpoint, Channel::Client, MAX_CLIENT_MESSAGE_BYTES);
+    let report_progress = |is_key_proved| {
+        session.update_from(id, |dispatcher, now| {
+            dispatcher.handle_handshake_progress(id.node, is_key_proved, now)
+        });
+    };
+    let connection = session.dialer.connect_with_progress(
+        endpoint,
+        Channel::Client,
+        MAX_CLIENT_MESSAGE_BYTES,
+        report_progress,
+    );
     let mut server = endpoint.clone();
     let failure = match connection.await {
         Ok(_)

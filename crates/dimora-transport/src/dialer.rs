@@ -7,7 +7,7 @@ use dimora_types::{Digest, NodeId, PublicKey};
 use rustls::pki_types::ServerName;
 use tokio_rustls::TlsConnector;
 
-use crate::connector::Connector;
+use crate::connector::{BoxedStream, Connector};
 use crate::error::TransportError;
 use crate::frame::Connection;
 use crate::hello::{Channel, Hello, HelloResponse, VersionRange};
@@ -29,6 +29,7 @@ pub struct Dialer {
     signer: Arc<dyn HandshakeSigner>,
     connector: Arc<dyn Connector>,
     versions: Option<VersionRange>,
+    has_peer_priority: bool,
 }
 
 impl Dialer {
@@ -43,6 +44,7 @@ impl Dialer {
             signer,
             connector,
             versions: None,
+            has_peer_priority: false,
         }
     }
 
@@ -50,6 +52,15 @@ impl Dialer {
     pub fn with_versions(self, versions: VersionRange) -> Self {
         Self {
             versions: Some(versions),
+            ..self
+        }
+    }
+
+    /// Claims to be a node on [`Channel::Client`] too, so the acceptor applies a peer's priority and
+    /// handshake timeout.
+    pub fn with_peer_priority(self) -> Self {
+        Self {
+            has_peer_priority: true,
             ..self
         }
     }
@@ -62,7 +73,23 @@ impl Dialer {
         channel: Channel,
         max_frame_bytes: usize,
     ) -> Result<Connection, TransportError> {
-        let connection = self.open_tls(endpoint, channel).await?;
+        self.connect_with_progress(endpoint, channel, max_frame_bytes, |_| {})
+            .await
+    }
+
+    /// Like [`Self::connect`], and calls `report_progress` after the first and the second round trip.
+    /// Its argument is true once the node has proved its key.
+    pub async fn connect_with_progress(
+        &self,
+        endpoint: &Endpoint,
+        channel: Channel,
+        max_frame_bytes: usize,
+        report_progress: impl Fn(bool),
+    ) -> Result<Connection, TransportError> {
+        let socket = self.connector.connect(endpoint, channel).await?;
+        report_progress(false);
+        let connection = self.start_tls(socket, endpoint, channel).await?;
+        report_progress(true);
         self.exchange_hello(connection, channel, max_frame_bytes)
             .await
     }
@@ -74,10 +101,23 @@ impl Dialer {
         channel: Channel,
     ) -> Result<Connection, TransportError> {
         let socket = self.connector.connect(endpoint, channel).await?;
+        self.start_tls(socket, endpoint, channel).await
+    }
+
+    async fn start_tls(
+        &self,
+        socket: BoxedStream,
+        endpoint: &Endpoint,
+        channel: Channel,
+    ) -> Result<Connection, TransportError> {
+        let claimed_channel = match self.has_peer_priority {
+            true => Channel::Control,
+            false => channel,
+        };
         let tls = TlsConnector::from(build_client_config(
             self.signer.clone(),
             endpoint.key,
-            channel,
+            claimed_channel,
         ));
         // The pinned key identifies the server, so the name is neither sent nor checked.
         let unused_name = ServerName::from(std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED));

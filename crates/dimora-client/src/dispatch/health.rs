@@ -35,11 +35,13 @@ pub(crate) struct NodeHealth {
     /// The requests and queries that the node holds.
     pub outstanding_count: usize,
     pub last_used_at: Duration,
-    /// The start of the handshake. After it, the later of the node's last message and the time when it
-    /// was last without work.
+    /// The start of the handshake's current round trip. After the handshake, the later of the node's
+    /// last message and the time when it was last without work.
     pub silent_since: Duration,
     /// Unset once the attempt to connect has needed another handshake, as for a new key.
     pub is_first_handshake: bool,
+    /// Set once the node has proved its key in the current attempt to connect.
+    pub is_key_proved: bool,
     pub is_ping_outstanding: bool,
     pub(super) pings: Pings,
     /// A node that was found slow is not a probe candidate before this time.
@@ -66,6 +68,7 @@ impl NodeHealth {
             last_used_at: Duration::ZERO,
             silent_since: Duration::ZERO,
             is_first_handshake: true,
+            is_key_proved: false,
             is_ping_outstanding: false,
             pings: Pings::default(),
             demoted_until: Duration::ZERO,
@@ -139,6 +142,13 @@ impl NodeHealth {
         self.connection == ConnectionState::Open
             && self.outstanding_count > 0
             && self.failed_at() < Some(self.last_used_at)
+    }
+
+    /// Returns true if requests wait for the last round trip of a handshake, so the node is running.
+    pub fn is_about_to_admit(&self) -> bool {
+        self.connection == ConnectionState::Connecting
+            && self.is_key_proved
+            && self.outstanding_count > 0
     }
 
     pub fn record_send(&mut self, now: Duration) {

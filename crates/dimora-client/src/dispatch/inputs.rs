@@ -16,6 +16,13 @@ impl Dispatcher {
         self.send_parked(now);
     }
 
+    /// Each round trip of a handshake has its own timeout.
+    pub fn handle_handshake_progress(&mut self, node: NodeId, is_key_proved: bool, now: Duration) {
+        let health = self.router.health_mut(node);
+        health.silent_since = now;
+        health.is_key_proved |= is_key_proved;
+    }
+
     /// A connection that needs updates first takes further handshakes, and each has its own timeout.
     pub fn handle_next_handshake(&mut self, node: NodeId, now: Duration) {
         let health = self.router.health_mut(node);

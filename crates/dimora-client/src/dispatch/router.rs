@@ -172,7 +172,7 @@ impl Router {
             let health = self.health_mut(node);
             health.connection = ConnectionState::Connecting;
             (health.last_used_at, health.silent_since) = (now, now);
-            health.is_first_handshake = true;
+            (health.is_first_handshake, health.is_key_proved) = (true, false);
             self.effects.push(Effect::Connect(node));
         }
     }
@@ -343,8 +343,8 @@ impl Router {
     /// refused them. The first receipts after an outage can take seconds.
     ///
     /// The cluster may reach a node that this client cannot, so such a node counts only if no
-    /// working node holds a request, and the client was not late itself. The holder may be hostile, so
-    /// one report of no quorum overrules both exceptions. It also makes a silent node count before its
+    /// working node holds a request or is about to, and the client was not late itself. The holder may
+    /// be hostile, so one report of no quorum overrules both exceptions. It also makes a silent node count before its
     /// timeout, or nodes that fall silent in turn would each postpone the answer.
     pub fn is_quorum_lost(&self, last_receipt_at: Duration, now: Duration) -> bool {
         let has_report = (self.nodes.iter())
@@ -357,7 +357,8 @@ impl Router {
         let failed_nodes = (self.nodes.iter()).filter(|it| {
             is_silent(it) || (it.is_unavailable(now) && it.failed_at() >= Some(last_receipt_at))
         });
-        let has_working_holder = holders.clone().any(|it| it.get_failure(now).is_none());
+        let has_working_holder = holders.clone().any(|it| it.get_failure(now).is_none())
+            || self.nodes.iter().any(NodeHealth::is_about_to_admit);
         let is_inconclusive =
             |it: &NodeHealth| it.is_unreachable() && (has_working_holder || it.was_client_late);
         let failed_nodes = failed_nodes.filter(|it| has_report || !is_inconclusive(it));

@@ -1,4 +1,4 @@
-//! The session's timer, on a paused clock.
+//! The session's timer and the connect timeout.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use dimora_client::{Client, ClientConfig, ClusterContext};
 use dimora_ledger::testing::{TestCluster, derive_test_key};
-use dimora_transport::{Channel, ConnectFuture, Connector, Endpoint};
+use dimora_transport::{Channel, ConnectFuture, Connector, Endpoint, TcpConnector};
 use dimora_types::{BankId, Submitter};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{advance, sleep};
+
+use crate::mock::{MockCluster, create_transfer};
 
 #[derive(Default)]
 struct SilentConnector {
@@ -42,4 +45,48 @@ async fn handshake_times_out_at_a_timely_tick_and_not_at_a_late_one() {
     assert_eq!(connector.dial_count.load(Ordering::Relaxed), 1);
     sleep(Duration::from_millis(100)).await;
     assert_eq!(connector.dial_count.load(Ordering::Relaxed), 2);
+}
+
+/// Delays each of a connection's first three round trips: TCP, TLS and the hello.
+struct DistantConnector {
+    round_trip: Duration,
+}
+
+impl Connector for DistantConnector {
+    fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {
+        let round_trip = self.round_trip;
+        Box::pin(async move {
+            sleep(round_trip).await;
+            let socket = TcpConnector.connect(endpoint, channel).await?;
+            let (mut reader, mut writer) = tokio::io::split(socket);
+            let (stream, relay) = tokio::io::duplex(1 << 16);
+            let (mut relay_reader, mut relay_writer) = tokio::io::split(relay);
+            tokio::spawn(async move { tokio::io::copy(&mut relay_reader, &mut writer).await });
+            tokio::spawn(async move {
+                let mut buffer = vec![0; 1 << 16];
+                for _ in 0..2 {
+                    sleep(round_trip).await;
+                    let byte_count = reader.read(&mut buffer).await?;
+                    relay_writer.write_all(&buffer[..byte_count]).await?;
+                }
+                tokio::io::copy(&mut reader, &mut relay_writer).await
+            });
+            Ok(Box::new(stream) as _)
+        })
+    }
+}
+
+#[tokio::test]
+async fn handshake_that_advances_beyond_the_connect_timeout_is_no_lost_quorum() {
+    let round_trip = Duration::from_secs(4);
+    let config = ClientConfig {
+        connector: Arc::new(DistantConnector { round_trip }),
+        // One round trip fits with a margin for a busy machine, and two do not.
+        connect_timeout: Duration::from_millis(7900),
+        timeout: Duration::from_secs(120),
+        ..ClientConfig::default()
+    };
+    let client = MockCluster::start().await.create_client_with(1, config);
+    let transfer = create_transfer(1, 2, 1);
+    client.send_transfer(transfer).await.unwrap();
 }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_storage::Reader;
-use dimora_transport::{Dialer, TransportError, UpdateSource};
+use dimora_transport::{Dialer, MAX_PEER_ROUND_TRIP, TransportError, UpdateSource};
 use dimora_types::{
     ClusterFile, ClusterUpdate, Height, MAX_OFFERED_UPDATE_COUNT, MAX_PAGE_UPDATE_COUNT, NodeId,
     ReplicaStatus, Role,
@@ -42,6 +42,8 @@ const MIN_POLL_DELAY: Duration = Duration::from_millis(20);
 const MAX_POLL_DELAY: Duration = Duration::from_secs(2);
 const IDLE_POLL_DELAY: Duration = Duration::from_secs(60);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// With a peer that has a new key, a page in each direction takes 8 round trips.
+const DISTANT_EXCHANGE_TIMEOUT: Duration = MAX_PEER_ROUND_TRIP.saturating_mul(9);
 
 /// What the node serves.
 #[derive(Clone)]
@@ -86,7 +88,7 @@ impl UpdateService {
         Arc::new(Self {
             context: context.clone(),
             reader,
-            dialer,
+            dialer: dialer.with_peer_priority(),
             data_directory: config.data_directory.clone(),
             log: UpdateLog::new(context.node, config.key.clone(), cluster).into(),
             poll_signal: watch::Sender::new(()),
@@ -175,9 +177,14 @@ impl UpdateService {
             |status: &Arc<ReplicaStatus>| status.nodes[peer.index()].role != Some(Role::Voting);
         let mut delay = MIN_POLL_DELAY;
         loop {
-            let result = timeout(EXCHANGE_TIMEOUT, self.exchange_updates(peer)).await;
+            let is_exchanged = tokio::select! {
+                result = timeout(DISTANT_EXCHANGE_TIMEOUT, self.exchange_updates(peer)) => {
+                    matches!(result, Ok(Ok(())))
+                }
+                result = self.retry_exchange(peer) => result.map(|()| true)?,
+            };
             self.publish_updates()?;
-            let is_idle = matches!(result, Ok(Ok(()))) && !self.is_waiting();
+            let is_idle = is_exchanged && !self.is_waiting();
             let wait_for_turn = async {
                 sleep(delay).await;
                 if is_idle {
@@ -188,6 +195,20 @@ impl UpdateService {
                 _ = signal.changed() => MIN_POLL_DELAY,
                 () = wait_for_turn => MAX_POLL_DELAY.min(2 * delay),
             };
+        }
+    }
+
+    /// Runs short exchanges beside an unfinished one, until one succeeds. That one may have a long
+    /// round trip, or TCP's back-off may delay it beyond the end of a partition.
+    async fn retry_exchange(&self, peer: NodeId) -> Result<(), NodeError> {
+        sleep(EXCHANGE_TIMEOUT).await;
+        loop {
+            // The unfinished exchange may have adopted a page.
+            self.publish_updates()?;
+            if let Ok(Ok(())) = timeout(EXCHANGE_TIMEOUT, self.exchange_updates(peer)).await {
+                return Ok(());
+            }
+            sleep(MAX_POLL_DELAY).await;
         }
     }
 

@@ -70,7 +70,7 @@ async fn node_key_change_under_a_later_number_is_not_ordered() {
 }
 
 /// Opens no connection to one node.
-struct BrokenLink(Arc<dyn Connector>, NodeId);
+pub struct BrokenLink(pub Arc<dyn Connector>, pub NodeId);
 
 impl Connector for BrokenLink {
     fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {

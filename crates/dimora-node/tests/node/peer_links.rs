@@ -4,12 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dimora_ledger::testing::derive_test_key;
 use dimora_transport::{Channel, ConnectFuture, Connector, Endpoint, Refusal, TransportError};
-use dimora_types::{BatchFilter, Fetch, FetchId, PeerMessage, decode};
+use dimora_types::{
+    AdminAction, BankId, BatchFilter, Fetch, FetchId, NodeId, PeerMessage, SecretKey, Submitter,
+    decode,
+};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, get_node_key, wait_until};
+use crate::key_changes::BrokenLink;
 use crate::monitoring::read_metric;
 use crate::settlement::settle_transfer;
 
@@ -98,6 +103,37 @@ async fn peer_receives_messages_over_a_round_trip_of_four_seconds() {
         read_metric(&cluster, 1, "dimora_peer_received_bytes_total").await > 0.0
     })
     .await;
+}
+
+/// The first page arrives after 12 s. Node 0 cannot dial node 3, like a peer whose key node 3 lacks.
+#[tokio::test]
+async fn node_fetches_updates_over_a_round_trip_of_four_seconds() {
+    let mut cluster = Cluster::start().await;
+    let [source_path, target_path] = [0, 3].map(|index| {
+        let data_directory = cluster.build_config(index).data_directory;
+        data_directory.join("cluster-updates")
+    });
+    cluster.stop_node(3);
+    cluster.wait_until_ready().await;
+    let action = AdminAction::SetBankKey {
+        bank: BankId(1),
+        public_key: SecretKey::from_seed([9; 32]).public_key(),
+    };
+    let operator_key = derive_test_key(Submitter::Operator(0));
+    let mut operator = cluster.connect(0, operator_key).await;
+    let command = cluster.spec.sign_command(1, action);
+    operator.submit(command).await.unwrap();
+    wait_until("node 0 stores the update", async || source_path.exists()).await;
+    (0..3).for_each(|index| cluster.stop_node(index));
+    assert!(!target_path.exists());
+
+    cluster.start_node_with(0, |_, hooks| {
+        hooks.connector = Arc::new(BrokenLink(hooks.connector.clone(), NodeId(3)));
+    });
+    cluster.start_node_with(3, |_, hooks| {
+        hooks.connector = Arc::new(DistantConnector(hooks.connector.clone()));
+    });
+    wait_until("node 3 stores the update", async || target_path.exists()).await;
 }
 
 #[tokio::test]

@@ -121,6 +121,51 @@ fn unreachable_nodes_are_no_lost_quorum_while_f_plus_1_others_hold_the_request()
 }
 
 #[test]
+fn failed_handshakes_are_no_lost_quorum_while_a_retry_is_in_its_last_round_trip() {
+    for is_key_proved in [false, true] {
+        let mut model = Model::with_node_count(ClientConfig::default(), 4);
+        model.modes.fill(Mode::Paused);
+        model.run(2900, 1);
+        let now = Duration::from_millis(2900);
+        let is_retried = |node: &NodeId| {
+            let health = model.dispatcher.router.health(*node);
+            health.connection == ConnectionState::Connecting && health.outstanding_count > 0
+        };
+        let node = (0..4).map(NodeId).find(is_retried).unwrap();
+        (model.dispatcher).handle_handshake_progress(node, is_key_proved, now);
+        model.run(1000, 0);
+        assert_eq!(
+            model.results.is_empty(),
+            is_key_proved,
+            "{:?}",
+            model.results
+        );
+        // A node that stops after it has proved its key only postpones the answer.
+        model.run(6000, 0);
+        assert!(matches!(
+            model.results[..],
+            [(_, Err(ClientError::NoQuorum { .. }))]
+        ));
+    }
+}
+
+/// The first attempts time out unanswered, and the first answer to a retry arrives after 4.6 s.
+#[test]
+#[should_panic(expected = "a distant cluster was reported as unavailable")]
+fn round_trip_beyond_the_connect_timeout_is_no_lost_quorum() {
+    let mut model = Model::with_node_count(ClientConfig::default(), 4);
+    model.modes.fill(Mode::Paused);
+    model.run(4600, 1);
+    model.modes.fill(Mode::Correct);
+    model.run(5000, 0);
+    assert_eq!(
+        model.count_receipts(),
+        1,
+        "a distant cluster was reported as unavailable"
+    );
+}
+
+#[test]
 fn timeout_between_receipts_is_not_reported_as_a_lost_quorum() {
     let mut model = create_default_model();
     model.modes.fill(Mode::Down);
