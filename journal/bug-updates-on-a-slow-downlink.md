@@ -6,4 +6,4 @@
 - **Fix:** A node sends at most 16 in a message, and each counts. The messages must advance, so a node can send only as many as the file lacks.
 - **Rest:** Every node still sends its own copy. At 1 Mbit/s the first run exits with 3 but stores all updates, and the second succeeds. At 2 Mbit/s the first succeeds, where it had failed.
 - **Cost:** The client extends its file once per 16 updates instead of once per 256.
-- **Test:** `updates::node_that_is_sending_updates_is_not_silent` in `dimora-client`, and `bank_service::missing_updates_arrive_in_order_and_in_small_messages` in `dimora-node`.
+- **Test:** `updates::node_that_is_sending_updates_is_not_silent` in `dimora-client`, and `bank_service::missing_updates_arrive_in_order_and_in_small_messages` in `dimora-node`. `updates::stale_client_receives_at_most_two_copies_of_its_updates` shows the cause of the rest, and is expected to fail.

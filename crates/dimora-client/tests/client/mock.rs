@@ -64,6 +64,7 @@ struct State {
     lost_receipt_neighbours: Option<[Vec<Arc<SignedRequest>>; 2]>,
     lies: [Option<Lie>; 4],
     updates: Vec<ClusterUpdate>,
+    sent_update_count: usize,
     ignored_query_count: usize,
     history_query_counts: [usize; 4],
     /// By node, the further queries for an entry's time that are refused as overloaded.
@@ -95,6 +96,7 @@ impl MockCluster {
             lost_receipt_neighbours: None,
             lies: [None; 4],
             updates: Vec::new(),
+            sent_update_count: 0,
             ignored_query_count: 0,
             history_query_counts: [0; 4],
             overload_counts: [0; 4],
@@ -125,6 +127,11 @@ impl MockCluster {
     /// Sets how far the clocks of all nodes are ahead.
     pub fn set_clock_lead(&self, lead: Duration) {
         self.state.lock().unwrap().clock_lead = lead;
+    }
+
+    /// Counts the updates that all correct nodes together have sent.
+    pub fn count_sent_updates(&self) -> usize {
+        self.state.lock().unwrap().sent_update_count
     }
 
     pub fn count_ignored_queries(&self) -> usize {
@@ -199,7 +206,7 @@ impl MockCluster {
     }
 
     fn list_updates(&self, node: NodeId, after_sequence: u64) -> Vec<ClusterUpdate> {
-        let state = self.state.lock().unwrap();
+        let mut state = self.state.lock().unwrap();
         if state.lies[node.index()] == Some(Lie::ForgedUpdate) {
             let action = AdminAction::SuspendBank { bank: BankId(2) };
             return vec![self.build_update(None, 1, action, [node, node])];
@@ -232,6 +239,7 @@ impl MockCluster {
         if state.lies[node.index()] == Some(Lie::RevokedSigner) {
             return Vec::new();
         }
+        state.sent_update_count += state.updates.len().saturating_sub(after_sequence as usize);
         (state.updates.iter().skip(after_sequence as usize).cloned()).collect()
     }
 

@@ -318,3 +318,24 @@ async fn node_that_is_sending_updates_is_not_silent() {
     (0..4).for_each(|index| mock.set_lie(index, Lie::SlowUpdates));
     check_update(&mock, ClientConfig::default(), 6).await;
 }
+
+/// Known issue: the copies fill a slow downlink, so `cluster update` can report no quorum. The comparison
+/// alone fetches one from each of 2f+1 nodes, whatever the timing.
+#[tokio::test]
+#[should_panic(expected = "the nodes have sent too many copies")]
+async fn stale_client_receives_at_most_two_copies_of_its_updates() {
+    const UPDATE_COUNT: usize = 40;
+    let mock = MockCluster::start().await;
+    for _ in 0..UPDATE_COUNT / 2 {
+        mock.add_update(AdminAction::SuspendBank { bank: BankId(2) });
+        mock.add_update(AdminAction::ResumeBank { bank: BankId(2) });
+    }
+    let (client, stored_sequence) = create_storing_client(&mock);
+    client.update_cluster().await.unwrap();
+    assert_eq!(stored_sequence.load(Ordering::SeqCst), UPDATE_COUNT as u64);
+    let count = mock.count_sent_updates();
+    assert!(
+        count <= 2 * UPDATE_COUNT,
+        "the nodes have sent too many copies: {count} updates"
+    );
+}
