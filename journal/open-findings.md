@@ -6,15 +6,19 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | finding | what was tried | test |
 |---|---|---|
 | An undated repeat after the id window pays again | Fixed if the copy or retry is dated inside the window. A later one cannot be told from the reuse of an id (`bug-held-retry.md`) | `copy_of_an_undated_file_is_not_paid_after_the_id_window` |
-| An id that changed unseen pays again | Up to four ids of a CSV file are looked up in their other spellings (`bug-id-variants.md`) | `row_that_has_lost_its_leading_zeros_is_not_paid_again_among_new_rows`, `transaction_without_a_uetr_keeps_its_id_in_another_message` |
+| An id that changed unseen pays again; a new id that resembles a paid one is refused | A few ids of a CSV file are looked up in their other spellings. Names of months, and a lookup of every row, were not attempted (`bug-id-variants.md`) | `row_that_has_lost_its_leading_zeros_is_not_paid_again_among_new_rows`, `transaction_without_a_uetr_keeps_its_id_in_another_message`, `row_that_has_lost_a_trailing_zero_is_not_paid_again_after_a_short_id`, `id_that_a_spreadsheet_has_completed_to_a_date_is_not_paid_again`, `new_id_that_is_another_spelling_of_a_paid_one_is_paid` |
 | Prose does not stop a row | Refusing every title and note would refuse 58 of 144 ordinary variants (`bug-contradicting-text.md`). Comparing amounts under unknown labels refused ordinary titles, and was taken back (`bug-control-total.md`) | `row_is_refused_for_any_note_that_withholds_it`, `total_after_an_unknown_label_is_compared`, `count_after_an_unknown_label_is_compared`, `lower_total_after_a_phrase_is_compared` |
 | A shifted row has as many cells as the header | It is also an ordinary row (`bug-shifted-cells.md`) | `whole_amount_between_text_and_a_number_column_is_refused` |
+| Short rows and quoted lines | Each damaged file is also a well-formed one, and the reverse. Accepting two-line addresses lets one more form of stray quotes hide a short row (`bug-stray-quotes.md`) | `short_rows_that_have_lost_their_line_end_are_refused`, `stray_quotes_around_a_short_row_with_a_member_id_are_refused`, `quoted_line_that_resembles_a_transfer_is_accepted` |
+| Correct totals are refused | Not attempted: they have the form of a wrong count or a negative sum (`bug-totals-row-as-title.md`) | `total_whose_label_has_a_number_or_a_dash_is_accepted` |
+| A clock far ahead blocks a resumed bank | Fixed up to 5 minutes, which is as late as a transfer executes (`bug-fast-clock-blocks-bank.md`) | `clock_that_is_hours_ahead_does_not_block_a_resumed_bank` |
 | A UETR that was first sent without customers is reused | A conflict for every such repeat also refuses the true ones (`bug-reused-uetr.md`) | `uetr_that_was_first_sent_without_customers_is_a_conflict` |
 | A hash resembles a version 7 id | No rule tells it from a real id, and the side that never pays twice wins (`bug-hash-as-dated-id.md`) | `hash_with_the_bits_of_a_recent_version_7_id_dates_nothing` |
 | A conflict is `PDNG` | `BLCK` means frozen funds, and was undone (`bug-conflict-status.md`) | `transaction_status_alone_shows_that_a_conflict_is_final` |
 | A call's own resend reads as a duplicate | Fixed while f+1 nodes answer a query | `second_execution_is_no_duplicate_while_the_nodes_answer_no_query` |
 | Records of 96ac404 | No replay executes such a command; the state lacks the rest (`bug-unchecked-commands.md`) | `a_command_that_version_1_rejected_for_its_number_never_executes`, `a_colliding_reference_conflicts_with_a_version_1_record` |
 | A gradual clock error | Following it let an expired attempt settle under slow clocks (`bug-slow-clocks-expire-reservations.md`) | `ledger_time_follows_the_correction_of_a_gradual_error` |
+| Wrong clocks at the upgrade | An outage under slow clocks and corrected fast clocks give the same stamps. An exemption for the second paid twice, and was undone (`bug-not-found-before-the-upgrade.md`) | `an_expiring_attempt_settles_after_an_upgrade_under_fast_clocks`, `a_not_found_stays_final_if_the_clocks_are_slow_at_the_upgrade` |
 | A clock error beside an outage; a reservation under fast clocks | Two histories with different true times give one state | `an_entry_keeps_its_period_if_the_error_outlasts_it`, `a_reservation_of_fast_clocks_lasts_until_the_expiry_that_a_right_clock_signed` |
 | More than f journals are lost | The stall is required; resuming from it is a feature | `ledger_resumes_after_the_loss_of_more_than_f_journals` |
 | A reinstalled quorum starts a second ledger | A marker covers lost directories, and a date in the nonce files over 30 days old (`bug-second-ledger.md`) | `quorum_of_reinstalled_nodes_starts_no_second_ledger` |
@@ -22,40 +26,47 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | Copied files are trusted | A start compares the checkpoint with the log. A height without a certificate, the id index and the journal need a keyed tag (`bug-copied-checkpoint.md`) | `a_forged_state_after_the_last_certificate_is_refused` |
 | A snapshot is forged under a stolen key | Its certificate is valid, and the nodes' answers can be forged alike (`bug-unexecuted-header.md`) | `a_snapshot_that_is_forged_under_a_stolen_key_gives_no_header` |
 | A moved archive before a lost block | Only the hash chain proves its segments (`bug-archive-read-errors.md`) | `a_moved_archive_is_adopted_before_a_segment_that_no_node_can_read` |
-| A pruning node's rebuild is slow with a distant peer | Not attempted (`bug-pruning-node-never-heals.md`) | **none** |
-| A restart loop slows a recovery | Not attempted (`bug-recovery-after-a-restart-loop.md`) | `restarts_do_not_use_up_the_empty_batches_of_a_recovery` |
+| A hostile peer restarts or slows a pruning node's rebuild | Not attempted: it needs the chain proved before any block is executed (`bug-pruning-node-never-heals.md`) | `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks`, `a_fast_peer_replaces_a_slow_one`; **none** for the limit at 450 ms |
+| A restore of a pruned log lacks its oldest entries; a backup's history can be ahead of its log | Not attempted: nothing proves those entries (`bug-restore-of-a-pruned-log.md`) | `a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks`, `a_backup_of_a_node_that_has_lost_its_newest_segments_verifies` |
+| A passing read error is recorded as a loss | Not attempted (`bug-partial-outage-drops-history.md`) | `a_start_after_a_read_error_has_passed_reports_no_loss` |
+| `--history` succeeds before the scrub has found a gap | Not attempted (`bug-status-hides-missing-history.md`) | `a_missing_segment_is_reported_from_the_start` |
+| A restart loop slows a recovery | Floors that outlast a restart fixed it, but were unsafe for a copy of the directory, and were undone (`bug-recovery-after-a-restart-loop.md`) | `restarts_do_not_use_up_the_empty_batches_of_a_recovery` |
 | A wrong start binds a directory of 96ac404 | Two other signs of the writer were measured, and fail (`bug-refused-start-recovers.md`) | `a_start_on_another_nodes_directory_of_format_1_can_be_undone` |
 | A stale cluster file | Fixed for a client that reaches a correct node (`bug-stale-file-forks.md`). No fix exists for an ended suspension (`bug-ended-suspension.md`) | `former_keys_cannot_fork_a_file_that_reaches_no_correct_node`, `a_file_continues_from_a_list_that_skips_a_pair_around_a_registration` |
-| Syncs that suddenly take seconds | Two attempts changed nothing (`bug-slow-disks-replace-masters.md`) | `syncs_that_suddenly_take_six_seconds_end_at_most_one_view` |
+| `cluster update` at 1 Mbit/s | It stores the updates, but the first run still exits with 3 (`bug-updates-on-a-slow-downlink.md`) | **none** |
+| A dead leader beside a round trip of 6 s | Traced, not attempted. The view ends within P3's 20 s (`bug-dead-primary-on-slow-disks.md`) | `receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds` |
 | A slow primary beside late backups | One fix was rejected on paper (`bug-slow-voter-replaces-masters.md`). The case of slow disks does not show in the simulator | `slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced` |
 | Hostile nodes beside a very late voter or a dead link | Fixed up to 10 s, where the key lease ends (`bug-slow-voter-replaces-masters.md`, `bug-primary-without-a-median.md`) | `hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary`, `silent_accusers_and_a_link_that_stays_dead_replace_no_primary` |
 | Waits in the cooldown; colluding entry nodes | Shorter limits gave 4.74 s and 5.42 s, and leave a correct primary no slack. Earlier resends timed out on a slow uplink (`bug-waits-in-the-cooldown.md`) | `dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound`, `colluding_entry_nodes_delay_a_bank_at_most_1500_ms` |
-| A slow uplink | The client cannot tell a slow reader from it. Bursts of small requests: not attempted (`bug-large-request-not-resent.md`) | `large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink`, `burst_of_small_requests_does_not_fill_a_half_used_uplink` |
-| Old requests near the capacity, seed 231423 | Traced, not attempted (`bug-backlog-near-the-capacity.md`) | `backlog_near_the_capacity_drains_in_time` |
-| Overload while the banks' machine is late too | A thread for receipts and a lower priority for sessions made it worse (`bug-overload-in-the-sockets.md`) | **none** |
-| Nodes with about 2% of a core | Not attempted (`bug-starved-processors.md`) | `processors_that_fall_seconds_behind_end_at_most_one_view` |
-| Full lanes, **probably worse with the fixes for overload** | A floor for light lanes and longer holds of resends did not help (`bug-starved-processors.md`) | `hostile_lanes_that_fill_the_disks_delay_no_resending_bank_beyond_the_bound`, `hostile_lanes_store_no_more_than_the_window_of_their_bank` |
-| Scenario limits on busy hosts | Not attempted (`scenarios-on-eight-cores.md`) | **none** |
-| A pause of 31 nodes | They starve on the host before any pause, and the simulator does not show it | **none** |
+| A slow uplink | The client cannot tell a slow reader from it. Pings for bursts of small requests let one node hold a busy bank for 3.9 s (`bug-large-request-not-resent.md`). More time for slower links let one hold a request for 17 s (`bug-slow-uplink.md`). Both were undone | `large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink`, `burst_of_small_requests_does_not_fill_a_half_used_uplink`, `request_crosses_an_uplink_of_200_kbit_s` |
+| Overload while the banks' machine is late too | A thread for receipts and a lower priority for sessions made it worse (`bug-overload-in-the-sockets.md`) | `overloaded_machine_settles_half_of_what_it_can_send`, for the bank's half |
+| Messages over 5 s late | Fixed up to 4.5 s. Repeated replacements on starved real nodes did not reproduce (`bug-starved-processors.md`) | `processors_that_fall_six_seconds_behind_settle_requests` |
+| Full lanes; `keep-full-lanes` misses its limit, as on b6509b0 | The rate limit now converges, and has a ceiling. A slow start and longer holds of resends did not help. The longest waits look like banks that leave a hostile entry node late, which was not attempted (`bug-full-lanes.md`) | `hostile_lanes_that_fill_the_disks_delay_no_resending_bank_beyond_the_bound` |
+| Scenario limits | The stall is traced at 4 nodes, and no fix was written (`bug-stall-behind-the-backlog.md`, `scenarios-on-eight-cores.md`) | the three of `scenario_limits` |
+| Copies keep a bank's machine busy, as with 31 nodes | The only back-off that recovers gives up the resend by 500 ms (`bug-copies-keep-the-banks-busy.md`) | `half_used_machine_recovers_from_a_short_stall_of_31_nodes` |
 | More than f cold nodes | A cold primary now hands over. Every quorum still waits for a cold node (`bug-cold-primary.md`) | `more_than_f_cold_nodes_keep_no_bank_waiting` |
-| A flood from many addresses | Not attempted | `flood_from_more_addresses_than_slots_evicts_no_other_source` |
+| A flood from many addresses | Nothing was built: no policy tells an observer from the flood (`bug-flood-evicts-observers.md`) | `flood_from_more_addresses_than_slots_evicts_no_other_source` |
 | A proposal per view is kept | A bound was run, and ended liveness (`bug-proposals-after-a-restart.md`) | `views_without_a_commit_stay_within_five_windows_of_proposals` |
 
-## Seen by a tester, and not traced
+## Promises that fixes have narrowed
 
-- With syncs of 2 s and a killed master, the next view starts after 11 s, but its first receipt comes after 36 s. The testbed reports a violation of P3.
-- A step of 4 s on one node's links closes its connections until the delay ends. A node that was down during a replacement seems to have no cooldown.
-- The correct title `Grand total,EUR,30.00` is refused. An import with a blocked standard error ends only 10 s after a signal.
-- Once a node has pruned past a loss, missing evidence is no problem in `status`, so `--history` succeeds without it. A start after `--previous` logs that the log is damaged.
-- A full archive disk raises no alert. `audit/check_testbed.py` counts reads that were refused as overloaded as unanswered.
+- A lane's rate has a ceiling of 131,072 operations/s even while no work queues (C30).
+- While syncs take over 1 s, the rules of P3 count an accepted proposal as ordered, and `deadline` bounds its commit. In a slow cluster a block's 5 s count from when a voter held its digest (C23).
+- After an upgrade under a ledger time that is ahead, transfers with an expiry fail although the clocks are right again (C24).
+
+## Seen once by a tester, and not traced
+
+- One bank that repeats shuffled old ids in bulk, on a ledger of 109 million, made another's reads wait 12.7 s on a starved host; the control waited 4.1 s. A disk that hung for 200 s raised no alert of its own.
+- With syncs of 200 ms, one bank at 25,000/s fell to about 6,000/s for 10 s, which is below the least limit of a lane.
+- Two waits for `voting` timed out after 7 and 9 recoveries in 4 minutes, probably on the budget of empty batches. One view lacked evidence just after an upgrade, and had it in a rerun.
+- A forced exit of an import leaves its report's temporary file. A `TtlNbOfDocs` of 4 accepts 2 messages with separate headers. `cluster update` fails on a file of root whose group the user is not in.
 
 ## Leads, by reading
 
-- An outage that passes all three probes can still cost a pruning node its history. A merge of b6509b0 that lost only its oldest chunks passes for pruning. Lost history is never called pruned while one peer has not reported since the start.
-- A start with a replaced key still recovers first if its state is damaged and its log starts after block 1. A node with an empty data disk does not read its own archive. An unreadable `journal.spare` holds the commit thread for 5 s. A hostile peer can restart or slow a pruning node's rebuild. A damaged file of headers is flagged only in memory.
-- A redated chain can end with only `linked_transfer_failed`. A gateway whose clock is minutes ahead can block its bank for that long after `resume-bank`. head.002's `TtlNbOfDocs` is not compared. Slow clocks just after the upgrade leave a `not_found` of its last minutes uncovered.
-- `verify evidence` does not wait for the comparison of updates. A connection from before its key was registered keeps the limits of unregistered keys. Recent outcomes are bounded by count and not bytes. Over 8 silent newer addresses of a node exceed a client's connect timeout.
-- Two sudden onsets of slow syncs in 10 minutes may each fire `request_age`. With one node's syncs at 4.5 s beside hidden votes, the simulator's `Memory` check failed by 3 of 8,193 digests; its limit seems to omit the next block's span.
+- A checkpoint overwrites the newest file of headers if it cannot read it. Evidence that a start could not read stays unread until the next start if all nodes prune. A deleted file of the id log stops further repairs of it until a restart.
+- The rebuild never raises its timeouts, so one block that takes over 15 s holds it. `link_to_log` does not report a damaged first block to the scrub. A replay from block 1 ignores SIGTERM.
+- A primary that has not yet proposed a batch when its own sync of 3 s or more begins can be replaced under `request_age`, also in the cooldown. It did not occur in the simulator.
+- Stray quotes can drop a row whose own cell has two lines. This release and b6509b0 both report version 0.1.0.
 
 ## Checks that are weaker than they were
 
@@ -63,11 +74,12 @@ Each was judged by a model that did not write the change. The other checks that 
 
 | check | what escapes |
 |---|---|
-| the node tests' raw client repeats a `NoQuorum` | a brief false one from the node's own code. The simulator's `availability` covers the core |
+| the node tests' raw client repeats a `NoQuorum` that the node's core has reported | one that follows from peer messages that the node has delayed, which looks like a pause of the host |
 | the node tests' `wait_until_ready` allows 60 s per 128 blocks | a slow recovery that the node's own code causes. The simulator limits that of the core |
 | the testbed resets the links of a node that has sent invalid messages (59ed609) | that node's long `catching_up` |
 | `limit_that_does_not_shorten_the_delay_ends` allows 60 and 120 s | it is a new case, a gradual route. The old one keeps its limits in a test of its own |
-| `hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound` drops some resends | it passes on its own seed only, so it shows no fix |
+| `hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound` drops some resends | it passes on 4 of seeds 1 to 8, so it shows no fix. Its own seed failed on 72e04ab, and passes again since two unrelated changes of the core |
+| the testbed's check of P3 leaves out up to 12 injected syncs after the next view began | a successor that is slow while the disks are. The old check charged that time to the replaced primary |
 
 ## Seeds, planted bugs and scenarios
 
