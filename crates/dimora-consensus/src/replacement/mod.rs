@@ -27,8 +27,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// proportion. That is an eighth of a window, which then lasts for minutes.
 const PACING_START: Duration = Duration::from_millis(640);
 
-/// The fraction of the elapsed time by which `Replacement::disk_latency` falls at most.
-const DISK_LATENCY_FALL_DIVISOR: u32 = 8;
+/// The multiple of the elapsed time by which `Replacement::disk_latency` falls at most. That latency is two
+/// syncs, so it outlasts them by at most one. A longer memory would hide a slow primary between slow periods.
+const DISK_LATENCY_FALL_FACTOR: u32 = 2;
 
 #[derive(Debug)]
 pub struct Replacement {
@@ -198,7 +199,7 @@ impl Replica {
         let is_acceptable = !self.holds_expiring_proposal();
         let unproposed_age = self.watchdog.measure_unproposed_age(self.now.uptime);
         let lowest = (self.replacement.disk_latency)
-            .saturating_sub(self.config.tick_interval / DISK_LATENCY_FALL_DIVISOR);
+            .saturating_sub(self.config.tick_interval * DISK_LATENCY_FALL_FACTOR);
         let excess_latency = self.watchdog.get_excess_latency();
         // The second slow sync counts while it lasts, since fast ones may follow it before the next tick.
         let ongoing_duration =

@@ -591,6 +591,32 @@ fn slow_primary_is_replaced_in_time_between_single_slow_syncs() -> TestResult {
     Ok(())
 }
 
+/// Every 12 s two syncs in a row take 3 s each. P3 allows 10 s of measurement and 20 s more.
+#[test]
+fn slow_primary_is_replaced_in_time_between_pairs_of_slow_syncs() -> TestResult {
+    for start_s in [2, 4, 7, 10] {
+        let mut simulation = start_steady_load(4)?;
+        let start_ms = 12_000 + start_s * 1000;
+        for time_ms in (0..start_ms + 30_000).step_by(200) {
+            match time_ms % 12_000 {
+                0 => slow_all_disks(&mut simulation, 3000),
+                3400 => simulation.heal_benign_faults(),
+                _ => {}
+            }
+            if time_ms == start_ms {
+                assert_eq!(simulation.get_view(), View(0));
+                simulation.start_fault(Fault::Hostile {
+                    node: simulation.get_master_primary(),
+                    behavior: BehaviorSpec::Throttle { ratio: 0.75 },
+                });
+            }
+            simulation.run_for(from_ms(200))?;
+        }
+        assert_eq!(simulation.get_view(), View(1), "start_s is {start_s}");
+    }
+    Ok(())
+}
+
 #[test]
 fn killed_primary_on_very_slow_disks_is_replaced_in_time() -> TestResult {
     let mut simulation = start_coarse_cluster(4, 2.0)?;
