@@ -28,12 +28,15 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | A moved archive before a lost block | Only the hash chain proves its segments (`bug-archive-read-errors.md`) | `a_moved_archive_is_adopted_before_a_segment_that_no_node_can_read` |
 | A hostile peer restarts or slows a pruning node's rebuild | Not attempted: it needs the chain proved before any block is executed (`bug-pruning-node-never-heals.md`) | `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks`, `a_fast_peer_replaces_a_slow_one`; **none** for the limit at 450 ms |
 | A restore of a pruned log lacks its oldest entries; a backup's history can be ahead of its log | Not attempted: nothing proves those entries (`bug-restore-of-a-pruned-log.md`) | `a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks`, `a_backup_of_a_node_that_has_lost_its_newest_segments_verifies` |
-| A passing read error is recorded as a loss | Not attempted (`bug-partial-outage-drops-history.md`) | `a_start_after_a_read_error_has_passed_reports_no_loss` |
+| A passing read error is recorded as a loss, which **refuses some statements by date that b6509b0 served** | Not attempted (`bug-partial-outage-drops-history.md`) | `a_start_after_a_read_error_has_passed_reports_no_loss` |
 | `--history` succeeds before the scrub has found a gap | Not attempted (`bug-status-hides-missing-history.md`) | `a_missing_segment_is_reported_from_the_start` |
 | A restart loop slows a recovery | Floors that outlast a restart fixed it, but were unsafe for a copy of the directory, and were undone (`bug-recovery-after-a-restart-loop.md`) | `restarts_do_not_use_up_the_empty_batches_of_a_recovery` |
 | A wrong start binds a directory of 96ac404 | Two other signs of the writer were measured, and fail (`bug-refused-start-recovers.md`) | `a_start_on_another_nodes_directory_of_format_1_can_be_undone` |
 | A stale cluster file | Fixed for a client that reaches a correct node (`bug-stale-file-forks.md`). No fix exists for an ended suspension (`bug-ended-suspension.md`) | `former_keys_cannot_fork_a_file_that_reaches_no_correct_node`, `a_file_continues_from_a_list_that_skips_a_pair_around_a_registration` |
-| `cluster update` at 1 Mbit/s | It stores the updates, but the first run still exits with 3 (`bug-updates-on-a-slow-downlink.md`) | **none** |
+| `cluster update` at 1 Mbit/s | It stores the updates, but the first run still exits with 3 (`bug-updates-on-a-slow-downlink.md`) | `stale_client_receives_at_most_two_copies_of_its_updates` |
+| A bank's round trip of 2 s, or of 1.5 s with a stale file | Silence cannot be told from an outage within 3 s (`bug-distant-bank-gets-no-quorum.md`). The stale file's case was not attempted: its second handshake reports no progress | `round_trip_beyond_the_connect_timeout_is_no_lost_quorum`; **none** for the stale file |
+| A node with a round trip of 7 s does not join | Not traced: each connection closes as silent for 10 s | **none** |
+| A rebuild inside a start ignores SIGTERM | Not attempted | **none** |
 | A dead leader beside a round trip of 6 s | Traced, not attempted. The view ends within P3's 20 s (`bug-dead-primary-on-slow-disks.md`) | `receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds` |
 | A slow primary beside late backups | One fix was rejected on paper (`bug-slow-voter-replaces-masters.md`). The case of slow disks does not show in the simulator | `slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced` |
 | Hostile nodes beside a very late voter or a dead link | Fixed up to 10 s, where the key lease ends (`bug-slow-voter-replaces-masters.md`, `bug-primary-without-a-median.md`) | `hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary`, `silent_accusers_and_a_link_that_stays_dead_replace_no_primary` |
@@ -60,11 +63,12 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 - With syncs of 200 ms, one bank at 25,000/s fell to about 6,000/s for 10 s, which is below the least limit of a lane.
 - Two waits for `voting` timed out after 7 and 9 recoveries in 4 minutes, probably on the budget of empty batches. One view lacked evidence just after an upgrade, and had it in a rerun.
 - A forced exit of an import leaves its report's temporary file. A `TtlNbOfDocs` of 4 accepts 2 messages with separate headers. `cluster update` fails on a file of root whose group the user is not in.
+- After real damage to the history on all nodes, a refused statement names no usable start. Beside a restored and a paused node, a statement by date took 10 s.
 
 ## Leads, by reading
 
 - A checkpoint overwrites the newest file of headers if it cannot read it. Evidence that a start could not read stays unread until the next start if all nodes prune. A deleted file of the id log stops further repairs of it until a restart.
-- The rebuild never raises its timeouts, so one block that takes over 15 s holds it. `link_to_log` does not report a damaged first block to the scrub. A replay from block 1 ignores SIGTERM.
+- The rebuild never raises its timeouts, so one block that takes over 15 s holds it. `link_to_log` does not report a damaged first block to the scrub.
 - A primary that has not yet proposed a batch when its own sync of 3 s or more begins can be replaced under `request_age`, also in the cooldown. It did not occur in the simulator.
 - Stray quotes can drop a row whose own cell has two lines. This release and b6509b0 both report version 0.1.0.
 
@@ -80,6 +84,8 @@ Each was judged by a model that did not write the change. The other checks that 
 | `limit_that_does_not_shorten_the_delay_ends` allows 60 and 120 s | it is a new case, a gradual route. The old one keeps its limits in a test of its own |
 | `hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound` drops some resends | it passes on 4 of seeds 1 to 8, so it shows no fix. Its own seed failed on 72e04ab, and passes again since two unrelated changes of the core |
 | the testbed's check of P3 leaves out up to 12 injected syncs after the next view began | a successor that is slow while the disks are. The old check charged that time to the replaced primary |
+| `audit/check_testbed.py` accepts a read that is refused as overloaded while a transfer waits 1 s | a false refusal during another fault. The old check took every refusal for a violation, against S9 |
+| `a_not_found_from_before_the_upgrade_stays_final` no longer requires that a later attempt settles | that case, which is the expected failure `an_expiring_attempt_settles_after_an_upgrade_under_fast_clocks` |
 
 ## Seeds, planted bugs and scenarios
 

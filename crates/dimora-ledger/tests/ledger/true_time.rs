@@ -609,3 +609,20 @@ fn no_history_of_passing_errors_and_outages_changes_a_later_outcome() {
     }
     assert!(read_expiry_count > 20, "{read_expiry_count} attempts");
 }
+
+#[test]
+fn a_not_found_stays_final_through_a_later_correction_and_through_later_slow_clocks() {
+    for errors_s in [[3600, 0], [0, -600]] {
+        let mut cluster = Cluster::start_with_version(RuleVersion::V2);
+        cluster.resume(3600, 0);
+        let attempt = cluster.build_transfer(1, Some(1800));
+        cluster.resume(0, 3600);
+        assert_eq!(cluster.read_status(1), None);
+        cluster.fixture.cluster.rule_version = RuleVersion::V3;
+        for error_s in errors_s {
+            cluster.resume(0, error_s);
+            cluster.run_for(301);
+        }
+        assert_eq!(cluster.fixture.send_transfer(1, &attempt).status, EXPIRED);
+    }
+}
