@@ -11,3 +11,4 @@
 | a request of up to 16 KiB goes to f+1 nodes once one has held it | 1.9 and 1.6 s become at most 0.95 s, and all tests of the dispatcher pass | A slow uplink makes a correct node look like a holder. With 13 real nodes, 4 Mbit/s and bursts of 40 and 100 requests of 11 KB, 33 and 21 requests timed out, against 0 and 7 without it (one run each). |
 
 - **Tests:** `long_waits::dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound` and the client's `colluding_entry_nodes_delay_a_bank_at_most_1500_ms`, both expected to fail.
+- **Cost:** None: nothing changed.

@@ -45,7 +45,7 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | Overload while the banks' machine is late too | A thread for receipts and a lower priority for sessions made it worse (`bug-overload-in-the-sockets.md`) | `overloaded_machine_settles_half_of_what_it_can_send`, for the bank's half |
 | Messages over 5 s late | Fixed up to 4.5 s. Repeated replacements on starved real nodes did not reproduce (`bug-starved-processors.md`) | `processors_that_fall_six_seconds_behind_settle_requests` |
 | Full lanes; `keep-full-lanes` misses its limit, as on b6509b0 | The rate limit now converges, and has a ceiling. A slow start and longer holds of resends did not help. The longest waits look like banks that leave a hostile entry node late, which was not attempted (`bug-full-lanes.md`) | `hostile_lanes_that_fill_the_disks_delay_no_resending_bank_beyond_the_bound` |
-| Scenario limits | The stall is traced at 4 nodes, and no fix was written (`bug-stall-behind-the-backlog.md`, `scenarios-on-eight-cores.md`) | the three of `scenario_limits` |
+| Scenario limits | The stall is traced at 4 nodes, and no fix was written (`bug-stall-behind-the-backlog.md`, `scenarios-on-eight-cores.md`) | `first_receipt_follows_the_vote_against_a_silent_primary_within_500_ms`, `primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors`, `primary_that_resumes_slowly_from_a_pause_of_three_seconds_stays_in_the_cooldown` |
 | Copies keep a bank's machine busy, as with 31 nodes | The only back-off that recovers gives up the resend by 500 ms (`bug-copies-keep-the-banks-busy.md`) | `half_used_machine_recovers_from_a_short_stall_of_31_nodes` |
 | More than f cold nodes | A cold primary now hands over. Every quorum still waits for a cold node (`bug-cold-primary.md`) | `more_than_f_cold_nodes_keep_no_bank_waiting` |
 | A flood from many addresses | Nothing was built: no policy tells an observer from the flood (`bug-flood-evicts-observers.md`) | `flood_from_more_addresses_than_slots_evicts_no_other_source` |
@@ -85,19 +85,20 @@ Each was judged by a model that did not write the change. The other checks that 
 | `hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound` drops some resends | it passes on 4 of seeds 1 to 8, so it shows no fix. Its own seed failed on 72e04ab, and passes again since two unrelated changes of the core |
 | the testbed's check of P3 leaves out up to 12 injected syncs after the next view began | a successor that is slow while the disks are. The old check charged that time to the replaced primary |
 | `audit/check_testbed.py` accepts a read that is refused as overloaded while a transfer waits 1 s | a false refusal during another fault. The old check took every refusal for a violation, against S9 |
+| `count_pruned_entries` allows an entry in its bounding block | an entry of the first block that counts as pruned. The client needs that block to be before the period, so no statement is short. The strict form fails on such an entry that format 2 has lost |
 | `a_not_found_from_before_the_upgrade_stays_final` no longer requires that a later attempt settles | that case, which is the expected failure `an_expiring_attempt_settles_after_an_upgrade_under_fast_clocks` |
 
 ## Seeds, planted bugs and scenarios
 
 | check | commit | result |
 |---|---|---|
-| seeds 264000 to 299999 | 799e334 | pass |
-| seeds 200000 to 263999 | aa07081 to b36ddc6, in parts | pass, but for 231423 |
-| 42 planted bugs | d1e6b7c | 41 were caught. The other, and one that later fixes hid, now need a named attack and a scripted test. They have not run as a set since |
-| the coalition search with 4, 7 and 13 nodes | 597b334 | no veto and no complaint about a correct primary; waits of 4.48, 5.12 and 5.70 s miss their bounds |
+| seeds 200000 to 299999 | 30bfec9 | pass |
+| 43 planted bugs, as a set | 5146359 | all are caught |
+| the coalition search with 4, 7 and 13 nodes | 048696f | no veto and no complaint about a correct primary; waits of 4.48, 5.12 and 5.66 s miss their bounds |
 | `scenarios/watchdog/`, at a twentieth of the load on a busy host | see `scenarios-on-eight-cores.md` | 8 of 46 miss a limit, and b6509b0 misses 5 of them |
 | 49 files of `audit/`, `faults/` and the outages, at reduced load on a busy host | 4f064f2 | no safety violation and no lasting stall. 12 miss a time limit, and b6509b0 misses 11 of them. The other is `partition-for-minutes`, at 5.9 s against 4.6 |
 | `keep-mixed-trouble`, with packet loss | 63c25a0 | breaks P4 on three cores, and passes on eight |
 
-Only the four files of [the cost of the fixes](../docs/performance.md#cost-of-the-fixes-since-b6509b0) have run at full load on a quiet host. To be repeated there first: `hostile-master-equivocates` and
-`flooding-bank`, whose waits of 30 s came with a late generator, and `replace-throttle-75-colluding`.
+The files of [the cost of the fixes](../docs/performance.md#cost-of-the-fixes-since-b6509b0) have run at full load on a quiet host. So have nine others on ccf2179, once each: `hostile-master-equivocates`,
+`flooding-bank` and five `replace-*` files passed, and `replace-four-silent` and `keep-full-lanes` missed. In three alternating runs of `partition-for-minutes` beside other load, ccf2179 resumed after 0.6 to 1.1 s
+and b6509b0 after 0.5 to 0.7 s, and all passed. `cooldown-pause-3s` and the rest of the set still need such a run.

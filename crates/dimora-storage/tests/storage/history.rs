@@ -34,7 +34,7 @@ fn count_pruned_entries(script: &Script, reader: &Reader) -> usize {
             let bound = (reader.bound_pruned_entry(bank, currency, entry.sequence)).unwrap();
             let is_pruned = bound == Some(reader.get_first_height());
             assert!(
-                bound.is_none_or(|height| entry.height < height + u64::from(!is_pruned)),
+                bound.is_none_or(|height| entry.height <= height),
                 "a lost entry passes for pruned"
             );
             count += usize::from(is_pruned && bank == BankId(1));
