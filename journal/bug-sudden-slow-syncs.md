@@ -15,6 +15,7 @@
 A first version also remembered a single slow sync. A model that tested it found that one sync of 3 s in every 8 s then kept the backups behind a primary at 0.7x, which lasted 32 to 40 s instead of 8 to 16 s. Only two slow syncs in a row are remembered now (`slow_primary_is_replaced_in_time_between_single_slow_syncs`).
 
 The next tester did the same with a pair of such syncs in every 12 s, and a primary at 0.75x lasted 53 s. The cause was the memory itself, which fell by an eighth of the elapsed time. It now falls by twice that time, so it ends within one sync: 14 s on real nodes, and 9 and 25 s with two other patterns (one run each). Falling by the elapsed time still gave 49 s with a pair in every 9 s, and no memory at all replaced correct primaries in two simulated tests. The test is `slow_primary_is_replaced_in_time_between_pairs_of_slow_syncs`.
+A third tester found no second replacement of a correct primary in 59 runs. **With a pair in every 8 s, a primary at 0.6x still lasts 30 to 39 s**, against 31 s on ccf2179, and a test is expected to fail on a pair in every 7 s; the simulator meets the limit at 8 s.
 
 An earlier attempt made only the fourth change, and gained nothing in 150 onsets. Admitting older times without the digest was rejected on paper, since a primary could then backdate a new cut. So was sending a proposal before its sync: a crash could make a correct primary contradict it.
 

@@ -39,6 +39,7 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | A rebuild inside a start ignores SIGTERM | Not attempted | **none** |
 | A dead leader beside a round trip of 6 s | Traced, not attempted. The view ends within P3's 20 s (`bug-dead-primary-on-slow-disks.md`) | `receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds` |
 | A slow primary beside late backups | One fix was rejected on paper (`bug-slow-voter-replaces-masters.md`). The case of slow disks does not show in the simulator | `slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced` |
+| A slow primary between frequent slow syncs | The memory of slow syncs is cut to one sync. Without any, correct primaries are replaced (`bug-sudden-slow-syncs.md`) | `slow_primary_is_replaced_in_time_between_frequent_pairs_of_slow_syncs` |
 | Hostile nodes beside a very late voter or a dead link | Fixed up to 10 s, where the key lease ends (`bug-slow-voter-replaces-masters.md`, `bug-primary-without-a-median.md`) | `hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary`, `silent_accusers_and_a_link_that_stays_dead_replace_no_primary` |
 | Waits in the cooldown; colluding entry nodes | Shorter limits gave 4.74 s and 5.42 s, and leave a correct primary no slack. Earlier resends timed out on a slow uplink (`bug-waits-in-the-cooldown.md`) | `dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound`, `colluding_entry_nodes_delay_a_bank_at_most_1500_ms` |
 | A slow uplink | The client cannot tell a slow reader from it. Pings for bursts of small requests let one node hold a busy bank for 3.9 s (`bug-large-request-not-resent.md`). More time for slower links let one hold a request for 17 s (`bug-slow-uplink.md`). Both were undone | `large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink`, `burst_of_small_requests_does_not_fill_a_half_used_uplink`, `request_crosses_an_uplink_of_200_kbit_s` |
@@ -69,7 +70,7 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 
 - A checkpoint overwrites the newest file of headers if it cannot read it. Evidence that a start could not read stays unread until the next start if all nodes prune. A deleted file of the id log stops further repairs of it until a restart.
 - The rebuild never raises its timeouts, so one block that takes over 15 s holds it. `link_to_log` does not report a damaged first block to the scrub.
-- A primary that has not yet proposed a batch when its own sync of 3 s or more begins can be replaced under `request_age`, also in the cooldown. It did not occur in the simulator.
+- A primary that has not yet proposed a batch when its own sync of 3 s or more begins can be replaced under `request_age`, also in the cooldown. It did not occur in the simulator, but may explain one replacement in each of 5 real runs on saturated cores.
 - Stray quotes can drop a row whose own cell has two lines. This release and b6509b0 both report version 0.1.0.
 
 ## Checks that are weaker than they were

@@ -591,14 +591,13 @@ fn slow_primary_is_replaced_in_time_between_single_slow_syncs() -> TestResult {
     Ok(())
 }
 
-/// Every 12 s two syncs in a row take 3 s each. P3 allows 10 s of measurement and 20 s more.
-#[test]
-fn slow_primary_is_replaced_in_time_between_pairs_of_slow_syncs() -> TestResult {
+/// In each `period_ms` two syncs in a row take 3 s each. P3 allows 10 s of measurement and 20 s more.
+fn check_slow_primary_between_pairs(period_ms: u64) -> TestResult {
     for start_s in [2, 4, 7, 10] {
         let mut simulation = start_steady_load(4)?;
-        let start_ms = 12_000 + start_s * 1000;
+        let start_ms = period_ms + start_s * 1000;
         for time_ms in (0..start_ms + 30_000).step_by(200) {
-            match time_ms % 12_000 {
+            match time_ms % period_ms {
                 0 => slow_all_disks(&mut simulation, 3000),
                 3400 => simulation.heal_benign_faults(),
                 _ => {}
@@ -612,9 +611,23 @@ fn slow_primary_is_replaced_in_time_between_pairs_of_slow_syncs() -> TestResult 
             }
             simulation.run_for(from_ms(200))?;
         }
-        assert_eq!(simulation.get_view(), View(1), "start_s is {start_s}");
+        let view = simulation.get_view();
+        assert!(view > View(0), "the primary stays with start_s {start_s}");
+        assert_eq!(view, View(1));
     }
     Ok(())
+}
+
+#[test]
+fn slow_primary_is_replaced_in_time_between_pairs_of_slow_syncs() -> TestResult {
+    check_slow_primary_between_pairs(12_000)
+}
+
+/// The memory of a pair covers the second until the next, so the backups follow the master throughout.
+#[test]
+#[should_panic(expected = "the primary stays")]
+fn slow_primary_is_replaced_in_time_between_frequent_pairs_of_slow_syncs() {
+    check_slow_primary_between_pairs(7000).unwrap();
 }
 
 #[test]
