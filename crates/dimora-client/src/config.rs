@@ -25,7 +25,7 @@ pub struct ClientConfig {
     pub resend_delay: Duration,
     /// The limit on each of a handshake's three round trips. It triples after failures,
     /// and grows while the client's own timer runs late. A node with a new key takes further
-    /// handshakes, and each of those has at least twice this time.
+    /// handshakes, and each of their round trips has at least twice this time.
     pub connect_timeout: Duration,
     /// The time without a request after which the connections are closed.
     pub idle_timeout: Duration,

@@ -11,6 +11,7 @@ use dimora_transport::{Endpoint, UpdateSource};
 use dimora_types::{ClusterFile, ClusterUpdate, NodeId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::session::Session;
@@ -32,14 +33,23 @@ pub(crate) async fn compare_updates(session: &Arc<Session>) {
     context.comparison.get_or_init(ask_nodes).await;
 }
 
+/// Each round trip has the timeout of a retry, since the comparison is made only once.
+async fn connect_to_source(session: &Session, endpoints: &[Endpoint]) -> Option<UpdateSource> {
+    let (progress, step_timeout) = (Notify::new(), session.connect_timeout.saturating_mul(2));
+    let connection =
+        UpdateSource::connect_with_progress(&session.dialer, endpoints, || progress.notify_one());
+    let wait_for_stall =
+        async { while timeout(step_timeout, progress.notified()).await.is_ok() {} };
+    tokio::select! {
+        result = connection => result.ok(),
+        () = wait_for_stall => None,
+    }
+}
+
 /// Returns `None` if the node does not send a whole list.
 async fn compare_with_node(session: &Session, node: NodeId) -> Option<()> {
     let (context, initial) = (&session.context, &session.context.initial_cluster);
-    let endpoints = Endpoint::list_for_node(initial, node);
-    let connection = UpdateSource::connect(&session.dialer, &endpoints);
-    // A node with a new key takes two handshakes.
-    let connect_timeout = session.connect_timeout.saturating_mul(2);
-    let mut source = timeout(connect_timeout, connection).await.ok()?.ok()?;
+    let mut source = connect_to_source(session, &Endpoint::list_for_node(initial, node)).await?;
     let mut sequence = initial.chain().last_sequence();
     let (mut updates, mut verified) = (Vec::new(), ClusterFile::clone(initial));
     loop {

@@ -212,11 +212,14 @@ async fn fetch_updates(
     id: ConnectionId,
     server: Endpoint,
 ) -> Result<(), NodeFailure> {
-    restart_connect_timeout(session, id);
-    let mut source = UpdateSource::connect(&session.dialer, &[server]).await?;
-    restart_connect_timeout(session, id);
+    // Anybody can own the server's key, so its progress does not make it a working holder.
+    let report_progress = || restart_connect_timeout(session, id);
+    report_progress();
+    let mut source =
+        UpdateSource::connect_with_progress(&session.dialer, &[server], report_progress).await?;
     let mut sequence = session.context.cluster().chain().last_sequence();
     loop {
+        report_progress();
         let updates = source.fetch_page(sequence, false).await?;
         if updates.is_empty() {
             return Ok(());

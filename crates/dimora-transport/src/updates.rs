@@ -20,7 +20,18 @@ pub struct UpdateSource(Connection);
 impl UpdateSource {
     /// The caller applies a timeout.
     pub async fn connect(dialer: &Dialer, endpoints: &[Endpoint]) -> Result<Self, TransportError> {
-        let attempts = endpoints.iter().map(|it| connect_with_any_key(dialer, it));
+        Self::connect_with_progress(dialer, endpoints, || {}).await
+    }
+
+    /// Like [`Self::connect`], and calls `report_progress` between round trips, at most four times
+    /// per endpoint. No call says that the server is the node.
+    pub async fn connect_with_progress(
+        dialer: &Dialer,
+        endpoints: &[Endpoint],
+        report_progress: impl Fn(),
+    ) -> Result<Self, TransportError> {
+        let connect = |endpoint| connect_with_any_key(dialer, endpoint, &report_progress);
+        let attempts = endpoints.iter().map(connect);
         race_attempts(attempts.collect()).await.map(Self)
     }
 
@@ -79,16 +90,19 @@ impl UpdateSource {
 async fn connect_with_any_key(
     dialer: &Dialer,
     endpoint: &Endpoint,
+    report_progress: &impl Fn(),
 ) -> Result<Connection, TransportError> {
+    let (channel, max_frame_bytes) = (Channel::Client, MAX_CLIENT_MESSAGE_BYTES);
     let mut endpoint = endpoint.clone();
     match dialer
-        .connect(&endpoint, Channel::Client, MAX_CLIENT_MESSAGE_BYTES)
+        .connect_with_progress(&endpoint, channel, max_frame_bytes, |_| report_progress())
         .await
     {
         Err(TransportError::KeyMismatch { actual, .. }) => endpoint.key = actual,
         result => return result,
     }
+    report_progress();
     dialer
-        .connect(&endpoint, Channel::Client, MAX_CLIENT_MESSAGE_BYTES)
+        .connect_with_progress(&endpoint, channel, max_frame_bytes, |_| report_progress())
         .await
 }

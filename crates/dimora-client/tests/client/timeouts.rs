@@ -48,8 +48,8 @@ async fn handshake_times_out_at_a_timely_tick_and_not_at_a_late_one() {
 }
 
 /// Delays each of a connection's first three round trips: TCP, TLS and the hello.
-struct DistantConnector {
-    round_trip: Duration,
+pub struct DistantConnector {
+    pub round_trip: Duration,
 }
 
 impl Connector for DistantConnector {

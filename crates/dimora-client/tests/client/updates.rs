@@ -10,6 +10,7 @@ use dimora_transport::{Channel, ConnectFuture, Connector, Endpoint, TcpConnector
 use dimora_types::*;
 
 use crate::mock::{Lie, MockCluster, create_transfer};
+use crate::timeouts::DistantConnector;
 
 fn derive_new_key(node: NodeId) -> SecretKey {
     SecretKey::from_seed([7 + node.0; 32])
@@ -291,20 +292,71 @@ async fn check_update(mock: &MockCluster, config: ClientConfig, expected_sequenc
     panic!("no client has reached the nodes: {errors:?}");
 }
 
-/// One handshake fits in the timeout, and three do not fit in two timeouts.
-#[tokio::test]
-async fn distant_client_learns_the_new_keys_of_the_nodes() {
+/// Two nodes have new keys, in four updates, and the other two are unreachable.
+async fn start_cluster_with_new_keys() -> Arc<MockCluster> {
     let mock = MockCluster::start().await;
     for node in [0, 1].map(NodeId) {
         revoke_key(&mock, node, 0);
         mock.set_connection_key(node, derive_new_key(node));
         mock.set_lie(node.index() + 2, Lie::Unreachable);
     }
+    mock
+}
+
+/// One handshake fits in the timeout, and three do not fit in two timeouts.
+#[tokio::test]
+async fn distant_client_learns_the_new_keys_of_the_nodes() {
+    let mock = start_cluster_with_new_keys().await;
     let config = ClientConfig {
         connector: Arc::new(DelayedConnector(Duration::from_millis(1400))),
         ..ClientConfig::default()
     };
     check_update(&mock, config, 4).await;
+}
+
+/// The handshake that fetches the updates takes 4.5 s, and one step of it may take 4 s.
+#[tokio::test]
+async fn each_round_trip_of_a_fetch_of_new_keys_has_its_own_timeout() {
+    let mock = start_cluster_with_new_keys().await;
+    let round_trip = Duration::from_millis(1500);
+    let config = ClientConfig {
+        connector: Arc::new(DistantConnector { round_trip }),
+        timeout: Duration::from_secs(60),
+        ..ClientConfig::default()
+    };
+    check_update(&mock, config, 4).await;
+}
+
+/// Reaches node 0 without a delay.
+struct NearFirstNodeConnector(DistantConnector);
+
+impl Connector for NearFirstNodeConnector {
+    fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {
+        match endpoint.node {
+            NodeId(0) => TcpConnector.connect(endpoint, channel),
+            _ => self.0.connect(endpoint, channel),
+        }
+    }
+}
+
+/// A handshake with a correct node takes 9 s, which exceeds two connect timeouts.
+#[tokio::test]
+async fn former_keys_cannot_fork_a_file_whose_correct_nodes_are_distant() {
+    let mock = MockCluster::start().await;
+    revoke_key(&mock, NodeId(1), 0);
+    mock.set_lie(0, Lie::ForkedUpdate(100));
+    let round_trip = Duration::from_secs(3);
+    let config = ClientConfig {
+        connector: Arc::new(NearFirstNodeConnector(DistantConnector { round_trip })),
+        connect_timeout: Duration::from_millis(4400),
+        timeout: Duration::from_secs(60),
+        ..ClientConfig::default()
+    };
+    let client = mock.create_client_with(1, config);
+    let _ = client.get_status(NodeId(0)).await;
+    let result = client.update_cluster().await;
+    result.expect_err("the client has followed the fork");
+    assert_eq!(client.cluster().chain().last_sequence(), 0);
 }
 
 /// The updates take 6 s, and a node may be silent for 3.5 s.
@@ -319,7 +371,7 @@ async fn node_that_is_sending_updates_is_not_silent() {
     check_update(&mock, ClientConfig::default(), 6).await;
 }
 
-/// Known issue: the copies fill a slow downlink, so `cluster update` can report no quorum. The comparison
+/// Known issue: the copies fill a slow downlink, so a client can report no quorum. The comparison
 /// alone fetches one from each of 2f+1 nodes, whatever the timing.
 #[tokio::test]
 #[should_panic(expected = "the nodes have sent too many copies")]
