@@ -7,6 +7,7 @@ use std::sync::Arc;
 use dimora_types::{Digest, PublicKey};
 use rustls::ServerConfig;
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::connector::BoxedStream;
@@ -47,7 +48,9 @@ impl Acceptor {
         if !claims_to_be_node {
             client_turn.await;
         }
+        let started_at = Instant::now();
         let stream = start.into_stream(self.tls.clone()).await?;
+        let round_trip = started_at.elapsed();
         let key_info = stream
             .get_ref()
             .1
@@ -58,6 +61,7 @@ impl Acceptor {
             .and_then(|key_info| parse_key(key_info))
             .map_err(io::Error::other)?;
         let mut connection = Connection::new(stream.into());
+        connection.round_trip = round_trip;
         let hello: Hello = connection.reader.read_message().await?;
         match self.check_hello(&hello) {
             Ok(version) => Ok(Incoming {

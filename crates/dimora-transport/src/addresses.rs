@@ -70,10 +70,14 @@ impl Dialer {
         };
         let exchange = self.exchange_hello(connection, channel, max_frame_bytes);
         let hello_timeout = HELLO_TIMEOUT + tls_duration;
-        timeout(hello_timeout, exchange).await.map_err(|_| {
+        let started_at = Instant::now();
+        let mut connection = timeout(hello_timeout, exchange).await.map_err(|_| {
             let message = format!("the hello has had no answer for {hello_timeout:.0?}");
             io::Error::new(io::ErrorKind::TimedOut, message)
-        })?
+        })??;
+        // A pause of either side, or a lost packet, prolongs only one of the two.
+        connection.round_trip = tls_duration.min(started_at.elapsed());
+        Ok(connection)
     }
 }
 

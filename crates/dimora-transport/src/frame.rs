@@ -4,6 +4,7 @@
 
 use std::any::Any;
 use std::io;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
@@ -35,6 +36,9 @@ pub struct Connection {
     pub writer: FrameWriter,
     /// The negotiated wire version.
     pub version: u16,
+    /// The duration of one step of the handshake, which the other side can prolong. It is zero for
+    /// the dialer, except after [`Dialer::connect_any`](crate::Dialer::connect_any).
+    pub round_trip: Duration,
 }
 
 impl Connection {
@@ -57,6 +61,7 @@ impl Connection {
                 retained_bytes,
             },
             version: 0,
+            round_trip: Duration::ZERO,
         }
     }
 

@@ -19,7 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
 use super::cpu_time::measure_cpu_time;
-use super::keep_alive::{KEEP_ALIVE_INTERVAL, LinkError, SilenceTimer};
+use super::keep_alive::{KEEP_ALIVE_INTERVAL, LinkError, SilenceTimer, compute_silence_timeout};
 use super::outbound::{OutboundLink, OutboundLinks};
 use super::{PEER_CHANNELS, get_channel_name};
 use crate::connection_pool::ConnectionPool;
@@ -167,13 +167,14 @@ impl InboundLink {
         self.report_state(true);
         self.reverse_link.reconnect_signal.notify_one();
         let silence = SilenceTimer::default();
+        let silence_timeout = compute_silence_timeout(SILENCE_TIMEOUT, connection.round_trip);
         let mut read_messages = pin!(self.read_messages(connection.reader, &silence));
         let metered_reads =
             std::future::poll_fn(|waker| self.measure_cpu(|| read_messages.as_mut().poll(waker)));
         tokio::select! {
                     result = metered_reads => result,
                     result = write_keep_alives(connection.writer) => result,
-                    error = silence.wait_for_silence(SILENCE_TIMEOUT) => Err(error),
+                    error = silence.wait_for_silence(silence_timeout) => Err(error),
                     () = self.context.wait_for_node_change(self.peer, is_changed) => Err(LinkError::PeerChanged),
         }
     }

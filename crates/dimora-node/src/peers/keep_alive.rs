@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use dimora_transport::TransportError;
+use dimora_transport::{MAX_PEER_ROUND_TRIP, TransportError};
 
 pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -16,8 +16,16 @@ pub enum LinkError {
     PeerChanged,
     #[error(transparent)]
     Transport(#[from] TransportError),
-    #[error("the peer has been silent for {0:?}")]
+    #[error("the peer has been silent for {0:.0?}")]
     Silent(Duration),
+}
+
+/// Returns the silence after which a connection with `round_trip` is lost, and at least `min_timeout`.
+///
+/// While TCP's window is full, a working connection delivers nothing for a round trip. A TLS record
+/// can be read only once it is complete, and can span two windows.
+pub fn compute_silence_timeout(min_timeout: Duration, round_trip: Duration) -> Duration {
+    min_timeout.max(2 * round_trip.min(MAX_PEER_ROUND_TRIP))
 }
 
 #[derive(Default)]

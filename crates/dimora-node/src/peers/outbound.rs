@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::keep_alive::{KEEP_ALIVE_INTERVAL, LinkError, SilenceTimer};
+use super::keep_alive::{KEEP_ALIVE_INTERVAL, LinkError, SilenceTimer, compute_silence_timeout};
 use super::send_queue::SendQueue;
 use super::{PEER_CHANNELS, get_channel_name};
 use crate::context::Context;
@@ -172,10 +172,11 @@ impl OutboundLink {
         // A link that works outlives a new address, which may be mistyped.
         let is_changed = |spec: &NodeSpec| spec.public_key != endpoint.key;
         let silence = SilenceTimer::default();
+        let silence_timeout = compute_silence_timeout(SILENCE_TIMEOUT, connection.round_trip);
         tokio::select! {
             result = self.write_frames(connection.writer) => result,
             result = read_keep_alives(connection.reader, &silence) => result,
-            error = silence.wait_for_silence(SILENCE_TIMEOUT) => Err(error),
+            error = silence.wait_for_silence(silence_timeout) => Err(error),
             never = self.queue_keep_alives() => never,
             () = self.context.wait_for_node_change(self.peer, is_changed) => Err(LinkError::PeerChanged),
         }

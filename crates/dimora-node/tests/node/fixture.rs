@@ -197,6 +197,10 @@ impl Cluster {
             .await
     }
 
+    pub fn get_connector(&self) -> Arc<dyn Connector> {
+        self.addresses.clone()
+    }
+
     /// Listens as the stopped node `index`, and returns the bulk connection of the node `source_index`.
     pub async fn accept_bulk_link(&self, index: u8, source_index: u8) -> Connection {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_ledger::testing::derive_test_key;
-use dimora_transport::{Channel, ConnectFuture, Connector, Endpoint, Refusal, TransportError};
+use dimora_transport::{
+    Channel, ConnectFuture, Connector, Dialer, Endpoint, Refusal, TransportError,
+};
 use dimora_types::{
     AdminAction, BankId, BatchFilter, Fetch, FetchId, NodeId, PeerMessage, SecretKey, Submitter,
     decode,
@@ -56,15 +58,21 @@ async fn node_connects_to_a_peer_with_a_round_trip_of_over_a_second() {
     assert!(link.is_ok(), "every attempt has timed out");
 }
 
-/// Delays the bytes of each direction by 2 s.
-struct DistantConnector(Arc<dyn Connector>);
+/// Delays the bytes of each direction by half of the round trip in its second field.
+struct DistantConnector(Arc<dyn Connector>, Duration);
 
-async fn copy_with_delay(mut source: impl AsyncRead + Unpin, mut target: impl AsyncWrite + Unpin) {
+const ROUND_TRIP: Duration = Duration::from_secs(4);
+
+async fn copy_with_delay(
+    mut source: impl AsyncRead + Unpin,
+    mut target: impl AsyncWrite + Unpin,
+    delay: Duration,
+) {
     let (sender, mut chunks) = tokio::sync::mpsc::unbounded_channel();
     let read = async move {
         let mut buffer = [0; 4096];
         while let Ok(byte_count @ 1..) = source.read(&mut buffer).await {
-            let due_at = Instant::now() + Duration::from_secs(2);
+            let due_at = Instant::now() + delay;
             sender.send((due_at, buffer[..byte_count].to_vec())).ok();
         }
     };
@@ -84,8 +92,8 @@ impl Connector for DistantConnector {
             let (reader, writer) = tokio::io::split(self.0.connect(endpoint, channel).await?);
             let (stream, relay) = tokio::io::duplex(1 << 16);
             let (relay_reader, relay_writer) = tokio::io::split(relay);
-            tokio::spawn(copy_with_delay(relay_reader, writer));
-            tokio::spawn(copy_with_delay(reader, relay_writer));
+            tokio::spawn(copy_with_delay(relay_reader, writer, self.1 / 2));
+            tokio::spawn(copy_with_delay(reader, relay_writer, self.1 / 2));
             Ok(Box::new(stream) as _)
         })
     }
@@ -97,12 +105,59 @@ async fn peer_receives_messages_over_a_round_trip_of_four_seconds() {
     let mut cluster = Cluster::create();
     cluster.start_node(1);
     cluster.start_node_with(0, |_, hooks| {
-        hooks.connector = Arc::new(DistantConnector(hooks.connector.clone()));
+        hooks.connector = Arc::new(DistantConnector(hooks.connector.clone(), ROUND_TRIP));
     });
     wait_until("node 1 has received a message", async || {
         read_metric(&cluster, 1, "dimora_peer_received_bytes_total").await > 0.0
     })
     .await;
+}
+
+/// The first frame arrives 11 s after the node has admitted the link, as if it needed a second TCP window.
+#[tokio::test]
+async fn inbound_link_outlasts_a_silence_of_under_two_round_trips() {
+    let mut cluster = Cluster::create();
+    cluster.start_node(0);
+    let connector = DistantConnector(cluster.get_connector(), Duration::from_secs(9));
+    let key = Arc::new(get_node_key(1));
+    let dialer = Dialer::new(*cluster.spec.file.cluster_id(), key, Arc::new(connector));
+    let endpoints = Endpoint::list_for_node(&cluster.spec.file, NodeId(0));
+    let link = dialer.connect(&endpoints[0], Channel::Control, 0);
+    let mut link = link.await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let message = PeerMessage::EndOfAnswer(FetchId::default());
+    link.writer.write_message(&message).await.unwrap();
+    wait_until("node 0 has received the message", async || {
+        read_metric(&cluster, 0, "dimora_peer_received_bytes_total").await > 0.0
+    })
+    .await;
+}
+
+/// Refuses every channel but the bulk one.
+struct BulkConnector(DistantConnector);
+
+impl Connector for BulkConnector {
+    fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {
+        match channel {
+            Channel::Bulk => self.0.connect(endpoint, channel),
+            _ => Box::pin(async { Err(std::io::ErrorKind::ConnectionRefused.into()) }),
+        }
+    }
+}
+
+/// The node's own keep-alives measure the time: 11 take 5.5 s, in which it receives none.
+#[tokio::test]
+async fn outbound_link_outlasts_a_silence_of_under_two_round_trips() {
+    let mut cluster = Cluster::create();
+    cluster.start_node_with(0, |_, hooks| {
+        let connector = DistantConnector(hooks.connector.clone(), ROUND_TRIP);
+        hooks.connector = Arc::new(BulkConnector(connector));
+    });
+    let mut link = cluster.accept_bulk_link(1, 0).await;
+    for _ in 0..11 {
+        let frame = link.reader.read_frame().await;
+        assert_eq!(frame.expect("the node has closed the link").len(), 0);
+    }
 }
 
 /// The first page arrives after 12 s. Node 0 cannot dial node 3, like a peer whose key node 3 lacks.
@@ -131,7 +186,7 @@ async fn node_fetches_updates_over_a_round_trip_of_four_seconds() {
         hooks.connector = Arc::new(BrokenLink(hooks.connector.clone(), NodeId(3)));
     });
     cluster.start_node_with(3, |_, hooks| {
-        hooks.connector = Arc::new(DistantConnector(hooks.connector.clone()));
+        hooks.connector = Arc::new(DistantConnector(hooks.connector.clone(), ROUND_TRIP));
     });
     wait_until("node 3 stores the update", async || target_path.exists()).await;
 }
