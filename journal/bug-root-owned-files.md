@@ -16,3 +16,7 @@ root.
 **Siblings**, found by a model that tested the operator's tools. `node init` as root left a data directory of root, and now follows the same rule. `cluster update` failed on a file
 with root as its owner or group, and now gives up that part of the ownership. A key that root generates stays root's, since the directory's owner may be another party.
 The tests are `private_directory_gets_the_owner_of_its_parent` and `owner_of_a_directory_replaces_a_file_that_root_has_put_there`, which also differ only as root.
+
+**A foreign group**, found by a model that tested the operator's tools. `cluster update` still failed on a file of root whose group the user is not in, since only root's group was given up. Any group is now
+given up if every user can read the file. The user's own group then gets no permission that others lack, so the former group loses its write permission. A file that only its group reads is still refused, and the
+error names the group. The test is `foreign_group_is_given_up_only_if_every_user_reads_the_file`, which differs only as root.

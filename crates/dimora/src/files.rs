@@ -1,6 +1,6 @@
 //! Reads and writes the files that commands take. Every error names the file.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{ErrorKind, Read as _, Write as _};
 use std::os::unix::fs::{MetadataExt as _, PermissionsExt as _, fchown};
 use std::path::{Path, PathBuf};
@@ -156,13 +156,7 @@ impl OutputFile {
         let metadata = fs::metadata(path).with_context(context)?;
         let output = Self::create_with_mode(path, 0o600)?;
         let file = output.temporary.as_file();
-        let (owner, group) = (Some(metadata.uid()), Some(metadata.gid()));
-        // Only root can give a file to root, which reads it under any owner.
-        let skip_root = |id: Option<u32>| id.filter(|id| *id != 0);
-        fchown(file, owner, group)
-            .or_else(|_| fchown(file, skip_root(owner), skip_root(group)))
-            .and_then(|()| file.set_permissions(metadata.permissions()))
-            .with_context(context)?;
+        copy_ownership_and_mode(&metadata, file).with_context(context)?;
         Ok(output)
     }
 
@@ -205,6 +199,26 @@ impl OutputFile {
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+/// Gives up an owner or a group that the caller cannot assign, if nobody loses read access by that.
+fn copy_ownership_and_mode(source: &Metadata, target: &File) -> Result<()> {
+    let (owner, group, mut mode) = (source.uid(), source.gid(), source.mode());
+    // Root reads a file under any owner.
+    if let Err(error) = fchown(target, Some(owner), None)
+        && owner != 0
+    {
+        return Err(error).context(format!("cannot keep its owner, user {owner}"));
+    }
+    if let Err(error) = fchown(target, None, Some(group)) {
+        let is_world_readable = mode & 0o004 != 0;
+        if group != 0 && !is_world_readable {
+            return Err(error).context(format!("cannot keep its group {group}, which reads it"));
+        }
+        // The caller's group gets no permission that other users lack.
+        mode &= !0o070 | (mode & 0o007) << 3;
+    }
+    Ok(target.set_permissions(Permissions::from_mode(mode))?)
 }
 
 fn find_numbered_path(path: &Path) -> PathBuf {
@@ -257,16 +271,39 @@ mod tests {
         assert_eq!((metadata.uid(), metadata.mode() & 0o777), (owner, 0o700));
     }
 
+    fn replace_file_as(user: u32, path: &Path) -> Result<()> {
+        let replace_file = || {
+            rustix::thread::set_thread_uid(Uid::from_raw(user)).unwrap();
+            OutputFile::create_replacement(path)?.commit(b"new")
+        };
+        std::thread::scope(|scope| scope.spawn(replace_file).join().unwrap())
+    }
+
     #[test]
     fn owner_of_a_directory_replaces_a_file_that_root_has_put_there() {
         let (directory, owner) = create_service_directory();
         let path = directory.path().join("cluster.toml");
         fs::write(&path, "old").unwrap();
-        let replace_file = || {
-            rustix::thread::set_thread_uid(Uid::from_raw(owner)).unwrap();
-            OutputFile::create_replacement(&path)?.commit(b"new")
-        };
-        std::thread::scope(|scope| scope.spawn(replace_file).join().unwrap()).unwrap();
+        replace_file_as(owner, &path).unwrap();
         assert_eq!(fs::read_to_string(path).unwrap(), "new");
+    }
+
+    /// Only root can assign a foreign group. For another user the file keeps its group and its mode.
+    #[test]
+    fn foreign_group_is_given_up_only_if_every_user_reads_the_file() {
+        const FOREIGN_GROUP: u32 = 54321;
+        let (directory, owner) = create_service_directory();
+        let path = directory.path().join("cluster.toml");
+        fs::write(&path, "old").unwrap();
+        fs::set_permissions(&path, Permissions::from_mode(0o664)).unwrap();
+        let is_foreign = chown(&path, None, Some(FOREIGN_GROUP)).is_ok();
+        replace_file_as(owner, &path).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), "new");
+        let expected_mode = if is_foreign { 0o644 } else { 0o664 };
+        assert_eq!(fs::metadata(&path).unwrap().mode() & 0o777, expected_mode);
+
+        drop(chown(&path, None, Some(FOREIGN_GROUP)));
+        fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
+        assert_eq!(replace_file_as(owner, &path).is_err(), is_foreign);
     }
 }

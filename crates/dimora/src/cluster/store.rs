@@ -26,7 +26,8 @@ pub fn follow_cluster_file(cluster: ClusterFile, path: &Path) -> Arc<ClusterCont
 }
 
 /// Adds the updates of `cluster` to the file at `path`, unless that is as new already. Its
-/// addresses, owner and mode stay. So do its comments, unless it had updates without receipts.
+/// addresses stay, and its owner and mode where the caller can assign them. So do its comments,
+/// unless it had updates without receipts.
 pub fn store_updates(cluster: &ClusterFile, path: &Path) -> Result<()> {
     let write = || {
         let path = path.canonicalize()?;
