@@ -36,7 +36,7 @@ pub enum Command {
 pub struct UpdateOptions {
     #[command(flatten)]
     cluster: ClusterOptions,
-    /// The longest wait for the nodes
+    /// The longest wait for the nodes; an attempt that fails after it has got updates is repeated once
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration)]
     timeout: Duration,
 }
@@ -57,8 +57,18 @@ impl Command {
 impl UpdateOptions {
     async fn update_cluster_file(self) -> Result<ClusterFile> {
         let path = &self.cluster.cluster;
-        let client = create_observer(ClusterContext::new(self.cluster.read()?), self.timeout);
-        let result = client.update_cluster().await;
+        let context = ClusterContext::new(self.cluster.read()?);
+        let get_last_sequence = || context.cluster().chain().last_sequence();
+        let initial_sequence = get_last_sequence();
+        let mut client = create_observer(context.clone(), self.timeout);
+        let mut result = client.update_cluster().await;
+        if result.is_err() && get_last_sequence() > initial_sequence {
+            store_updates(&context.cluster(), path)?;
+            // Each node sends its own copy of the updates before its answer, which can fill a slow
+            // downlink until the timeout. New connections ask only for those that are still missing.
+            client = create_observer(context.clone(), self.timeout);
+            result = client.update_cluster().await;
+        }
         if let (Ok(()), Some(last)) = (&result, client.cluster().unproven_updates().last()) {
             // The error below says more than this timeout does.
             let _ = client.wait_for_update(last.command.sequence).await;

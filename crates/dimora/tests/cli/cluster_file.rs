@@ -2,11 +2,15 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt as _;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use dimora_node::{Hooks, Node, NodeConfig};
-use dimora_types::{ClusterSpec, NodeMessage, SignedCommand};
+use dimora_types::{ClusterFile, ClusterSpec, NodeMessage, SignedCommand};
 use serde_json::Value;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
 
 use crate::admin::{CLUSTER, create_command, execute_command, run_as_operator};
 use crate::fixture::{Fixture, wait_until};
@@ -160,6 +164,46 @@ fn a_stale_file_that_is_read_only_still_pays_the_registered_branch() {
     assert_eq!(cluster.get_balance(4), "7.00");
     (cluster.run("cluster update --cluster stale.toml")).expect_error(2, "it is read-only");
     assert_eq!(cluster.read_file("stale.toml"), genesis);
+}
+
+/// Returns the address of a proxy to `target` that closes each connection while the file at `path`
+/// has no update.
+fn start_gated_proxy(runtime: &Runtime, target: String, path: PathBuf) -> String {
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    runtime.spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            if fs::read_to_string(&path).unwrap().contains("[[update]]") {
+                let mut node = TcpStream::connect(&target).await.unwrap();
+                tokio::spawn(async move { copy_bidirectional(&mut socket, &mut node).await });
+            }
+        }
+    });
+    address
+}
+
+/// As on a full downlink, only one node answers until the client has the updates.
+#[test]
+fn update_asks_the_nodes_again_once_it_has_stored_their_updates() {
+    let cluster = Fixture::start_cluster(4);
+    let mut text = cluster.read_file("cluster.toml");
+    let runtime = Runtime::new().unwrap();
+    for node in &ClusterFile::from_toml(&text).unwrap().nodes()[1..] {
+        let (address, path) = (node.address.to_string(), cluster.get_path("stale.toml"));
+        let proxy_address = start_gated_proxy(&runtime, address.clone(), path);
+        text = text.replace(&format!("{address:?}"), &format!("{proxy_address:?}"));
+    }
+    crate::admin::execute_command(&cluster, "suspend-bank --bank bank-3").expect_code(0);
+    let update = "cluster update --json --timeout 60s --cluster stale.toml";
+    wait_until("one run stores node 0's update", || {
+        cluster.write_file("stale.toml", &text);
+        let run = cluster.run(update);
+        let is_stored = cluster.read_file("stale.toml") != text;
+        if is_stored {
+            assert_eq!(run.expect_json(0)["update_sequence"], 1);
+        }
+        is_stored
+    });
 }
 
 #[test]
