@@ -323,11 +323,10 @@ fn message_count_of_a_business_file_header_is_compared() {
     assert_eq!(import_file(&complete).len(), 2);
     assert_eq!(import_file(complete.clone() + &build("1", &["C"])).len(), 3);
     let separate_header = "</AppHdr></BizData></Pyld><Pyld><BizData>";
-    for count in ["1", "2"] {
-        let input = build(count, &["A"]).replace("</AppHdr>", separate_header);
-        assert_eq!(import_file(input).len(), 1);
-    }
+    let build_separate = |count| build(count, &["A", "B"]).replace("</AppHdr>", separate_header);
+    assert_eq!(import_file(build_separate("2")).len(), 2);
     for input in [
+        build_separate("4"),
         cut.clone(),
         cut.clone() + &complete,
         complete + &cut,

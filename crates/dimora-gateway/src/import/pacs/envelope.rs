@@ -89,8 +89,6 @@ pub struct Envelope<'a> {
     declared_count: Option<String>,
     /// The messages since `declared_count`.
     message_count: u64,
-    /// Likewise the `Pyld` elements. An application header can have one of its own.
-    payload_count: u64,
 }
 
 impl<'a> Envelope<'a> {
@@ -103,7 +101,6 @@ impl<'a> Envelope<'a> {
             receivers: PartyAliases::default(),
             declared_count: None,
             message_count: 0,
-            payload_count: 0,
         }
     }
 
@@ -112,7 +109,6 @@ impl<'a> Envelope<'a> {
         name: &str,
         attributes: &[(String, String)],
     ) -> Result<(), Problem> {
-        self.payload_count += u64::from(name == "Pyld");
         self.push_scope(name);
         for (name, value) in attributes.iter().filter(|it| !it.0.starts_with("xml")) {
             let name = name.rsplit(':').next().unwrap_or_default();
@@ -133,7 +129,7 @@ impl<'a> Envelope<'a> {
             (Scope::Harmless, Some(text)) if name == MESSAGE_COUNT_NAME => {
                 self.check_message_count()?;
                 self.declared_count = Some(text.to_owned());
-                (self.message_count, self.payload_count) = (0, 0);
+                self.message_count = 0;
                 return Ok(());
             }
             (Scope::Plain, _) if has_word(name, REVERSAL_WORDS) => {
@@ -193,11 +189,10 @@ impl<'a> Envelope<'a> {
         let Some(declared) = self.declared_count.clone() else {
             return Ok(());
         };
-        let counts = [self.message_count, self.payload_count].map(|count| count.to_string());
-        if normalize_xml_number(&declared).is_ok_and(|count| counts.contains(&count)) {
+        let actual = self.message_count;
+        if normalize_xml_number(&declared).is_ok_and(|count| count == actual.to_string()) {
             return Ok(());
         }
-        let actual = self.message_count;
         name_field(
             MESSAGE_COUNT_NAME,
             Err(Problem::MessageCount { declared, actual }),
