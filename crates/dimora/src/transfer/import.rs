@@ -8,7 +8,6 @@ use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use dimora_client::read_wall_clock;
 use dimora_gateway::banks::BankResolver;
-use dimora_gateway::export::is_status_report;
 use dimora_gateway::import::{DecimalSeparator, Encoding, ImportOptions, PaymentFile, Submission};
 use dimora_gateway::redating::MAX_RETAINED_LEAD;
 use dimora_gateway::time::parse_time;
@@ -17,8 +16,8 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use super::dry_run::print_instructions;
 use super::import_report::{OLD_TRANSFER_ADVICE, Reporter, RetryAdvice};
+use super::report_file::ReportFile;
 use crate::exit::{CommandResult, ExitStatus};
-use crate::files::OutputFile;
 use crate::options::{ClientOptions, DryRunClientOptions};
 use crate::output::{Output, format_time, print_diagnostic};
 use crate::signals::{force_exit_after_interruption, wait_for_interruption};
@@ -104,11 +103,8 @@ impl Command {
             id_window,
             missing_date: needs_date.then_some(started_at),
         };
-        let report_file = self.report.as_deref().map(|path| {
-            OutputFile::create_private_successor(path, |text| {
-                is_status_report(text, file.first_id())
-            })
-        });
+        let report_file =
+            (self.report.as_deref()).map(|path| ReportFile::create(path, file.first_id()));
         let mut reporter = Reporter::new(file.format(), report_file.transpose()?, output);
         let (transfer_count, ignored_columns) =
             (file.transfer_count(), file.ignored_columns().to_vec());

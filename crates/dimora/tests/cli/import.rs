@@ -278,3 +278,20 @@ fn signal_ends_an_import_whose_standard_error_is_blocked_too() {
     wait_until("the import ends", || child.try_wait().unwrap().is_some());
     assert_eq!(child.wait().unwrap().code(), Some(3));
 }
+
+/// SIGKILL runs no destructor, like the forced exit of an import whose standard error is blocked.
+#[test]
+fn killed_import_leaves_no_temporary_file() {
+    let fixture = Fixture::start_cluster(4);
+    fixture.write_file("payments.csv", &build_cent_payments(20_000));
+    std::fs::create_dir(fixture.get_path("reports")).unwrap();
+    let arguments = "transfer import payments.csv --json --report reports/a.csv --timeout 60s";
+    let mut command = fixture.build_command(&format!("{arguments} {BANK_1}"));
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    // The import blocks on the pipe, so it cannot commit its report.
+    child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    child.kill().unwrap();
+    child.wait().unwrap();
+    let entries = std::fs::read_dir(fixture.get_path("reports")).unwrap();
+    assert_eq!(entries.count(), 0, "the report's temporary file remains");
+}
