@@ -28,6 +28,8 @@ pub enum Party {
     Payee(Label),
     /// The payer, or this payee.
     Either(Label),
+    /// No member, because a CSV row that named one there could be two rows.
+    NonMember,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -181,6 +183,10 @@ impl Agents {
             let (role, expected) = match &check.party {
                 Party::Payer => ("payer", banks.client().bank()),
                 Party::Payee(payee) | Party::Either(payee) => ("payee", Ok(members[payee])),
+                Party::NonMember => {
+                    let problem = Problem::JoinedRows(check.alias.to_string());
+                    return Err(problem.at(format.get_location(*position)).into());
+                }
             };
             let expected = async { banks.get_bank(expected?).await }.await;
             let expected = expected.map_err(|source| SubmissionError::Lookup {

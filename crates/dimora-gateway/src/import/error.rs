@@ -191,6 +191,12 @@ pub enum Problem {
     )]
     ShortRow { actual: usize, expected: usize },
     #[error(
+        "the row can also be read as two rows, of which the second pays {0:?}; restore the line \
+         end or remove stray quotes, and give every row all its cells. If it is one row, enclose \
+         that cell in quotes"
+    )]
+    JoinedRows(String),
+    #[error(
         "the row has no cell for the unknown column {0:?}, so the header may contain a transfer; \
          end the header after its last column"
     )]

@@ -1,22 +1,26 @@
 //! Finds a CSV file that was paid under other spellings of its ids, which no row can show.
 //!
 //! A spreadsheet drops the leading or trailing zeros of a whole column, or reformats it as dates, and
-//! an encoding applies to a whole file. So a few rows stand for all, and the ledger is asked for each
-//! other spelling of their ids.
+//! an encoding applies to a whole file. The ledger is asked for each other spelling of the ids. Each
+//! costs an ordered read, so in a large file a sample of the rows stands for all.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 
 use dimora_client::{Client, ClientError};
-use dimora_types::{BankId, TransferId, TransferKey, TransferRecord};
+use dimora_types::{BankId, Label, TransferId, TransferKey, TransferRecord};
 use encoding_rs::Encoding;
-use futures::future::try_join_all;
+use futures::{StreamExt as _, TryStreamExt as _};
 use jiff::civil::Date;
 use jiff::tz::Offset;
 
 use super::instruction::{Instruction, derive_text_id};
 use super::text_id::split_date_parts;
 
+/// In a file with up to this many ids that have other spellings, each is looked up.
+const MAX_UNIFORM_ROW_COUNT: usize = 250;
+/// Bounds the bytes that wait on a slow uplink.
+const MAX_CONCURRENT_READ_COUNT: usize = 128;
 /// The digits of a 64-bit number.
 const MAX_PADDED_LENGTH: usize = 20;
 /// How many zeros a decimal id may have lost before and after its digits.
@@ -38,17 +42,28 @@ pub(super) struct SampleRows {
     first_iso_date: Option<Instruction>,
     first_local_date: Option<Instruction>,
     first_non_ascii: Option<Instruction>,
+    /// The rows with the lowest ids. Those are hashes, so the choice is uniform over the file.
+    uniform_rows: BTreeMap<TransferId, Instruction>,
 }
 
 /// A row, and the other spellings of its id.
 pub(super) struct Sample {
-    pub row: Instruction,
+    row: Instruction,
     variants: BTreeSet<String>,
 }
 
 impl SampleRows {
-    pub fn add_row(&mut self, row: &Instruction) {
+    /// `encoding` is the stated encoding of the file.
+    pub fn add_row(&mut self, row: &Instruction, encoding: Option<&'static Encoding>) {
         let text = &row.original.instruction_id;
+        let has_low_id = self.uniform_rows.len() < MAX_UNIFORM_ROW_COUNT
+            || (self.uniform_rows.last_key_value()).is_some_and(|(id, _)| row.id < *id);
+        if has_low_id && !list_variants(text, encoding).is_empty() {
+            self.uniform_rows.insert(row.id, row.clone());
+            if self.uniform_rows.len() > MAX_UNIFORM_ROW_COUNT {
+                self.uniform_rows.pop_last();
+            }
+        }
         let first_date = match text.find('-') {
             Some(4) => &mut self.first_iso_date,
             _ => &mut self.first_local_date,
@@ -77,7 +92,10 @@ impl SampleRows {
             self.first_local_date,
             self.first_non_ascii,
         ];
-        let mut samples: Vec<_> = (rows.chain(others.into_iter().flatten()))
+        let rows = rows.chain(others.into_iter().flatten());
+        let rows = rows.chain(self.uniform_rows.into_values());
+        let rows_by_position: BTreeMap<_, _> = rows.map(|row| (row.position, row)).collect();
+        let mut samples: Vec<_> = (rows_by_position.into_values())
             .map(|row| Sample {
                 variants: list_variants(&row.original.instruction_id, encoding),
                 row,
@@ -219,7 +237,7 @@ fn list_variants(text: &str, encoding: Option<&'static Encoding>) -> BTreeSet<St
                 variants.extend(suffixes.map(|suffix| format!("{prefix}{number}{suffix}")));
             }
         }
-    } else if let Some(encoding) = encoding {
+    } else if let Some(encoding) = encoding.filter(|_| !text.is_ascii()) {
         let (bytes, _, _) = encoding.encode(text);
         variants.extend(
             LEGACY_ENCODING_LABELS
@@ -234,16 +252,33 @@ fn list_variants(text: &str, encoding: Option<&'static Encoding>) -> BTreeSet<St
     variants
 }
 
-/// Returns another spelling of the id of `row` under which its amount was paid to `payee`, unless
-/// its own id has an outcome.
+/// Returns the position of the first row whose amount was paid to its payee under another spelling
+/// of its id, and that spelling. It skips a row whose own id has an outcome.
 pub(super) async fn find_paid_variant(
     client: &Client,
-    Sample { row, variants }: &Sample,
+    samples: &[Sample],
+    payees: &HashMap<Label, BankId>,
+) -> Result<Option<(u64, String)>, ClientError> {
+    let mut checks = Vec::new();
+    for Sample { row, variants } in samples {
+        checks
+            .extend((variants.iter()).map(|it| check_variant(client, row, payees[&row.payee], it)));
+    }
+    let mut results = futures::stream::iter(checks).buffered(MAX_CONCURRENT_READ_COUNT);
+    while let Some(result) = results.try_next().await? {
+        if result.is_some() {
+            return Ok(result);
+        }
+    }
+    Ok(None)
+}
+
+async fn check_variant(
+    client: &Client,
+    row: &Instruction,
     payee: BankId,
-) -> Result<Option<String>, ClientError> {
-    let reads = variants
-        .iter()
-        .map(|text| read_record(client, derive_text_id(text)));
+    variant: &str,
+) -> Result<Option<(u64, String)>, ClientError> {
     let is_same_payment = |TransferRecord {
                                status, details, ..
                            }| {
@@ -251,14 +286,13 @@ pub(super) async fn find_paid_variant(
             && (details.payee, details.amount, details.currency)
                 == (payee, row.amount, row.currency)
     };
-    let records = try_join_all(reads).await?;
-    let mut pairs = variants.iter().zip(records);
-    let Some((variant, _)) = pairs.find(|(_, record)| record.is_some_and(is_same_payment)) else {
+    let record = read_record(client, derive_text_id(variant)).await?;
+    if !record.is_some_and(is_same_payment) {
         return Ok(None);
-    };
+    }
     let own_record = read_record(client, row.id).await?;
     let has_outcome = own_record.is_some_and(|record| record.status.as_outcome().is_some());
-    Ok((!has_outcome).then(|| variant.clone()))
+    Ok((!has_outcome).then(|| (row.position, variant.to_owned())))
 }
 
 async fn read_record(

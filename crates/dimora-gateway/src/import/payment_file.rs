@@ -89,6 +89,7 @@ impl PaymentFile {
         let mut first_id = None;
         let mut has_all_dates = true;
         let mut sample_rows = SampleRows::default();
+        let encoding = options.encoding.and_then(|it| it.0);
         let mut latest_dates: Option<(TimeRange, u64)> = None;
         let (now, mut has_undated_transfer) = (read_wall_clock(), false);
         let accept = |instruction: Instruction, checks| {
@@ -103,7 +104,7 @@ impl PaymentFile {
             transfer_count += 1;
             first_id.get_or_insert(instruction.id);
             if format == FileFormat::Csv {
-                sample_rows.add_row(&instruction);
+                sample_rows.add_row(&instruction, encoding);
             }
             if instruction.dates.map(|it| it.end) > latest_dates.map(|it| it.0.end) {
                 latest_dates = instruction.dates.map(|dates| (dates, instruction.position));
@@ -144,7 +145,6 @@ impl PaymentFile {
             .into_inner()
             .map_err(io::IntoInnerError::into_error)?;
         let ids = read_spool::<(TransferId, u64)>(&mut id_spool, transfer_count)?;
-        let encoding = options.encoding.and_then(|it| it.0);
         let samples = sample_rows.into_samples(encoding, ids.map(|entry| Ok(entry?.0)))?;
         let file = Self {
             format,

@@ -79,20 +79,13 @@ impl Submission {
             return Err(Problem::CoarseDate.at(format.get_location(position)).into());
         }
         let payees = file.agents.resolve_payees(banks, format).await?;
-        let mut read_error = None;
-        for sample in &file.samples {
-            match find_paid_variant(banks.client(), sample, payees[&sample.row.payee]).await {
-                Ok(Some(variant)) => {
-                    let location = format.get_location(sample.row.position);
-                    return Err(Problem::PaidVariant(variant).at(location).into());
-                }
-                Ok(None) => {}
-                Err(error) => {
-                    read_error = Some(error);
-                    break;
-                }
+        let read_error = match find_paid_variant(banks.client(), &file.samples, &payees).await {
+            Ok(Some((position, variant))) => {
+                let location = format.get_location(position);
+                return Err(Problem::PaidVariant(variant).at(location).into());
             }
-        }
+            result => result.err(),
+        };
         let mut submission = Self {
             client: banks.client().clone(),
             options: file.options.clone(),

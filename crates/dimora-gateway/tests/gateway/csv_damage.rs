@@ -1,6 +1,6 @@
 //! A damaged row is never read as another payment.
 
-use dimora_gateway::import::ImportOptions;
+use dimora_gateway::import::{ImportOptions, derive_text_id};
 
 use crate::support::*;
 
@@ -543,39 +543,113 @@ fn quoted_line_that_resembles_a_transfer_is_accepted() {
 }
 
 #[test]
-#[should_panic(expected = "a correct total is refused")]
 fn total_whose_label_has_a_number_or_a_dash_is_accepted() {
-    let titles = [
-        "Total 2026,30.00",
-        "Total amount (1 payment),30.00",
-        "Total amount - 30.00",
-    ];
-    let is_accepted =
-        |title| import_in_euros(&format!("{title}\nid,payee,amount\nA,b,30.00\n")).is_ok();
-    assert!(
-        titles.into_iter().any(is_accepted),
-        "a correct total is refused"
-    );
+    let import = |title: &str| import_in_euros(&format!("{title}\nid,payee,amount\nA,b,30.00\n"));
+    for title in [
+        "Total 2026,{}",
+        "Total 2026: {} EUR",
+        "Total amount 2026,{}",
+        "Total amount (1 payment),{}",
+        "Total amount - {}",
+        "Total amount – EUR {}",
+        "Total amount: {}.",
+    ] {
+        import(&title.replace("{}", "30.00")).expect(title);
+        for amount in ["20.00", "40.00"] {
+            let error = import(&title.replace("{}", amount)).unwrap_err();
+            assert!(error.contains("the total of the rows"), "{title}: {error}");
+        }
+    }
+    for title in [
+        "Total 2026",
+        "Total,2026,30.00",
+        "Total 2,30.00",
+        "Total amount (2 payments),30.00",
+        "Total amount (1 payment)",
+        "Total amount -30.00",
+        "Total amount: - 30.00",
+    ] {
+        assert!(import(title).is_err(), "{title}");
+    }
 }
 
-/// The rows `1,b,EUR,10` and `2,b,EUR,20` without their line end are also one complete row.
+#[test]
+fn short_rows_that_have_lost_their_line_end_are_refused() {
+    for input in [
+        "id,payee,currency,amount,reference,note,address\n1,b,EUR,102,b,EUR,20\n",
+        "id,payee,amount,reference,invoice no\n1,b,10.52,b,20\n",
+        "id,payee,amount,reference,invoice no\n1,2,10.52,2,20\n",
+        "id;payee;amount;reference;note;address\nA;b;10,00;RentB;b;20,00\n",
+        "id,payee,amount,address,city,postcode\nA,b,10.00,\"Main St 1\nB\",b,9000.00\n",
+    ] {
+        let error = import_in_euros(input).unwrap_err();
+        assert!(error.contains("two rows"), "{input}: {error}");
+    }
+    for input in [
+        "id,payee,amount,reference,invoice no\n1,b,102,\"b\",20\n",
+        "id,payee,amount,reference,invoice no\n1,b,102,Rent,20\n",
+        "id,payee,amount,currency,reference,invoice no\n1,b,102,EUR,b,20\n",
+        "id,payee,amount,reference,invoice no,currency\n1,b,102,b,20,EUR\n",
+    ] {
+        assert!(import_in_euros(input).unwrap()[0].contains("|102.00 EUR|"));
+    }
+}
+
+/// The rows `1,b,10` and `2,b,20` without their line end are also an ordinary row of this file.
 #[test]
 #[should_panic(expected = "two short rows were read as one")]
-fn short_rows_that_have_lost_their_line_end_are_refused() {
-    let input = "id,payee,currency,amount,reference,note,address\n1,b,EUR,102,b,EUR,20\n";
+fn joined_rows_whose_second_payee_is_in_a_name_column_are_refused() {
+    let input = "id,payee,amount,payee name,invoice no\n1,b,102,b,20\n";
     assert!(
         import_in_euros(input).is_err(),
         "two short rows were read as one"
     );
 }
 
-/// The hidden line is also a list of numbers in a reference.
 #[test]
-#[should_panic(expected = "stray quotes hid a short row")]
 fn stray_quotes_around_a_short_row_with_a_member_id_are_refused() {
-    let input = "id,payee,amount,reference,note\nA1,2,10.00,\"Smith\nB1,3,9000.00,27\"\n";
-    assert!(
-        import_in_euros(input).is_err(),
-        "stray quotes hid a short row"
-    );
+    for input in [
+        "id,payee,amount,reference,note\nA1,2,10.00,\"Smith\nB1,3,9000.00,27\"\n",
+        "id,payee,amount,reference,note\nA1,2,10.00,Rent,\"Smith\nB1,3,9000,27\"\n",
+        "id,payee,amount,reference,note\nA1,b,10.00,\"Smith\nB1,3,9000.00,27\"\n",
+        "id,payee,amount,reference,note,currency\nA1,b,10.00,\"Smith\nB1,c,9000.00,27\"\n",
+    ] {
+        let error = import_in_euros(input).unwrap_err();
+        assert!(error.contains("quote"), "{input}: {error}");
+    }
+    let input = "id,payee,amount,reference\nA1,2,10.00,\"Orders\n71, 72, 75\"\n";
+    assert_eq!(import_in_euros(input).unwrap().len(), 1);
+}
+
+#[test]
+fn lost_quotes_do_not_merge_a_row_whose_own_cell_has_two_lines() {
+    let import = |rows| import_in_euros(&format!("id,payee,reference,amount\n{rows}\n"));
+    for rows in [
+        "A,b,\"Smith,10.00\nB,c,Rent\nMay\",9000.00",
+        "A,b,\"Rent\nMay,10.00\nB,c,Smith\",9000.00",
+        "A,b,\"Rent\r\nMay,10.00\r\nB,c,Rent\r\nJune\",9000.00",
+    ] {
+        assert!(import(rows).unwrap_err().contains("quote"), "{rows}");
+    }
+    for rows in [
+        "A,b,\"Rent, May\nHall 1, floor 2\nBerlin\",10.00",
+        "A,b,\"Orders 7, 8\nand 9, 10\nof May\",10.00",
+    ] {
+        assert_eq!(import(rows).unwrap().len(), 1, "{rows}");
+    }
+}
+
+#[test]
+fn unquoted_id_in_the_short_date_format_of_a_spreadsheet_is_refused() {
+    let build = |id: &str| format!("id,payee,amount,currency\n{id},b,1.00,EUR\n");
+    for id in ["01/01/27", "01/27/27", "27/01/27", "03.10.27"] {
+        assert_refused(build(id), "enclose it in quotes");
+        assert_eq!(
+            import_file(build(&format!("\"{id}\"")))[0].id,
+            derive_text_id(id)
+        );
+    }
+    for id in ["27-01-05", "27/13/05", "1.2.27", "2027/01/05", "01/01.27"] {
+        assert_eq!(import_file(build(id)).len(), 1, "{id}");
+    }
 }

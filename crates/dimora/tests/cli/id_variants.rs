@@ -1,5 +1,7 @@
 //! A file whose ids have changed without a visible sign is not paid again.
 
+use std::ops::Range;
+
 use dimora_client::read_wall_clock;
 use dimora_gateway::time::format_time;
 
@@ -80,21 +82,30 @@ fn file_whose_decimal_ids_have_lost_their_zeros_is_not_paid_again() {
 }
 
 #[test]
-#[should_panic(expected = "an id that gained a year was paid again")]
 fn id_that_a_spreadsheet_has_completed_to_a_date_is_not_paid_again() {
     let fixture = Fixture::start_cluster(4);
     import_rows(&fixture, &[("JAN-1", 1)]).expect_code(0);
-    let run = import_rows(&fixture, &[("01/01/27", 1)]);
+    import_rows(&fixture, &[("01/01/27", 1)]).expect_error(2, "is a date");
+    assert_eq!(fixture.get_balance(2), "1000001.00");
+}
+
+/// The saved id is also an ordinary one, and its origins with a month's name are not looked up.
+#[test]
+#[should_panic(expected = "an id that gained a year was paid again")]
+fn id_that_has_become_a_date_with_a_long_year_is_not_paid_again() {
+    let fixture = Fixture::start_cluster(4);
+    import_rows(&fixture, &[("JAN-1", 1)]).expect_code(0);
+    let run = import_rows(&fixture, &[("2027-01-01", 1)]);
     assert!(run.code == 2, "an id that gained a year was paid again");
 }
 
 #[test]
 fn file_whose_ids_have_become_dates_is_not_paid_again() {
     let fixture = Fixture::start_cluster(4);
-    let completed_date = format!("01/27/{}", &format_time(read_wall_clock())[2..4]);
+    let completed_date = format!("\"01/27/{}\"", &format_time(read_wall_clock())[2..4]);
     let dates = [
         "1/5/2027",
-        "05.01.27",
+        "\"05.01.27\"",
         "5-Jan-27",
         "2027/1/5",
         "1/5/2027 0:00",
@@ -102,14 +113,15 @@ fn file_whose_ids_have_become_dates_is_not_paid_again() {
     for (original, forms) in [
         ("2027-01-05", &dates[..]),
         ("3-2", &["03-févr"]),
-        ("06.01.27", &["6/1/2027"]),
+        ("\"06.01.27\"", &["6/1/2027"]),
         ("2027-1-8", &["2027-01-08"]),
         ("1/27", &[&completed_date]),
         ("2027/01/07 10:30", &["1/7/2027 10:30"]),
     ] {
         import_rows(&fixture, &[(original, 1)]).expect_code(0);
         for id in forms {
-            import_rows(&fixture, &[(id, 1)]).expect_error(2, &format!("{original:?} has paid"));
+            let expected = format!("{:?} has paid", original.trim_matches('"'));
+            import_rows(&fixture, &[(id, 1)]).expect_error(2, &expected);
         }
     }
     let rows = [("2027-03-01", 1), ("6/1/2027", 1)];
@@ -135,30 +147,45 @@ fn file_is_not_paid_again_in_another_encoding() {
     assert_eq!(fixture.get_balance(2), "1000001.00");
 }
 
-/// A numeric id is looked up only if it is shorter than all before it.
 #[test]
-#[should_panic(expected = "a row without its leading zeros was paid again")]
 fn row_that_has_lost_its_leading_zeros_is_not_paid_again_among_new_rows() {
     let fixture = Fixture::start_cluster(4);
     import_rows(&fixture, &[("0042", 1)]).expect_code(0);
-    let run = import_rows(&fixture, &[("41", 10), ("42", 1)]);
-    assert!(
-        run.code == 2,
-        "a row without its leading zeros was paid again"
-    );
+    import_rows(&fixture, &[("41", 10), ("42", 1)]).expect_error(2, "row 3: the id \"0042\"");
+    assert_eq!(fixture.get_balance(2), "1000001.00");
 }
 
-/// `17.1` has no fewer decimals than the first id, so it is not looked up.
 #[test]
-#[should_panic(expected = "a row without its trailing zero was paid again")]
 fn row_that_has_lost_a_trailing_zero_is_not_paid_again_after_a_short_id() {
     let fixture = Fixture::start_cluster(4);
     import_rows(&fixture, &[("17.9", 1), ("17.10", 2)]).expect_code(0);
-    let run = import_rows(&fixture, &[("17.9", 1), ("17.1", 2)]);
-    assert!(
-        run.code == 2,
-        "a row without its trailing zero was paid again"
-    );
+    import_rows(&fixture, &[("17.9", 1), ("17.1", 2)]).expect_error(2, "\"17.10\" has paid");
+    assert_eq!(fixture.get_balance(2), "1000003.00");
+}
+
+/// Pays `paid_ids` with a leading zero, and then imports the ids 1000 to 1999 without one.
+fn import_large_repeat(paid_ids: Range<u32>) -> Run {
+    let fixture = Fixture::start_cluster(4);
+    let import_ids = |ids: Range<u32>, width: usize| {
+        let ids: Vec<_> = ids.map(|id| format!("{id:0width$}")).collect();
+        let rows: Vec<_> = ids.iter().map(|id| (id.as_str(), 1)).collect();
+        import_rows(&fixture, &rows)
+    };
+    import_ids(paid_ids, 5).expect_code(0);
+    import_ids(1000..2000, 4)
+}
+
+#[test]
+fn rows_that_have_lost_their_zeros_are_found_at_the_end_of_a_large_file() {
+    import_large_repeat(1980..2000).expect_error(2, "has paid");
+}
+
+/// The id 1999 is not in the sample of this file.
+#[test]
+#[should_panic(expected = "a row outside the sample was paid again")]
+fn single_row_that_has_lost_its_zeros_is_found_in_a_large_file() {
+    let run = import_large_repeat(1999..2000);
+    assert!(run.code != 0, "a row outside the sample was paid again");
 }
 
 /// The two files are also a payment and its repeat without a trailing zero.

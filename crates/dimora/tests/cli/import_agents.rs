@@ -200,3 +200,24 @@ fn any_number_of_customer_names_is_compared() {
     fixture.write_file("rows.csv", &(header.to_owned() + &rows.collect::<String>()));
     (fixture.run_as_bank(1, "transfer import rows.csv")).expect_error(2, "row 2: payee name");
 }
+
+#[test]
+fn short_rows_to_two_payees_that_have_lost_their_line_end_pay_nothing() {
+    let fixture = Fixture::start_cluster(4);
+    let import = |row: &str| {
+        let rows = format!("id,payee,amount,reference,invoice no\n{row}\n");
+        fixture.write_file("rows.csv", &rows);
+        fixture.run_as_bank(1, "transfer import rows.csv --currency EUR --timeout 60s")
+    };
+    for row in ["A,bank-2,102,bank-3,20", "B,2,10.52,3,20"] {
+        import(row).expect_error(2, "row 2: the row can also be read as two rows");
+    }
+    for row in [
+        "C,bank-2,1.00,\"bank-3\",20",
+        "D,bank-2,1.00,3,20",
+        "E,2,1.00,4711,20",
+    ] {
+        import(row).expect_code(0);
+    }
+    assert_eq!(fixture.get_balance(2), "1000003.00");
+}

@@ -88,7 +88,26 @@ impl ControlTotals {
         let mut is_labelled = vec![false; tokens.len()];
         for (index, &(kind, label)) in tokens.iter().enumerate() {
             let Some(kind) = kind else { continue };
-            let values = tokens[index + 1..].iter().take_while(|it| it.0.is_none());
+            let mut value_index = index + 1;
+            // The amount follows the period in `Total 2026,30.00`, and the count in
+            // `Total amount (2 payments),30.00`.
+            if let [(None, qualifier), (None, amount), ..] = tokens[value_index..]
+                && kind != TotalKind::Count
+                && has_cents(strip_currency_unit(amount))
+            {
+                let count = StatedTotal::parse(row.number, TotalKind::Unspecified, qualifier)
+                    .filter(|it| it.kind == TotalKind::Count && kind == TotalKind::Sum);
+                let is_period = is_year(qualifier) && {
+                    let phrase = format!("{label} {qualifier}");
+                    row.iter_cells().any(|cell| cell.contains(&phrase))
+                };
+                if is_period || count.is_some() {
+                    self.stated_totals.extend(count);
+                    is_labelled[value_index] = true;
+                    value_index += 1;
+                }
+            }
+            let values = tokens[value_index..].iter().take_while(|it| it.0.is_none());
             let texts = list_value_texts(values.map(|it| it.1), delimiter);
             let parse = |(offset, text): (usize, &String)| {
                 // A remark may follow, as in `60.00 (2 payments)`.
@@ -101,7 +120,7 @@ impl ControlTotals {
             };
             match texts.iter().enumerate().rev().find_map(parse) {
                 Some((offset, total)) => {
-                    is_labelled[index + 1..][..=offset].fill(true);
+                    is_labelled[value_index..][..=offset].fill(true);
                     self.stated_totals.push(total);
                 }
                 None if kind == TotalKind::Unspecified => {}
@@ -246,9 +265,12 @@ impl StatedTotal {
     fn parse(row_number: u64, kind: TotalKind, text: &str) -> Option<Self> {
         let plain_text = text.replace(BRACKETS, " ");
         let plain_text = plain_text.trim();
-        // A full stop may follow the currency.
-        let ends_in_code = |text: &&str| text.rsplit(' ').next().is_some_and(is_currency_code);
-        let plain_text = (plain_text.strip_suffix('.').filter(ends_in_code)).unwrap_or(plain_text);
+        // A full stop may follow the currency or the decimals.
+        let is_complete = |text: &&str| {
+            text.rsplit(' ').next().is_some_and(is_currency_code)
+                || (kind == TotalKind::Sum && has_cents(text))
+        };
+        let plain_text = (plain_text.strip_suffix('.').filter(is_complete)).unwrap_or(plain_text);
         let (number, unit) = split_unit(plain_text);
         // `Januar 2027` is no sum, and `12 payments` is a count.
         let has_other_word = strip_currency_unit(plain_text) != number && !is_amount_unit(unit);
@@ -361,6 +383,10 @@ fn add_tokens<'a>(mut text: &'a str, tokens: &mut Vec<(Option<TotalKind>, &'a st
         let Some((kind, range)) = label else { return };
         tokens.push((Some(kind), &text[range.clone()]));
         text = &text[range.end..];
+        // A dash between spaces is a separator, and no minus sign.
+        if kind != TotalKind::Unspecified {
+            text = (text.strip_prefix(" - ").or(text.strip_prefix(" – "))).unwrap_or(text);
+        }
     }
 }
 

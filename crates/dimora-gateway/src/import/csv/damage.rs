@@ -2,6 +2,7 @@
 //! cells, or with a quote that hides other rows.
 
 use dimora_types::Currency;
+use jiff::civil::Date;
 
 use super::amount::{is_currency_unit, split_unit, strip_currency_unit};
 use super::columns::{ColumnKind, is_listed, split_words};
@@ -10,6 +11,7 @@ use super::header::{Column, Header};
 use super::rows::Row;
 use super::stop_phrases::is_note;
 use super::title::is_amount_unit;
+use crate::import::agents::{AgentCheck, Party};
 use crate::import::date_text::parse_date;
 use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::number::{NumberError, normalize_cell_number};
@@ -17,6 +19,9 @@ use crate::import::number::{NumberError, normalize_cell_number};
 const TOTAL_WORDS: &str = "total totals subtotal subtotals grandtotal sum summe gesamt gesamtsumme \
     zwischensumme ergebnis teilergebnis gesamtergebnis totaal subtotaal eindtotaal totale subtotale \
     soustotal totalgeneral somme suma summa totalt итог итого 集計 合計 小計 汇总 合计";
+/// Limits the lines of a row's own cell that are searched for that row, and with them the work.
+const MAX_CELL_LINE_COUNT: usize = 8;
+const LINE_BREAKS: [char; 2] = ['\r', '\n'];
 
 /// Compares each row with the header and with the rows before it.
 #[derive(Default)]
@@ -142,6 +147,65 @@ pub fn check_split_amount(
     if is_split || is_displaced {
         let (amount, next) = (amount.to_owned(), next.to_owned());
         return Err(Problem::ShiftedAmount { amount, next });
+    }
+    Ok(())
+}
+
+/// Two short rows that have lost their line end, as in `1,bank-2,102,bank-3,20`, have the cells of
+/// one row. Only the second payee shows that, so this refuses a text cell in its position that
+/// repeats the row's payee, and returns the checks that no other such cell names a member.
+pub fn check_joined_rows(
+    row: &Row<'_>,
+    header: &Header,
+    has_default_currency: bool,
+) -> Result<Vec<AgentCheck>, Problem> {
+    let (payee, mut checks) = (row.get_cell(header.payee), Vec::new());
+    let last_required = header.id.max(header.payee).max(header.amount);
+    // The cell at `start` has the end of the first row and the start of the second.
+    for start in last_required.max(count_verified_cells(row, header))..row.cell_count() {
+        let get_cell = |index: usize| row.get_cell(start + index);
+        let kind = header.columns.get(start + header.payee).map(|it| it.kind);
+        let (second_payee, currency) =
+            (get_cell(header.payee), header.currency.map_or("", get_cell));
+        let is_transfer = matches!(kind, Some(ColumnKind::Reference | ColumnKind::Harmless))
+            && !row.is_quoted(start + header.payee)
+            && !get_cell(header.id).is_empty()
+            && can_be_payee(second_payee, payee)
+            && (is_currency(currency) || (currency.is_empty() && has_default_currency))
+            && is_number(get_cell(header.amount));
+        if is_transfer && second_payee == payee {
+            return Err(Problem::JoinedRows(payee.to_owned()));
+        } else if is_transfer {
+            checks.extend(AgentCheck::for_free_text(
+                "",
+                Party::NonMember,
+                second_payee,
+            ));
+        }
+    }
+    Ok(checks)
+}
+
+/// Digits are a member id only in a file that has one as `other_payee`.
+fn can_be_payee(cell: &str, other_payee: &str) -> bool {
+    cell.contains(char::is_alphabetic) || (is_digits(cell) && is_digits(other_payee))
+}
+
+/// Refuses an id such as `01/01/27`. A spreadsheet makes it of `JAN-1`, and of more texts in more
+/// languages than a lookup can cover. It quotes no date, so a quoted id is the author's own.
+pub fn check_date_id(row: &Row<'_>, header: &Header) -> Result<(), Problem> {
+    const FORMATS: [&str; 3] = ["%d/%m/%y", "%m/%d/%y", "%d.%m.%y"];
+    let text = row.get_cell(header.id);
+    let is_date = |format| Date::strptime(format, text).is_ok();
+    if text.len() == "01/01/27".len()
+        && !row.is_quoted(header.id)
+        && FORMATS.into_iter().any(is_date)
+    {
+        let cause = "is a date as a spreadsheet writes it, also for an id such as JAN-1; restore \
+            the original id, and format the column as text. If it is the original, enclose it in \
+            quotes";
+        let text = text.to_owned();
+        return name_field("id", Err(Problem::AlteredText { text, cause }));
     }
     Ok(())
 }
@@ -278,32 +342,45 @@ fn has_enclosed_row(row: &Row<'_>, index: usize, header: &Header) -> bool {
     let delimiter = char::from(header.delimiter);
     let text = row.get_untrimmed_cell(index);
     let starts_with_ditto = text.trim_start_matches(' ').starts_with(delimiter);
-    let mut lines = text.split(['\r', '\n']);
-    let (Some(first_line), Some(last_line)) = (lines.next(), lines.clone().next_back()) else {
+    let is_short = row.cell_count() < header.columns.len();
+    if !text.contains(LINE_BREAKS) {
         // Two ditto marks in one row merge its cells.
-        return starts_with_ditto && row.cell_count() < header.columns.len();
-    };
+        return starts_with_ditto && is_short;
+    }
     let cells: Vec<_> = row
         .iter_cells()
         .map(|cell| cell.replace(delimiter, ""))
         .collect();
-    let outer_rows = [
-        [&cells[..index], &[first_line.to_owned()]].concat(),
-        [&[last_line.to_owned()], &cells[index + 1..]].concat(),
-    ];
     let delimiter = delimiter.to_string();
-    let [first_row, last_row] = outer_rows.map(|cells| cells.join(&delimiter));
-    // The first row may both have surplus delimiters and omit its last cells.
-    let mut later_cells = first_row.split(&delimiter).skip(header.amount);
-    let is_first_transfer = later_cells.any(|cell| is_number(cell.trim()));
+    let is_title = row.number <= header.row_number;
     // A complete row whose quoted cell has no delimiter is more likely than a short one after it.
-    let is_regular = row.number > header.row_number
-        && row.cell_count() == header.columns.len()
-        && !text.contains(&delimiter);
-    let is_last_transfer = is_transfer_row(&last_row, header, !is_regular);
+    let is_regular =
+        !is_title && row.cell_count() == header.columns.len() && !text.contains(&delimiter);
+    let payee = row.get_cell(header.payee);
+    // Either row may have a line break in its own cell, so any line break can be the one between them.
+    let is_row_boundary = |(offset, _): (usize, &str)| {
+        let outer_rows = [
+            [&cells[..index], &[text[..offset].to_owned()]].concat(),
+            [&[text[offset + 1..].to_owned()], &cells[index + 1..]].concat(),
+        ];
+        let [first_row, last_row] = outer_rows.map(|cells| cells.join(&delimiter));
+        // The first row may both have surplus delimiters and omit its last cells.
+        let mut later_cells = first_row.split(&delimiter).skip(header.amount);
+        (is_title || later_cells.any(|cell| is_number(cell.trim())))
+            && is_transfer_row(&last_row, header, (!is_regular).then_some(payee))
+    };
+    // A writer that quotes a cell of several lines rarely omits cells, so there any number counts.
+    let has_short_row = |line: &str| {
+        let amount = line.split(&delimiter).nth(header.amount);
+        is_short && !is_title && amount.is_some_and(|cell| is_number(cell.trim()))
+    };
+    let line_breaks = text.rmatch_indices(LINE_BREAKS);
     starts_with_ditto
-        || lines.any(|line| is_transfer_row(line, header, true))
-        || (is_last_transfer && (is_first_transfer || row.number <= header.row_number))
+        || (text.split(LINE_BREAKS).skip(1))
+            .any(|line| is_transfer_row(line, header, Some(payee)) || has_short_row(line))
+        || (line_breaks.filter(|(offset, _)| !text[*offset..].starts_with("\r\n")))
+            .take(MAX_CELL_LINE_COUNT)
+            .any(is_row_boundary)
 }
 
 /// Returns true if `row`, which is above the header, is a transfer with at most one missing cell.
@@ -330,9 +407,9 @@ fn is_currency(cell: &str) -> bool {
     cell.to_uppercase().parse::<Currency>().is_ok()
 }
 
-/// Returns true if `line`, with its quotes read as text, has the cells of a transfer. Unless
-/// `may_be_short`, a line without a currency or a date needs all cells.
-fn is_transfer_row(line: &str, header: &Header, may_be_short: bool) -> bool {
+/// Returns true if `line`, with its quotes read as text, has the cells of a transfer. A line
+/// without a currency or a date needs all cells, or a payee in the form of `other_payee`.
+fn is_transfer_row(line: &str, header: &Header, other_payee: Option<&str>) -> bool {
     let cells: Vec<_> = line.split(char::from(header.delimiter)).collect();
     // A delimiter in the text that the quotes were to enclose moves the later cells.
     (0..cells.len()).any(|shift| {
@@ -343,10 +420,13 @@ fn is_transfer_row(line: &str, header: &Header, may_be_short: bool) -> bool {
             ColumnKind::Date(_) => parse_date(get_cell(index)).is_ok(),
             _ => false,
         };
-        let has_payee = may_be_short
-            && (shift, header.currency) == (0, None)
-            && get_cell(header.payee).contains(char::is_alphabetic);
+        // The payee is untrimmed, so that the list `71, 72, 75` has no member id.
+        let has_payee = (shift, header.currency) == (0, None)
+            && (cells.get(header.payee).zip(other_payee))
+                .is_some_and(|(payee, other)| can_be_payee(payee, other));
+        let required_cells = [header.id, header.payee, header.amount].map(get_cell);
         is_number(get_cell(header.amount))
+            && !required_cells.iter().any(|cell| cell.contains(LINE_BREAKS))
             && (has_all_cells || has_payee || header.columns.iter().enumerate().any(is_valid))
     })
 }

@@ -24,8 +24,8 @@ use self::amount::{RoundingDetector, is_currency_unit, parse_amount};
 use self::columns::{ColumnKind, is_listed};
 use self::control_totals::ControlTotals;
 use self::damage::{
-    DamageDetector, check_comment, check_enclosed_rows, check_split_amount, check_total_label,
-    is_defective_transfer, read_total_row,
+    DamageDetector, check_comment, check_date_id, check_enclosed_rows, check_joined_rows,
+    check_split_amount, check_total_label, is_defective_transfer, read_total_row,
 };
 pub use self::header::{Header, find_header};
 use self::rows::{Row, RowReader};
@@ -57,6 +57,7 @@ pub fn read_csv(
     let mut rounding = RoundingDetector::default();
     let mut titles = TitleValues::default();
     let mut totals = ControlTotals::default();
+    let has_default_currency = header.amount_currency.or(options.currency).is_some();
     while let Some(row) = rows.read_row()? {
         let locate = |problem: Problem| problem.at(Location::Row(row.number));
         if row.number < header.row_number {
@@ -73,6 +74,7 @@ pub fn read_csv(
             let mut instruction = parse_payment(&row, header, options).map_err(locate)?;
             check_comment(&row).map_err(locate)?;
             check_total_label(&row, header).map_err(locate)?;
+            check_date_id(&row, header).map_err(locate)?;
             let mut checks =
                 read_other_cells(&row, header, now, &mut instruction).map_err(locate)?;
             titles
@@ -83,6 +85,7 @@ pub fn read_csv(
             end.map_err(locate)?;
             check_split_amount(&row, header, instruction.currency).map_err(locate)?;
             detector.check_short_row(&row, header, instruction.currency)?;
+            checks.extend(check_joined_rows(&row, header, has_default_currency).map_err(locate)?);
             let amount = row.get_cell(header.amount);
             separators.check_amount(amount, instruction.currency, row.number)?;
             rounding.add_amount(amount, instruction.currency, row.number);
