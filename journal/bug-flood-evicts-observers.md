@@ -13,6 +13,10 @@ observer's own address, or from more addresses than the pool has connections, st
 probability, in any order of eviction, and refusing new connections instead lets idle ones lock the observer out. Only a list of permitted addresses tells them apart, and a firewall has that.
 Established connections of peers and registered keys are in other pools (`flood_from_more_addresses_than_slots_evicts_no_other_source`, expected to fail).
 
+**An attempt that failed.** Among sources with equally many connections, those that had sent a request were evicted last. That passed the test above. On a running node, with 600 connections from
+600 loopback addresses, an established observer then survived, where it had been evicted before. But once each of those connections had sent one ping, every new observer was evicted before its first request:
+0 of 20 were served, against 20 of 20 without the change. `status` always opens a new connection, so the change was dropped.
+
 **Related.** A fault run had also reported 197 connections as dropped by gateways. The audit reused connections that the gateway had closed
 after 75 idle seconds: 19 of 20 such calls failed in an experiment, and none once it checked for their end. That run was not repeated.
 
