@@ -13,8 +13,8 @@ It also found that the refused start needed the marker of pruning, which b6509b0
 
 **Not chosen.** A fourth probe: three were each broken by another cache.
 
-**Cost.** An unreadable run is merged no more until a restart, which leaves up to seven more runs per tier. `incomplete_history` outlasts the outage, until the rebuild or the pruning ends it.
+**Cost.** An unreadable run is not merged while the error lasts, which leaves up to seven more runs per tier.
 Lasting bad sectors in both copies of `history` need a manual step on a pruning node.
 
 **Tests.** `device_errors::*_in_an_outage_that_passes_every_probe_*`, `random_partial_outages_cost_a_pruning_node_no_history`, `a_lasting_bad_sector_in_one_run_*` and `a_page_with_a_read_error_*`.
-The lasting problem is open: `a_start_after_a_read_error_has_passed_reports_no_loss` is expected to fail.
+The error still counted as a loss after this fix: see `bug-read-error-as-loss.md`.

@@ -236,11 +236,16 @@ impl<T> IoContext<T> for io::Result<T> {
 
 /// Converts damage to `None` and keeps every other error.
 pub(crate) fn tolerate_damage<T>(result: Result<T>) -> Result<Option<T>> {
+    catch_damage(result).map(Result::ok)
+}
+
+/// Returns damage as the inner error, and every other error as the outer one.
+pub(crate) fn catch_damage<T>(result: Result<T>) -> Result<Result<T>> {
     match result {
         Err(error) if error.is_damage() => {
             tracing::warn!(%error, "stored data is damaged");
-            Ok(None)
+            Ok(Err(error))
         }
-        other => other.map(Some),
+        other => other.map(Ok),
     }
 }

@@ -10,7 +10,7 @@ use dimora_types::{
 use parking_lot::Mutex;
 
 use crate::directory::NamePattern;
-use crate::error::{Result, StorageError, tolerate_damage};
+use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
 use crate::headers::HeaderStore;
 use crate::ids::PageFile;
 use crate::log::LogReader;
@@ -75,8 +75,18 @@ impl Reader {
         ranges.next().map(|(_, start)| *start)
     }
 
-    /// Returns true while entries or evidence are missing for a reason other than pruning.
+    /// Returns true while entries or evidence are missing or unreadable for a reason other than pruning.
     pub fn is_history_incomplete(&self) -> bool {
+        self.has_lost_history() || self.has_history_read_error()
+    }
+
+    /// Returns true from a read error in the history until the scrub has read that run, or it is replaced.
+    pub fn has_history_read_error(&self) -> bool {
+        self.state.lock().history.has_read_error()
+    }
+
+    /// Returns true if an absent entry may be lost instead of pruned. An unreadable one is not absent.
+    fn has_lost_history(&self) -> bool {
         let first_height = self.get_first_height();
         self.state.lock().history.lost_height >= first_height
     }
@@ -99,8 +109,8 @@ impl Reader {
         numbers.any(|number| state.damaged_page_numbers.contains(&number))
     }
 
-    /// How often the start and the scrub have found damage. A torn last commit is none, and neither
-    /// are the blocks that a restored node lacks.
+    /// How often the start and the scrub have found damage, or a query a read error. A torn last commit is none,
+    /// and neither are the blocks that a restored node lacks.
     pub fn get_damage_count(&self) -> u64 {
         self.state.lock().damage_count
     }
@@ -131,7 +141,7 @@ impl Reader {
     pub fn is_page_pruned(&self, bank: BankId, currency: Currency, sequence: u64) -> Result<bool> {
         // Pruning takes the oldest entries first.
         Ok(self.precedes_history(bank, currency, sequence)?
-            || self.is_history_incomplete() && self.is_rebuild_impossible())
+            || self.has_lost_history() && self.is_rebuild_impossible())
     }
 
     /// The same for a header that [`Self::read_header`] lacks.
@@ -193,13 +203,15 @@ impl Reader {
             }
             history.start_chunk_lookup(bank, currency, index / CHUNK_ENTRY_COUNT)
         };
-        let bytes = self.record_damage(lookup.read_value())?.flatten();
+        let Some(bytes) = self.record_damage(lookup.read_value())? else {
+            return Ok(false);
+        };
         let chunk = bytes.and_then(|bytes| decode_chunk(&bytes).ok());
         let entries = chunk.unwrap_or_default().entries;
         let entry = entries.get((index % CHUNK_ENTRY_COUNT) as usize);
         Ok(match entry.and_then(ChunkEntry::get_height) {
             Some(height) => height < self.get_first_height(),
-            None => !self.is_history_incomplete(),
+            None => !self.has_lost_history(),
         })
     }
 
@@ -210,12 +222,13 @@ impl Reader {
 
     /// Converts damage to `None`, and has the history and the evidence rebuilt.
     fn record_damage<T>(&self, result: Result<T>) -> Result<Option<T>> {
-        let value = tolerate_damage(result)?;
-        if value.is_none() {
-            let last_height = self.get_last_height();
-            self.state.lock().history.record_loss(last_height);
+        let result = catch_damage(result)?;
+        if let Err(error) = &result {
+            let (last_height, state) = (self.get_last_height(), &mut *self.state.lock());
+            // The count starts a scrub pass, which finds out when a read error has passed.
+            state.damage_count += u64::from(state.history.record_damage(error, last_height));
         }
-        Ok(value)
+        Ok(result.ok())
     }
 
     /// Returns `None` if the block is not durable yet, pruned or damaged.

@@ -273,7 +273,7 @@ impl MaintenanceThread {
                 let unrepaired_count = std::mem::take(&mut self.unrepaired_count)
                     .max(self.reader.get_damaged_height().is_some().into());
                 self.context.metrics.damaged_segments.set(unrepaired_count);
-                if unrepaired_count == 0 {
+                if unrepaired_count == 0 && !self.reader.has_history_read_error() {
                     (self.retry_delay, self.plan.timeout_factor) = (MIN_PASS_DELAY, 1);
                     return Ok(MAX_PASS_DELAY);
                 }

@@ -37,13 +37,13 @@ pub(crate) fn select_tier_inputs(
     Some(start..start + input_count)
 }
 
-/// What the merges of one index have met.
+/// What the reads of one index have met.
 #[derive(Default)]
 pub(super) struct MergeDamage {
     /// The greatest `retain_until` of the damaged runs, or 0.
     pub lost_until: u64,
-    /// The runs that the device could not read, which no further merge takes.
-    unreadable_numbers: BTreeSet<u64>,
+    /// The files of the runs that the device could not read, which no merge takes. They are no loss.
+    pub unreadable_names: BTreeSet<String>,
 }
 
 pub(super) fn select_inputs(
@@ -53,7 +53,7 @@ pub(super) fn select_inputs(
 ) -> Option<Range<usize>> {
     select_tier_inputs(run_set, MERGE_INPUT_COUNT, |group| {
         let (oldest, newest) = (group[0].descriptor, group[MERGE_INPUT_COUNT - 1].descriptor);
-        let is_unreadable = |run: &Run| damage.unreadable_numbers.contains(&run.descriptor.number);
+        let is_unreadable = |run: &Run| damage.unreadable_names.contains(&run.file.name);
         oldest.tier < MAX_TIER
             && !group.iter().any(is_unreadable)
             && newest.retain_until.saturating_sub(oldest.retain_until) <= policy.max_merged_span
@@ -135,11 +135,11 @@ impl Merge<'_> {
         }
         tracing::warn!(%error, "stored data is damaged");
         let mut damage = self.damage.lock();
-        damage.lost_until = damage.lost_until.max(run.descriptor.retain_until);
         if !error.is_unreadable() {
+            damage.lost_until = damage.lost_until.max(run.descriptor.retain_until);
             return Ok(());
         }
-        damage.unreadable_numbers.insert(run.descriptor.number);
+        damage.unreadable_names.insert(run.file.name.clone());
         drop(damage);
         self.job.output.discard_run().and(Err(error))
     }

@@ -99,6 +99,20 @@ impl Index {
         self.damage.lock().lost_until
     }
 
+    /// Records whether the run in the file `name` has a read error, and returns true if that has changed.
+    pub fn set_unreadable(&self, name: &str, is_unreadable: bool) -> bool {
+        let names = &mut self.damage.lock().unreadable_names;
+        match is_unreadable {
+            true => names.insert(name.to_owned()),
+            false => names.remove(name),
+        }
+    }
+
+    pub fn has_unreadable_run(&self) -> bool {
+        let names = &self.damage.lock().unreadable_names;
+        (self.run_set.runs().iter()).any(|run| names.contains(&run.file.name))
+    }
+
     /// A key counts once for each run or memtable that holds it.
     pub fn count_entries(&self) -> u64 {
         let memtables = [&self.active].into_iter().chain(self.frozen.as_deref());

@@ -1,7 +1,7 @@
 //! Finds damage in the id log and in the runs of the account history before a lookup or a merge does.
 
 use super::Maintenance;
-use crate::error::{Result, tolerate_damage};
+use crate::error::{Result, catch_damage, tolerate_damage};
 use crate::index::Run;
 
 /// The buckets of one step, which hold about 40 MB of history.
@@ -13,6 +13,8 @@ pub(super) struct StateCursor {
     page_number: u64,
     run_number: u64,
     bucket_index: u64,
+    /// True if a step has found damage in the current run.
+    is_run_damaged: bool,
 }
 
 impl Maintenance {
@@ -64,6 +66,7 @@ impl Maintenance {
         let descriptor = run.descriptor;
         if descriptor.number != cursor.run_number || cursor.bucket_index == 0 {
             (cursor.run_number, cursor.bucket_index) = (descriptor.number, 0);
+            cursor.is_run_damaged = false;
             run.file.release_cache();
         }
         let end_index = descriptor
@@ -75,10 +78,14 @@ impl Maintenance {
         }
         let size_bytes =
             descriptor.size_bytes / descriptor.bucket_count * (end_index - indexes.start);
-        if tolerate_damage(run.verify_buckets(indexes))?.is_none() {
+        let result = run.verify_buckets(indexes);
+        cursor.is_run_damaged |= result.is_err();
+        if let Err(error) = catch_damage(result)? {
             let state = &mut *self.reader.state.lock();
-            state.history.record_loss(descriptor.retain_until);
+            state.history.record_damage(&error, descriptor.retain_until);
             state.damage_count += 1;
+        } else if end_index == descriptor.bucket_count && !cursor.is_run_damaged {
+            self.reader.state.lock().history.clear_read_error(run);
         }
         Ok(Some(size_bytes))
     }

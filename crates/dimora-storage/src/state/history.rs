@@ -14,7 +14,7 @@ use super::history_checkpoint::HistoryCheckpoint;
 use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT};
 use super::history_queue::{HistoryQueue, QueuedEntry};
 use crate::directory::DataDirectory;
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::index::{Index, IndexContext, IndexPolicy, Key, KeyHasher, Lookup, Run};
 
 /// Execution never reads history, so its filters stay on disk and its loss stops no payment.
@@ -95,6 +95,25 @@ impl History {
 
     pub fn record_loss(&mut self, height: Height) {
         self.lost_height = self.lost_height.max(height);
+    }
+
+    /// Records the damage that a read has met, and returns true if it is a new read error. That may pass,
+    /// so it only marks its run until [`Self::clear_read_error`]. Other damage is a loss up to `height`.
+    pub fn record_damage(&mut self, error: &StorageError, height: Height) -> bool {
+        if let StorageError::Unreadable { file, .. } = error {
+            return self.index.set_unreadable(file, true);
+        }
+        self.record_loss(height);
+        false
+    }
+
+    /// The device must have read all of `run` since the error.
+    pub fn clear_read_error(&mut self, run: &Run) {
+        self.index.set_unreadable(&run.file.name, false);
+    }
+
+    pub fn has_read_error(&self) -> bool {
+        self.index.has_unreadable_run()
     }
 
     /// A merge's loss is recorded before any checkpoint lists its output.

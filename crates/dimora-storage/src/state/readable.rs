@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::history_checkpoint::{HISTORY_NAME, HISTORY_RUN_NAMES, HistoryCheckpoint};
 use super::{EvidenceSet, History};
 use crate::directory::DataDirectory;
-use crate::error::{Result, StorageError, tolerate_damage};
+use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
 use crate::ids::PageFile;
 use crate::index::Run;
 use crate::log::SEGMENT_NAMES;
@@ -128,7 +128,7 @@ impl ReadableState {
         crate::index::remove_runs(&run_directory, &unlisted_numbers)?;
 
         let (evidence, has_lost_evidence) = EvidenceSet::open(directory)?;
-        let has_damaged_run = check_runs(&run_directory, &mut checkpoint, options)?;
+        let (has_damaged_run, read_errors) = check_runs(&run_directory, &mut checkpoint, options)?;
         if has_lost_evidence
             || evidence.count_files() < checkpoint.evidence_count
             || has_damaged_run
@@ -137,7 +137,11 @@ impl ReadableState {
             checkpoint.lost_height = UNKNOWN_HEIGHT;
             directory.write_value_with_copy(HISTORY_NAME, &checkpoint)?;
         }
-        let history = History::open(run_directory, checkpoint, options.uses_threads)?;
+        let mut history = History::open(run_directory, checkpoint, options.uses_threads)?;
+        for error in &read_errors {
+            history.record_damage(error, 0);
+        }
+        damage_count += u64::from(!read_errors.is_empty());
         Ok(Self {
             evidence,
             damage_count,
@@ -153,13 +157,15 @@ fn lacks_first_block(directory: &DataDirectory, options: &StoreOptions) -> Resul
     Ok(options.archive.is_none() && first_heights.first().is_some_and(|height| *height > 1))
 }
 
-/// Drops the runs that do not open, and verifies the newest ones. Returns true on any damage.
+/// Drops the runs that do not open, and verifies the newest ones. Returns true if entries are lost,
+/// and the read errors, which may pass.
 fn check_runs(
     directory: &DataDirectory,
     checkpoint: &mut HistoryCheckpoint,
     options: &StoreOptions,
-) -> Result<bool> {
+) -> Result<(bool, Vec<StorageError>)> {
     let (mut budget_bytes, mut is_damaged) = (options.startup_verification_bytes, false);
+    let mut read_errors = Vec::new();
     for index in (0..checkpoint.runs.len()).rev() {
         let descriptor = checkpoint.runs[index];
         let Some(run) = tolerate_damage(Run::open_despite_read_error(directory, descriptor))?
@@ -171,8 +177,11 @@ fn check_runs(
         };
         if let Some(remaining_bytes) = budget_bytes.checked_sub(descriptor.size_bytes) {
             budget_bytes = remaining_bytes;
-            is_damaged |= tolerate_damage(run.verify_checksums())?.is_none();
+            match catch_damage(run.verify_checksums())? {
+                Err(error) if error.is_unreadable() => read_errors.push(error),
+                result => is_damaged |= result.is_err(),
+            }
         }
     }
-    Ok(is_damaged)
+    Ok((is_damaged, read_errors))
 }

@@ -303,9 +303,7 @@ fn a_page_with_a_read_error_is_not_ready_although_no_peer_could_rebuild_it() {
     assert_eq!(reader.read_history(&range).unwrap(), HistoryPage::NotReady);
 }
 
-/// A known issue: the loss is recorded for good, and only a rebuild or further pruning ends it.
 #[test]
-#[should_panic(expected = "intact history counts as incomplete")]
 fn a_start_after_a_read_error_has_passed_reports_no_loss() {
     let script = Script::generate(20, 40, 3600);
     let disk = write_pruned_disk(&script, 20);
@@ -318,6 +316,76 @@ fn a_start_after_a_read_error_has_passed_reports_no_loss() {
         !reader.is_history_incomplete(),
         "intact history counts as incomplete"
     );
+}
+
+fn list_entry_bounds(script: &Script, reader: &Reader) -> Vec<Option<Height>> {
+    let mut bounds = Vec::new();
+    for (&(bank, currency), entries) in &script.model.entries {
+        for entry in entries.iter().step_by(50) {
+            let bound = (reader.bound_pruned_entry(bank, currency, entry.sequence)).unwrap();
+            assert!(bound.is_none_or(|height| entry.height <= height));
+            bounds.push(bound);
+        }
+    }
+    bounds
+}
+
+/// A statement by date needs those bounds.
+#[test]
+fn pruned_entries_keep_their_bounds_after_a_read_error() {
+    let script = Script::generate(30, 40, 3600);
+    for finder in ["start", "query", "scrub"] {
+        let disk = write_pruned_disk(&script, 20);
+        let mut store = open_store(&script, &disk).unwrap();
+        crate::damage::prune_store(&store.reader, 2);
+        script.advance_store(&mut store, 30);
+        store.executor.write_checkpoint().unwrap();
+        let expected_bounds = list_entry_bounds(&script, &store.reader);
+        let run_scrub_pass = |reader: &Reader| {
+            let retention = Retention::Prune {
+                local_segment_count: 100,
+            };
+            let mut maintenance = Maintenance::new(reader.clone(), retention).unwrap();
+            assert!(finish_scrub_pass(&mut maintenance));
+        };
+        let names = start_partial_outage(&disk, "history-");
+        match finder {
+            "start" => {
+                drop(store);
+                store = open_store(&script, &disk).unwrap();
+            }
+            "query" => drop(list_entry_bounds(&script, &store.reader)),
+            _ => {}
+        }
+        assert_eq!(store.reader.lacks_history(), finder != "scrub", "{finder}");
+        run_scrub_pass(&store.reader);
+        assert!(store.reader.lacks_history(), "{finder}");
+        store.executor.write_checkpoint().unwrap();
+
+        (names.iter()).for_each(|name| disk.fail_reads(name, 0));
+        let bounds = list_entry_bounds(&script, &store.reader);
+        assert!(bounds == expected_bounds, "a bound is lost: {finder}");
+        run_scrub_pass(&store.reader);
+        assert!(!store.reader.is_history_incomplete(), "{finder}");
+        drop(store);
+        let reader = open_store(&script, &disk).unwrap().reader;
+        assert!(!reader.lacks_history(), "{finder}");
+    }
+}
+
+#[test]
+fn a_read_error_in_a_merge_is_reported_until_it_has_passed() {
+    let script = Script::generate(60, 40, 3600);
+    let disk = write_pruned_disk(&script, 12);
+    let mut store = open_store(&script, &disk).unwrap();
+    let names = start_partial_outage(&disk, "history-");
+    script.advance_store(&mut store, 60);
+    assert!(store.reader.is_history_incomplete(), "no merge has run");
+    (names.iter()).for_each(|name| disk.fail_reads(name, 0));
+    let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll).unwrap();
+    assert!(finish_scrub_pass(&mut maintenance));
+    assert!(!store.reader.is_history_incomplete());
+    assert_eq!(count_lost_entries(&script, &store.reader), 0);
 }
 
 #[test]
