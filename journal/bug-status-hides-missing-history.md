@@ -9,7 +9,6 @@
 | A node that had lost its archive, or stopped pruning, reported no problem | Blocks before the first segment did not count | They count unless the node prunes, or it and all peers have pruned them | `history::a_node_that_does_not_prune_reports_*` |
 | A pruning node refused a renewal as pruned while it derived the header | It assumed that such a node never rebuilds | It does so only for a pruned block, or if no peer has block 1 | `pruned_rebuild::a_pruning_node_renews_*` |
 
-**Open.** A segment that is missing inside the log counts only once the scrub has reached it (`known_issues::a_missing_segment_is_reported_from_the_start`, expected to fail).
-Not attempted: a problem until the end of the first pass would show for 53 minutes after each start with 100 GiB of log.
+Damage that the scrub has not reached yet is in `bug-status-before-the-scrub.md`.
 
 **Cost.** If all nodes prune, a node that has lost evidence, as by a restore from a snapshot, reports `incomplete_history` until its owner copies those files back.

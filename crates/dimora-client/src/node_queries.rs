@@ -17,7 +17,23 @@ impl Client {
     /// # Panics
     /// If the cluster has no such node.
     pub async fn get_status(&self, node: NodeId) -> Result<ReplicaStatus, NodeFailure> {
-        match self.query_node(node, NodeQuery::Status).await? {
+        self.query_status(node, NodeQuery::Status).await
+    }
+
+    /// Like [`Self::get_status`], with a problem until `node` has checked all of its stored history.
+    ///
+    /// # Panics
+    /// If the cluster has no such node.
+    pub async fn get_history_status(&self, node: NodeId) -> Result<ReplicaStatus, NodeFailure> {
+        self.query_status(node, NodeQuery::HistoryStatus).await
+    }
+
+    async fn query_status(
+        &self,
+        node: NodeId,
+        query: NodeQuery,
+    ) -> Result<ReplicaStatus, NodeFailure> {
+        match self.query_node(node, query).await? {
             Answer::Status(status) => Ok(*status),
             _ => Err(build_answer_failure()),
         }

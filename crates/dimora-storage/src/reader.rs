@@ -17,7 +17,7 @@ use crate::log::LogReader;
 use crate::options::StoreOptions;
 use crate::state::{
     CHUNK_ENTRY_COUNT, ChunkEntry, EntryResolver, ReadableState, bound_dropped_entries,
-    decode_chunk, load_evidence,
+    decode_chunk, find_stored_height, load_evidence,
 };
 
 #[derive(Clone)]
@@ -73,6 +73,11 @@ impl Reader {
         let (first_height, state) = (self.get_first_height(), self.state.lock());
         let mut ranges = state.damaged_ranges.range(first_height + 1..);
         ranges.next().map(|(_, start)| *start)
+    }
+
+    /// Returns true once a scrub pass has visited every file. Until then damage may be unreported.
+    pub fn has_scrubbed_all(&self) -> bool {
+        self.state.lock().has_scrubbed_all
     }
 
     /// Returns true while entries or evidence are missing or unreadable for a reason other than pruning.
@@ -166,13 +171,8 @@ impl Reader {
         if !self.precedes_history(bank, currency, sequence)? {
             return Ok(None);
         }
-        // Format 2 has recorded no loss, and has executed no block of rule version 3.
-        let is_after_upgrade = |height| -> Result<bool> {
-            let block = tolerate_damage(self.log.find_block(height))?;
-            Ok(block.is_some_and(|it| it.record.proposal.rule_version >= RuleVersion::V3))
-        };
         let mut low = self.get_first_height();
-        if is_after_upgrade(low)? {
+        if self.is_after_upgrade(low)? {
             return Ok(Some(low));
         }
         let bound = bound_dropped_entries(&self.state, bank, currency);
@@ -181,12 +181,42 @@ impl Reader {
         };
         while low < high {
             let height = low.midpoint(high);
-            match is_after_upgrade(height)? {
+            match self.is_after_upgrade(height)? {
                 true => high = height,
                 false => low = height + 1,
             }
         }
         Ok(Some(low))
+    }
+
+    /// Returns a block that is not older than the account's entry `sequence`, which
+    /// [`Self::read_history`] has found unavailable: that of a later entry, or else the last one of the loss.
+    pub fn bound_lost_entry(
+        &self,
+        bank: BankId,
+        currency: Currency,
+        sequence: u64,
+    ) -> Result<Option<Height>> {
+        let result = find_stored_height(&self.state, bank, currency, sequence.saturating_sub(1));
+        let first_height = self.get_first_height();
+        let height = match self.record_damage(result)? {
+            Some(None) if self.has_lost_history() && self.is_after_upgrade(first_height)? => {
+                Some(self.state.lock().history.lost_height)
+            }
+            height => height.flatten(),
+        };
+        Ok(height.map(|height| height.max(first_height)))
+    }
+
+    /// Returns the time by which a search orders block `height`, whose header has `time`.
+    pub fn correct_time(&self, height: Height, time: Timestamp) -> Timestamp {
+        self.state.lock().time_falls.correct_time(height, time)
+    }
+
+    /// Format 2 has recorded no loss, and has executed no block of rule version 3.
+    fn is_after_upgrade(&self, height: Height) -> Result<bool> {
+        let block = tolerate_damage(self.log.find_block(height))?;
+        Ok(block.is_some_and(|it| it.record.proposal.rule_version >= RuleVersion::V3))
     }
 
     /// Returns true if the entry belongs to a pruned block, or is absent without a recorded loss.

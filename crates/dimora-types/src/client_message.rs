@@ -87,6 +87,8 @@ pub enum NodeQuery {
         height: Height,
         request_digest: Digest,
     },
+    /// Like [`Self::Status`], with [`crate::Problem::UncheckedHistory`] until the first scrub pass has ended.
+    HistoryStatus,
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A

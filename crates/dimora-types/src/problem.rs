@@ -70,6 +70,12 @@ pub enum Problem {
          cluster-updates of that time"
     )]
     UnexecutedUpdate { sequence: u64 },
+    /// Every start has it, so only [`crate::NodeQuery::HistoryStatus`] reports it.
+    #[error(
+        "this node has not read all of its log and history since its start, so it may not know of \
+         damage yet; wait for the scrub, whose rate is storage.scrub_mib_per_s"
+    )]
+    UncheckedHistory,
 }
 
 impl Problem {
@@ -108,6 +114,7 @@ impl Problem {
             Self::DamagedLog { .. } => "damaged_log",
             Self::DamagedIdLog => "damaged_id_log",
             Self::UnexecutedUpdate { .. } => "unexecuted_update",
+            Self::UncheckedHistory => "unchecked_history",
         }
     }
 }

@@ -115,7 +115,7 @@ fn read_entries(reader: &Reader, range: &HistoryRange) -> DiskResult<Vec<Account
     })
 }
 
-/// Returns the height and the time of the entry's block or, if that is pruned, of one of the oldest that follow it.
+/// Returns the height and the time of the entry's block or, if that is pruned or lost for good, of one that follows it.
 pub fn read_entry_time(
     reader: &Reader,
     bank: BankId,
@@ -129,12 +129,19 @@ pub fn read_entry_time(
         entry_count: 1,
     };
     let result = read_entries(reader, &range)?.map(|entries| (entries[0].height, entries[0].time));
-    if result == Err(Refusal::Pruned)
-        && let Some(first_height) = reader.bound_pruned_entry(bank, currency, sequence)?
-    {
+    if result != Err(Refusal::Pruned) {
+        return Ok(result);
+    }
+    let bound = match reader.bound_pruned_entry(bank, currency, sequence)? {
+        None => reader.bound_lost_entry(bank, currency, sequence)?,
+        bound => bound,
+    };
+    if let Some(first_height) = bound {
         for height in (first_height..).take(MAX_CERTIFICATE_SEARCH_COUNT) {
             if let Some(certificate) = reader.read_certificate(height)? {
-                return Ok(Ok((height, certificate.header.time)));
+                // After a fall of ledger time, the block's own time can be before the entry's.
+                let time = certificate.header.time;
+                return Ok(Ok((height, time.max(reader.correct_time(height, time)))));
             }
         }
     }

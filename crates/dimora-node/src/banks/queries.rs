@@ -155,6 +155,9 @@ impl QuerySession {
         };
         match query {
             NodeQuery::Status => Ok(Some(Answer::Status(context.build_operator_status().into()))),
+            NodeQuery::HistoryStatus => {
+                Ok(Some(Answer::Status(context.build_history_status().into())))
+            }
             NodeQuery::Handover => {
                 if owner != Some(Submitter::Node(context.node)) {
                     return Err(Refusal::NotAuthorized);

@@ -44,6 +44,8 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
         let overdue_update =
             awaited_update.filter(|(_, since)| since.elapsed() > UPDATE_EXECUTION_TIMEOUT);
         service.set_storage_figures(StorageFigures {
+            // It is read first, so that the figures below have every finding of that pass.
+            has_scrubbed_all: reader.has_scrubbed_all(),
             oldest_block_height: reader.get_first_height(),
             backup_age: reader.get_last_backup_time().and_then(compute_backup_age),
             awaited_height: reader.get_awaited_height(),

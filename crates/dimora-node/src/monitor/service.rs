@@ -33,6 +33,7 @@ pub struct StorageFigures {
     pub oldest_block_height: Height,
     pub backup_age: Option<Duration>,
     pub awaited_height: Option<Height>,
+    pub has_scrubbed_all: bool,
     pub damaged_height: Option<Height>,
     pub is_history_incomplete: bool,
     pub is_id_log_damaged: bool,
@@ -255,6 +256,17 @@ impl Context {
             if (former_keys.iter()).any(|key| key.node == node && key.revocation.is_none()) {
                 status.problems.push(Problem::UnfinishedKeyChange { node });
             }
+        }
+        status
+    }
+
+    /// The answer to [`dimora_types::NodeQuery::HistoryStatus`].
+    pub fn build_history_status(&self) -> ReplicaStatus {
+        // It is read first, so that the status has every finding of that pass.
+        let has_scrubbed_all = self.metrics.service.0.lock().storage.has_scrubbed_all;
+        let mut status = self.build_operator_status();
+        if !has_scrubbed_all {
+            status.problems.insert(0, Problem::UncheckedHistory);
         }
         status
     }

@@ -3,6 +3,7 @@
 use std::os::unix::fs::FileExt as _;
 
 use dimora_client::{Client, ClientError};
+use dimora_node::NodeConfig;
 use dimora_storage::Retention;
 use dimora_types::{BankId, Currency, HistoryRange, NodeQuery, Refusal, Timestamp, Transfer};
 
@@ -82,6 +83,68 @@ async fn search_by_date_needs_only_the_entries_of_its_period() {
     };
     let count = count_entries_before(&quiet_bank, oldest_time).await;
     assert_eq!(count.unwrap(), 8);
+}
+
+#[tokio::test]
+async fn statement_names_a_usable_start_after_all_nodes_have_lost_their_history() {
+    let retain_segments = |config: &mut NodeConfig, local_segment_count| {
+        config.storage.segment_bytes = 4000;
+        config.storage.checkpoint_block_count = 4;
+        config.retention = Retention::Prune {
+            local_segment_count,
+        };
+    };
+    let mut cluster = Cluster::start_with(|_, config, _| retain_segments(config, 1)).await;
+    let [payer, quiet_bank] = [1, 2].map(|bank| cluster.create_client(bank));
+    for index in 0..4 {
+        wait_until("the node has pruned", async || {
+            pay(&payer, 3).await;
+            read_metric(&cluster, index, "dimora_oldest_block_height").await > 1.0
+        })
+        .await;
+    }
+    let start_nodes = |cluster: &mut Cluster| {
+        for index in 0..4 {
+            cluster.start_node_with(index, |config, _| retain_segments(config, 10_000));
+        }
+    };
+    (0..4).for_each(|index| cluster.stop_node(index));
+    start_nodes(&mut cluster);
+    cluster.wait_until_ready().await;
+    let lost_time = pay(&payer, 2).await;
+    let height = payer.get_accounts().await.unwrap().height();
+    wait_until("every node has executed the payment", async || {
+        (0..4).all(|index| cluster.get_node(index).get_status().block_height >= height)
+    })
+    .await;
+    for index in 0..4 {
+        cluster.stop_node(index);
+        for name in ["history", "history.copy"] {
+            let path = cluster.build_config(index).data_directory.join(name);
+            std::fs::write(path, [0; 100]).unwrap();
+        }
+    }
+    start_nodes(&mut cluster);
+    cluster.wait_until_ready().await;
+
+    let mut usable_start = None;
+    wait_until("the refusal names a usable start", async || {
+        if let ClientError::PeriodPruned {
+            last_sequence,
+            oldest_time,
+        } = count_entries_before(&quiet_bank, lost_time)
+            .await
+            .unwrap_err()
+        {
+            usable_start = Some((last_sequence, oldest_time));
+        }
+        usable_start.is_some()
+    })
+    .await;
+    let (last_sequence, oldest_time) = usable_start.unwrap();
+    assert!(last_sequence == 1 && oldest_time > lost_time);
+    let count = count_entries_before(&quiet_bank, oldest_time).await;
+    assert_eq!(count.unwrap(), 1);
 }
 
 const REFERENCE: &str = "a reference that occurs once in the log";

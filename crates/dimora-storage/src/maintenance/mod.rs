@@ -55,6 +55,8 @@ pub struct Maintenance {
     scrubbed_from: Height,
     /// The value of `scrubbed_from` before a step out of turn.
     interrupted_from: Option<Height>,
+    /// True if a step of this pass has failed, and so may have skipped a file.
+    has_step_failed: bool,
     /// The pass ends with the id log and the history.
     state_cursor: StateCursor,
     /// The segments below this height need no table from memory and no compaction.
@@ -89,6 +91,7 @@ impl Maintenance {
             retention,
             scrubbed_from: Height::MAX,
             interrupted_from: None,
+            has_step_failed: false,
             state_cursor: StateCursor::default(),
             processed_below,
             history_rebuild: None,

@@ -65,9 +65,16 @@ impl Maintenance {
     /// if execution waits for one, or if the store does not prune, so a node that joined from a
     /// snapshot fetches them.
     pub fn scrub_next_segment(&mut self) -> Result<ScrubStep> {
-        let step = self.check_next_segment()?;
-        if let ScrubStep::Damaged(heights) = &step {
-            self.record_range(heights);
+        let result = self.check_next_segment();
+        self.has_step_failed |= result.is_err();
+        let step = result?;
+        match &step {
+            ScrubStep::Damaged(heights) => drop(self.record_range(heights)),
+            ScrubStep::PassComplete if self.interrupted_from.is_none() => {
+                let has_step_failed = std::mem::take(&mut self.has_step_failed);
+                self.reader.state.lock().has_scrubbed_all |= !has_step_failed;
+            }
+            _ => {}
         }
         Ok(step)
     }

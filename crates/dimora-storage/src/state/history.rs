@@ -98,12 +98,17 @@ impl History {
     }
 
     /// Records the damage that a read has met, and returns true if it is a new read error. That may pass,
-    /// so it only marks its run until [`Self::clear_read_error`]. Other damage is a loss up to `height`.
+    /// so it only marks its run until [`Self::clear_read_error`]. Other damage is a loss up to the end of its
+    /// run, which hides the older runs too, or up to `height` if it is in no run.
     pub fn record_damage(&mut self, error: &StorageError, height: Height) -> bool {
         if let StorageError::Unreadable { file, .. } = error {
             return self.index.set_unreadable(file, true);
         }
-        self.record_loss(height);
+        let is_damaged = |run: &Run| matches!(error, StorageError::Damaged { file, .. } if *file == run.file.name);
+        let runs = self.list_runs();
+        let hidden_runs = runs.iter().rev().skip_while(|run| !is_damaged(run));
+        let run_height = hidden_runs.map(|run| run.descriptor.retain_until).max();
+        self.record_loss(run_height.unwrap_or(height));
         false
     }
 

@@ -78,26 +78,29 @@ impl StoredHistory {
         Ok(true)
     }
 
-    /// Returns an account with an entry that `derived` lacks or contradicts. If `must_be_complete`,
-    /// an absent chunk is a difference too, unless the history has recorded a loss.
+    /// Returns an account with an entry that `derived` lacks or contradicts. If a node serves this history,
+    /// an absent chunk is a difference too, unless the history has recorded a loss. Otherwise the entries after
+    /// the last derived one do not count, since the history may be ahead of its log and a restore drops them.
     pub fn find_difference(
         &self,
         derived: &mut History,
-        must_be_complete: bool,
+        is_served: bool,
     ) -> Result<Option<(BankId, Currency)>> {
         derived.apply_queue();
         for (bank, tails) in (0..).map(BankId).zip(&self.checkpoint.tails) {
             for tail in tails {
                 let currency = tail.currency;
-                if tail.entry_count > derived.get_entry_count(bank, currency) {
+                let entry_count = (tail.entry_count).min(derived.get_entry_count(bank, currency));
+                if is_served && tail.entry_count > entry_count {
                     return Ok(Some((bank, currency)));
                 }
-                for number in 0..tail.entry_count.div_ceil(CHUNK_ENTRY_COUNT) {
-                    let stored = self.read_chunk(bank, currency, number)?.unwrap_or_default();
-                    if stored.entries.is_empty()
-                        && must_be_complete
-                        && self.checkpoint.lost_height == 0
-                    {
+                for number in 0..entry_count.div_ceil(CHUNK_ENTRY_COUNT) {
+                    let mut stored = self.read_chunk(bank, currency, number)?.unwrap_or_default();
+                    if tail.entry_count > entry_count {
+                        let remaining_count = entry_count - number * CHUNK_ENTRY_COUNT;
+                        stored.entries.truncate(remaining_count as usize);
+                    }
+                    if stored.entries.is_empty() && is_served && self.checkpoint.lost_height == 0 {
                         return Ok(Some((bank, currency)));
                     }
                     let bytes = derived

@@ -1,4 +1,4 @@
-//! Finds the entries that a history of format 2 lacks, since that format recorded no loss.
+//! Bounds the entries that a history lacks, and finds those of format 2, which recorded no loss.
 //!
 //! Pruning drops whole runs, oldest first, and a run holds the chunks that were completed in one range
 //! of blocks. Anything else that is absent was dropped by a merge after damage.
@@ -64,6 +64,36 @@ pub(crate) fn bound_dropped_entries(
         .filter(|it| it.tier > 0);
     let merged_height = merged_runs.map(|it| it.retain_until).max();
     Ok(oldest_height.min(merged_height.unwrap_or(0)))
+}
+
+/// Returns the height of a stored entry of the account from `index` on, which follows a hole or is the one
+/// at `index`. Returns `None` if the search finds none.
+pub(crate) fn find_stored_height(
+    readable: &Mutex<ReadableState>,
+    bank: BankId,
+    currency: Currency,
+    index: u64,
+) -> Result<Option<Height>> {
+    let entry_count = readable.lock().history.get_entry_count(bank, currency);
+    let (mut first_number, mut end_number) = (
+        index / CHUNK_ENTRY_COUNT,
+        entry_count.div_ceil(CHUNK_ENTRY_COUNT),
+    );
+    let mut stored_height = None;
+    while first_number < end_number {
+        let number = first_number.midpoint(end_number);
+        let lookup = (readable.lock().history).start_chunk_lookup(bank, currency, number);
+        let entries = match read_entries(lookup) {
+            Err(error) if error.is_damage() && !error.is_unreadable() => Vec::new(),
+            result => result?,
+        };
+        let skipped_count = index.saturating_sub(number * CHUNK_ENTRY_COUNT) as usize;
+        match (entries.iter().skip(skipped_count)).find_map(ChunkEntry::get_height) {
+            Some(height) => (end_number, stored_height) = (number, Some(height)),
+            None => first_number = number + 1,
+        }
+    }
+    Ok(stored_height)
 }
 
 /// Returns no entry if the chunk is absent.

@@ -20,14 +20,16 @@ pub(crate) use checkpoint::{CHECKPOINT_NAME, Checkpoint, CheckpointJob};
 use dimora_ledger::{
     ExecuteError, Ledger, LedgerStore, PageRecords, Posting, RecordLocation, TransferSource,
 };
-use dimora_types::{Block, Evidence, Outcome, SignedProposal, TransferKey, TransferRecord, View};
+use dimora_types::{
+    Block, Evidence, Outcome, SignedProposal, TimeFalls, TransferKey, TransferRecord, View,
+};
 pub(crate) use entry_resolver::EntryResolver;
 pub(crate) use evidence::{EVIDENCE_NAMES, EvidenceSet, load_evidence};
 pub(crate) use history::History;
 pub(crate) use history_check::import_history;
 pub(crate) use history_checkpoint::{HISTORY_NAME, HISTORY_RUN_NAMES, write_history_checkpoint};
 pub(crate) use history_chunk::{CHUNK_ENTRY_COUNT, ChunkEntry, decode_chunk};
-pub(crate) use history_gaps::bound_dropped_entries;
+pub(crate) use history_gaps::{bound_dropped_entries, find_stored_height};
 use history_queue::{HistoryQueue, QueuedEntry};
 use parking_lot::Mutex;
 pub(crate) use readable::ReadableState;
@@ -54,6 +56,8 @@ pub(crate) struct State {
     new_entry_count: usize,
     history_job: Option<JobHandle<()>>,
     history_worker: Worker,
+    /// The copy in `readable`, whose lock a block takes only if they have changed.
+    time_falls: TimeFalls,
 }
 
 struct StateAccess<'a> {
@@ -81,10 +85,12 @@ impl State {
         readable.checkpoint_height = ledger.height();
         readable.page_files = ids.page_files().to_vec();
         readable.damaged_page_numbers.clear();
+        readable.time_falls = ledger.time_falls();
         readable.history.skip_to_ledger(&ledger);
         readable.lacks_evidence =
             (ledger.list_evidence_views()).any(|view| !readable.evidence.contains(view));
         Ok(Self {
+            time_falls: ledger.time_falls(),
             ids,
             ledger,
             last_proposal: checkpoint.last_proposal,
@@ -120,6 +126,11 @@ impl State {
         if !access.entries.is_empty() {
             self.new_entry_count += access.entries.len();
             self.history_queue.lock().push(access.entries);
+        }
+        let time_falls = self.ledger.time_falls();
+        if time_falls != self.time_falls {
+            self.readable.lock().time_falls = time_falls.clone();
+            self.time_falls = time_falls;
         }
         self.last_proposal = Some(block.proposal.clone());
         Ok(outcomes)

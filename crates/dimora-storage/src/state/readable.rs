@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use dimora_types::{Height, hash_value};
+use dimora_types::{Height, TimeFalls, hash_value};
 use parking_lot::Mutex;
 
 use super::history_checkpoint::{HISTORY_NAME, HISTORY_RUN_NAMES, HistoryCheckpoint};
@@ -27,6 +27,8 @@ pub(crate) struct ReadableState {
     pub evidence: EvidenceSet,
     /// True if the ledger has recorded evidence that `evidence` lacks, even in a pruned block.
     pub lacks_evidence: bool,
+    /// As of the last executed block.
+    pub time_falls: TimeFalls,
     /// The height of the durable checkpoint. A restart needs no block up to it.
     pub checkpoint_height: Height,
     /// The blocks below this height are pruned, so history that points at them can go too.
@@ -48,6 +50,8 @@ pub(crate) struct ReadableState {
     /// The first unreadable block of each range that the scrub has reported and no repair has
     /// supplied, by the range's end.
     pub damaged_ranges: BTreeMap<Height, Height>,
+    /// True once a scrub pass has ended without a failed step.
+    pub has_scrubbed_all: bool,
     /// Held while the history's checkpoint is written or the history is replaced.
     pub flush_lock: Arc<Mutex<()>>,
 }
@@ -59,6 +63,7 @@ impl ReadableState {
             history,
             evidence: EvidenceSet::default(),
             lacks_evidence: false,
+            time_falls: TimeFalls::default(),
             checkpoint_height: 0,
             pruned_below: 0,
             has_pruned: false,
@@ -69,6 +74,7 @@ impl ReadableState {
             damage_count: 0,
             awaited_height: None,
             damaged_ranges: BTreeMap::new(),
+            has_scrubbed_all: false,
             flush_lock: Arc::default(),
         }
     }

@@ -8,7 +8,9 @@ use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
 use dimora_types::*;
 
+use crate::backup::write_backup;
 use crate::damage::prune_store;
+use crate::restore::restore_disk;
 use crate::script::{Script, ScriptSource, create_options, flip_bit, forge_value, list_files};
 
 fn list_history_runs(disk: &SimulatedDisk) -> Vec<String> {
@@ -183,6 +185,123 @@ fn a_gap_in_the_log_is_reported_until_it_is_filled() {
     assert!(reader.read_block(height).unwrap().is_none());
     script.repair_store(&reader);
     assert_eq!(reader.get_damaged_height(), None);
+}
+
+/// A start opens no older segment, which would take long on a large ledger.
+#[test]
+fn a_missing_segment_is_reported_from_the_start() {
+    let script = Script::new(30);
+    let disk = script.write_disk();
+    disk.remove_file(&list_files(&disk, ".log")[2]).unwrap();
+    let reader = script.open_store(&disk).unwrap().reader;
+    let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    while !reader.has_scrubbed_all() {
+        maintenance.scrub_next_segment().unwrap();
+    }
+    assert!(
+        reader.get_damaged_height().is_some(),
+        "the gap is not reported"
+    );
+}
+
+/// A rebuild saves the history ahead of the checkpoint. The backup restores, since it starts at block 1.
+#[test]
+fn a_backup_of_a_node_that_has_lost_its_newest_segments_verifies() {
+    let (script, disk) = (Script::new(20), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 10);
+    flip_bit(&disk, "evidence-000000000000.dat", 20);
+    let options = StoreOptions {
+        checkpoint_transfer_count: 1 << 30,
+        ..create_options()
+    };
+    let mut store = Store::open(Arc::new(disk.clone()), &script.cluster.file, options).unwrap();
+    script.advance_store(&mut store, 20);
+    script.repair_store(&store.reader);
+    drop(store);
+    for name in list_files(&disk, ".log").iter().rev().take(2) {
+        disk.remove_file(name).unwrap();
+    }
+    // The node would serve those entries, and nothing proves them.
+    disk.remove_file("journal").unwrap();
+    let result = script.verify_disk(&disk);
+    assert!(matches!(result, Err(VerifyError::WrongHistory { .. })));
+    let backup = SimulatedDisk::default();
+    write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
+    for checks_every_block in [false, true] {
+        let (restored, _) = restore_disk(&script, &backup, checks_every_block).unwrap();
+        script.verify_disk(&restored).unwrap();
+    }
+    let result = script.verify_disk(&backup);
+    assert!(
+        result.is_ok(),
+        "a restorable backup does not verify: {result:?}"
+    );
+}
+
+/// A statement names its usable start from those bounds.
+#[test]
+fn every_lost_entry_has_a_bound_that_does_not_move() {
+    let script = Script::generate(44, 40, 3600);
+    for damaged_prefix in ["history", "history-"] {
+        let disk = SimulatedDisk::default();
+        script.write_certified_blocks(&disk, 30);
+        prune_store(&script.open_store(&disk).unwrap().reader, 4);
+        let mut names = list_files(&disk, "");
+        names.retain(|name| name.starts_with(damaged_prefix));
+        for name in names.iter().take(3) {
+            let file = disk.open_file(name).unwrap();
+            let bytes = vec![0xff; file.get_size().unwrap() as usize - 64];
+            file.write_at(64, &bytes).unwrap();
+        }
+        let mut store = script.open_store(&disk).unwrap();
+        let reader = store.reader.clone();
+        let list_bounds = || {
+            let mut bounds = Vec::new();
+            for (&(bank, currency), entries) in &script.model.entries {
+                for entry in entries.iter().filter(|it| it.height <= 30).step_by(7) {
+                    let range = HistoryRange {
+                        bank,
+                        currency,
+                        first_sequence: entry.sequence,
+                        entry_count: 1,
+                    };
+                    if reader.read_history(&range).unwrap() == HistoryPage::Unavailable {
+                        let bound = reader
+                            .bound_lost_entry(bank, currency, entry.sequence)
+                            .unwrap();
+                        let bound = bound.expect("a lost entry has no bound");
+                        assert!(entry.height <= bound, "a statement could omit {entry:?}");
+                        bounds.push((entry.height, bound));
+                    }
+                }
+            }
+            bounds
+        };
+        let bounds = list_bounds();
+        assert!(bounds.iter().any(|it| it.0 > reader.get_first_height()));
+        assert!(bounds.iter().all(|it| it.1 <= 30));
+        script.advance_store(&mut store, 36);
+        let bounds = list_bounds();
+        script.advance_store(&mut store, 44);
+        assert!(list_bounds().iter().map(|it| it.1).max() <= bounds.iter().map(|it| it.1).max());
+    }
+}
+
+/// Otherwise the bound of a lost entry from before the fall would be earlier than that entry.
+#[test]
+fn a_block_under_slow_clocks_counts_at_its_corrected_time() {
+    let (mut script, disk) = (Script::new(0), SimulatedDisk::default());
+    script.cluster.rule_version = RuleVersion::V3;
+    let (mut store, mut parent) = (script.open_store(&disk).unwrap(), None);
+    let get_time = |height: Height| {
+        let error_ms = u64::from((21..=25).contains(&height)) * 3_600_000;
+        Timestamp(1_800_000_000_000 + height * 1000 - error_ms)
+    };
+    for height in 1..=40 {
+        let block = (script.cluster).build_block(parent.as_ref(), get_time(height), Vec::new());
+        store.executor.execute(parent.insert(block)).unwrap();
+    }
+    assert!(store.reader.correct_time(23, get_time(23)) >= get_time(20));
 }
 
 #[test]

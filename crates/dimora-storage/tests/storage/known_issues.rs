@@ -1,18 +1,16 @@
 //! Each test shows an open bug of the README's known issues, and fails once that bug is fixed.
 
-use std::sync::Arc;
-
 use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
 use dimora_types::NodeId;
 
-use crate::backup::{copy_disk, write_backup};
+use crate::backup::copy_disk;
 use crate::damage::prune_store;
 use crate::device_errors::count_lost_entries;
 use crate::format::load_fixture;
 use crate::identity::{create_owner, open_as};
 use crate::restore::{forge_node_table, restore_disk};
-use crate::script::{Script, create_options, flip_bit, list_files};
+use crate::script::Script;
 
 /// A node's own checkpoint can be ahead of its certificates too.
 #[test]
@@ -61,45 +59,4 @@ fn a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks() {
         0,
         "the restore lacks entries of its own blocks"
     );
-}
-
-/// A rebuild saves the history ahead of the checkpoint. The backup restores, since it starts at block 1.
-#[test]
-#[should_panic(expected = "a restorable backup does not verify")]
-fn a_backup_of_a_node_that_has_lost_its_newest_segments_verifies() {
-    let (script, disk) = (Script::new(20), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, 10);
-    flip_bit(&disk, "evidence-000000000000.dat", 20);
-    let options = StoreOptions {
-        checkpoint_transfer_count: 1 << 30,
-        ..create_options()
-    };
-    let mut store = Store::open(Arc::new(disk.clone()), &script.cluster.file, options).unwrap();
-    script.advance_store(&mut store, 20);
-    script.repair_store(&store.reader);
-    drop(store);
-    for name in list_files(&disk, ".log").iter().rev().take(2) {
-        disk.remove_file(name).unwrap();
-    }
-    let backup = SimulatedDisk::default();
-    write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
-    restore_disk(&script, &backup, true).unwrap();
-    let result = script.verify_disk(&backup);
-    assert!(
-        result.is_ok(),
-        "a restorable backup does not verify: {result:?}"
-    );
-}
-
-/// A start opens no older segment, which would take long on a large ledger.
-#[test]
-#[should_panic(expected = "the gap is not reported before the scrub")]
-fn a_missing_segment_is_reported_from_the_start() {
-    let script = Script::new(30);
-    let disk = script.write_disk();
-    disk.remove_file(&list_files(&disk, ".log")[2]).unwrap();
-    let reader = script.open_store(&disk).unwrap().reader;
-    drop(Maintenance::new(reader.clone(), Retention::KeepAll).unwrap());
-    let is_reported = reader.lacks_history() || reader.get_damaged_height().is_some();
-    assert!(is_reported, "the gap is not reported before the scrub");
 }

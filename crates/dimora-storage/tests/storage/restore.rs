@@ -499,3 +499,24 @@ fn a_restore_refuses_to_carry_votes_without_their_blocks() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+/// The running hash does not prove the entries that share a chunk with pruned ones.
+#[test]
+fn a_forged_entry_beside_pruned_ones_is_never_served() {
+    let (script, disk) = (Script::new(30), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 30);
+    let mut store = script.open_store(&disk).unwrap();
+    store.executor.write_checkpoint().unwrap();
+    prune_store(&store.reader, 1);
+    let backup = SimulatedDisk::default();
+    write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
+    let image = backup.copy_image();
+    for distance in 30..120 {
+        backup.restore_image(image.clone());
+        forge_value(&backup, "history", |bytes| {
+            bytes[bytes.len() - distance] ^= 2
+        });
+        let (restored, _) = restore_disk(&script, &backup, false).unwrap();
+        count_served_entries(&script, &script.open_store(&restored).unwrap().reader);
+    }
+}

@@ -38,7 +38,7 @@ pub struct Command {
     /// First wait this long for every node to vote, and exit with 3 if one still does not
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     wait: Option<Duration>,
-    /// Also wait until no node lacks blocks or history that it should hold
+    /// Also wait until every node has checked its blocks and history, and lacks none that it should hold
     #[arg(long, requires = "wait")]
     history: bool,
 }
@@ -50,7 +50,7 @@ impl Command {
         let report = loop {
             // A new client each time, so that no back-off delays the answer.
             let client = create_observer(context.clone(), self.timeout);
-            let report = fetch_status(&client).await;
+            let report = fetch_report(&client, self.history).await;
             let is_complete = report.is_complete() && (!self.history || report.has_all_history());
             if is_complete || self.wait.is_none_or(|wait| started_at.elapsed() >= wait) {
                 break report;
@@ -66,7 +66,8 @@ impl Command {
             return Err(ExitStatus::Unknown.into_error(message));
         }
         if self.history && !report.has_all_history() {
-            let message = "a node still lacks blocks or history, so keep every old data directory";
+            let message = "a node still lacks blocks or history, or has not checked its own yet, so \
+                           keep every old data directory";
             return Err(ExitStatus::Unknown.into_error(message.to_owned()));
         }
         Ok(ExitStatus::Success)
@@ -83,13 +84,21 @@ pub fn create_observer(context: Arc<ClusterContext>, timeout: Duration) -> Clien
 }
 
 pub async fn fetch_status(client: &Client) -> StatusReport {
-    (client.repeat_until_nodes_are_stable(|| ask_nodes(client))).await
+    fetch_report(client, false).await
 }
 
-async fn ask_nodes(client: &Client) -> StatusReport {
+async fn fetch_report(client: &Client, checks_history: bool) -> StatusReport {
+    (client.repeat_until_nodes_are_stable(|| ask_nodes(client, checks_history))).await
+}
+
+async fn ask_nodes(client: &Client, checks_history: bool) -> StatusReport {
+    let ask_node = async |node| match checks_history {
+        true => client.get_history_status(node).await,
+        false => client.get_status(node).await,
+    };
     let started_at = Instant::now();
     let nodes: Vec<_> = client.cluster().committee().nodes().collect();
-    let mut answers = join_all(nodes.iter().map(|node| client.get_status(*node))).await;
+    let mut answers = join_all(nodes.iter().map(|node| ask_node(*node))).await;
     let report = StatusReport::new(&client.cluster(), &answers);
     if !report.has_quorum || report.reached_node_count >= report.quorum {
         return report;
@@ -98,6 +107,6 @@ async fn ask_nodes(client: &Client) -> StatusReport {
     // know it yet, and so they are asked again.
     tokio::time::sleep_until((started_at + PEER_TIMEOUT).into()).await;
     let reached = (nodes.iter().zip(&mut answers)).filter(|(_, answer)| answer.is_ok());
-    join_all(reached.map(async |(node, answer)| *answer = client.get_status(*node).await)).await;
+    join_all(reached.map(async |(node, answer)| *answer = ask_node(*node).await)).await;
     StatusReport::new(&client.cluster(), &answers)
 }

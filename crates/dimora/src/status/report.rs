@@ -107,9 +107,15 @@ impl StatusReport {
             && (self.nodes.iter()).all(|node| node.is_voting && node.recovering_lanes.is_empty())
     }
 
-    /// Returns false while a node fetches or rebuilds old data, as after a restore from a snapshot.
+    /// Returns false while a node fetches or rebuilds old data, as after a restore from a snapshot, or
+    /// has not checked its own yet.
     pub fn has_all_history(&self) -> bool {
-        let kinds = ["incomplete_history", "damaged_log", "awaiting_repair"];
+        let kinds = [
+            "incomplete_history",
+            "unchecked_history",
+            "damaged_log",
+            "awaiting_repair",
+        ];
         !(self.problems.iter()).any(|problem| kinds.contains(&problem.kind))
     }
 

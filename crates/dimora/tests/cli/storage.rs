@@ -300,4 +300,17 @@ fn status_waits_for_the_history_of_a_restored_node() {
     restart_after(&|| move_directory(&fixture, "1.log", &get_path(1)));
     run("status --wait 300s --history").expect_code(0);
     assert!(fixture.get_path(&get_path(0)).exists());
+
+    // The scrub cannot open a link to itself, so it never checks that segment.
+    restart_after(&|| {
+        let path = fixture.get_path(&get_path(0));
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+    });
+    run("status --wait 300s").expect_code(0);
+    wait_until("the status names the unchecked history", || {
+        let status = run("status --wait 1s --history");
+        assert_eq!(status.code, 3);
+        status.stdout.contains("has not read all of its log")
+    });
 }
