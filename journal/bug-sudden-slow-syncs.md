@@ -21,6 +21,6 @@ An earlier attempt made only the fourth change, and gained nothing in 150 onsets
 
 **Result.** Real nodes kept their master through 7 onsets each of 2.5, 4 and 5 s. In the simulator no view ended in 512 onsets of 1.4 to 9 s at 4 nodes, against 27 views in 96 onsets of 3.5 to 9 s before.
 
-**Cost.** Up to one window of digests per node. In a slow cluster a block can be committed up to the excess latency later than before, relative to its time. A primary that stays has dated its proposals ahead when the disks recover, so with syncs of 6 s that came and went a bank waited 43 s, against 30 s with six resignations. A primary that has not proposed a batch when its own slow sync begins can still be replaced, as P3 demands.
+**Cost.** Up to one window of digests per node. In a slow cluster a block can be committed up to the excess latency later than before, relative to its time. A primary that stays has dated its proposals ahead when the disks recover, so with syncs of 6 s that came and went a bank waited 43 s, against 30 s with six resignations. A primary that has not proposed a batch when its own slow sync begins can still be replaced, as P3 demands (`bug-onset-before-a-proposal.md`).
 
 **Tests.** In `slow_clusters`: `syncs_that_suddenly_take_six_seconds_end_at_most_one_view`, `syncs_that_turn_slow_while_a_backup_is_ahead_end_no_view`. Two more check that a hostile primary gains nothing: `silent_primary_is_replaced_in_time_although_the_disks_turn_slow`, `primary_that_only_announces_its_proposals_on_slow_disks_is_replaced`.

@@ -137,9 +137,11 @@ impl Replica {
 
     pub(super) fn start_group_commit(&mut self) {
         self.commits.started_at = self.now.uptime;
+        // On a slow disk, a write of blocks alone would delay the waiting messages by a whole sync.
+        let is_disk_slow = self.commits.last_duration > SLOW_COMMIT_DURATION;
         if self
             .get_message_deadline()
-            .is_none_or(|deadline| deadline > self.now.uptime)
+            .is_none_or(|deadline| deadline > self.now.uptime && !is_disk_slow)
         {
             // A block only has to be durable before it is executed.
             return self.persist_writes(Vec::new());
@@ -152,7 +154,7 @@ impl Replica {
             self.seal_batches();
         }
         // The time of a proposal would expire during the serial syncs of a checkpoint on a slow disk.
-        if !(self.is_checkpoint_due() && self.commits.last_duration > SLOW_COMMIT_DURATION) {
+        if !(self.is_checkpoint_due() && is_disk_slow) {
             self.propose_cuts();
         }
         self.advance();
@@ -239,6 +241,10 @@ impl Replica {
     }
 
     pub(super) fn handle_durable(&mut self) {
+        // A tick restores the role first, or the next group commit would carry no proposal or vote.
+        if self.is_disk_stalled() {
+            self.next_tick_at = self.now.uptime;
+        }
         let duration = self.commits.get_wait(self.now.uptime);
         if self.commits.completed_at.is_none() || duration > SLOW_COMMIT_DURATION {
             self.commits.completed_at.get_or_insert(self.now.uptime);

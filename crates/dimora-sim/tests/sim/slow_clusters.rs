@@ -553,6 +553,47 @@ fn syncs_that_turn_slow_while_a_backup_is_ahead_end_no_view() -> TestResult {
     Ok(())
 }
 
+/// Slows all disks by `delay_ms` five times in the cooldown. The primary receives its messages 150 ms
+/// late, so at each onset a backup can have committed a batch that the primary has yet to propose.
+fn check_onsets_before_a_proposal(delay_ms: u64) -> TestResult {
+    let mut simulation = start_steady_load(4)?;
+    start_cooldown(&mut simulation)?;
+    let nodes = list_nodes(&simulation);
+    for _ in 0..5 {
+        let primary = [simulation.get_master_primary()];
+        simulation.start_fault(build_link_delay(&nodes, &primary, 150));
+        simulation.run_for(from_s(15))?;
+        slow_all_disks(&mut simulation, delay_ms);
+        simulation.run_for(from_s(20))?;
+        simulation.heal_benign_faults();
+    }
+    let rules = &list_rules(&simulation)[1..];
+    assert!(
+        rules.is_empty(),
+        "onsets of slow syncs end views: delay_ms {delay_ms}, {rules:?}"
+    );
+    Ok(())
+}
+
+/// The group commit after the one in flight must carry the proposal, and not only blocks.
+#[test]
+fn syncs_that_turn_slow_before_a_proposal_end_no_view() -> TestResult {
+    check_onsets_before_a_proposal(1800)
+}
+
+/// The first slow sync exceeds `DISK_TIMEOUT`, and the primary must vote again before the second.
+#[test]
+fn disks_that_stall_before_a_proposal_end_no_view() -> TestResult {
+    check_onsets_before_a_proposal(2800)
+}
+
+/// The proposal leaves after two syncs, which exceed the limit of `request_age`.
+#[test]
+#[should_panic(expected = "onsets of slow syncs end views")]
+fn syncs_that_suddenly_take_four_seconds_before_a_proposal_end_no_view() {
+    check_onsets_before_a_proposal(4000).unwrap();
+}
+
 #[test]
 fn silent_primary_is_replaced_in_time_although_the_disks_turn_slow() -> TestResult {
     for delay_ms in [2400, 4000] {
