@@ -16,7 +16,15 @@ The testbed ended a term with the successor's first receipt, so it charged the l
 
 **Fix.** The limit for a closed connection leaves out the syncs. In the simulator the view now begins after 4 s, and after 15 s at syncs of 9 s. The testbed holds the entry into the next view to the same limits as before. After that it leaves out only the time in which a quorum needs a `slow_disk`, up to 12 such syncs. A first version allowed those 12 however brief the fault was, which a model that tested it found.
 
-**Still open.** Beside a needed node with a round trip of 6 s, the view ends after 20 s and the first receipt comes after 36 s, which the testbed reports as a violation. The detection takes two of those round trips, and each step of the takeover waits for that node. No fix was attempted. `receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds` is expected to fail.
+**Still open.** Beside a needed node with a round trip of 6 s, the view ends after 20 s and the first receipt comes after 36 s, which the testbed reports as a violation. The detection takes two of those round trips, and each step of the takeover waits for that node. Two attempts shortened the wait of `unreachable` for a closed connection, in the simulator:
+
+| multiple of the links' latency | view ends | first receipt | verdict |
+|---|---|---|---|
+| 2, as it is | 17.5 s | 35.0 s | |
+| 1 | 12.7 s | 30.2 s | still late |
+| 0 | 6.5 s | within 25 s | with round trips of 1 s, four absences of 1.5 s ended four views, against none. A reset connection takes up to three round trips to return, so that gives up P4 |
+
+Neither was kept. `receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds` is expected to fail.
 
 **Cost.** None known: the limit is unchanged on slow links, and a disk does not delay a handshake.
 

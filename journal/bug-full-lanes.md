@@ -24,6 +24,14 @@
 
 **What remains.** With 13 nodes on 8 busy cores at 4,000 requests/s, the longest wait was 4.9 and 5.9 s, against 11.9 s before and 4.5 s on b6509b0; two drafts had one run each of over 10 s. There the limit is near its minimum, and the host is still full.
 The longest waits come in the first seconds, and by their pattern are those of banks that must leave a hostile entry node while receipts take a second.
+The dispatcher's model confirms that pattern: while receipts are late, the client takes a censor for a correct node with a longer queue (`estimate_queue_difference`), and at first moves only its samples. Two attempts lowered that estimate, and neither was kept. Neither ran on real processes.
+
+| factor of the estimate | longest wait, s, at a latency of 0.7, 1 and 1.5 s | verdict |
+|---|---|---|
+| 2, as it is | 2.4, 3.3, 5.9 | `censoring_entry_node_in_a_slow_cluster_delays_a_bank_at_most_4200_ms` is expected to fail |
+| 1 | 1.7, 3.3, 4.8 | still over the limit |
+| 0 | 1.7, 2.3, 3.3 | a slow cluster of correct nodes gets 1,040 resends for 1,000 requests, against under 100. A busy machine settles 58 of 200 requests, against 110 |
+
 Simulated banks that resend every request still double the load, and wait 9 to 14 s on six seeds, against 3 to 15 s before (`hostile_lanes_that_fill_the_disks_delay_no_resending_bank_beyond_the_bound`, expected to fail).
 
 **Tests.** `recurring_queue_beside_little_other_load_lowers_the_limit_to_its_minimum`, `f_lanes_have_a_greatest_rate_without_any_queue`, `session_is_behind_only_after_two_late_turns_in_a_row`

@@ -17,6 +17,11 @@ A lead said that a primary which always keeps a proposal in flight escapes both 
 
 **Cost.** In the cooldown, a false claim of latency delays the backups by up to a round trip. Pacing adds 1/64 to a wait of over 640 ms.
 
-**Still open.** A node with a round trip of over 10 s loses its lease on the keys and stops voting. Beside f hostile nodes that is f+1 faults, and a view ends about once a minute; a limit without a cap would let a hostile claim prolong a real stall. Hidden backup votes beside a round trip of 8 s keep a primary at 0.78x for 62 s, since it is ahead of the backups. Judging the age since the certificate instead was rejected on paper: on slow disks that age grows for 10 s under a correct primary.
+**Still open.** A node with a round trip of over 10 s loses its lease on the keys and stops voting. Beside f hostile nodes that is f+1 faults, and a view ends about once a minute; a limit without a cap would let a hostile claim prolong a real stall. Hidden backup votes beside a round trip of 8 s keep a primary at 0.78x for 62 s, since it is ahead of the backups. Two attempts gave `throughput` another lag. Each replaced that primary after 32 s, and each broke P4 in the simulator, so neither was kept:
+
+| lag | what failed |
+|---|---|
+| the age of the oldest uncommitted batch since its certificate | three tests on slow disks, with up to 7 correct primaries replaced in 10 onsets |
+| also the age of the oldest unproposed batch | all tests of `slow_clusters` passed. But while the delay of all links grew by 100 to 300 ms/s, a hostile node that stalled a backup and then let it catch up replaced a correct primary in the cooldown: 5 of 27 runs, against none |
 
 **Tests.** In `slow_clusters`: `hidden_votes_and_a_voter_over_five_seconds_late_replace_at_most_one_primary`, `hidden_votes_and_a_voter_nine_seconds_late_replace_at_most_one_primary`, and the three `slow_primary_that_*`. One of those is expected to fail, and so is the test of a voter twelve seconds late.

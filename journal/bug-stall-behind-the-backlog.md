@@ -13,6 +13,8 @@
 
 **Cause.** The view change and the block's votes take about 250 ms at every load. The rest grows with the backlog: the successor's first cut must cover all of it (I3), a cut is one block, and no receipt leaves before the block is executed whole.
 
-**No fix was written.** A first cut that covers less would let a hostile successor go on holding a batch. Several blocks per cut change the ledger's format, and faster execution is work on speed. The cost of leaving it is about 0.1 s on waits of 4 s.
+**Attempt.** The first cut had to cover only a quarter of each lane's backlog, and the successor proposed no more. In the simulator the stall fell from 658 to 311 ms, and the longest wait from 4.18 to 3.83 s. It was not kept, because it changes what voters accept: it gives up I3, so a hostile successor's first cut could omit a held batch, and nodes of an earlier release would refuse a correct successor's.
+
+Several blocks per cut change the ledger's format, and faster execution is work on speed. The cost of leaving it is about 0.1 s on waits of 4 s.
 
 **Test.** `scenario_limits::first_receipt_follows_the_vote_against_a_silent_primary_within_500_ms` is expected to fail, with 658 ms at 3 µs per transfer.

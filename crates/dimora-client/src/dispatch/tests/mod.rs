@@ -277,6 +277,24 @@ fn slow_cluster_changes_the_entry_node_without_moving_its_requests() {
     assert!(statistics.resend_count < 100, "{statistics:?}");
 }
 
+/// A correct node's queue could explain the first samples, so the other requests stay with the censor.
+#[test]
+#[should_panic(expected = "a censor in a slow cluster delays a bank by")]
+fn censoring_entry_node_in_a_slow_cluster_delays_a_bank_at_most_4200_ms() {
+    let mut model = create_default_model();
+    model.run(3000, 9);
+    model.latency = Duration::from_millis(1500);
+    model.modes[0] = Mode::Censoring;
+    model.run(6000, 1200);
+    model.run(11_000, 0);
+    assert_eq!(model.count_receipts(), 1209);
+    let wait = model.get_longest_wait();
+    assert!(
+        wait <= Duration::from_millis(4200),
+        "a censor in a slow cluster delays a bank by {wait:?}"
+    );
+}
+
 #[test]
 fn f_hostile_nodes_and_one_overloaded_node_cannot_exclude_a_bank() {
     let mut model = create_default_model();
