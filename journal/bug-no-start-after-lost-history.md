@@ -11,4 +11,4 @@ The bound is the block's corrected time, because after a fall of ledger time its
 **Cost.** The error says that entries 1 to N are not stored, although some before a hole may be. A later hole can refuse a later page, with another start.
 An account without a later entry has no bound while the log still holds blocks from before rule version 3. A bound takes about one lookup per bit of the account's length.
 
-**Tests.** `history::every_lost_entry_has_a_bound_*`, `history::a_block_under_slow_clocks_*`, and `pruned_history::statement_names_a_usable_start_*` in `dimora-node`.
+**Tests.** `history::every_lost_entry_has_a_bound_*`, `history::a_query_records_a_loss_*`, `history::a_block_under_slow_clocks_*`, and `pruned_history::statement_names_a_usable_start_*` in `dimora-node`.
