@@ -18,9 +18,6 @@ use crate::session::Session;
 use crate::signer::{Identity, Signer};
 use crate::statistics::ClientStatistics;
 
-/// A longer timeout would overflow the clock when it is added.
-const MAX_TIMEOUT: Duration = Duration::from_hours(365 * 24);
-
 /// One party's connection to a cluster. Clones share it.
 ///
 /// It connects on first use and closes idle connections. When the last clone is dropped, pending
@@ -115,7 +112,7 @@ impl Client {
         submitter: Option<Submitter>,
         mut config: ClientConfig,
     ) -> Self {
-        config.timeout = config.timeout.min(MAX_TIMEOUT);
+        config.clamp_durations();
         let (cluster_id, public_key) = (*context.cluster().cluster_id(), signer.public_key());
         let identity = Identity {
             cluster_id,

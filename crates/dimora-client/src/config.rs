@@ -6,7 +6,11 @@ use std::time::Duration;
 use dimora_transport::{Connector, TcpConnector};
 use dimora_types::{NodeId, Submitter};
 
-/// The defaults suit round trips of up to about 100 ms between nodes.
+/// A much longer duration would overflow the clock when it is multiplied or added.
+const MAX_DURATION: Duration = Duration::from_hours(365 * 24);
+
+/// The defaults suit round trips of up to about 100 ms between nodes. A duration above a year counts
+/// as a year.
 #[derive(Clone)]
 pub struct ClientConfig {
     /// The key's owner, for a key that was registered after the cluster file was written.
@@ -36,6 +40,22 @@ pub struct ClientConfig {
     pub max_pending_count: usize,
     /// Opens the byte streams that TLS runs over. Replace it to go through a proxy.
     pub connector: Arc<dyn Connector>,
+}
+
+impl ClientConfig {
+    pub(crate) fn clamp_durations(&mut self) {
+        let durations = [
+            Some(&mut self.timeout),
+            self.unavailable_timeout.as_mut(),
+            Some(&mut self.resend_delay),
+            Some(&mut self.connect_timeout),
+            Some(&mut self.idle_timeout),
+            self.probe_interval.as_mut(),
+        ];
+        for duration in durations.into_iter().flatten() {
+            *duration = MAX_DURATION.min(*duration);
+        }
+    }
 }
 
 impl Default for ClientConfig {

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use dimora_client::{Client, ClientConfig, ClusterContext};
+use dimora_client::{Client, ClientConfig, ClientError, ClusterContext};
 use dimora_ledger::testing::{TestCluster, derive_test_key};
 use dimora_transport::{Channel, ConnectFuture, Connector, Endpoint, TcpConnector};
 use dimora_types::{BankId, Submitter};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{advance, sleep};
+use tokio::time::{advance, sleep, timeout};
 
 use crate::mock::{MockCluster, create_transfer};
 
@@ -45,6 +45,40 @@ async fn handshake_times_out_at_a_timely_tick_and_not_at_a_late_one() {
     assert_eq!(connector.dial_count.load(Ordering::Relaxed), 1);
     sleep(Duration::from_millis(100)).await;
     assert_eq!(connector.dial_count.load(Ordering::Relaxed), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_times_out_although_another_duration_is_unlimited() {
+    let setters: [fn(&mut ClientConfig); 5] = [
+        |config| config.unavailable_timeout = Some(Duration::MAX),
+        |config| config.resend_delay = Duration::MAX,
+        |config| config.connect_timeout = Duration::MAX,
+        |config| config.idle_timeout = Duration::MAX,
+        |config| config.probe_interval = Some(Duration::MAX),
+    ];
+    for (index, set_duration) in setters.into_iter().enumerate() {
+        let mut config = ClientConfig {
+            connector: Arc::new(SilentConnector::default()),
+            unavailable_timeout: None,
+            ..ClientConfig::default()
+        };
+        set_duration(&mut config);
+        let context = ClusterContext::new(TestCluster::new(4, 1).file.clone());
+        let key = derive_test_key(Submitter::Bank(BankId(1)));
+        let client = Client::new(context, key, config).unwrap();
+        // At time zero, no sum overflows.
+        sleep(Duration::from_secs(1)).await;
+        let result = timeout(Duration::from_secs(11), client.get_accounts()).await;
+        assert!(
+            matches!(
+                result,
+                Ok(Err(
+                    ClientError::Timeout { .. } | ClientError::NoQuorum { .. }
+                ))
+            ),
+            "setter {index}: {result:?}"
+        );
+    }
 }
 
 /// Delays each of a connection's first three round trips: TCP, TLS and the hello.
