@@ -179,6 +179,18 @@ impl StorageError {
         matches!(self, Self::Unreadable { .. })
     }
 
+    pub(crate) fn is_out_of_space(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if is_space_error(cause))
+    }
+
+    /// Adds to an I/O error that its file is in the archive.
+    pub(crate) fn blame_archive(mut self) -> Self {
+        if let Self::Io { file, .. } = &mut self {
+            file.push_str(" in the archive directory");
+        }
+        self
+    }
+
     /// Converts damage to [`Self::DamagedBackup`].
     pub(crate) fn blame_earlier_backup(self) -> Self {
         match self {
@@ -217,6 +229,11 @@ pub(crate) fn is_media_error(error: &io::Error) -> bool {
         Some(Errno::UCLEAN) => true,
         _ => false,
     }
+}
+
+pub(crate) fn is_space_error(error: &io::Error) -> bool {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+    matches!(error.kind(), StorageFull | QuotaExceeded)
 }
 
 /// Adds the operation and the file name to an I/O error.

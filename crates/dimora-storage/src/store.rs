@@ -162,7 +162,15 @@ fn name_directories<'a>(
     options: &StoreOptions,
 ) -> Result<()> {
     let owner = (options.owner.as_ref()).filter(|owner| owner.has_listed_key(cluster));
-    directories
-        .zip([Purpose::Data, Purpose::Archive])
-        .try_for_each(|(directory, purpose)| write_identity(directory, purpose, cluster, owner))
+    for (directory, purpose) in directories.zip([Purpose::Data, Purpose::Archive]) {
+        match (write_identity(directory, purpose, cluster, owner), purpose) {
+            // Only the node number of an archive's claim is checked, and the archiver adds a missing one.
+            (Err(error), Purpose::Archive) if error.is_out_of_space() => {
+                tracing::warn!(%error, "the archive is full, so its identity is not updated");
+            }
+            (result, Purpose::Archive) => result.map_err(StorageError::blame_archive)?,
+            (result, Purpose::Data) => result?,
+        }
+    }
+    Ok(())
 }

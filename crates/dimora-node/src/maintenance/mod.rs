@@ -186,7 +186,7 @@ impl MaintenanceThread {
     }
 
     fn repair_next_segment(&mut self) -> Result<Duration, StorageError> {
-        if let ScrubStep::Damaged(heights) = self.maintenance.scrub_next_segment()? {
+        if let ScrubStep::Damaged(heights) = self.run_scrub_step()? {
             if self.repair_blocks(heights.clone())? {
                 return Ok(Duration::ZERO);
             }
@@ -255,8 +255,14 @@ impl MaintenanceThread {
         }
     }
 
+    fn run_scrub_step(&mut self) -> Result<ScrubStep, StorageError> {
+        let committee = self.context.current_nodes.borrow().committee().clone();
+        self.maintenance.set_committee(committee);
+        self.maintenance.scrub_next_segment()
+    }
+
     fn scrub_segment(&mut self) -> Result<Duration, StorageError> {
-        let result = self.maintenance.scrub_next_segment();
+        let result = self.run_scrub_step();
         // The pass goes on behind a segment that it cannot open.
         match result.inspect_err(|_| self.unrepaired_count += 1)? {
             ScrubStep::Intact { size_bytes } => Ok(Duration::from_secs_f64(

@@ -21,7 +21,9 @@ pub(crate) fn check_space(
         return Ok(());
     };
     let reserve_bytes = ledger_bytes.map_or(0, |bytes| {
-        (bytes + MIN_RESERVE_BYTES).min(space.total_bytes / 100 * LOW_SPACE_PERCENT)
+        bytes
+            .saturating_add(MIN_RESERVE_BYTES)
+            .min(space.total_bytes / 100 * LOW_SPACE_PERCENT)
     });
     if required_bytes.saturating_add(reserve_bytes) > space.available_bytes {
         return Err(StorageError::NoSpace {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::{Disk, DiskFile, DiskSpace};
 use crate::directory::{COPY_SUFFIX, TEMPORARY_SUFFIX};
-use crate::error::is_media_error;
+use crate::error::{is_media_error, is_space_error};
 use crate::identity::IDENTITY_NAME;
 use crate::journal::SPARE_NAME;
 use crate::log::SEGMENT_NAMES;
@@ -77,11 +77,9 @@ impl RetryingDisk {
 impl RetryState {
     /// Returns true if nothing shows an error of the device outside the file `failing_name`.
     fn is_device_healthy(&self, failing_name: &str) -> bool {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
         !self.is_identity_unreadable()
             && self.probe_sealed_segments(failing_name).is_ok()
-            && (self.probe_new_file().err())
-                .is_none_or(|error| matches!(error.kind(), StorageFull | QuotaExceeded))
+            && (self.probe_new_file().err()).is_none_or(|error| is_space_error(&error))
     }
 
     /// Fails if there are sealed segments besides `failing_name`, and the device reads none of the oldest.

@@ -50,7 +50,7 @@ impl Maintenance {
     /// the log's own segment, or 0 before the first. Returns the size of the new segment, or `None`
     /// if the blocks must come from a peer.
     pub(super) fn adopt_segment(&mut self, heights: Range<Height>) -> Result<Option<u64>> {
-        let (log, settings) = (self.reader.log.clone(), self.reader.settings.clone());
+        let log = self.reader.log.clone();
         let candidates = log.list_unchecked_segments(0..heights.end);
         let (Some(directory), false) = (&log.archive, candidates.is_empty()) else {
             return Ok(None);
@@ -67,7 +67,7 @@ impl Maintenance {
                 block: None,
                 error: None,
             };
-            let committee = settings.cluster.committee();
+            let committee = &self.committee.clone();
             // A segment that starts no later than the log's own can only complete that one.
             let start = first_height.max(heights.start);
             let result = match start == heights.start {

@@ -12,7 +12,7 @@ mod state_scrub;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use dimora_types::{Height, Timestamp};
+use dimora_types::{Committee, Height, Timestamp};
 use history_rebuild::HistoryRebuild;
 pub(crate) use history_rebuild::REBUILD_PREFIX;
 pub use repair::{RepairError, RepairSource};
@@ -23,6 +23,7 @@ use crate::commit::Sequences;
 use crate::directory::DataDirectory;
 use crate::disk::DiskSpace;
 use crate::error::{IoContext, Result, StorageError, tolerate_damage};
+use crate::identity::{IDENTITY_NAME, Purpose, write_identity};
 use crate::log::{
     ArchiveList, LogAppender, LogReader, SEGMENT_NAMES, Segment, SegmentScan, TABLE_NAMES,
     UncheckedSegments,
@@ -65,6 +66,8 @@ pub struct Maintenance {
     /// A rebuild has left the id log damaged, as after the loss of a whole file, so another is of no use.
     has_id_log_repair_failed: bool,
     unchecked_segments: Option<UncheckedSegments>,
+    /// The keys against which an unchecked segment is verified.
+    committee: Committee,
     /// The segments that could not be read for the archive. They wait for the scrub, and the others go on.
     unreadable_heights: BTreeSet<Height>,
 }
@@ -87,6 +90,7 @@ impl Maintenance {
         let processed_below = reader.log.list_segments().pop().unwrap_or(0);
         Ok(Self {
             unchecked_segments: reader.log.archive.clone().map(UncheckedSegments::new),
+            committee: reader.settings.cluster.committee().clone(),
             reader,
             retention,
             scrubbed_from: Height::MAX,
@@ -98,6 +102,11 @@ impl Maintenance {
             unreadable_heights: BTreeSet::new(),
             has_id_log_repair_failed: false,
         })
+    }
+
+    /// Sets the keys for the archive's unchecked segments. The default is the cluster file of the start.
+    pub fn set_committee(&mut self, committee: Committee) {
+        self.committee = committee;
     }
 
     pub fn get_disk_space(&self) -> Result<Option<DiskSpace>> {
@@ -175,7 +184,11 @@ impl Maintenance {
             if is_damaged && self.unreadable_heights.contains(&heights.start) {
                 continue;
             }
-            if self.archive_segment(heights, archive)? {
+            let result = self.archive_segment(heights, archive);
+            if !matches!(result, Ok(true)) {
+                remove_temporary_segment(archive, heights.start)?;
+            }
+            if result? {
                 return Ok(true);
             }
             self.unreadable_heights.insert(heights.start);
@@ -199,6 +212,11 @@ impl Maintenance {
     fn archive_segment(&self, heights: &Range<Height>, archive: &DataDirectory) -> Result<bool> {
         let (log, first_height) = (&self.reader.log, heights.start);
         let name = SEGMENT_NAMES.format_name(first_height);
+        if !archive.contains_value(IDENTITY_NAME)? {
+            let settings = &self.reader.settings;
+            let owner = settings.options.owner.as_ref();
+            write_identity(archive, Purpose::Archive, &settings.cluster, owner)?;
+        }
         let copy_segment = || {
             let file = log.directory.open_file(&name)?;
             // The file that it displaces may be the only intact one.
@@ -209,7 +227,6 @@ impl Maintenance {
             archive.copy_file(&file).map(|_| file)
         };
         let Some(file) = tolerate_damage(copy_segment())? else {
-            archive.remove_temporary_file(&name)?;
             self.record_damage(heights);
             return Ok(false);
         };
@@ -277,6 +294,11 @@ fn install_segment(
 fn save_table(directory: &DataDirectory, segment: &Segment) -> Result<()> {
     let name = TABLE_NAMES.format_name(segment.first_height);
     directory.write_value(&name, &(segment.file.salt, &segment.table))
+}
+
+fn remove_temporary_segment(directory: &DataDirectory, first_height: Height) -> Result<()> {
+    directory.remove_temporary_file(&SEGMENT_NAMES.format_name(first_height))?;
+    directory.remove_temporary_file(&TABLE_NAMES.format_name(first_height))
 }
 
 fn remove_segment(directory: &DataDirectory, first_height: Height) -> Result<()> {

@@ -12,10 +12,12 @@ use dimora_types::{
     Tip, admit_block, admit_certificate, admit_proposal,
 };
 
-use super::{Maintenance, install_segment, set_pruned_marker};
+use super::scrub::BACKFILL_RESERVE_BYTES;
+use super::{Maintenance, install_segment, remove_temporary_segment, set_pruned_marker};
+use crate::backup::check_space;
 use crate::directory::DataDirectory;
 use crate::error::StorageError;
-use crate::log::{LogAppender, SEGMENT_NAMES};
+use crate::log::LogAppender;
 
 /// Unconfirmed certificates that are at most this far apart share a range, which keeps their list short.
 const MAX_BRIDGED_BLOCK_COUNT: Height = 64;
@@ -59,6 +61,8 @@ impl Maintenance {
         self.write_segment(directory, heights, committee, source)
     }
 
+    /// If `directory` is the archive and is full, it writes to the data directory, from which the
+    /// retention moves the segment later.
     pub(super) fn write_segment(
         &mut self,
         directory: &DataDirectory,
@@ -66,10 +70,28 @@ impl Maintenance {
         committee: &Committee,
         source: &mut dyn RepairSource,
     ) -> Result<(), RepairError> {
-        let name = SEGMENT_NAMES.format_name(heights.start);
-        let result = self.write_blocks(directory, heights, committee, source);
-        directory.remove_temporary_file(&name)?;
+        let log = self.reader.log.clone();
+        let result = self.write_blocks(directory, heights.clone(), committee, source);
+        remove_temporary_segment(directory, heights.start)?;
+        if matches!(&result, Err(RepairError::Storage(error)) if error.is_out_of_space())
+            && !std::ptr::eq(directory, &log.directory)
+        {
+            let reserve_bytes = self.compute_reserve_bytes(&heights);
+            if check_space(&log.directory, 0, Some(reserve_bytes)).is_ok() {
+                return self.write_segment(&log.directory, heights, committee, source);
+            }
+        }
         result
+    }
+
+    /// An archive may be far larger than the data disk. So blocks before the log that execution does
+    /// not need get the largest reserve that [`check_space`] keeps.
+    fn compute_reserve_bytes(&self, heights: &Range<Height>) -> u64 {
+        let is_before_log = heights.end <= self.reader.get_first_height();
+        match is_before_log && self.reader.get_awaited_height().is_none() {
+            true => u64::MAX,
+            false => BACKFILL_RESERVE_BYTES,
+        }
     }
 
     fn write_blocks(

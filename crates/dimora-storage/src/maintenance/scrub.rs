@@ -14,7 +14,7 @@ use crate::log::{LogReader, SegmentScan, UncheckedSegments, read_table};
 const MAX_FETCHED_BLOCK_COUNT: u64 = 1024;
 
 /// A node that prunes stops fetching older blocks before less than this is free.
-const BACKFILL_RESERVE_BYTES: u64 = 4 << 30;
+pub(super) const BACKFILL_RESERVE_BYTES: u64 = 4 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ScrubStep {

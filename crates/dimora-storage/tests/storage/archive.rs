@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
-use dimora_types::Height;
+use dimora_types::{AdminAction, Height, NodeId, Revocation, SecretKey, View};
 use tracing::span;
 
 use crate::damage::prune_store;
@@ -85,6 +85,33 @@ fn a_start_without_its_checkpoint_keeps_its_log_and_takes_the_rest_from_a_moved_
     assert_eq!(script.repair_store(&store.reader), 0, "no peer is needed");
     assert!(store.executor.execute_log(30).unwrap());
     script.check_reads(&store.reader);
+}
+
+#[test]
+fn an_adoption_uses_the_keys_that_the_node_has_learned_since_its_start() {
+    for is_updated in [false, true] {
+        let (script, node) = (Script::new(30), Node::default());
+        node.write_blocks(&script, 30, create_options());
+        node.move_archive();
+        let reader = node.open_store(&script, create_options()).reader;
+        let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+        if is_updated {
+            let (node, public_key) = (NodeId(1), SecretKey::from_seed([7; 32]).public_key());
+            let revocation = Revocation {
+                last_height: 30,
+                last_view: View(0),
+            };
+            let cluster = script.create_updated_cluster([
+                AdminAction::SetNodeKey { node, public_key },
+                AdminAction::RevokeNodeKey { node, revocation },
+            ]);
+            maintenance.set_committee(cluster.committee().clone());
+        }
+        while maintenance.scrub_next_segment().unwrap() != ScrubStep::PassComplete {}
+        assert_eq!(reader.get_first_height(), 1);
+        let has_certificate = (1..10).any(|it| reader.read_certificate(it).unwrap().is_some());
+        assert_eq!(has_certificate, !is_updated);
+    }
 }
 
 #[test]

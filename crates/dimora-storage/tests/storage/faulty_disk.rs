@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use dimora_sim::SimulatedDisk;
-use dimora_storage::{Disk, DiskFile};
+use dimora_storage::{Disk, DiskFile, DiskSpace};
 use parking_lot::Mutex;
 
 const SECTOR_BYTES: u64 = 512;
@@ -26,6 +26,7 @@ struct DiskState {
     fails_syncs: bool,
     fails_large_reads: bool,
     is_full: bool,
+    space: Option<DiskSpace>,
     listing_count: usize,
     /// Of files and of the directory.
     sync_count: usize,
@@ -65,6 +66,14 @@ impl FaultyDisk {
     /// No file can be created.
     pub fn exhaust_space(&self) {
         self.state.lock().is_full = true;
+    }
+
+    /// At 0 a file can be created but not written.
+    pub fn set_available_percent(&self, percent: u64) {
+        self.state.lock().space = Some(DiskSpace {
+            available_bytes: percent << 30,
+            total_bytes: 100 << 30,
+        });
     }
 
     /// Only files under 2 KiB stay readable, which btrfs holds in its cached metadata.
@@ -173,6 +182,10 @@ impl Disk for FaultyDisk {
         self.state.lock().sync_count += 1;
         self.inner.sync_directory()
     }
+
+    fn get_space(&self) -> io::Result<Option<DiskSpace>> {
+        Ok(self.state.lock().space)
+    }
 }
 
 fn list_sectors(offset: u64, length: usize) -> std::ops::Range<u64> {
@@ -194,6 +207,9 @@ impl DiskFile for FaultyFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if (self.disk.lock().space).is_some_and(|space| space.available_bytes == 0) {
+            return Err(io::Error::from_raw_os_error(ENOSPC));
+        }
         let (mut state, sectors) = (self.state.lock(), list_sectors(offset, bytes.len()));
         let offsets = offset..offset + bytes.len() as u64;
         state.unreadable_sectors.retain(|it| !sectors.contains(it));

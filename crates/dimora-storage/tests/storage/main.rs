@@ -11,6 +11,7 @@ mod faulty_disk;
 mod file_system;
 mod forks;
 mod format;
+mod full_archive;
 mod headers;
 mod history;
 mod id_window;

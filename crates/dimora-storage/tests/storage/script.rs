@@ -122,6 +122,24 @@ impl Script {
         &self.steps[height as usize - 1]
     }
 
+    /// Returns the cluster file with `actions` as its accepted updates.
+    pub fn create_updated_cluster(
+        &self,
+        actions: impl IntoIterator<Item = AdminAction>,
+    ) -> ClusterFile {
+        let mut spec = self.cluster.file.spec().clone();
+        for (sequence, action) in (1..).zip(actions) {
+            let request = self.cluster.sign_command(sequence, action);
+            let Operation::Admin(command) = request.decode_operation() else {
+                unreachable!()
+            };
+            spec.updates.push(command.into());
+        }
+        let unproven = ClusterFile::new(spec).unwrap();
+        let digest = unproven.compute_unproven_digest().unwrap();
+        unproven.accept_updates(&digest).unwrap()
+    }
+
     pub fn open_store(&self, disk: &SimulatedDisk) -> Result<Store, StorageError> {
         Store::open(Arc::new(disk.clone()), &self.cluster.file, create_options())
     }

@@ -1,0 +1,178 @@
+//! A full archive leaves segments on the data disk, and stops neither a start nor a repair.
+
+use std::sync::Arc;
+
+use dimora_storage::*;
+use dimora_types::{AdminAction, NodeId, SecretKey};
+
+use crate::faulty_disk::FaultyDisk;
+use crate::identity::create_owner;
+use crate::script::{Script, create_options, flip_bit, list_files};
+
+const FIRST_SEGMENT_NAME: &str = "segment-000000000001.log";
+
+struct Node {
+    script: Script,
+    data: FaultyDisk,
+    archive: FaultyDisk,
+}
+
+impl Node {
+    fn new() -> Self {
+        Self {
+            script: Script::new(30),
+            data: FaultyDisk::default(),
+            archive: FaultyDisk::default(),
+        }
+    }
+
+    /// Returns a node that has filled its archive with all its sealed segments.
+    fn with_full_archive() -> Self {
+        let node = Self::new();
+        let mut store = node.open_store(1).unwrap();
+        node.script.advance_store(&mut store, 30);
+        archive_segments(&store).unwrap();
+        node.archive.set_available_percent(0);
+        node
+    }
+
+    fn create_options(&self, owner: Owner) -> StoreOptions {
+        StoreOptions {
+            archive: Some(Arc::new(self.archive.clone())),
+            owner: Some(owner),
+            ..create_options()
+        }
+    }
+
+    fn open_store(&self, node_index: u8) -> Result<Store, StorageError> {
+        let options = self.create_options(create_owner(node_index));
+        Store::open(
+            Arc::new(self.data.clone()),
+            &self.script.cluster.file,
+            options,
+        )
+    }
+
+    /// A restore has the same effect.
+    fn remove_archive_list(&self) {
+        for name in ["archive-list", "archive-list.copy"] {
+            self.data.remove_file(name).unwrap();
+        }
+    }
+
+    /// Adds space, and checks that every block is intact with the sealed segments in the archive.
+    fn check_archiving_resumes(&self, store: Store) {
+        self.archive.set_available_percent(50);
+        archive_segments(&store).unwrap();
+        assert!(!self.has_local_first_segment());
+        drop(store);
+        let reader = self.open_store(1).unwrap().reader;
+        assert_eq!(self.script.repair_store(&reader), 0);
+        self.script.check_reads(&reader);
+    }
+
+    fn has_local_first_segment(&self) -> bool {
+        self.data.open_file(FIRST_SEGMENT_NAME).is_ok()
+    }
+}
+
+fn archive_segments(store: &Store) -> Result<(), StorageError> {
+    let retention = Retention::Archive {
+        local_segment_count: 0,
+    };
+    let mut maintenance = Maintenance::new(store.reader.clone(), retention)?;
+    while maintenance.process_sealed_segments()? {}
+    Ok(())
+}
+
+#[test]
+fn a_node_starts_with_a_new_key() {
+    let (node, key) = (Node::with_full_archive(), SecretKey::from_seed([7; 32]));
+    let cluster = node
+        .script
+        .create_updated_cluster([AdminAction::SetNodeKey {
+            node: NodeId(1),
+            public_key: key.public_key(),
+        }]);
+    let options = node.create_options(Owner {
+        key,
+        ..create_owner(1)
+    });
+    let store = Store::open(Arc::new(node.data.clone()), &cluster, options).unwrap();
+    node.script.check_reads(&store.reader);
+}
+
+#[test]
+fn an_archive_that_was_full_at_the_start_is_named_before_its_first_segment() {
+    let mut node = Node::new();
+    node.archive.set_available_percent(0);
+    let mut store = node.open_store(1).unwrap();
+    node.script.advance_store(&mut store, 30);
+    node.archive.set_available_percent(50);
+    archive_segments(&store).unwrap();
+    node.data = FaultyDisk::default();
+    let result = node.open_store(2);
+    assert!(matches!(result, Err(StorageError::ForeignNode { .. })));
+}
+
+#[test]
+fn another_write_error_at_the_start_names_the_archive() {
+    let node = Node::new();
+    node.archive.set_sync_failure(true);
+    let message = node.open_store(1).err().unwrap().to_string();
+    assert!(message.contains("in the archive directory"), "{message}");
+}
+
+#[test]
+fn a_failed_move_leaves_no_temporary_file() {
+    let node = Node::new();
+    let mut store = node.open_store(1).unwrap();
+    node.script.advance_store(&mut store, 30);
+    node.archive.set_available_percent(0);
+    archive_segments(&store).unwrap_err();
+    assert_eq!(list_files(&node.archive.inner, ".tmp"), [""; 0]);
+    node.check_archiving_resumes(store);
+}
+
+#[test]
+fn a_damaged_archived_segment_is_repaired_on_the_data_disk() {
+    let node = Node::with_full_archive();
+    flip_bit(&node.archive.inner, FIRST_SEGMENT_NAME, 1000);
+    node.data.set_available_percent(10);
+    let store = node.open_store(1).unwrap();
+    assert_eq!(node.script.repair_store(&store.reader), 1);
+    node.script.check_reads(&store.reader);
+    node.check_archiving_resumes(store);
+}
+
+#[test]
+fn blocks_that_execution_needs_are_adopted_on_the_data_disk() {
+    let node = Node::with_full_archive();
+    node.remove_archive_list();
+    for name in ["checkpoint", "checkpoint.copy"] {
+        flip_bit(&node.data.inner, name, 100);
+    }
+    node.data.set_available_percent(10);
+    let mut store = node.open_store(1).unwrap();
+    assert_eq!(node.script.repair_store(&store.reader), 0);
+    assert!(store.executor.execute_log(30).unwrap());
+    node.check_archiving_resumes(store);
+}
+
+#[test]
+fn older_blocks_are_adopted_on_the_data_disk_only_while_it_is_not_low() {
+    let node = Node::with_full_archive();
+    node.remove_archive_list();
+    node.data.set_available_percent(10);
+    let store = node.open_store(1).unwrap();
+    let first_height = store.reader.get_first_height();
+    let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll).unwrap();
+    let mut steps = std::iter::repeat_with(|| maintenance.scrub_next_segment());
+    let step = steps.find(|step| !matches!(step, Ok(ScrubStep::Intact { .. })));
+    assert!(matches!(step, Some(Err(StorageError::Io { .. }))));
+    assert_eq!(store.reader.get_first_height(), first_height);
+    node.data.set_available_percent(20);
+    assert_eq!(node.script.repair_store(&store.reader), 0);
+    assert!(node.has_local_first_segment());
+    node.check_archiving_resumes(store);
+}
